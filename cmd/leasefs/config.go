@@ -1,0 +1,131 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cast"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/spf13/viper"
+)
+
+const (
+	configFlagName    = "config"
+	defaultConfigPath = "/etc/leasefs/leasefs.yaml"
+)
+
+// commandLineOnlyFlags are never read from the environment or the configuration file, where a forgotten
+// setting could destroy data.
+var commandLineOnlyFlags = []string{"force", "repair", "help", "version", configFlagName}
+
+// volumeAddressFlags name a volume explicitly; --dir is the alternative. Whichever of the two is on the
+// command line hides the other in the environment and the configuration file.
+var volumeAddressFlags = []string{"endpoints", "disk", "volume", "mounts", "tls-ca", "tls-cert", "tls-key"}
+
+// applyConfiguration sets each flag that is absent from the command line from the environment or, failing
+// that, from the configuration file.
+func applyConfiguration(command *cobra.Command) error {
+	settings := viper.New()
+	settings.SetEnvPrefix("leasefs")
+	settings.SetEnvKeyReplacer(strings.NewReplacer("-", "_"))
+	settings.AutomaticEnv()
+	if err := readConfigFile(settings, command); err != nil {
+		return err
+	}
+
+	flags := command.Flags()
+	ignoredFlags := slices.Clone(commandLineOnlyFlags)
+	if flags.Changed(dirFlagName) {
+		ignoredFlags = append(ignoredFlags, volumeAddressFlags...)
+	} else if slices.ContainsFunc(volumeAddressFlags, flags.Changed) {
+		ignoredFlags = append(ignoredFlags, dirFlagName)
+	}
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed || slices.Contains(ignoredFlags, flag.Name) || !settings.IsSet(flag.Name) {
+			return
+		}
+		if err := setFlag(flags, flag, settings.Get(flag.Name)); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", describeSource(settings, flag.Name), err))
+		}
+	})
+	return errors.Join(failures...)
+}
+
+// readConfigFile loads the configuration file and rejects keys that no command accepts. The default file is
+// optional, and describes the machine's own volume, so it does not apply to a local cluster.
+func readConfigFile(settings *viper.Viper, command *cobra.Command) error {
+	flags := command.Flags()
+	if err := settings.BindPFlag(configFlagName, flags.Lookup(configFlagName)); err != nil {
+		return err
+	}
+	path := settings.GetString(configFlagName)
+	isDefault := !settings.IsSet(configFlagName)
+	if path == "" || isDefault && (flags.Changed(dirFlagName) || settings.IsSet(dirFlagName)) {
+		return nil
+	}
+	settings.SetConfigFile(path)
+	settings.SetConfigType("yaml")
+	if err := settings.ReadInConfig(); err != nil {
+		if isDefault && errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return fmt.Errorf("configuration file %q: %w", path, err)
+	}
+
+	knownKeys := map[string]bool{}
+	collectFlagNames(command.Root(), knownKeys)
+	var failures []error
+	for _, key := range slices.Sorted(slices.Values(settings.AllKeys())) {
+		switch {
+		case key == configFlagName && !settings.InConfig(key):
+		case slices.Contains(commandLineOnlyFlags, key):
+			failures = append(failures, fmt.Errorf("configuration file %q: key %q is accepted only on the command line", path, key))
+		case !knownKeys[key]:
+			failures = append(failures, fmt.Errorf("configuration file %q: unknown key %q", path, key))
+		case !settings.IsSet(key):
+			failures = append(failures, fmt.Errorf("configuration file %q: key %q has no value", path, key))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func collectFlagNames(command *cobra.Command, names map[string]bool) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) { names[flag.Name] = true })
+	for _, child := range command.Commands() {
+		collectFlagNames(child, names)
+	}
+}
+
+// setFlag parses a scalar or a list of scalars as the command line would. A list repeats the flag.
+func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
+	elements, isList := value.([]any)
+	if !isList {
+		elements = []any{value}
+	} else if _, ok := flag.Value.(pflag.SliceValue); !ok {
+		return errors.New("found a list, expected a single value")
+	}
+	for _, element := range elements {
+		text, err := cast.ToStringE(element)
+		if err != nil {
+			return err
+		}
+		if err := flags.Set(flag.Name, text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeSource(settings *viper.Viper, flagName string) string {
+	variable := "LEASEFS_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+	if os.Getenv(variable) != "" {
+		return "environment variable " + variable
+	}
+	return fmt.Sprintf("configuration file %q: key %q", settings.ConfigFileUsed(), flagName)
+}

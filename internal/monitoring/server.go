@@ -1,0 +1,63 @@
+// Package monitoring serves a process's Prometheus metrics, health and optional profiles over HTTP.
+package monitoring
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Config selects what Start serves.
+type Config struct {
+	// Address is the listen address. If it is empty, nothing is served.
+	Address         string
+	EnableProfiling bool
+	// Handlers are additional routes, by ServeMux pattern.
+	Handlers map[string]http.Handler
+}
+
+// Start serves the default Prometheus registry on /metrics, and on /health status 200, or 503 with the
+// error of checkHealth. The returned function stops the server.
+func Start(config Config, checkHealth func() error) (stop func(), err error) {
+	if config.Address == "" {
+		if config.EnableProfiling {
+			return nil, errors.New("--pprof requires --metrics-listen")
+		}
+		return func() {}, nil
+	}
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.Handler())
+	routes.HandleFunc("GET /health", func(response http.ResponseWriter, _ *http.Request) {
+		if err := checkHealth(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	})
+	if config.EnableProfiling {
+		routes.HandleFunc("/debug/pprof/", pprof.Index)
+		routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	for pattern, handler := range config.Handlers {
+		routes.Handle(pattern, handler)
+	}
+	listener, err := net.Listen("tcp", config.Address)
+	if err != nil {
+		return nil, fmt.Errorf("metrics address: %w", err)
+	}
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("metrics server failed", "error", err)
+		}
+	}()
+	return func() { _ = server.Close() }, nil
+}

@@ -1,0 +1,164 @@
+// Package disk provides aligned direct I/O on the shared disk, its superblock and data checksums.
+//
+// No read or write passes through the page cache, so a read returns what any node last wrote.
+// Writes through a Device are not fenced: members of a volume write through package fence.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// BlockSize is the required alignment, in bytes, of every offset, length and buffer address.
+const BlockSize = 4096
+
+const openFlags = os.O_RDWR | unix.O_DIRECT | unix.O_DSYNC
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC32C of data.
+func Checksum(data []byte) uint32 {
+	return crc32.Checksum(data, castagnoliTable)
+}
+
+// AllocateAligned returns a zeroed buffer of length bytes whose address is a multiple of BlockSize.
+func AllocateAligned(length int) []byte {
+	buffer := make([]byte, length+BlockSize)
+	start := (BlockSize - getMisalignment(buffer)) % BlockSize
+	return buffer[start : start+length : start+length]
+}
+
+func getMisalignment(buffer []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % BlockSize) //nolint:gosec // The address is only inspected.
+}
+
+// Device is an open regular file or block device. Its methods are safe for concurrent use.
+type Device struct {
+	file          *os.File
+	path          string
+	isBlockDevice bool
+}
+
+// Open opens the regular file or block device at path for direct, synchronous I/O.
+func Open(path string) (*Device, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("open disk %q: %w", path, errors.Unwrap(err))
+	}
+	isBlockDevice := info.Mode().Type() == fs.ModeDevice
+	if !isBlockDevice && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("disk %q is neither a regular file nor a block device", path)
+	}
+	device := &Device{path: path, isBlockDevice: isBlockDevice}
+	if err := device.openFile(path); err != nil {
+		return nil, err
+	}
+	if err := device.checkSectorSize(); err != nil {
+		return nil, errors.Join(err, device.Close())
+	}
+	return device, nil
+}
+
+// Reopen returns a Device with its own open file description of the same disk, even if the path
+// has since been renamed or removed.
+func (d *Device) Reopen() (*Device, error) {
+	device := &Device{path: d.path, isBlockDevice: d.isBlockDevice}
+	if err := device.openFile(fmt.Sprintf("/proc/self/fd/%d", d.Descriptor())); err != nil {
+		return nil, err
+	}
+	return device, nil
+}
+
+func (d *Device) openFile(path string) error {
+	descriptor, err := unix.Open(path, openFlags|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("open disk %q: its file system does not support O_DIRECT: %w", d.path, err)
+	}
+	if err != nil {
+		return fmt.Errorf("open disk %q: %w", d.path, err)
+	}
+	// The file's name appears in I/O errors, so it is quoted.
+	d.file = os.NewFile(uintptr(descriptor), fmt.Sprintf("%q", d.path))
+	return nil
+}
+
+func (d *Device) checkSectorSize() error {
+	if !d.isBlockDevice {
+		return nil
+	}
+	sectorSize, err := unix.IoctlGetUint32(d.Descriptor(), unix.BLKSSZGET)
+	if err != nil {
+		return fmt.Errorf("get the sector size of disk %q: %w", d.path, err)
+	}
+	if sectorSize > BlockSize {
+		return fmt.Errorf("disk %q has %d-byte logical sectors; the maximum is %d", d.path, sectorSize, BlockSize)
+	}
+	return nil
+}
+
+// ReadAt fills buffer from offset, or returns an error. A read past the end of the disk wraps
+// io.ErrUnexpectedEOF.
+func (d *Device) ReadAt(buffer []byte, offset int64) error {
+	if err := checkAlignment(buffer, offset); err != nil {
+		return err
+	}
+	_, err := d.file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return fmt.Errorf("disk read of %d bytes at offset %d: %w", len(buffer), offset, err)
+	}
+	return nil
+}
+
+// WriteAt writes all of buffer at offset. The data is durable when it returns nil.
+func (d *Device) WriteAt(buffer []byte, offset int64) error {
+	if err := checkAlignment(buffer, offset); err != nil {
+		return err
+	}
+	if _, err := d.file.WriteAt(buffer, offset); err != nil {
+		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
+	}
+	return nil
+}
+
+func checkAlignment(buffer []byte, offset int64) error {
+	misalignment := 0
+	if len(buffer) > 0 {
+		misalignment = getMisalignment(buffer)
+	}
+	if offset%BlockSize != 0 || len(buffer)%BlockSize != 0 || misalignment != 0 {
+		return fmt.Errorf("disk I/O is not aligned to %d bytes: offset %d, length %d, buffer address remainder %d",
+			BlockSize, offset, len(buffer), misalignment)
+	}
+	return nil
+}
+
+// Size returns the current size of the disk in bytes.
+func (d *Device) Size() (int64, error) {
+	size, err := d.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, fmt.Errorf("get the disk size: %w", err)
+	}
+	return size, nil
+}
+
+// Path returns the path that was passed to Open.
+func (d *Device) Path() string { return d.path }
+
+// IsBlockDevice reports whether the disk is a block device rather than a regular file.
+func (d *Device) IsBlockDevice() bool { return d.isBlockDevice }
+
+// Descriptor returns the file descriptor, which is valid until Close.
+func (d *Device) Descriptor() int { return int(d.file.Fd()) }
+
+// Close closes the disk.
+func (d *Device) Close() error { return d.file.Close() }

@@ -1,0 +1,103 @@
+// Package fence cuts a member of a volume off from the shared disk.
+//
+// When Method.Fence returns nil, no write of the victim is in flight and none can reach the disk
+// later, at whichever instruction the victim was paused. No clock is involved. A fence does not
+// stop reads.
+//
+// The caller must:
+//   - send every write of a member through the Writer of its incarnation;
+//   - store Writer.Identity where other nodes find it before the first write;
+//   - pass every member that is not recorded as fenced to CheckPeer before the first write;
+//   - close a fenced Writer before it attaches again.
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// Values of Config.Method.
+const (
+	MethodFile        = "file"
+	MethodReservation = "reservation"
+	MethodAgent       = "agent"
+)
+
+var (
+	// ErrFenced means that a Writer has lost disk access for good.
+	ErrFenced = errors.New("disk access is fenced")
+	// ErrIdentityInUse means that fencing a peer would also cut off this node. The caller must wait
+	// until that peer is recorded as fenced before it calls Attach.
+	ErrIdentityInUse = errors.New("fence identity is in use")
+)
+
+// Config selects and configures a fence method.
+type Config struct {
+	// Method is one of the Method constants. If it is empty, New selects MethodAgent if Agent is set,
+	// MethodReservation for a block device, and MethodFile for a regular file.
+	Method string
+	// NodeName is the name by which the fence agent knows this node.
+	NodeName string
+	// Agent is the path or command name of a ClusterLabs fence agent.
+	Agent string
+	// AgentOptions are passed to every invocation of Agent.
+	AgentOptions map[string]string
+	// AgentTimeout limits one invocation of Agent. Zero selects DefaultAgentTimeout.
+	AgentTimeout time.Duration
+}
+
+// Method grants and revokes disk access. It is safe for concurrent use.
+type Method interface {
+	// Attach grants disk access to incarnation.
+	Attach(ctx context.Context, incarnation uint64) (Writer, error)
+	// CheckPeer returns nil if this node can fence peer and peer can fence this node. An error that
+	// does not wrap ErrIdentityInUse means that this node must not mount.
+	CheckPeer(peer Identity) error
+	// Fence revokes the disk access of victim and waits for its in-flight writes. It is idempotent,
+	// and needs no prior Attach. After an error the victim may still be able to write.
+	Fence(ctx context.Context, victim Identity) error
+	// Close releases the method's resources. It closes neither the device nor any Writer.
+	Close() error
+}
+
+// Writer is the disk access of one incarnation. It is safe for concurrent use.
+type Writer interface {
+	// Identity returns the argument with which Method.Fence revokes this Writer.
+	Identity() Identity
+	// Write durably writes segments consecutively from offset, each padded with zeros to a multiple
+	// of disk.BlockSize. After an error any part of the range may have been written. The error wraps
+	// ErrFenced if the method can tell that the Writer was fenced, and after Close.
+	Write(offset int64, segments [][]byte) error
+	// Close waits for in-flight writes and gives up disk access. It is idempotent.
+	Close() error
+}
+
+// New returns the fence method that config selects for device, which holds volume.
+func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
+	switch name := selectMethod(config, device); name {
+	case MethodFile:
+		return newFileMethod(device)
+	default:
+		return nil, fmt.Errorf("unknown fence method %q for volume %s: expected %q, %q or %q",
+			name, volume, MethodFile, MethodReservation, MethodAgent)
+	}
+}
+
+func selectMethod(config Config, device *disk.Device) string {
+	switch {
+	case config.Method != "":
+		return config.Method
+	case config.Agent != "":
+		return MethodAgent
+	case device.IsBlockDevice():
+		return MethodReservation
+	default:
+		return MethodFile
+	}
+}

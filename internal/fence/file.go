@@ -1,0 +1,183 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+const (
+	// exitPollInterval is the polling period while a process has closed its descriptors only in part.
+	exitPollInterval = 5 * time.Millisecond
+	// peerExitTimeout bounds that wait in CheckPeer, which has no context.
+	peerExitTimeout = 10 * time.Second
+)
+
+// fileMethod fences processes that share a regular file on one host.
+//
+// Every write takes its data from the writer's buffer file. The fencer opens that memfd through
+// /proc/PID/fd and truncates it, so a write that has not yet pinned its pages fails with EFAULT.
+// A write that has pinned them holds the disk file's inode lock until it completes, so the barrier,
+// which takes that lock exclusively, drains it.
+//
+// A writer also holds an open file description lock on one byte of the disk file. The kernel drops
+// it only after the description is closed and its last write has returned. The absence of that
+// lock, never the absence of a process or of its buffer file, is the proof that a writer has ended.
+//
+// Each step affects only the victim's own memfd and can be repeated, so concurrent, paused and late
+// fencers are harmless. A fileMethod is immutable.
+type fileMethod struct {
+	device *disk.Device
+	local  fileTarget
+}
+
+// fileTarget is the identity of a writer under the file method.
+type fileTarget struct {
+	Process  processIdentity  `json:"process"`
+	DiskFile diskFileIdentity `json:"disk_file"`
+	// BufferDescriptor is the descriptor number of the buffer file in Process.
+	BufferDescriptor int `json:"buffer_descriptor"`
+	// Token is random. It is the offset of the writer's lock and part of its buffer file's name.
+	Token int64 `json:"token"`
+}
+
+func (t fileTarget) String() string {
+	return fmt.Sprintf("file (pid %d on %q)", t.Process.PID, t.Process.Hostname)
+}
+
+func (t fileTarget) getBufferName() string { return fmt.Sprintf("leasefs-buffers-%016x", t.Token) }
+
+func (t fileTarget) getLockRange() *unix.Flock_t {
+	return &unix.Flock_t{Type: unix.F_WRLCK, Start: t.Token, Len: 1}
+}
+
+func newFileMethod(device *disk.Device) (Method, error) {
+	if err := checkBarrierSupport(device); err != nil {
+		return nil, err
+	}
+	process, err := identifyProcess()
+	if err != nil {
+		return nil, fmt.Errorf("the file fence cannot identify this process: %w", err)
+	}
+	diskFile, err := identifyDiskFile(device)
+	if err != nil {
+		return nil, err
+	}
+	return &fileMethod{device: device, local: fileTarget{Process: process, DiskFile: diskFile}}, nil
+}
+
+func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
+	target := m.local
+	target.Token = rand.Int64() //nolint:gosec // The token must be unique, not secret.
+	w, err := openWriter(m.device, target.getBufferName())
+	if err != nil {
+		return nil, err
+	}
+	target.BufferDescriptor = w.buffers.descriptor
+	if err := unix.FcntlFlock(uintptr(w.device.Descriptor()), unix.F_OFD_SETLK, target.getLockRange()); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock disk %q, which another program may have locked: %w", m.device.Path(), err), w.Close())
+	}
+	if w.identity, err = encodeIdentity(MethodFile, target); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+func (m *fileMethod) CheckPeer(peer Identity) error {
+	ctx, cancel := context.WithTimeout(context.Background(), peerExitTimeout)
+	defer cancel()
+	return m.applyToLiveWriter(ctx, peer, func(target fileTarget, _ string) error {
+		return target.Process.checkAccessTo(m.local.Process)
+	})
+}
+
+func (m *fileMethod) Fence(ctx context.Context, victim Identity) error {
+	return m.applyToLiveWriter(ctx, victim, func(_ fileTarget, bufferPath string) error {
+		if err := os.Truncate(bufferPath, 0); err != nil {
+			return fmt.Errorf("truncate the write buffers: %w", err)
+		}
+		return drainWrites(m.device)
+	})
+}
+
+func (m *fileMethod) Close() error { return nil }
+
+// applyToLiveWriter calls operation with a path to the buffer file of the writer with identity. It
+// returns nil without that call if the writer has provably ended.
+func (m *fileMethod) applyToLiveWriter(ctx context.Context, identity Identity, operation func(target fileTarget, bufferPath string) error) error {
+	target, err := decodeIdentity[fileTarget](MethodFile, identity)
+	if err != nil {
+		return err
+	}
+	for {
+		if ended, err := m.hasEnded(target); ended || err != nil {
+			return err
+		}
+		buffers, err := m.openPeerBuffers(target)
+		if err == nil {
+			return errors.Join(operation(target, getDescriptorPath(buffers)), unix.Close(buffers))
+		}
+		// An exiting process hides its descriptors (ENOENT, ESRCH or EACCES) before it drops its lock.
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, fs.ErrPermission) {
+			return fmt.Errorf("%s is alive and out of reach: %w", target, err)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s has the disk open, but its write buffers are inaccessible: %w", target, errors.Join(err, ctx.Err()))
+		case <-time.After(exitPollInterval):
+		}
+	}
+}
+
+// hasEnded reports whether target has closed the disk. It fails if target wrote to another file.
+func (m *fileMethod) hasEnded(target fileTarget) (bool, error) {
+	isSameBoot := target.Process.BootID == m.local.Process.BootID
+	if !m.local.DiskFile.matches(target.DiskFile, isSameBoot) {
+		// The disk file was copied or moved. That is harmless once its last user has exited.
+		if m.local.Process.sharesPIDNamespace(target.Process) && errors.Is(unix.Kill(target.Process.PID, 0), unix.ESRCH) {
+			return true, nil
+		}
+		return false, fmt.Errorf("%s uses another disk file than %q: the file fence needs all nodes on one host and one file",
+			target, m.device.Path())
+	}
+	if !isSameBoot {
+		// This kernel has the file's local file system mounted, so the target's kernel no longer runs.
+		return true, nil
+	}
+	lock := target.getLockRange()
+	if err := unix.FcntlFlock(uintptr(m.device.Descriptor()), unix.F_OFD_GETLK, lock); err != nil {
+		return false, fmt.Errorf("test the lock of %s: %w", target, err)
+	}
+	return lock.Type == unix.F_UNLCK, nil
+}
+
+// openPeerBuffers returns an O_PATH descriptor of the buffer file of target. The PID and the
+// descriptor number may have been reused, so it verifies the name of the file that it holds.
+func (m *fileMethod) openPeerBuffers(target fileTarget) (int, error) {
+	if err := m.local.Process.checkAccessTo(target.Process); err != nil {
+		return 0, err
+	}
+	path := fmt.Sprintf("/proc/%d/fd/%d", target.Process.PID, target.BufferDescriptor)
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", path, err)
+	}
+	name, err := os.Readlink(getDescriptorPath(descriptor))
+	if err == nil && name != "/memfd:"+target.getBufferName()+" (deleted)" {
+		err = fmt.Errorf("%s refers to %q: %w", path, name, fs.ErrNotExist)
+	}
+	if err != nil {
+		return 0, errors.Join(err, unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+func getDescriptorPath(descriptor int) string { return fmt.Sprintf("/proc/self/fd/%d", descriptor) }

@@ -1,0 +1,118 @@
+package fence
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// writer is the Writer of every method. It copies segments into an aligned buffer and writes that
+// through its own open file description.
+//
+// Write holds mutex shared from its check of closed until its last system call returns, and Close
+// takes it exclusively, so release runs only when no write is in flight or can start.
+type writer struct {
+	device   *disk.Device
+	buffers  *bufferFile
+	identity Identity
+	// release undoes the method's part of Attach. It may be nil.
+	release func() error
+
+	mutex  sync.RWMutex
+	closed bool
+}
+
+// openWriter returns a writer without an identity, whose memfd is named bufferName.
+func openWriter(device *disk.Device, bufferName string) (*writer, error) {
+	ownDevice, err := device.Reopen()
+	if err != nil {
+		return nil, err
+	}
+	buffers, err := createBufferFile(bufferName)
+	if err != nil {
+		return nil, errors.Join(err, ownDevice.Close())
+	}
+	return &writer{device: ownDevice, buffers: buffers}, nil
+}
+
+func (w *writer) Identity() Identity { return w.identity }
+
+func (w *writer) Write(offset int64, segments [][]byte) error {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if w.closed {
+		return fmt.Errorf("%w: the writer is closed", ErrFenced)
+	}
+	length := 0
+	for _, segment := range segments {
+		length += roundUpToBlock(len(segment))
+	}
+	pool := w.buffers.selectPool(length)
+	buffer := pool.acquire()
+	defer pool.release(buffer)
+
+	err := w.copyAndWrite(buffer, offset, segments)
+	// The block layer reports a reservation conflict as EBADE.
+	if err != nil && (errors.Is(err, unix.EBADE) || w.buffers.isTruncated()) {
+		return fmt.Errorf("%w: %w", ErrFenced, err)
+	}
+	return err
+}
+
+// copyAndWrite issues one disk write each time that buffer is full, and one for the remainder.
+func (w *writer) copyAndWrite(buffer []byte, offset int64, segments [][]byte) error {
+	filled := 0
+	for _, segment := range segments {
+		for len(segment) > 0 {
+			if filled == len(buffer) {
+				if err := w.device.WriteAt(buffer, offset); err != nil {
+					return err
+				}
+				offset, filled = offset+int64(filled), 0
+			}
+			length := min(len(segment), len(buffer)-filled)
+			end := filled + roundUpToBlock(length)
+			if err := copyPadded(buffer[filled:end], segment[:length]); err != nil {
+				return err
+			}
+			segment, filled = segment[length:], end
+		}
+	}
+	return w.device.WriteAt(buffer[:filled], offset)
+}
+
+// copyPadded copies source to destination and zeroes the rest of destination. It converts the
+// SIGBUS from a truncated buffer file into an error.
+func copyPadded(destination, source []byte) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("copy to the write buffer: %w", unix.EFAULT)
+		}
+	}()
+	clear(destination[copy(destination, source):])
+	return nil
+}
+
+func roundUpToBlock(length int) int {
+	return (length + disk.BlockSize - 1) / disk.BlockSize * disk.BlockSize
+}
+
+func (w *writer) Close() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.closed {
+		return nil
+	}
+	w.closed = true
+	var releaseErr error
+	if w.release != nil {
+		releaseErr = w.release()
+	}
+	return errors.Join(releaseErr, w.device.Close(), w.buffers.close())
+}

@@ -164,3 +164,9 @@ func (s *sizeValue) String() string {
 }
 
 func (s *sizeValue) Type() string { return "size" }
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

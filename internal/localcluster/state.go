@@ -1,7 +1,7 @@
 // Package localcluster runs the replicas and nodes of one volume as processes on this machine.
 //
 // A cluster is a directory. Its cluster.json records the settings and the processes, and is replaced
-// atomically after each change. Up and Down serialize on a lock file in the directory.
+// atomically after each change. Up and Down serialize on an flock of the directory.
 package localcluster
 
 import (
@@ -11,12 +11,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/google/renameio/v2"
 )
 
 // VolumeName is the name of a local cluster's volume in its key store.
 const VolumeName = "default"
 
-const stateFileName = "cluster.json"
+const (
+	stateFileName      = "cluster.json"
+	diskFileName       = "disk"
+	storeDirectoryName = "store"
+	mountDirectoryName = "mnt"
+	logDirectoryName   = "log"
+)
 
 // ErrNoCluster reports a directory without a cluster.json.
 var ErrNoCluster = errors.New("no local cluster")
@@ -27,17 +37,16 @@ type State struct {
 	Endpoints []string  `json:"endpoints"`
 	Replicas  []Replica `json:"replicas"`
 	Nodes     []Node    `json:"nodes"`
+	Settings  Settings  `json:"settings"`
+	// FormatPending is true until the first format succeeds. No node has run before that.
+	FormatPending bool `json:"format_pending,omitempty"`
 }
 
-// Process identifies a daemon. PID is 0 after Down.
-type Process struct {
-	PID int `json:"pid"`
-}
-
-// Replica is one member of the key store.
+// Replica is one member of the key store. Its client address is the entry of State.Endpoints with the same index.
 type Replica struct {
 	Process
 	DataDirectory string `json:"data_dir"`
+	PeerAddress   string `json:"peer"`
 }
 
 // Node is one mount of the volume.
@@ -59,7 +68,62 @@ func ReadState(directory string) (*State, error) {
 	if err := json.Unmarshal(content, state); err != nil {
 		return nil, fmt.Errorf("parse %q: %w", path, err)
 	}
+	if len(state.Replicas) == 0 || len(state.Replicas) != len(state.Endpoints) {
+		return nil, fmt.Errorf("%q lists %d replicas and %d endpoints, expected the same positive count", path, len(state.Replicas), len(state.Endpoints))
+	}
 	return state, nil
+}
+
+// write replaces the cluster.json in directory atomically.
+func (s *State) write(directory string) error {
+	content, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, stateFileName), append(content, '\n'), 0o600, renameio.WithTempDir(directory))
+}
+
+// setPaths derives all paths from directory, so that a stopped cluster can be moved or copied.
+func (s *State) setPaths(directory string) {
+	s.Disk = filepath.Join(directory, diskFileName)
+	for index := range s.Replicas {
+		replica := &s.Replicas[index]
+		replica.Name = "replica" + strconv.Itoa(index)
+		replica.DataDirectory = filepath.Join(directory, storeDirectoryName, strconv.Itoa(index))
+	}
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		node.Name = "node" + strconv.Itoa(index)
+		node.Mount = filepath.Join(directory, mountDirectoryName, strconv.Itoa(index))
+	}
+	for _, process := range s.listProcesses() {
+		process.Log = filepath.Join(directory, logDirectoryName, process.Name+".log")
+	}
+}
+
+func (s *State) listReplicaProcesses() []*Process {
+	processes := make([]*Process, len(s.Replicas))
+	for index := range s.Replicas {
+		processes[index] = &s.Replicas[index].Process
+	}
+	return processes
+}
+
+func (s *State) listNodeProcesses() []*Process {
+	processes := make([]*Process, len(s.Nodes))
+	for index := range s.Nodes {
+		processes[index] = &s.Nodes[index].Process
+	}
+	return processes
+}
+
+func (s *State) listProcesses() []*Process {
+	return append(s.listReplicaProcesses(), s.listNodeProcesses()...)
+}
+
+// IsRunning reports whether any process of the cluster exists.
+func (s *State) IsRunning() bool {
+	return slices.ContainsFunc(s.listProcesses(), (*Process).IsAlive)
 }
 
 // ListMounts returns the mount point of each node.

@@ -1,0 +1,300 @@
+package localcluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/monitoring"
+	"github.com/leasefs/leasefs/internal/mountpoint"
+)
+
+const startTimeout = 2 * time.Minute
+
+// Options are the arguments of Up.
+type Options struct {
+	Directory string
+	// Settings apply only if Directory holds no cluster yet.
+	Settings Settings
+	// Executable is the leasefs binary that the processes run.
+	Executable string
+	// CommonArguments are passed to every process.
+	CommonArguments []string
+}
+
+// launcher is one run of Up.
+type launcher struct {
+	Options
+	state     *State
+	addresses AddressAllocator
+}
+
+// daemon is a process together with the means to start it and to tell when it serves.
+type daemon struct {
+	*Process
+	prepareCommand func() (*exec.Cmd, error)
+	probe          func(context.Context) error
+	startedHere    bool
+	lastProbeError error
+}
+
+// Up creates the cluster if necessary, starts its missing processes and returns when all serve, except for
+// those that are stopped by a signal. If it fails on a cluster that was down, it leaves the cluster down.
+func Up(ctx context.Context, options Options) (*State, error) {
+	if _, err := ReadState(options.Directory); errors.Is(err, ErrNoCluster) {
+		if err := options.Settings.validate(); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+		return nil, err
+	}
+	directory, unlock, err := lockDirectory(ctx, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	options.Directory = directory
+	l := &launcher{Options: options}
+	if err := l.loadState(); err != nil {
+		return nil, err
+	}
+	wasRunning := l.state.IsRunning()
+	if err := l.startCluster(ctx); err != nil {
+		if !wasRunning {
+			err = errors.Join(err, stopCluster(directory, l.state, DefaultShutdownTimeout))
+		}
+		return nil, err
+	}
+	return l.state, nil
+}
+
+func (l *launcher) loadState() error {
+	var err error
+	l.state, err = readOwnState(l.Directory)
+	// A cluster whose creation failed holds no data, so the current settings replace its own.
+	if errors.Is(err, ErrNoCluster) || err == nil && l.state.FormatPending && !l.state.IsRunning() {
+		return l.createState()
+	} else if err != nil {
+		return err
+	}
+	for index, replica := range l.state.Replicas {
+		l.addresses.reserve(l.state.Endpoints[index])
+		l.addresses.reserve(replica.PeerAddress)
+	}
+	for _, process := range l.state.listProcesses() {
+		l.addresses.reserve(process.MetricsAddress)
+	}
+	return nil
+}
+
+func (l *launcher) createState() error {
+	settings := l.Settings
+	if err := settings.validate(); err != nil {
+		return err
+	}
+	for _, name := range []string{diskFileName, storeDirectoryName} {
+		path := filepath.Join(l.Directory, name)
+		if l.state != nil {
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
+		} else if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%q exists but %s does not: restore that file, or use another --dir", path, stateFileName)
+		}
+	}
+	if settings.StoreOnly {
+		settings.NodeCount = 0
+	}
+	l.state = &State{
+		Endpoints:     make([]string, settings.ReplicaCount),
+		Replicas:      make([]Replica, settings.ReplicaCount),
+		Nodes:         make([]Node, settings.NodeCount),
+		Settings:      settings,
+		FormatPending: !settings.StoreOnly,
+	}
+	l.state.setPaths(l.Directory)
+	for index := range l.state.Replicas {
+		for _, address := range []*string{&l.state.Endpoints[index], &l.state.Replicas[index].PeerAddress} {
+			var err error
+			if *address, err = l.addresses.Allocate(); err != nil {
+				return err
+			}
+		}
+	}
+	return l.state.write(l.Directory)
+}
+
+func (l *launcher) startCluster(ctx context.Context) error {
+	for name, mode := range map[string]fs.FileMode{storeDirectoryName: 0o700, logDirectoryName: 0o700, mountDirectoryName: 0o755} {
+		if err := os.MkdirAll(filepath.Join(l.Directory, name), mode); err != nil {
+			return err
+		}
+	}
+	if err := l.startDaemons(ctx, l.listReplicaDaemons()); err != nil {
+		return err
+	}
+	if l.state.FormatPending {
+		if err := l.formatVolume(); err != nil {
+			return err
+		}
+	}
+	return l.startDaemons(ctx, l.listNodeDaemons())
+}
+
+func (l *launcher) formatVolume() error {
+	if err := os.RemoveAll(l.state.Disk); err != nil {
+		return err
+	}
+	settings := l.state.Settings
+	if settings.Preallocate {
+		slog.Info("writing the whole disk file", "size", humanize.IBytes(uint64(settings.DiskSize)))
+	}
+	if err := disk.CreateFile(l.state.Disk, settings.DiskSize-settings.DiskSize%disk.BlockSize, settings.Preallocate); err != nil {
+		return err
+	}
+	// --force replaces the volume record of an earlier, interrupted attempt.
+	if output, err := l.buildCommand(append([]string{"format", "--force"}, l.listVolumeArguments()...)).CombinedOutput(); err != nil {
+		return fmt.Errorf("format the volume: %w: %s", err, bytes.TrimSpace(output))
+	}
+	l.state.FormatPending = false
+	return l.state.write(l.Directory)
+}
+
+// startDaemons starts each missing daemon once, and waits until all serve. A daemon from an earlier run may
+// be dying from a recent SIGKILL, so it counts as present only after it answers a probe.
+func (l *launcher) startDaemons(ctx context.Context, pending []*daemon) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	err := pollUntil(ctx, func() (bool, error) {
+		if err := l.startMissingDaemons(pending); err != nil {
+			return false, err
+		}
+		for len(pending) > 0 {
+			first := pending[0]
+			if first.IsStopped() {
+				slog.Warn("not waiting for a stopped process", "name", first.Name, "pid", first.PID)
+			} else if first.lastProbeError = first.probe(ctx); first.lastProbeError != nil {
+				return false, nil
+			}
+			pending = pending[1:]
+		}
+		return true, nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%s does not serve after %s: %w; its log is %q", pending[0].Name, startTimeout, pending[0].lastProbeError, pending[0].Log)
+	}
+	return err
+}
+
+func (l *launcher) startMissingDaemons(daemons []*daemon) (err error) {
+	changed := false
+	defer func() {
+		if changed {
+			err = errors.Join(err, l.state.write(l.Directory))
+		}
+	}()
+	for _, daemon := range daemons {
+		if daemon.IsAlive() {
+			continue
+		}
+		if daemon.startedHere {
+			return fmt.Errorf("%s exited during start-up; its log %q ends with:\n%s", daemon.Name, daemon.Log, daemon.ReadLogTail(5))
+		}
+		changed, daemon.startedHere = true, true
+		if checkAddressFree(daemon.MetricsAddress) != nil {
+			if daemon.MetricsAddress, err = l.addresses.Allocate(); err != nil {
+				return err
+			}
+		}
+		command, err := daemon.prepareCommand()
+		if err != nil {
+			return err
+		}
+		command.Args = append(command.Args, "--metrics-listen", daemon.MetricsAddress)
+		if err := daemon.Start(command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *launcher) listReplicaDaemons() []*daemon {
+	var members []string
+	for _, replica := range l.state.Replicas {
+		members = append(members, replica.Name+"="+replica.PeerAddress)
+	}
+	var daemons []*daemon
+	for index := range l.state.Replicas {
+		replica, endpoint := &l.state.Replicas[index], l.state.Endpoints[index]
+		arguments := []string{"etcd"}
+		if l.state.Settings.Store == StoreBuiltin {
+			arguments = []string{"store", "serve", "--max-txn-rate", strconv.Itoa(l.state.Settings.MaxTxnRate)}
+		}
+		arguments = append(arguments, "--data-dir", replica.DataDirectory, "--name", replica.Name, "--listen-client", endpoint,
+			"--listen-peer", replica.PeerAddress, "--initial-cluster", strings.Join(members, ","))
+		daemons = append(daemons, &daemon{
+			Process:        &replica.Process,
+			prepareCommand: func() (*exec.Cmd, error) { return l.buildCommand(arguments), nil },
+			probe:          func(ctx context.Context) error { return probeReplica(ctx, endpoint) },
+		})
+	}
+	return daemons
+}
+
+func (l *launcher) listNodeDaemons() []*daemon {
+	var daemons []*daemon
+	for index := range l.state.Nodes {
+		node := &l.state.Nodes[index]
+		daemons = append(daemons, &daemon{
+			Process:        &node.Process,
+			prepareCommand: func() (*exec.Cmd, error) { return l.prepareNodeCommand(node) },
+			probe: func(ctx context.Context) error {
+				_, err := monitoring.Fetch(ctx, node.MetricsAddress, "/health")
+				return err
+			},
+		})
+	}
+	return daemons
+}
+
+// prepareNodeCommand clears the mount point of a dead node and returns the command that mounts it again.
+func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
+	if err := mountpoint.DetachUnder(node.Mount); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(node.Mount, 0o755); err != nil {
+		return nil, err
+	}
+	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name}, l.listVolumeArguments()...)
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--allow-other")
+	}
+	command := l.buildCommand(arguments)
+	// Nodes that each assume all cores spend their CPU time in the Go scheduler's spinning threads.
+	if os.Getenv("GOMAXPROCS") == "" {
+		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/len(l.state.Nodes))))
+	}
+	return command, nil
+}
+
+func (l *launcher) listVolumeArguments() []string {
+	return []string{"--endpoints", strings.Join(l.state.Endpoints, ","), "--volume", VolumeName, "--disk", l.state.Disk}
+}
+
+func (l *launcher) buildCommand(arguments []string) *exec.Cmd {
+	return exec.Command(l.Executable, append(arguments, l.CommonArguments...)...)
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+func connectToStore(t *testing.T, tlsConfig *tls.Config, endpoints ...string) (context.Context, *clientv3.Client) {
+	t.Helper()
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(func() {
+		cancel()
+		client.Close()
+	})
+	return ctx, client
+}
+
+func TestUpRestartsOnlyMissingReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{StoreOnly: true, Replicas: 5})
+	before := cluster.GetState()
+	ctx, client := connectToStore(t, nil, before.Endpoints...)
+	_, err := client.Put(ctx, "key", "value")
+	require.NoError(t, err)
+
+	cluster.GetReplica(1).Kill()
+	cluster.GetReplica(2).Pause()
+	cluster.Up()
+	after := cluster.GetState()
+	require.Equal(t, before.Endpoints, after.Endpoints)
+	for index, replica := range after.Replicas {
+		require.True(t, replica.IsAlive())
+		require.Equal(t, index == 1, replica.PID != before.Replicas[index].PID, "replica %d", index)
+	}
+
+	cluster.Down()
+	require.False(t, after.IsRunning())
+	cluster.Up()
+	response, err := client.Get(ctx, "key")
+	require.NoError(t, err)
+	require.Equal(t, "value", string(response.Kvs[0].Value))
+}
+
+func TestReusedPIDIsNeitherSignaledNorTakenForAReplica(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{StoreOnly: true, Replicas: 1})
+	// The start time in /proc has a resolution of 10 ms, and the replica is older than that.
+	unrelated := exec.Command("sleep", "600")
+	require.NoError(t, unrelated.Start())
+	defer func() { _ = unrelated.Process.Kill() }()
+	recordUnrelatedPID := func() {
+		cluster.GetReplica(0).Kill()
+		state := cluster.GetState()
+		state.Replicas[0].PID = unrelated.Process.Pid
+		content, err := json.Marshal(state)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(cluster.Directory, "cluster.json"), content, 0o600))
+	}
+
+	recordUnrelatedPID()
+	cluster.Up()
+	require.NotEqual(t, unrelated.Process.Pid, cluster.GetReplica(0).PID)
+	recordUnrelatedPID()
+	cluster.Down()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", unrelated.Process.Pid))
+	require.NoError(t, err)
+	require.Contains(t, string(status), "State:\tS")
+}

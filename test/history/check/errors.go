@@ -1,0 +1,62 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/leasefs/leasefs/test/history"
+)
+
+// FullVolume is the Action of the only fault that may cause ENOSPC.
+const FullVolume history.Action = "full_volume"
+
+// recoveryTimeout is the time after the end of a fault in which calls may still fail: the lease
+// can expire that late, and the node then has to be fenced and to join again.
+const recoveryTimeout = 15 * time.Second
+
+// faultErrors are the errors that a fault may cause. The kernel returns ENOTCONN and ECONNABORTED
+// when the daemon is dead.
+var faultErrors = []string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}
+
+// checkErrors reports each kind of failure that no fault explains, with its first occurrences.
+func checkErrors(operations []operation, options Options) []Violation {
+	const evidenceLimit = 3
+	faults := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return o.Workload != history.Faults })
+	failures := map[string][]operation{}
+	for _, o := range operations {
+		if !o.HasFailed() || o.Workload == history.Faults {
+			continue
+		}
+		if reason := explainFailure(o, faults, options); reason != "" {
+			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
+			failures[message] = append(failures[message], o)
+		}
+	}
+	var violations []Violation
+	for _, message := range slices.Sorted(maps.Keys(failures)) {
+		evidence := failures[message]
+		violations = append(violations, Violation{fmt.Sprintf("%s (count %d)", message, len(evidence)), evidence[:min(len(evidence), evidenceLimit)]})
+	}
+	return violations
+}
+
+// explainFailure returns why the failure is a violation, or "" if a fault may have caused it.
+func explainFailure(failure operation, faults []operation, options Options) string {
+	switch {
+	case failure.IsAudit:
+		return "in the audit"
+	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || slices.Contains(faultErrors, failure.Error)):
+		return ""
+	case !slices.Contains(faultErrors, failure.Error):
+		return "although no fault may cause that error"
+	case slices.ContainsFunc(faults, func(fault operation) bool {
+		return (fault.Node == history.AllNodes || fault.Node == failure.Node) &&
+			(failure.Error != "ENOSPC" || fault.Action == FullVolume) &&
+			fault.Call <= failure.Return && failure.GetStart() <= fault.Return+int64(recoveryTimeout)
+	}):
+		return ""
+	}
+	return "although no such fault affected the node"
+}

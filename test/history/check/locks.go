@@ -1,0 +1,53 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasefs/leasefs/test/history"
+)
+
+// section is a critical section. Its client provably held the lock from the return of lock to
+// the call of lastUse, since a descriptor that has lost its lock must fail.
+type section struct {
+	lock, lastUse operation
+}
+
+// checkLocks checks that conflicting critical sections do not overlap, and that each one reads
+// the value that the one before it wrote.
+func checkLocks(operations []operation) *Violation {
+	lastUses := map[uint64]operation{}
+	for _, use := range selectSuccesses(operations, history.Read, history.Write) {
+		lastUses[use.Section] = use
+	}
+	var sections []section
+	for _, lock := range selectSuccesses(operations, history.LockShared, history.LockExclusive) {
+		if use, isUsed := lastUses[lock.Section]; isUsed && lock.Return < use.Call {
+			sections = append(sections, section{lock, use})
+		}
+	}
+	slices.SortFunc(sections, func(a, b section) int { return cmp.Compare(a.lock.Return, b.lock.Return) })
+	for index, first := range sections {
+		for _, second := range sections[index+1:] {
+			if second.lock.Return >= first.lastUse.Call {
+				break
+			}
+			if first.lock.Action == history.LockExclusive || second.lock.Action == history.LockExclusive {
+				return newViolation("two clients held conflicting locks", first.lock, second.lock, first.lastUse, second.lastUse)
+			}
+		}
+	}
+
+	// A publication that fails during the unlock may be reported only by the close.
+	closeErrors := map[uint64]string{}
+	for _, o := range selectOperations(operations, history.Close) {
+		closeErrors[o.Section] = o.Error
+	}
+	operations = slices.Clone(operations)
+	for index, o := range operations {
+		if o.Action == history.Write {
+			operations[index].Error = cmp.Or(o.Error, closeErrors[o.Section])
+		}
+	}
+	return checkRegister(operations)
+}

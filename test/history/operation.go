@@ -1,0 +1,163 @@
+// Package history defines the record of what clients sent to a file system and what they got
+// back, and reads and writes that record. Package workload produces histories, and package check
+// compares them with the promises. None of the three imports the file system.
+package history
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+)
+
+// Workload names a family of operations that has its own checker.
+type Workload string
+
+// The workloads. docs/testing.md describes each.
+const (
+	Names     Workload = "names"
+	Tree      Workload = "tree"
+	Registers Workload = "registers"
+	Versions  Workload = "versions"
+	Publish   Workload = "publish"
+	Durable   Workload = "durable"
+	Appends   Workload = "appends"
+	Locks     Workload = "locks"
+	// Faults holds the injected faults: Action is the kind, and Node the target or AllNodes.
+	Faults Workload = "faults"
+)
+
+// Workloads lists every workload that clients run.
+var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks}
+
+// Action names one system call, or a short fixed sequence of them.
+type Action string
+
+// The actions.
+const (
+	Create          Action = "create"
+	CreateExclusive Action = "create_exclusive"
+	CreateChild     Action = "create_child"
+	UnlinkChild     Action = "unlink_child"
+	Mkdir           Action = "mkdir"
+	Rmdir           Action = "rmdir"
+	Unlink          Action = "unlink"
+	Link            Action = "link"
+	Rename          Action = "rename"
+	RenameNoReplace Action = "rename_noreplace"
+	RenameExchange  Action = "rename_exchange"
+	Stat            Action = "stat"
+	List            Action = "list"
+	Open            Action = "open"
+	Close           Action = "close"
+	Read            Action = "read"
+	ReadReplaced    Action = "read_replaced"
+	Write           Action = "write"
+	WriteTemporary  Action = "write_temporary"
+	Truncate        Action = "truncate"
+	Commit          Action = "commit"
+	LockShared      Action = "lock_shared"
+	LockExclusive   Action = "lock_exclusive"
+)
+
+const (
+	// AllNodes is the Node of a fault that can affect every node.
+	AllNodes = -1
+	// Never is the Return of a call that did not return.
+	Never = int64(math.MaxInt64 / 2)
+	// NoReturn is the Error of a call that did not return.
+	NoReturn = "no return"
+)
+
+// Operation is one call and its result. Times are in nanoseconds of the recorder's Clock.
+type Operation struct {
+	// ID increases with each call of one recorder.
+	ID       uint64   `json:"id"`
+	Node     int      `json:"node"`
+	Workload Workload `json:"workload"`
+	// Object names the unit that is checked independently of all others.
+	Object string `json:"object,omitempty"`
+	Action Action `json:"action"`
+	Call   int64  `json:"call"`
+	Return int64  `json:"return"`
+	// OpenedAt is the time at which the descriptor was opened, if that was before Call.
+	OpenedAt int64 `json:"opened_at,omitempty"`
+	// IsAudit marks the final reads, which start after all clients and faults have ended.
+	IsAudit bool `json:"audit,omitempty"`
+
+	Name   string `json:"name,omitempty"`
+	Target string `json:"target,omitempty"`
+	Stamp  uint64 `json:"stamp,omitempty"`
+	Offset int64  `json:"offset,omitempty"`
+	Length int64  `json:"length,omitempty"`
+	// Section identifies the critical section, for the operations of Locks.
+	Section uint64 `json:"section,omitempty"`
+
+	Inode       uint64  `json:"inode,omitempty"`
+	IsDirectory bool    `json:"directory,omitempty"`
+	Size        int64   `json:"size,omitempty"`
+	Runs        []Run   `json:"runs,omitempty"`
+	Entries     []Entry `json:"entries,omitempty"`
+	// IsPaged marks a listing that took several getdents calls, and so is not one snapshot.
+	IsPaged bool `json:"paged,omitempty"`
+
+	// Answer is an errno that states a fact, such as ENOENT. The call had no effect.
+	Answer string `json:"answer,omitempty"`
+	// Error is any other failure. The call may or may not take effect, at any later time.
+	Error string `json:"error,omitempty"`
+}
+
+// Entry is one line of a directory listing.
+type Entry struct {
+	Name        string `json:"name"`
+	Inode       uint64 `json:"inode"`
+	IsDirectory bool   `json:"directory,omitempty"`
+}
+
+// HasFailed reports whether the outcome of the operation is unknown.
+func (o Operation) HasFailed() bool { return o.Error != "" }
+
+// GetStart returns the earliest time at which a fault can have affected the operation.
+func (o Operation) GetStart() int64 {
+	if o.OpenedAt != 0 {
+		return o.OpenedAt
+	}
+	return o.Call
+}
+
+// String formats the operation on one line, without its zero fields.
+func (o Operation) String() string {
+	var line strings.Builder
+	end := "never"
+	if o.Return < Never {
+		end = fmt.Sprintf("%.6f", time.Duration(o.Return).Seconds())
+	}
+	fmt.Fprintf(&line, "[%.6f, %s] node %d %s %s", time.Duration(o.Call).Seconds(), end, o.Node, o.Object, o.Action)
+	appendField(&line, " %q", o.Name)
+	appendField(&line, " target=%q", o.Target)
+	appendField(&line, " section=%#x", o.Section)
+	appendField(&line, " stamp=%#x", o.Stamp)
+	appendField(&line, " offset=%d", o.Offset)
+	appendField(&line, " length=%d", o.Length)
+	appendField(&line, " inode=%d", o.Inode)
+	appendField(&line, " directory=%t", o.IsDirectory)
+	appendField(&line, " size=%d", o.Size)
+	if o.Runs != nil {
+		fmt.Fprintf(&line, " runs=%s", FormatRuns(o.Runs))
+	}
+	if o.Action == List {
+		fmt.Fprintf(&line, " entries=%#v", o.Entries[:min(len(o.Entries), 8)])
+	}
+	appendField(&line, " opened_at=%.6f", time.Duration(o.OpenedAt).Seconds())
+	appendField(&line, " audit=%t", o.IsAudit)
+	appendField(&line, " answer=%s", o.Answer)
+	appendField(&line, " error=%q", o.Error)
+	return strings.ReplaceAll(line.String(), "history.Entry", "")
+}
+
+func appendField[T comparable](line *strings.Builder, format string, value T) {
+	var zero T
+	if value != zero {
+		fmt.Fprintf(line, format, value)
+	}
+}

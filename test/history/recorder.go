@@ -1,0 +1,71 @@
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Recorder writes operations to a file, one JSON object per line. It writes each operation before
+// the call and again after it, without buffering, so the record of a killed or blocked process
+// still shows the calls in flight.
+//
+// It is safe for concurrent use. The mutex is never held during a recorded call.
+type Recorder struct {
+	Clock Clock
+
+	mutex    sync.Mutex
+	file     *os.File
+	lastID   uint64
+	writeErr error
+}
+
+// NewRecorder creates the record at path, which must not exist.
+func NewRecorder(path string, clock Clock) (*Recorder, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &Recorder{Clock: clock, file: file}, nil
+}
+
+// Record runs call, which fills in the results of operation, and returns the completed operation.
+// An error from call is recorded as an unknown outcome.
+func (r *Recorder) Record(operation Operation, call func(*Operation) error) Operation {
+	r.mutex.Lock()
+	r.lastID++
+	operation.ID = r.lastID
+	r.mutex.Unlock()
+
+	operation.Call, operation.Return, operation.Error = r.Clock(), Never, NoReturn
+	r.writeLine(operation)
+	operation.Call, operation.Error = r.Clock(), ""
+	err := call(&operation)
+	operation.Return = r.Clock()
+	var errno unix.Errno
+	if errors.As(err, &errno) {
+		operation.Error = unix.ErrnoName(errno)
+	} else if err != nil {
+		operation.Error = err.Error()
+	}
+	r.writeLine(operation)
+	return operation
+}
+
+func (r *Recorder) writeLine(operation Operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.writeErr == nil {
+		r.writeErr = json.NewEncoder(r.file).Encode(operation)
+	}
+}
+
+// Close closes the record, and returns the first error in writing it.
+func (r *Recorder) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Join(r.writeErr, r.file.Close())
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// blockSize is the unit of content generation and the largest read or write call.
+	blockSize = 1 << 20
+	// windowCount is the number of distinct blocks, so the wrong block passes with probability 2^-23.
+	windowCount = 1 << 23
+)
+
+// errWrongAnswer marks an incorrect result, as opposed to a failed call.
+var errWrongAnswer = errors.New("wrong answer")
+
+func newWrongAnswer(path cPath, format string, values ...any) error {
+	return fmt.Errorf("%w: %q: %s", errWrongAnswer, path.String(), fmt.Sprintf(format, values...))
+}
+
+// requireExistence reclassifies ENOENT for a name that is known to exist.
+func requireExistence(err error) error {
+	if errors.Is(err, unix.ENOENT) && !errors.Is(err, errWrongAnswer) {
+		return fmt.Errorf("%w: %w", errWrongAnswer, err)
+	}
+	return err
+}
+
+// mixKey hashes two values into one with the SplitMix64 finalizer.
+func mixKey(first, second uint64) uint64 {
+	value := (first*0xd1342543de82ef95 ^ second) + 0x9e3779b97f4a7c15
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// content defines an unbounded, incompressible byte sequence for each 64-bit key. Each block of a
+// sequence is a window into one seeded random pool, so neither writing nor verifying generates or
+// copies data. It is safe for concurrent use: pool is immutable.
+type content struct {
+	pool []byte
+
+	mutex   sync.Mutex
+	buffers [][]byte // Idle read buffers; a stack, so that few are in use and those stay cached.
+}
+
+func newContent(seed uint64) *content {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	pool := make([]byte, windowCount+blockSize)
+	_, _ = rand.NewChaCha8(key).Read(pool) // Documented never to fail.
+	return &content{pool: pool}
+}
+
+// getBytes returns up to length bytes of sequence key at offset, stopping at a block boundary.
+func (c *content) getBytes(key uint64, offset, length int64) []byte {
+	window := c.pool[mixKey(key, uint64(offset/blockSize))%windowCount:][offset%blockSize : blockSize]
+	return window[:min(length, int64(len(window)))]
+}
+
+func (c *content) acquireBuffer() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.buffers) == 0 {
+		return make([]byte, blockSize)
+	}
+	buffer := c.buffers[len(c.buffers)-1]
+	c.buffers = c.buffers[:len(c.buffers)-1]
+	return buffer
+}
+
+func (c *content) releaseBuffer(buffer []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffers = append(c.buffers, buffer)
+}
+
+// verifyBytes compares data, read from path at offset, with sequence key.
+func (c *content) verifyBytes(path cPath, key uint64, offset int64, data []byte) error {
+	for len(data) > 0 {
+		expected := c.getBytes(key, offset, int64(len(data)))
+		if !bytes.Equal(expected, data[:len(expected)]) {
+			index := 0
+			for expected[index] == data[index] {
+				index++
+			}
+			return newWrongAnswer(path, "byte at offset %d is %#02x, expected %#02x",
+				offset+int64(index), data[index], expected[index])
+		}
+		data, offset = data[len(expected):], offset+int64(len(expected))
+	}
+	return nil
+}
+
+// createFile creates path exclusively with the first size bytes of sequence key.
+func (c *content) createFile(path cPath, key uint64, size int64, fsync bool) error {
+	return withFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(output file) error {
+		for offset := int64(0); offset < size; offset += blockSize {
+			if err := output.write(c.getBytes(key, offset, size-offset)); err != nil {
+				return err
+			}
+		}
+		if fsync {
+			return output.sync()
+		}
+		return nil
+	})
+}
+
+// verifyFile checks with open, fstat, read to end of file and close that path holds exactly the
+// first size bytes of sequence key.
+func (c *content) verifyFile(path cPath, key uint64, size int64) error {
+	buffer := c.acquireBuffer()
+	defer c.releaseBuffer(buffer)
+	return requireExistence(withFile(path, unix.O_RDONLY, func(input file) error {
+		if err := verifySize(input, size); err != nil {
+			return err
+		}
+		for offset := int64(0); ; {
+			count, err := input.read(buffer[:min(size-offset+1, blockSize)])
+			if err != nil {
+				return err
+			}
+			end := offset + int64(count)
+			if end > size || (count == 0 && end < size) {
+				return newWrongAnswer(path, "read %d bytes, expected %d", end, size)
+			}
+			if count == 0 {
+				return nil
+			}
+			if err := c.verifyBytes(path, key, offset, buffer[:count]); err != nil {
+				return err
+			}
+			offset = end
+		}
+	}))
+}
+
+func verifySize(input file, expected int64) error {
+	size, err := input.getSize()
+	if err == nil && size != expected {
+		return newWrongAnswer(input.path, "size is %d, expected %d", size, expected)
+	}
+	return err
+}

@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// publishedFile identifies a file's path and content. It is also the notification of a distributed
+// run, so its fields are exported and of fixed size.
+type publishedFile struct {
+	Node, Sequence uint64
+	// Directory is the index of a shared directory, or the Sequence of a task's first file.
+	Directory uint64
+	Size      int64
+	InTask    bool
+}
+
+func (f publishedFile) getKey() uint64 { return mixKey(f.Node, f.Sequence) }
+
+func (f publishedFile) appendDirectory(buffer []byte, root string) []byte {
+	buffer = append(buffer, root...)
+	if f.InTask {
+		buffer = strconv.AppendUint(append(buffer, "/task"...), f.Node, 10)
+		buffer = append(buffer, '-')
+	} else {
+		buffer = append(buffer, "/d"...)
+	}
+	return strconv.AppendUint(buffer, f.Directory, 10)
+}
+
+// formatPath overwrites buffer with the file's path under root.
+func (f publishedFile) formatPath(buffer cPath, root, suffix string) cPath {
+	buffer = append(f.appendDirectory(buffer[:0], root), "/result-"...)
+	buffer = append(strconv.AppendUint(buffer, f.Node, 10), '-')
+	return append(append(strconv.AppendUint(buffer, f.Sequence, 10), suffix...), 0)
+}
+
+const (
+	finalSuffix     = ".dat"
+	temporarySuffix = ".tmp"
+)
+
+// task is a directory that one worker fills.
+type task struct {
+	directory uint64
+	fileCount int // Accessed only by the worker.
+	// deletedCount reaches TaskFileCount when the directory is empty and will not be used again.
+	deletedCount atomic.Int64
+}
+
+type retainedFile struct {
+	publishedFile
+	task   *task
+	expiry time.Duration
+}
+
+// publishNode holds one node's arrival process and retained files. There is no dispatcher and no
+// arrival queue: each idle worker draws the next arrival under mutex and sleeps until it is due.
+// When all workers are busy, the next arrival drawn is already late, and the delay is counted.
+type publishNode struct {
+	index int
+
+	mutex       sync.Mutex
+	random      *rand.Rand
+	sequence    uint64
+	lastArrival time.Duration
+	retained    []retainedFile // In order of expiry.
+}
+
+// verifier reads a published file on another node and returns the latency observed there.
+type verifier interface {
+	verify(published publishedFile) (time.Duration, error)
+	close()
+}
+
+// localVerifier reads on a mount of this process. It is not safe for concurrent use.
+type localVerifier struct {
+	content *content
+	root    string
+	path    cPath
+}
+
+func (v *localVerifier) verify(published publishedFile) (time.Duration, error) {
+	v.path = published.formatPath(v.path, v.root, finalSuffix)
+	start := readClock()
+	err := v.content.verifyFile(v.path, published.getKey(), published.Size)
+	return readClock() - start, err
+}
+
+func (*localVerifier) close() {}
+
+// publishWorker is the state of one thread.
+type publishWorker struct {
+	*publishRun
+	node        *publishNode
+	root        string
+	readerIndex int
+	verifier    verifier
+	task        *task
+
+	path, temporaryPath cPath
+}
+
+type arrival struct {
+	publishedFile
+	scheduled time.Duration
+	byRename  bool
+}
+
+func (w *publishWorker) drawArrival() arrival {
+	node := w.node
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	node.sequence++
+	if w.Rate > 0 {
+		interval := node.random.ExpFloat64() * float64(len(w.labels)) / w.Rate * float64(time.Second)
+		node.lastArrival += time.Duration(min(interval, float64(w.measured.end)))
+	} else {
+		node.lastArrival = readClock()
+	}
+	return arrival{
+		publishedFile: publishedFile{
+			Node:      uint64(node.index),
+			Sequence:  node.sequence,
+			Directory: uint64(w.directories.drawIndex(node.random)),
+			Size:      w.Sizes.drawSize(node.random),
+			InTask:    node.random.Float64() < w.TaskShare,
+		},
+		scheduled: node.lastArrival,
+		byRename:  node.random.Float64() < w.RenameShare,
+	}
+}
+
+func (w *publishWorker) publishFiles(ctx context.Context) {
+	for {
+		next := w.drawArrival()
+		if next.scheduled >= w.measured.end || !w.sleepUntil(ctx, next.scheduled) {
+			return
+		}
+		start := readClock()
+		if start > w.measured.end+overloadGracePeriod {
+			w.writes.recordMissed(w.node.index, start-next.scheduled)
+			continue
+		}
+		if w.Rate > 0 {
+			w.startDelays.recordLatency(w.node.index, start, start-next.scheduled, 0, nil)
+		}
+		if !w.writes.record(w.node.index, next.scheduled, next.Size, w.writeFile(&next)) {
+			continue
+		}
+		latency, err := w.verifier.verify(next.publishedFile)
+		w.reads.recordLatency(w.readerIndex, readClock(), latency, next.Size, err)
+		if errors.Is(err, errPeerUnreachable) {
+			return
+		}
+		w.retainFile(next.publishedFile)
+		if w.Retention > 0 {
+			// Two per file, so that deletion catches up after a burst.
+			w.deleteFiles(w.deletes, readClock(), 2)
+		}
+	}
+}
+
+func (w *publishWorker) writeFile(next *arrival) error {
+	if next.InTask {
+		if err := w.assignTask(&next.publishedFile); err != nil {
+			return err
+		}
+	}
+	w.path = next.formatPath(w.path, w.root, finalSuffix)
+	if !next.byRename {
+		return requireExistence(w.content.createFile(w.path, next.getKey(), next.Size, w.Fsync))
+	}
+	w.temporaryPath = next.formatPath(w.temporaryPath, w.root, temporarySuffix)
+	err := w.content.createFile(w.temporaryPath, next.getKey(), next.Size, w.Fsync)
+	if err == nil {
+		err = renamePath(w.temporaryPath, w.path)
+	}
+	return requireExistence(err)
+}
+
+// assignTask places next in the worker's task directory, which it creates when necessary.
+func (w *publishWorker) assignTask(next *publishedFile) error {
+	if w.task == nil || w.task.fileCount == w.TaskFileCount {
+		next.Directory = next.Sequence
+		if err := os.Mkdir(string(next.appendDirectory(nil, w.root)), 0o755); err != nil {
+			return err
+		}
+		w.task = &task{directory: next.Directory}
+	}
+	w.task.fileCount++
+	next.Directory = w.task.directory
+	return nil
+}
+
+func (w *publishWorker) retainFile(published publishedFile) {
+	if w.Keep && w.Retention == 0 {
+		return
+	}
+	w.node.mutex.Lock()
+	defer w.node.mutex.Unlock()
+	w.node.retained = append(w.node.retained, retainedFile{published, w.task, readClock() + w.Retention})
+}
+
+func (n *publishNode) takeExpiredFile(now time.Duration) (retainedFile, bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if len(n.retained) == 0 || n.retained[0].expiry > now {
+		return retainedFile{}, false
+	}
+	expired := n.retained[0]
+	n.retained = n.retained[1:]
+	return expired, true
+}
+
+// deleteFiles deletes up to limit files that have expired at now, and their emptied task directories.
+func (w *publishWorker) deleteFiles(operation *operationRecorder, now time.Duration, limit int) {
+	for range limit {
+		expired, found := w.node.takeExpiredFile(now)
+		if !found {
+			return
+		}
+		w.path = expired.formatPath(w.path, w.root, finalSuffix)
+		start := readClock()
+		err := unlinkPath(w.path)
+		if err == nil && expired.InTask && expired.task.deletedCount.Add(1) == int64(w.TaskFileCount) {
+			w.path = append(expired.appendDirectory(w.path[:0], w.root), 0)
+			err = wrapError("rmdir", w.path, unix.Rmdir(w.path.String()))
+		}
+		operation.record(w.node.index, start, 0, requireExistence(err))
+	}
+}

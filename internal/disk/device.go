@@ -19,7 +19,10 @@ import (
 // BlockSize is the required alignment, in bytes, of every offset, length and buffer address.
 const BlockSize = 4096
 
-const openFlags = os.O_RDWR | unix.O_DIRECT | unix.O_DSYNC
+const openFlags = os.O_RDWR | unix.O_CLOEXEC | unix.O_DIRECT | unix.O_DSYNC
+
+// ErrReservationConflict means that the disk rejected a write because of a persistent reservation.
+var ErrReservationConflict = errors.New("the disk has a persistent reservation and this host is not registered")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -36,7 +39,7 @@ func AllocateAligned(length int) []byte {
 }
 
 func getMisalignment(buffer []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % BlockSize) //nolint:gosec // The address is only inspected.
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % BlockSize)
 }
 
 // Device is an open regular file or block device. Its methods are safe for concurrent use.
@@ -57,7 +60,7 @@ func Open(path string) (*Device, error) {
 		return nil, fmt.Errorf("disk %q is neither a regular file nor a block device", path)
 	}
 	device := &Device{path: path, isBlockDevice: isBlockDevice}
-	if err := device.openFile(path); err != nil {
+	if err := device.openFile(path, 0); err != nil {
 		return nil, err
 	}
 	if err := device.checkSectorSize(); err != nil {
@@ -68,16 +71,22 @@ func Open(path string) (*Device, error) {
 
 // Reopen returns a Device with its own open file description of the same disk, even if the path
 // has since been renamed or removed.
-func (d *Device) Reopen() (*Device, error) {
+func (d *Device) Reopen() (*Device, error) { return d.reopen(0) }
+
+// ReopenExclusive is Reopen with O_EXCL, for a block device. The error wraps unix.EBUSY while any
+// process on this host has the device open in that mode, or a file system on it is mounted.
+func (d *Device) ReopenExclusive() (*Device, error) { return d.reopen(unix.O_EXCL) }
+
+func (d *Device) reopen(extraFlags int) (*Device, error) {
 	device := &Device{path: d.path, isBlockDevice: d.isBlockDevice}
-	if err := device.openFile(fmt.Sprintf("/proc/self/fd/%d", d.Descriptor())); err != nil {
+	if err := device.openFile(fmt.Sprintf("/proc/self/fd/%d", d.Descriptor()), extraFlags); err != nil {
 		return nil, err
 	}
 	return device, nil
 }
 
-func (d *Device) openFile(path string) error {
-	descriptor, err := unix.Open(path, openFlags|unix.O_CLOEXEC, 0)
+func (d *Device) openFile(path string, extraFlags int) error {
+	descriptor, err := unix.Open(path, openFlags|extraFlags, 0)
 	if errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("open disk %q: its file system does not support O_DIRECT: %w", d.path, err)
 	}
@@ -124,7 +133,11 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	if err := checkAlignment(buffer, offset); err != nil {
 		return err
 	}
-	if _, err := d.file.WriteAt(buffer, offset); err != nil {
+	_, err := d.file.WriteAt(buffer, offset)
+	if errors.Is(err, unix.EBADE) {
+		err = fmt.Errorf("%w: %w", ErrReservationConflict, err)
+	}
+	if err != nil {
 		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
 	}
 	return nil

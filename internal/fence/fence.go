@@ -50,6 +50,11 @@ type Config struct {
 	AgentOptions map[string]string
 	// AgentTimeout limits one invocation of Agent. Zero selects DefaultAgentTimeout.
 	AgentTimeout time.Duration
+	// SkipLogicalUnitReset omits the reset that follows each preemption on a SCSI disk, so that a
+	// fence does not abort the commands of other nodes. It is off by default because Linux LIO, on
+	// which many appliances are built, leaves a preempted host's writes in flight. Set it only for a
+	// target whose PREEMPT AND ABORT is known to drain them. See journal/fencing.md.
+	SkipLogicalUnitReset bool
 }
 
 // Method grants and revokes disk access. It is safe for concurrent use.
@@ -80,12 +85,19 @@ type Writer interface {
 
 // New returns the fence method that config selects for device, which holds volume.
 func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
-	switch name := selectMethod(config, device); name {
+	name := selectMethod(config, device)
+	if name != MethodAgent && (config.Agent != "" || len(config.AgentOptions) > 0) {
+		return nil, fmt.Errorf("a fence agent or its options are configured, but the fence method is %q", name)
+	}
+	switch name {
 	case MethodFile:
 		return newFileMethod(device)
+	case MethodReservation:
+		return newReservationMethod(config, device)
+	case MethodAgent:
+		return newAgentMethod(config, device, volume)
 	default:
-		return nil, fmt.Errorf("unknown fence method %q for volume %s: expected %q, %q or %q",
-			name, volume, MethodFile, MethodReservation, MethodAgent)
+		return nil, fmt.Errorf("unknown fence method %q: expected %q, %q or %q", name, MethodFile, MethodReservation, MethodAgent)
 	}
 }
 

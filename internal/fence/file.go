@@ -7,18 +7,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
-)
-
-const (
-	// exitPollInterval is the polling period while a process has closed its descriptors only in part.
-	exitPollInterval = 5 * time.Millisecond
-	// peerExitTimeout bounds that wait in CheckPeer, which has no context.
-	peerExitTimeout = 10 * time.Second
 )
 
 // fileMethod fences processes that share a regular file on one host.
@@ -53,11 +45,7 @@ func (t fileTarget) String() string {
 	return fmt.Sprintf("file (pid %d on %q)", t.Process.PID, t.Process.Hostname)
 }
 
-func (t fileTarget) getBufferName() string { return fmt.Sprintf("leasefs-buffers-%016x", t.Token) }
-
-func (t fileTarget) getLockRange() *unix.Flock_t {
-	return &unix.Flock_t{Type: unix.F_WRLCK, Start: t.Token, Len: 1}
-}
+func (t fileTarget) getBufferName() string { return fmt.Sprintf("%s-%016x", defaultBufferName, t.Token) }
 
 func newFileMethod(device *disk.Device) (Method, error) {
 	if err := checkBarrierSupport(device); err != nil {
@@ -76,15 +64,17 @@ func newFileMethod(device *disk.Device) (Method, error) {
 
 func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
 	target := m.local
-	target.Token = rand.Int64() //nolint:gosec // The token must be unique, not secret.
-	w, err := openWriter(m.device, target.getBufferName())
+	target.Token = rand.Int64()
+	device, err := reopenWithLock(m.device, target.Token)
 	if err != nil {
 		return nil, err
 	}
-	target.BufferDescriptor = w.buffers.descriptor
-	if err := unix.FcntlFlock(uintptr(w.device.Descriptor()), unix.F_OFD_SETLK, target.getLockRange()); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock disk %q, which another program may have locked: %w", m.device.Path(), err), w.Close())
+	w, err := newWriter(device, target.getBufferName())
+	if err != nil {
+		return nil, err
 	}
+	w.isFenced = func(error) bool { return w.buffers.isTruncated() }
+	target.BufferDescriptor = w.buffers.descriptor
 	if w.identity, err = encodeIdentity(MethodFile, target); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
@@ -92,9 +82,7 @@ func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
 }
 
 func (m *fileMethod) CheckPeer(peer Identity) error {
-	ctx, cancel := context.WithTimeout(context.Background(), peerExitTimeout)
-	defer cancel()
-	return m.applyToLiveWriter(ctx, peer, func(target fileTarget, _ string) error {
+	return m.applyToLiveWriter(context.Background(), peer, func(target fileTarget, _ string) error {
 		return target.Process.checkAccessTo(m.local.Process)
 	})
 }
@@ -117,6 +105,8 @@ func (m *fileMethod) applyToLiveWriter(ctx context.Context, identity Identity, o
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, processExitTimeout)
+	defer cancel()
 	for {
 		if ended, err := m.hasEnded(target); ended || err != nil {
 			return err
@@ -129,10 +119,8 @@ func (m *fileMethod) applyToLiveWriter(ctx context.Context, identity Identity, o
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("%s is alive and out of reach: %w", target, err)
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s has the disk open, but its write buffers are inaccessible: %w", target, errors.Join(err, ctx.Err()))
-		case <-time.After(exitPollInterval):
+		if !sleepFor(ctx, processExitPollInterval) {
+			return fmt.Errorf("%s has the disk open, but its write buffers are inaccessible: %w", target, err)
 		}
 	}
 }
@@ -152,7 +140,7 @@ func (m *fileMethod) hasEnded(target fileTarget) (bool, error) {
 		// This kernel has the file's local file system mounted, so the target's kernel no longer runs.
 		return true, nil
 	}
-	lock := target.getLockRange()
+	lock := newByteLock(target.Token)
 	if err := unix.FcntlFlock(uintptr(m.device.Descriptor()), unix.F_OFD_GETLK, lock); err != nil {
 		return false, fmt.Errorf("test the lock of %s: %w", target, err)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -31,7 +30,7 @@ type processIdentity struct {
 
 func identifyProcess() (processIdentity, error) {
 	hostname, hostnameErr := os.Hostname()
-	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, bootErr := readBootID()
 	pidNamespace, pidNamespaceErr := os.Readlink("/proc/self/ns/pid")
 	userNamespace, userNamespaceErr := os.Readlink("/proc/self/ns/user")
 	visiblePID, pidErr := os.Readlink("/proc/self")
@@ -46,7 +45,7 @@ func identifyProcess() (processIdentity, error) {
 	}
 	return processIdentity{
 		Hostname:      hostname,
-		BootID:        strings.TrimSpace(string(bootID)),
+		BootID:        bootID,
 		PIDNamespace:  pidNamespace,
 		UserNamespace: userNamespace,
 		PID:           os.Getpid(),

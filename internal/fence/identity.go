@@ -35,5 +35,11 @@ func (identity Identity) String() string {
 	if target, err := decodeIdentity[fileTarget](MethodFile, identity); err == nil {
 		return target.String()
 	}
+	if target, err := decodeIdentity[reservationTarget](MethodReservation, identity); err == nil {
+		return target.String()
+	}
+	if target, err := decodeIdentity[agentTarget](MethodAgent, identity); err == nil {
+		return target.String()
+	}
 	return fmt.Sprintf("unknown (%q)", []byte(identity))
 }

@@ -15,24 +15,24 @@ import (
 // through its own open file description.
 //
 // Write holds mutex shared from its check of closed until its last system call returns, and Close
-// takes it exclusively, so release runs only when no write is in flight or can start.
+// takes it exclusively, so the description, with the lock or claim that it carries, is closed only
+// when no write is in flight or can start.
 type writer struct {
 	device   *disk.Device
 	buffers  *bufferFile
 	identity Identity
-	// release undoes the method's part of Attach. It may be nil.
-	release func() error
+	// isFenced reports whether a fence is the cause of a failed write.
+	isFenced func(writeErr error) bool
 
 	mutex  sync.RWMutex
 	closed bool
 }
 
-// openWriter returns a writer without an identity, whose memfd is named bufferName.
-func openWriter(device *disk.Device, bufferName string) (*writer, error) {
-	ownDevice, err := device.Reopen()
-	if err != nil {
-		return nil, err
-	}
+// defaultBufferName names the memfd of a writer that is not fenced through its buffers.
+const defaultBufferName = "leasefs-buffers"
+
+// newWriter takes ownership of ownDevice, also on failure. The caller sets identity and isFenced.
+func newWriter(ownDevice *disk.Device, bufferName string) (*writer, error) {
 	buffers, err := createBufferFile(bufferName)
 	if err != nil {
 		return nil, errors.Join(err, ownDevice.Close())
@@ -57,8 +57,7 @@ func (w *writer) Write(offset int64, segments [][]byte) error {
 	defer pool.release(buffer)
 
 	err := w.copyAndWrite(buffer, offset, segments)
-	// The block layer reports a reservation conflict as EBADE.
-	if err != nil && (errors.Is(err, unix.EBADE) || w.buffers.isTruncated()) {
+	if err != nil && w.isFenced(err) {
 		return fmt.Errorf("%w: %w", ErrFenced, err)
 	}
 	return err
@@ -110,9 +109,11 @@ func (w *writer) Close() error {
 		return nil
 	}
 	w.closed = true
-	var releaseErr error
-	if w.release != nil {
-		releaseErr = w.release()
-	}
-	return errors.Join(releaseErr, w.device.Close(), w.buffers.close())
+	return errors.Join(w.device.Close(), w.buffers.close())
+}
+
+func (w *writer) isClosed() bool {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.closed
 }

@@ -1,0 +1,81 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// An exiting process keeps its locks and claims until its in-flight writes have returned.
+const (
+	processExitTimeout      = 10 * time.Second
+	processExitPollInterval = 5 * time.Millisecond
+)
+
+// errDiskClaimed means that another open file description holds the requested lock or claim.
+var errDiskClaimed = errors.New("another process on this host is using the disk")
+
+func readBootID() (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(bootID)), err
+}
+
+func newByteLock(offset int64) *unix.Flock_t {
+	return &unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
+}
+
+// reopenWithLock returns a new open file description of device that holds a lock on the byte at
+// offset. The kernel releases it after the description is closed and its last write has returned.
+func reopenWithLock(device *disk.Device, offset int64) (*disk.Device, error) {
+	ownDevice, err := device.Reopen()
+	if err != nil {
+		return nil, err
+	}
+	err = unix.FcntlFlock(uintptr(ownDevice.Descriptor()), unix.F_OFD_SETLK, newByteLock(offset))
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+		err = errDiskClaimed
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock disk %q: %w", device.Path(), err), ownDevice.Close())
+	}
+	return ownDevice, nil
+}
+
+// reopenWithClaim is the equivalent of reopenWithLock for a block device. Unlike a lock, the claim
+// also excludes processes that opened the device through another device node.
+func reopenWithClaim(device *disk.Device) (*disk.Device, error) {
+	ownDevice, err := device.ReopenExclusive()
+	if errors.Is(err, unix.EBUSY) {
+		return nil, fmt.Errorf("claim disk %q: %w", device.Path(), errDiskClaimed)
+	}
+	return ownDevice, err
+}
+
+// waitForClaim repeats claim while it fails with errDiskClaimed, for at most processExitTimeout.
+func waitForClaim(ctx context.Context, claim func() (*disk.Device, error)) (*disk.Device, error) {
+	ctx, cancel := context.WithTimeout(ctx, processExitTimeout)
+	defer cancel()
+	for {
+		device, err := claim()
+		if !errors.Is(err, errDiskClaimed) || !sleepFor(ctx, processExitPollInterval) {
+			return device, err
+		}
+	}
+}
+
+// sleepFor returns false if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

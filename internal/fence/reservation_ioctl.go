@@ -1,0 +1,119 @@
+package fence
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// From <linux/pr.h> and <scsi/sg.h>, with the ioctl encoding of amd64 and arm64.
+const (
+	ioctlRegister     = 0x401870c8
+	ioctlReserve      = 0x401070c9
+	ioctlPreemptAbort = 0x401870cc
+	ioctlSCSIReset    = 0x2284
+
+	flagIgnoreKey                = 1
+	writeExclusiveAllRegistrants = 5
+	resetDeviceWithoutEscalation = 0x101
+
+	// Before Linux 6.2 a conflict is the raw SCSI status byte or NVMe status field.
+	statusConflict     = 0x18
+	statusConflictMask = 0xff
+	nvmeConflict       = 0x83
+	nvmeStatusMask     = 0x7ff
+)
+
+var errReservationConflict = errors.New("reservation conflict")
+
+type registrationArgument struct {
+	oldKey, newKey uint64
+	flags, _       uint32
+}
+
+type reservationArgument struct {
+	key                uint64
+	reservationType, _ uint32
+}
+
+type preemptArgument struct {
+	ownKey, victimKey  uint64
+	reservationType, _ uint32
+}
+
+// registerKey registers key for this host in place of any previous key.
+func registerKey(device *disk.Device, key uint64) error {
+	return callIoctl(device, "register a reservation key", ioctlRegister, &registrationArgument{newKey: key, flags: flagIgnoreKey})
+}
+
+// acquireReservation creates the reservation if necessary. It fails unless key is registered.
+func acquireReservation(device *disk.Device, key uint64) error {
+	return callIoctl(device, "acquire the reservation", ioctlReserve,
+		&reservationArgument{key: key, reservationType: writeExclusiveAllRegistrants})
+}
+
+func preemptKey(device *disk.Device, ownKey, victimKey uint64) error {
+	return callIoctl(device, "preempt a reservation key", ioctlPreemptAbort,
+		&preemptArgument{ownKey: ownKey, victimKey: victimKey, reservationType: writeExclusiveAllRegistrants})
+}
+
+// resetLogicalUnit returns when every command that a SCSI disk had accepted has ended. The other
+// hosts retry theirs, and reservations persist. It does nothing on NVMe, which has no such request.
+func resetLogicalUnit(device *disk.Device) error {
+	operation := int32(resetDeviceWithoutEscalation)
+	if err := callIoctl(device, "reset the logical unit", ioctlSCSIReset, &operation); !errors.Is(err, unix.ENOTTY) {
+		return err
+	}
+	return nil
+}
+
+func callIoctl[Argument registrationArgument | reservationArgument | preemptArgument | int32](
+	device *disk.Device, description string, request uintptr, argument *Argument,
+) error {
+	status, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(device.Descriptor()), request, uintptr(unsafe.Pointer(argument)))
+	var err error
+	switch {
+	case errno == unix.EOPNOTSUPP:
+		err = fmt.Errorf("the device has no persistent reservations; use a fence agent: %w", errno)
+	case errno == unix.EPERM, errno == unix.EACCES:
+		err = fmt.Errorf("the reservation fence needs CAP_SYS_ADMIN and CAP_SYS_RAWIO: %w", errno)
+	case errno != 0:
+		err = errno
+	case status&statusConflictMask == statusConflict, status&nvmeStatusMask == nvmeConflict:
+		err = errReservationConflict
+	case status != 0:
+		err = fmt.Errorf("device status %#x", status)
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s on disk %q: %w", description, device.Path(), err)
+}
+
+// checkWholeDisk fails for a partition or logical volume. A reservation covers the whole logical
+// unit, so two volumes on one unit would replace each other's keys.
+func checkWholeDisk(device *disk.Device) error {
+	if !device.IsBlockDevice() {
+		return fmt.Errorf("the reservation fence needs a block device, but disk %q is a regular file", device.Path())
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(device.Descriptor(), &status); err != nil {
+		return fmt.Errorf("stat disk %q: %w", device.Path(), err)
+	}
+	directory := fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Rdev), unix.Minor(status.Rdev))
+	event, err := os.ReadFile(directory + "/uevent")
+	if err != nil {
+		return fmt.Errorf("get the type of disk %q: %w", device.Path(), err)
+	}
+	mapperUUID, err := os.ReadFile(directory + "/dm/uuid")
+	isLogicalVolume := err == nil && !strings.HasPrefix(string(mapperUUID), "mpath-")
+	if isLogicalVolume || strings.Contains(string(event), "DEVTYPE=partition") {
+		return fmt.Errorf("the reservation fence needs a whole disk, but %q is a partition or logical volume", device.Path())
+	}
+	return nil
+}

@@ -1,34 +1,17 @@
 package cli
 
 import (
-	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/leasefs/leasefs/test/harness"
 )
-
-func connectToStore(t *testing.T, tlsConfig *tls.Config, endpoints ...string) (context.Context, *clientv3.Client) {
-	t.Helper()
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop()})
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	t.Cleanup(func() {
-		cancel()
-		client.Close()
-	})
-	return ctx, client
-}
 
 func TestUpRestartsOnlyMissingReplicas(t *testing.T) {
 	t.Parallel()

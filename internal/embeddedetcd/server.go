@@ -40,6 +40,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("start etcd member %q: %w", config.Name, err)
 	}
+	config.Monitoring.IncludeEtcdMetrics = true
 	stopMonitoring, err := monitoring.Start(config.Monitoring, func() error {
 		if server.Server.Leader() == 0 {
 			return errors.New("no leader")

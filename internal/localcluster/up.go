@@ -139,6 +139,11 @@ func (l *launcher) createState() error {
 }
 
 func (l *launcher) startCluster(ctx context.Context) error {
+	if len(l.state.Nodes) > 0 {
+		if err := mountpoint.CheckDevice(); err != nil {
+			return err
+		}
+	}
 	for name, mode := range map[string]fs.FileMode{storeDirectoryName: 0o700, logDirectoryName: 0o700, mountDirectoryName: 0o755} {
 		if err := os.MkdirAll(filepath.Join(l.Directory, name), mode); err != nil {
 			return err
@@ -280,9 +285,6 @@ func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
 		return nil, err
 	}
 	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name}, l.listVolumeArguments()...)
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--allow-other")
-	}
 	command := l.buildCommand(arguments)
 	// Nodes that each assume all cores spend their CPU time in the Go scheduler's spinning threads.
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -8,9 +8,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // Config selects what Start serves.
@@ -18,6 +22,8 @@ type Config struct {
 	// Address is the listen address. If it is empty, nothing is served.
 	Address         string
 	EnableProfiling bool
+	// IncludeEtcdMetrics keeps the metrics that the linked etcd server registers in every process.
+	IncludeEtcdMetrics bool
 	// Handlers are additional routes, by ServeMux pattern.
 	Handlers map[string]http.Handler
 }
@@ -32,7 +38,11 @@ func Start(config Config, checkHealth func() error) (stop func(), err error) {
 		return func() {}, nil
 	}
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.Handler())
+	gatherer := prometheus.DefaultGatherer
+	if !config.IncludeEtcdMetrics {
+		gatherer = prometheus.GathererFunc(gatherWithoutEtcd)
+	}
+	routes.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	routes.HandleFunc("GET /health", func(response http.ResponseWriter, _ *http.Request) {
 		if err := checkHealth(); err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
@@ -60,4 +70,11 @@ func Start(config Config, checkHealth func() error) (stop func(), err error) {
 		}
 	}()
 	return func() { _ = server.Close() }, nil
+}
+
+func gatherWithoutEtcd() ([]*dto.MetricFamily, error) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
+		return strings.HasPrefix(family.GetName(), "etcd_") || strings.HasPrefix(family.GetName(), "os_fd_")
+	}), err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newBenchPublishCommand(), newBenchMergeCommand())
+	command.AddCommand(slices.Concat(newBenchHotFileCommands(), newBenchDataCommands(), newBenchTreeCommands())...)
 	return command
 }
 
@@ -88,8 +90,7 @@ func (f *benchFlags) addTimingFlags(warmup, duration time.Duration) {
 	f.command.Flags().DurationVar(&f.options.Duration, "duration", duration, "measured time")
 }
 
-func addSizesFlags(flags *pflag.FlagSet, sizes *bench.Sizes) {
-	defaults := bench.DefaultSizes()
+func addSizesFlags(flags *pflag.FlagSet, sizes *bench.Sizes, defaults bench.Sizes) {
 	addSizeFlag(flags, &sizes.Median, "median-size", defaults.Median, "median of the log-normal file size")
 	addSizeFlag(flags, &sizes.Mean, "mean-size", defaults.Mean, "mean of the log-normal file size")
 	addSizeFlag(flags, &sizes.Max, "max-size", defaults.Max, "upper bound of the file size")

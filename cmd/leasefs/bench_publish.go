@@ -35,7 +35,7 @@ func newBenchPublishCommand() *cobra.Command {
 	values := &benchPublishFlags{benchFlags: addBenchFlags(command), workload: bench.DefaultPublish()}
 	flags, workload := command.Flags(), &values.workload
 	values.addTimingFlags(workload.Retention, 30*time.Second)
-	addSizesFlags(flags, &workload.Sizes)
+	addSizesFlags(flags, &workload.Sizes, workload.Sizes)
 	flags.Float64SliceVar(&values.rates, "rate", nil, "open-loop `rates` in files/s over all mounts, one run each (default: closed loop)")
 	flags.DurationVar(&values.p99Limit, "search-p99", 0, "search from --rate for the highest rate with both p99 within this limit")
 	flags.IntVar(&workload.WorkerCount, "workers", 0, "threads per mount (default: 32 in an open loop, 4 in a closed loop)")

@@ -99,19 +99,50 @@ func (c *content) verifyBytes(path cPath, key uint64, offset int64, data []byte)
 	return nil
 }
 
+// copyBytes fills buffer with sequence key from offset.
+func (c *content) copyBytes(buffer []byte, key uint64, offset int64) {
+	for len(buffer) > 0 {
+		count := copy(buffer, c.getBytes(key, offset, int64(len(buffer))))
+		buffer, offset = buffer[count:], offset+int64(count)
+	}
+}
+
+// readExactly fills buffer from a range that is known to be within the file.
+func readExactly(input file, buffer []byte, offset int64) error {
+	count, err := input.readAt(buffer, offset)
+	if err == nil && count != len(buffer) {
+		return newWrongAnswer(input.path, "read %d bytes at offset %d, expected %d", count, offset, len(buffer))
+	}
+	return err
+}
+
+// verifyRange reads len(buffer) bytes at offset and compares them with sequence key.
+func (c *content) verifyRange(input file, key uint64, offset int64, buffer []byte) error {
+	if err := readExactly(input, buffer, offset); err != nil {
+		return err
+	}
+	return c.verifyBytes(input.path, key, offset, buffer)
+}
+
+// createFlags open a new file for writing.
+const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL
+
 // createFile creates path exclusively with the first size bytes of sequence key.
 func (c *content) createFile(path cPath, key uint64, size int64, fsync bool) error {
-	return withFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, func(output file) error {
-		for offset := int64(0); offset < size; offset += blockSize {
-			if err := output.write(c.getBytes(key, offset, size-offset)); err != nil {
-				return err
-			}
+	return withFile(path, createFlags, func(output file) error { return c.writeSequence(output, key, size, fsync) })
+}
+
+// writeSequence writes the first size bytes of sequence key at the file position.
+func (c *content) writeSequence(output file, key uint64, size int64, fsync bool) error {
+	for offset := int64(0); offset < size; offset += blockSize {
+		if err := output.write(c.getBytes(key, offset, size-offset)); err != nil {
+			return err
 		}
-		if fsync {
-			return output.sync()
-		}
-		return nil
-	})
+	}
+	if fsync {
+		return output.sync()
+	}
+	return nil
 }
 
 // verifyFile checks with open, fstat, read to end of file and close that path holds exactly the

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // Sizes is a log-normal distribution of file sizes in bytes, truncated at Max.
@@ -43,6 +44,12 @@ func newZipf(count int, skew float64) zipf {
 func (z zipf) drawIndex(random *rand.Rand) int {
 	index, _ := slices.BinarySearch(z, random.Float64()*z[len(z)-1])
 	return index
+}
+
+// drawInterval returns the time to the next arrival of a Poisson process with rate arrivals/s.
+func drawInterval(random *rand.Rand, rate float64) time.Duration {
+	const maxSeconds = 1e8 // Prevents an overflow at a rate near 0.
+	return time.Duration(min(random.ExpFloat64()/rate, maxSeconds) * float64(time.Second))
 }
 
 // newRandom returns the generator of one numbered stream of the run's seed.

@@ -43,8 +43,6 @@ const (
 	closedLoopWorkerCount = 4
 	// maxThreadCount stays below the Go runtime's limit of 10,000 threads.
 	maxThreadCount = 8192
-	// overloadGracePeriod is how long after the window an arrival may still start.
-	overloadGracePeriod = time.Second
 )
 
 // DefaultPublish returns a closed loop with the parameters of a typical pipeline.
@@ -91,7 +89,7 @@ func (p Publish) execute(ctx context.Context, current *run) error {
 			p.WorkerCount = min(openLoopWorkerCount, maxThreadCount/len(current.roots))
 		}
 	}
-	if err := checkRequirements(requireRange("workers times mounts", p.WorkerCount*len(current.roots), 1, maxThreadCount)); err != nil {
+	if err := current.checkThreadCount(p.WorkerCount); err != nil {
 		return err
 	}
 	state := &publishRun{Publish: p, run: current, directories: newZipf(p.DirectoryCount, p.Skew)}

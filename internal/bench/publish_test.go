@@ -199,7 +199,7 @@ func TestRecorderAttributesOperationsToTheWindow(t *testing.T) {
 	result := recorder.takeSnapshot()
 	var table strings.Builder
 	require.NoError(t, result.WriteTable(&table, TableOptions{PerSecond: true, PerMount: true}))
-	require.Regexp(t, `write +2 +0.5 +0.0 +1.003 +2007.039 +2007.039 +2007.039 +0 +1\n`, table.String())
+	require.Regexp(t, `write +2 +0.5 +0.0 +1.003 +2007.039 +2007.039 +2007.039 +0 +1 +2.000 +1\n`, table.String())
 	require.Regexp(t, `second 2 +0 `, table.String())
 	require.Regexp(t, `"a" +1 +0.5 `, table.String())
 	require.InDelta(t, 50, result.Operations[0].BytesPerSecond, 1e-9)

@@ -121,8 +121,7 @@ func (w *publishWorker) drawArrival() arrival {
 	defer node.mutex.Unlock()
 	node.sequence++
 	if w.Rate > 0 {
-		interval := node.random.ExpFloat64() * float64(len(w.labels)) / w.Rate * float64(time.Second)
-		node.lastArrival += time.Duration(min(interval, float64(w.measured.end)))
+		node.lastArrival += drawInterval(node.random, w.Rate/float64(len(w.labels)))
 	} else {
 		node.lastArrival = readClock()
 	}
@@ -146,8 +145,7 @@ func (w *publishWorker) publishFiles(ctx context.Context) {
 			return
 		}
 		start := readClock()
-		if start > w.measured.end+overloadGracePeriod {
-			w.writes.recordMissed(w.node.index, start-next.scheduled)
+		if w.writes.recordIfMissed(w.node.index, next.scheduled, start) {
 			continue
 		}
 		if w.Rate > 0 {

@@ -23,7 +23,7 @@ type Result struct {
 	OfferedRate float64 `json:"offered_rate"`
 	// MissedArrivals counts arrivals that overload prevented from starting.
 	MissedArrivals int64 `json:"missed_arrivals"`
-	// CPUSeconds is the user and system time of the generator in a timed workload's window.
+	// CPUSeconds is the user and system time of the generator during the first operation, if timed.
 	CPUSeconds float64     `json:"generator_cpu_seconds"`
 	Operations []Operation `json:"operations"`
 	// Failures holds the first error and wrong-answer messages.

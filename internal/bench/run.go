@@ -195,8 +195,8 @@ func runWorkers(count int, work func(index int) error) error {
 	return group.Wait()
 }
 
-// runTimed calls generate with the measured interval of a warm-up that starts now, and records the
-// generator's CPU time from the start of that interval until generate returns.
+// runTimed calls generate with the measured interval of a warm-up that starts now. If the run's
+// first operation has that interval, it records the generator's CPU time from the interval's start.
 func (r *run) runTimed(generate func(measured window) error) error {
 	if err := checkRequirements(requireAtLeast("duration", r.Duration, time.Millisecond)); err != nil {
 		return err
@@ -207,10 +207,46 @@ func (r *run) runTimed(generate func(measured window) error) error {
 	err := generate(window{start, start + r.Duration})
 	timer.Stop()
 	if initial := time.Duration(initialCPUTime.Load()); initial > 0 {
-		r.update(func(result *Result) { result.CPUSeconds = (getProcessCPUTime() - initial).Seconds() })
+		r.update(func(result *Result) {
+			if len(r.operations) > 0 && r.operations[0].window.start == start {
+				result.CPUSeconds = (getProcessCPUTime() - initial).Seconds()
+			}
+		})
 	}
 	return err
 }
+
+// runClosedLoop measures the operation name on workerCount threads. Each calls start with its
+// index once, and start calls repeat with the operation, which returns the bytes that it transferred.
+func (r *run) runClosedLoop(ctx context.Context, name string, workerCount int,
+	start func(workerIndex int, repeat repeatFunc) error,
+) error {
+	return r.runTimed(func(measured window) error {
+		operation := r.addOperation(name, measured)
+		return runWorkers(workerCount, func(workerIndex int) error {
+			return start(workerIndex, func(mountIndex int, step func() (int64, error)) {
+				for measured.isActive(ctx) && operation.measure(mountIndex, step) {
+					continue
+				}
+			})
+		})
+	})
+}
+
+// repeatFunc calls step on a mount until the window ends or step fails.
+type repeatFunc func(mountIndex int, step func() (byteCount int64, err error))
+
+func (r *run) checkThreadCount(workersPerMount int) error {
+	return checkRequirements(requireRange("workers times mounts", workersPerMount*len(r.roots), 1, maxThreadCount))
+}
+
+// getPath returns the path of name in the run's directory on mount mountIndex.
+func (r *run) getPath(mountIndex int, name string) cPath {
+	return newCPath(r.roots[mountIndex] + "/" + name)
+}
+
+// getNextMount returns the index of the mount that verifies what mountIndex wrote.
+func (r *run) getNextMount(mountIndex int) int { return (mountIndex + 1) % len(r.roots) }
 
 // isActive reports whether a closed loop should start another operation.
 func (w window) isActive(ctx context.Context) bool { return readClock() < w.end && ctx.Err() == nil }

@@ -99,6 +99,43 @@ func (f file) read(buffer []byte) (int, error) {
 	return count, wrapError("read", f.path, err)
 }
 
+// readAt fills buffer from offset, and returns fewer bytes only at the end of the file.
+func (f file) readAt(buffer []byte, offset int64) (int, error) {
+	total := 0
+	for total < len(buffer) {
+		count, err := unix.Pread(f.descriptor, buffer[total:], offset+int64(total))
+		if err != nil || count == 0 {
+			return total, wrapError("read", f.path, err)
+		}
+		total += count
+	}
+	return total, nil
+}
+
+func (f file) writeAt(data []byte, offset int64) error {
+	count, err := unix.Pwrite(f.descriptor, data, offset)
+	return f.checkWrite(count, len(data), err)
+}
+
+// writeAtAndSync calls writeAt, then fsync if fsync is set.
+func (f file) writeAtAndSync(data []byte, offset int64, fsync bool) error {
+	if err := f.writeAt(data, offset); err != nil || !fsync {
+		return err
+	}
+	return f.sync()
+}
+
+func (f file) flock(operation int) error {
+	return wrapError("flock", f.path, unix.Flock(f.descriptor, operation))
+}
+
+// setTimes is futimens(3) with the same access and modification time.
+func (f file) setTimes(seconds int64) error {
+	times := [2]unix.Timespec{{Sec: seconds}, {Sec: seconds}}
+	_, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, uintptr(f.descriptor), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0)
+	return wrapErrno("futimens", f.path, errno)
+}
+
 func (f file) write(data []byte) error {
 	count, err := unix.Write(f.descriptor, data)
 	return f.checkWrite(count, len(data), err)

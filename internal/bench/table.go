@@ -20,15 +20,15 @@ func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	if r.OfferedRate > 0 {
 		fmt.Fprintf(&text, ", open loop at %.0f/s", r.OfferedRate)
 	}
-	text.WriteString("\noperation\tcount\tper second\tMB/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\terrors\twrong answers\n")
+	text.WriteString("\noperation\tcount\tper second\tMB/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\terrors\twrong answers\tseconds\tmin count per mount\n")
 	for index := range r.Operations {
 		operation := &r.Operations[index]
-		operation.writeRow(&text, operation.Name)
+		operation.writeRow(&text, operation.Name, fmt.Sprintf("%.3f\t%d", operation.Seconds, operation.getMinMountCount()))
 		for second := 0; options.PerSecond && second < len(operation.Series); second++ {
-			operation.Series[second].writeRow(&text, "  second "+strconv.Itoa(second))
+			operation.Series[second].writeRow(&text, "  second "+strconv.Itoa(second), "\t")
 		}
 		for mount := 0; options.PerMount && mount < len(operation.Mounts); mount++ {
-			operation.Mounts[mount].writeRow(&text, "  "+strconv.Quote(operation.Mounts[mount].Mount))
+			operation.Mounts[mount].writeRow(&text, "  "+strconv.Quote(operation.Mounts[mount].Mount), "\t")
 		}
 	}
 	if r.MissedArrivals > 0 {
@@ -49,10 +49,19 @@ func (r *Result) WriteTable(output io.Writer, options TableOptions) error {
 	return table.Flush()
 }
 
-func (s *Statistics) writeRow(text *strings.Builder, label string) {
+func (s *Statistics) writeRow(text *strings.Builder, label, lastColumns string) {
 	fmt.Fprintf(text, "%s\t%d\t%.1f\t%.1f", label, s.Count, s.PerSecond, s.BytesPerSecond/1e6)
 	for _, percentile := range []float64{50, 99, 99.9, 100} {
 		fmt.Fprintf(text, "\t%.3f", toMilliseconds(s.Latency.GetPercentile(percentile)))
 	}
-	fmt.Fprintf(text, "\t%d\t%d\n", s.Errors, s.WrongAnswers)
+	fmt.Fprintf(text, "\t%d\t%d\t%s\n", s.Errors, s.WrongAnswers, lastColumns)
+}
+
+// getMinMountCount returns the count of the mount with the fewest operations, which shows starvation.
+func (o *Operation) getMinMountCount() int64 {
+	count := o.Count
+	for index := range o.Mounts {
+		count = min(count, o.Mounts[index].Count)
+	}
+	return count
 }

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -24,7 +25,7 @@ func TestDecodeAttributesEachByte(t *testing.T) {
 func TestMergeWidensReturnsAndKeepsCallsInFlight(t *testing.T) {
 	directory := t.TempDir()
 	paths := []string{filepath.Join(directory, "0"), filepath.Join(directory, "1")}
-	recorder, err := history.NewRecorder(paths[0], func() int64 { return 100 })
+	recorder, err := history.NewRecorder(paths[0], func() (int64, int64) { return 100, 102 })
 	require.NoError(t, err)
 	recorder.Record(history.Operation{Action: history.Write}, func(*history.Operation) error {
 		// This is the record of a process that is killed during the call, in the middle of a line.
@@ -38,9 +39,24 @@ func TestMergeWidensReturnsAndKeepsCallsInFlight(t *testing.T) {
 	operations, err := history.MergeRecords(paths, 5)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []history.Operation{
-		{ID: 1, Action: history.Write, Call: 100, Return: 105, Error: "EIO"},
+		{ID: 1, Action: history.Write, Call: 100, Return: 107, Error: "EIO"},
 		{ID: 1, Action: history.Write, Call: 100, Return: history.Never, Error: history.NoReturn},
 	}, operations)
+}
+
+func TestReferenceClockBoundsTheServerTime(t *testing.T) {
+	server, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer server.Close()
+	go func() { _ = history.ServeClock(server) }()
+	clock, err := history.DialClock(t.Context(), server.LocalAddr().String())
+	require.NoError(t, err)
+	before, _ := history.ReadMonotonicClock()
+	earliest, latest := clock()
+	after, _ := history.ReadMonotonicClock()
+	require.LessOrEqual(t, earliest, after)
+	require.GreaterOrEqual(t, latest, before)
+	require.InDelta(t, earliest, latest, 5e9)
 }
 
 func TestMergeRejectsOtherFiles(t *testing.T) {

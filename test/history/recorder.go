@@ -15,7 +15,7 @@ import (
 //
 // It is safe for concurrent use. The mutex is never held during a recorded call.
 type Recorder struct {
-	Clock Clock
+	clock Clock
 
 	mutex    sync.Mutex
 	file     *os.File
@@ -29,7 +29,7 @@ func NewRecorder(path string, clock Clock) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Recorder{Clock: clock, file: file}, nil
+	return &Recorder{clock: clock, file: file}, nil
 }
 
 // Record runs call, which fills in the results of operation, and returns the completed operation.
@@ -40,11 +40,13 @@ func (r *Recorder) Record(operation Operation, call func(*Operation) error) Oper
 	operation.ID = r.lastID
 	r.mutex.Unlock()
 
-	operation.Call, operation.Return, operation.Error = r.Clock(), Never, NoReturn
+	operation.Return, operation.Error = Never, NoReturn
+	operation.Call, _ = r.clock()
 	r.writeLine(operation)
-	operation.Call, operation.Error = r.Clock(), ""
+	operation.Error = ""
+	operation.Call, _ = r.clock()
 	err := call(&operation)
-	operation.Return = r.Clock()
+	_, operation.Return = r.clock()
 	var errno unix.Errno
 	if errors.As(err, &errno) {
 		operation.Error = unix.ErrnoName(errno)

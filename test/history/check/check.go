@@ -75,7 +75,7 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	}
 	_ = group.Wait() // No checker returns an error.
 
-	violations := append(checkCoverage(operations), checkErrors(operations, options)...)
+	violations := slices.Concat(checkCoverage(operations), checkErrors(operations, options), checkQuorum(operations))
 	for index, result := range results {
 		if result != nil {
 			result.Message = fmt.Sprintf("object %q: %s", names[index], result.Message)

@@ -245,6 +245,15 @@ func TestCheckErrors(t *testing.T) {
 	})
 }
 
+func TestCheckQuorum(t *testing.T) {
+	outage := withLateReturn(operation{Workload: history.Faults, Action: NoQuorum, Node: 1})
+	cachedRead := newRead(8)
+	cachedRead.Call = 101 * second
+	legal := []operation{outage, cachedRead, withFailure(newRead(8)), withLateReturn(newRead(8)), withNode(newRead(8), 0)}
+	require.Empty(t, checkQuorum(assignTimes(legal)))
+	require.Len(t, checkQuorum(assignTimes([]operation{outage, newRead(8)})), 1)
+}
+
 func TestEmptyHistoryIsRejected(t *testing.T) {
 	require.Len(t, CheckHistory(nil, Options{}), 2*len(history.Workloads))
 }

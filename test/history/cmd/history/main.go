@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -20,7 +21,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "history", Short: "Record and check a history of file system calls", SilenceUsage: true}
-	root.AddCommand(newPrepareCommand(), newRecordCommand(), newAuditCommand(), newCheckCommand())
+	root.AddCommand(newPrepareCommand(), newRecordCommand(), newAuditCommand(), newCheckCommand(), newServeClockCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -46,9 +47,9 @@ func newNodeCommand(name, summary string, config *workload.Config, run func() er
 func newRecordingCommand(name, summary string, config *workload.Config, run func(*history.Recorder) error) *cobra.Command {
 	var outputPath, clockName string
 	command := newNodeCommand(name, summary, config, func() error {
-		clock, isKnown := map[string]history.Clock{"monotonic": history.ReadMonotonicClock, "wall": history.NewWallClock()}[clockName]
-		if !isKnown {
-			return fmt.Errorf("--clock %q must be wall or monotonic", clockName)
+		clock, err := openClock(clockName)
+		if err != nil {
+			return fmt.Errorf("--clock %q must be monotonic, wall or the address of 'history serve-clock': %w", clockName, err)
 		}
 		if _, err := os.Stat(config.Directory); err != nil {
 			return err
@@ -61,8 +62,31 @@ func newRecordingCommand(name, summary string, config *workload.Config, run func
 	})
 	command.Flags().IntVar(&config.Node, "node", 0, "index of this mount, from 0")
 	command.Flags().StringVar(&outputPath, "output", "", "path of the new record, outside the mount")
-	command.Flags().StringVar(&clockName, "clock", "wall", "wall for separate machines; monotonic is exact on one machine")
+	command.Flags().StringVar(&clockName, "clock", "monotonic", "monotonic on one machine; otherwise the HOST:PORT of serve-clock, or wall")
 	return command
+}
+
+func openClock(name string) (history.Clock, error) {
+	switch name {
+	case "monotonic":
+		return history.ReadMonotonicClock, nil
+	case "wall":
+		return history.NewWallClock(), nil
+	}
+	return history.DialClock(context.Background(), name)
+}
+
+func newServeClockCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "serve-clock HOST:PORT", Short: "Serve a common time over UDP to recorders on separate machines", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			connection, err := net.ListenPacket("udp", arguments[0])
+			if err != nil {
+				return err
+			}
+			return history.ServeClock(connection)
+		},
+	}
 }
 
 func newPrepareCommand() *cobra.Command {
@@ -118,7 +142,7 @@ func newCheckCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().DurationVar(&uncertainty, "clock-uncertainty", 0, "largest difference between the clocks of two recorders")
+	command.Flags().DurationVar(&uncertainty, "clock-uncertainty", 0, "largest difference between two recorders with --clock wall")
 	command.Flags().BoolVar(&options.HasUnrecordedFaults, "unrecorded-faults", false, "accept the errors of a fault at any time")
 	return command
 }

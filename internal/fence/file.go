@@ -45,7 +45,9 @@ func (t fileTarget) String() string {
 	return fmt.Sprintf("file (pid %d on %q)", t.Process.PID, t.Process.Hostname)
 }
 
-func (t fileTarget) getBufferName() string { return fmt.Sprintf("%s-%016x", defaultBufferName, t.Token) }
+func (t fileTarget) getBufferName() string {
+	return fmt.Sprintf("%s-%016x", defaultBufferName, t.Token)
+}
 
 func newFileMethod(device *disk.Device) (Method, error) {
 	if err := checkBarrierSupport(device); err != nil {

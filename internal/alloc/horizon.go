@@ -1,0 +1,101 @@
+package alloc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// HorizonInterval is the time between updates of a read horizon.
+const HorizonInterval = 500 * time.Millisecond
+
+// Hold keeps a Horizon at or below a revision until it is released. The zero Hold holds nothing.
+type Hold int64
+
+// Horizon publishes a revision such that every record this incarnation still relies on was current
+// at that revision or later. Blocks and orphans that became unreferenced after it are not reused.
+//
+// The published revision never exceeds floor or any hold, and no hold is taken below floor. floor
+// lags by one interval, so that a record read a moment ago can still be held.
+type Horizon struct {
+	incarnation *membership.Incarnation
+
+	mutex            sync.Mutex
+	holdCounts       map[Hold]int
+	floor, nextFloor Hold
+}
+
+// NewHorizon starts to publish the horizon of an incarnation that has just joined.
+func NewHorizon(incarnation *membership.Incarnation) *Horizon {
+	revision := Hold(incarnation.Client.GetRevision())
+	h := &Horizon{incarnation: incarnation, holdCounts: map[Hold]int{}, floor: revision, nextFloor: revision}
+	incarnation.Repeat("publish read horizon", HorizonInterval, h.publish)
+	return h
+}
+
+// Acquire protects what any later read or locked cache refers to.
+func (h *Horizon) Acquire() Hold {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.holdCounts[h.nextFloor]++
+	return h.nextFloor
+}
+
+// AcquireAt protects what was referenced at revision. It returns 0 if that is too long ago.
+func (h *Horizon) AcquireAt(revision int64) Hold {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if Hold(revision) < h.floor {
+		return 0
+	}
+	hold := min(Hold(revision), h.nextFloor)
+	h.holdCounts[hold]++
+	return hold
+}
+
+// Release ends a hold.
+func (h *Horizon) Release(hold Hold) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.holdCounts[hold]--; h.holdCounts[hold] <= 0 {
+		delete(h.holdCounts, hold)
+	}
+}
+
+func (h *Horizon) publish(context.Context) error {
+	h.mutex.Lock()
+	h.floor, h.nextFloor = h.nextFloor, Hold(h.incarnation.Client.GetRevision())
+	horizon := h.floor
+	for hold := range h.holdCounts {
+		if !hook.IsSet(hook.SkipReadHorizon) {
+			horizon = min(horizon, hold)
+		}
+	}
+	h.mutex.Unlock()
+	var operation kv.Operation
+	operation.Put(meta.ClassHorizon.Key(h.incarnation.ID), meta.EncodeNumber(uint64(horizon)))
+	_, err := h.incarnation.Committer.Commit(&operation)
+	return err
+}
+
+// ReadSafeRevision returns a revision that the horizon of every member has passed.
+func ReadSafeRevision(ctx context.Context, client *kv.Client) (int64, error) {
+	snapshot, err := client.Read(ctx, kv.List(meta.ClassHorizon.Key()))
+	if err != nil {
+		return 0, err
+	}
+	safeRevision := snapshot.Revision
+	for _, pair := range snapshot.Results[0].Pairs {
+		horizon, err := meta.DecodeNumber(pair.Value)
+		if err != nil {
+			return 0, err
+		}
+		safeRevision = min(safeRevision, int64(horizon))
+	}
+	return safeRevision, nil
+}

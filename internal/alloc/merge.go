@@ -1,0 +1,234 @@
+package alloc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// MergeInterval is the time between the janitor's merges.
+	MergeInterval = 250 * time.Millisecond
+
+	areasPerOperation = 48
+	maxRunsPerStep    = 1 << 18
+	// commitSlack lets log records in flight arrive, so that they seldom land inside a span that
+	// is about to be deleted.
+	commitSlack = 50 * time.Millisecond
+)
+
+// merge is one pass over the space logs.
+//
+// Applying a log record takes several transactions, and a crash can leave it applied but not yet
+// deleted. Applying it again is harmless as long as no record of the other log was applied in
+// between. So every pass first finishes the frees up to the stored bound, then finishes the
+// allocations, and only then raises the bound. Every transaction requires and rewrites the merge
+// state, so a pass that overlaps another fails with kv.ErrConflict.
+type merge struct {
+	incarnation   *membership.Incarnation
+	volume        meta.Volume
+	state         meta.MergeState
+	stateRevision int64
+}
+
+// MergeLogs applies the space logs to the bitmaps, and makes released and void areas claimable.
+func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume meta.Volume) error {
+	safeRevision, err := ReadSafeRevision(ctx, incarnation.Client)
+	if err != nil {
+		return err
+	}
+	snapshot, err := incarnation.Client.Read(ctx, kv.Get(meta.ClassMergeState.Key()), kv.List(meta.ClassAreaOwner.Key()),
+		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
+	if err != nil {
+		return err
+	}
+	statePair := snapshot.Results[0].GetFirst()
+	m := &merge{incarnation: incarnation, volume: volume, stateRevision: statePair.ModRevision}
+	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
+		return err
+	}
+	finishedOwners, err := findFinishedOwners(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
+	if err != nil {
+		return err
+	}
+	hasLaterFrees, err := m.drainLog(ctx, meta.ClassFreeLog, m.state.FreeBound)
+	if err != nil {
+		return err
+	}
+	if err := wait.Sleep(ctx, commitSlack); err != nil {
+		return err
+	}
+	if _, err := m.drainLog(ctx, meta.ClassAllocationLog, snapshot.Revision); err != nil {
+		return err
+	}
+	for owners := range slices.Chunk(finishedOwners, kv.MaxWidth-1) {
+		var operation kv.Operation
+		for _, owner := range owners {
+			operation.Delete(owner.Key)
+		}
+		if err := m.commit(&operation); err != nil {
+			return err
+		}
+	}
+	if !hasLaterFrees || safeRevision <= m.state.FreeBound {
+		return nil
+	}
+	m.state.FreeBound = safeRevision
+	return m.commit(&kv.Operation{})
+}
+
+func findFinishedOwners(owners, members []kv.Pair) (finished []kv.Pair, err error) {
+	isMember := map[uint64]bool{}
+	for _, pair := range members {
+		isMember[meta.GetKeyNumber(pair.Key, 0)] = true
+	}
+	for _, pair := range owners {
+		owner, err := meta.DecodeAreaOwner(pair)
+		if err != nil {
+			return nil, err
+		}
+		if owner.Released || !isMember[owner.Incarnation] {
+			finished = append(finished, pair)
+		}
+	}
+	return finished, nil
+}
+
+func (m *merge) commit(operation *kv.Operation) (err error) {
+	operation.RequireRevision(meta.ClassMergeState.Key(), m.stateRevision)
+	operation.Put(meta.ClassMergeState.Key(), m.state.Encode())
+	m.stateRevision, err = m.incarnation.Committer.Commit(operation)
+	return err
+}
+
+// logStep is log records that are applied together, with each bitmap written once.
+type logStep struct {
+	runsByArea map[uint64][]meta.Run
+	runCount   int
+	// spans cover exactly the records.
+	spans []kv.Span
+}
+
+// drainLog applies and deletes the records whose revision is at most bound, and reports whether it
+// saw later ones.
+func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (hasLater bool, err error) {
+	step := logStep{runsByArea: map[uint64][]meta.Run{}}
+	var spanOwner uint64 // The incarnation whose next record extends the last span, or 0.
+	for pair, err := range m.incarnation.Client.Scan(ctx, kv.Prefix(class.Key())) {
+		if err != nil {
+			return false, err
+		}
+		if pair.ModRevision > bound {
+			hasLater, spanOwner = true, 0
+			continue
+		}
+		runs, err := m.volume.DecodeRuns(pair)
+		if err != nil {
+			return false, err
+		}
+		for _, run := range runs {
+			area := m.volume.GetArea(run.Block)
+			step.runsByArea[area] = append(step.runsByArea[area], run)
+		}
+		if owner := meta.GetKeyNumber(pair.Key, 0); owner != spanOwner {
+			step.spans, spanOwner = append(step.spans, kv.Span{Start: pair.Key}), owner
+		}
+		step.spans[len(step.spans)-1].End = pair.Key + "\x00"
+		if step.runCount += len(runs); step.runCount >= maxRunsPerStep {
+			if err := m.applyStep(ctx, class, bound, step); err != nil {
+				return false, err
+			}
+			step, spanOwner = logStep{runsByArea: map[uint64][]meta.Run{}}, 0
+		}
+	}
+	return hasLater, m.applyStep(ctx, class, bound, step)
+}
+
+func (m *merge) applyStep(ctx context.Context, class meta.Class, bound int64, step logStep) error {
+	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), areasPerOperation) {
+		if err := m.updateBitmaps(ctx, areas, step.runsByArea, class == meta.ClassAllocationLog); err != nil {
+			return err
+		}
+	}
+	for spans := range slices.Chunk(step.spans, areasPerOperation) {
+		var operation kv.Operation
+		for _, span := range spans {
+			operation.RequireNoneNewer(span, bound)
+			operation.DeleteSpan(span)
+		}
+		if err := m.commit(&operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *merge) updateBitmaps(ctx context.Context, areas []uint64, runsByArea map[uint64][]meta.Run, isUsed bool) error {
+	var queries []kv.Query
+	for _, area := range areas {
+		queries = append(queries, kv.Get(meta.ClassAreaBitmap.Key(area)))
+	}
+	usageIndexes := map[uint64]int{}
+	for _, area := range areas {
+		if pageIndex := area / meta.AreasPerUsagePage; usageIndexes[pageIndex] == 0 {
+			usageIndexes[pageIndex] = len(queries)
+			queries = append(queries, kv.Get(meta.ClassAreaUsage.Key(pageIndex)))
+		}
+	}
+	snapshot, err := m.incarnation.Client.ReadAlone(ctx, queries...)
+	if err != nil {
+		return err
+	}
+	var operation kv.Operation
+	usagePages := map[uint64]meta.UsagePage{}
+	for pageIndex, resultIndex := range usageIndexes {
+		if usagePages[pageIndex], err = meta.DecodeUsagePage(snapshot.Results[resultIndex].GetFirst()); err != nil {
+			return err
+		}
+	}
+	for index, area := range areas {
+		bitmap, err := m.volume.DecodeBitmap(snapshot.Results[index].GetFirst())
+		if err != nil {
+			return err
+		}
+		m.state.UsedBlocks -= bitmap.CountUsed()
+		for _, run := range runsByArea[area] {
+			bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area), run.Count, isUsed)
+		}
+		usedBlocks := bitmap.CountUsed()
+		m.state.UsedBlocks += usedBlocks
+		usagePages[area/meta.AreasPerUsagePage].SetUsed(area, usedBlocks)
+		if usedBlocks == 0 {
+			operation.Delete(meta.ClassAreaBitmap.Key(area))
+		} else {
+			operation.Put(meta.ClassAreaBitmap.Key(area), bitmap)
+		}
+	}
+	for pageIndex, page := range usagePages {
+		operation.Put(meta.ClassAreaUsage.Key(pageIndex), page)
+	}
+	return m.commit(&operation)
+}
+
+// Usage is the capacity and use of a volume in blocks, as of the last merge.
+type Usage struct{ TotalBlocks, UsedBlocks uint64 }
+
+// ReadUsage returns the current Usage.
+func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
+	snapshot, err := client.Read(ctx, kv.Get(meta.ClassVolume.Key()), kv.Get(meta.ClassMergeState.Key()))
+	if err != nil {
+		return Usage{}, err
+	}
+	volume, err := meta.DecodeVolume(snapshot.Results[0].GetFirst())
+	if err != nil {
+		return Usage{}, err
+	}
+	state, err := meta.DecodeMergeState(snapshot.Results[1].GetFirst())
+	return Usage{volume.CountBlocks(), state.UsedBlocks}, err
+}

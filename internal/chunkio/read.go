@@ -1,0 +1,94 @@
+package chunkio
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+const readConcurrency = 16
+
+// ErrChecksum reports that the disk returned other bytes than were written.
+var ErrChecksum = errors.New("checksum mismatch")
+
+// Disk reads whole blocks into an aligned buffer.
+type Disk interface {
+	ReadAt(buffer []byte, offset int64) error
+}
+
+// Contents holds the data of the chunks of one Read.
+type Contents struct {
+	// Data has the valid bytes of each chunk.
+	Data   [][]byte
+	buffer []byte
+}
+
+// CountBytes returns the memory that the contents occupy.
+func (c Contents) CountBytes() int { return cap(c.buffer) }
+
+// Release recycles the memory. Data must not be used afterwards.
+func (c Contents) Release() { PutBuffer(c.buffer) }
+
+// Read reads and verifies chunks, with one disk request for each sequence of adjacent blocks.
+func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
+	var requests []meta.Run
+	var blockCount uint64
+	for _, chunk := range chunks {
+		for _, run := range chunk.Runs {
+			blockCount += run.Count
+			if last := len(requests) - 1; last >= 0 && requests[last].GetEnd() == run.Block {
+				requests[last].Count += run.Count
+			} else {
+				requests = append(requests, run)
+			}
+		}
+	}
+	contents := Contents{Data: make([][]byte, len(chunks)), buffer: GetBuffer(int(blockCount) * disk.BlockSize)}
+	hook.Pause(hook.BeforeDiskRead)
+	err := readRuns(device, requests, contents.buffer)
+	remaining := contents.buffer
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		chunk := chunks[index]
+		if disk.Checksum(remaining[:chunk.Length]) != chunk.Checksum {
+			metrics.ChecksumErrors.Inc()
+			err = fmt.Errorf("chunk at disk block %d: %w", chunk.Runs[0].Block, ErrChecksum)
+		}
+		contents.Data[index] = remaining[:chunk.ValidLength]
+		remaining = remaining[chunk.CountBlocks()*disk.BlockSize:]
+	}
+	if err != nil {
+		contents.Release()
+		return Contents{}, err
+	}
+	return contents, nil
+}
+
+func readRuns(device Disk, runs []meta.Run, buffer []byte) error {
+	if len(runs) == 1 {
+		return readBlocks(device, runs[0].Block, buffer)
+	}
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for _, run := range runs {
+		destination := buffer[:run.Count*disk.BlockSize]
+		buffer = buffer[len(destination):]
+		group.Go(func() error { return readBlocks(device, run.Block, destination) })
+	}
+	return group.Wait()
+}
+
+func readBlocks(device Disk, block uint64, buffer []byte) error {
+	start := time.Now()
+	time.Sleep(hook.GetDuration(hook.DiskDelay))
+	err := device.ReadAt(buffer, int64(block)*disk.BlockSize)
+	metrics.DiskReadDuration.Observe(time.Since(start).Seconds())
+	metrics.DiskReadBytes.Add(float64(len(buffer)))
+	return err
+}

@@ -1,0 +1,173 @@
+package chunkio
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+const (
+	// Writes of up to groupLimitBytes wait for the group in flight and then go out together.
+	groupLimitBytes  = 256 << 10
+	maxRequestBlocks = 512
+	writeConcurrency = 8
+)
+
+// piece is the bytes for one run.
+type piece struct {
+	run  meta.Run
+	data []byte
+}
+
+// group is the small writes that arrived while another group was in flight.
+type group struct {
+	pieces []piece
+	// start is closed when the group's first caller is to write it, and done once err is set.
+	start, done chan struct{}
+	err         error
+}
+
+// Writer stores chunks for one incarnation. Blocks are allocated in sequence, so concurrent small
+// writes are adjacent on the disk and share one request.
+type Writer struct {
+	incarnation *membership.Incarnation
+	allocator   *alloc.Allocator
+
+	mutex     sync.Mutex
+	isWriting bool
+	next      *group
+}
+
+// NewWriter returns a writer that allocates from allocator.
+func NewWriter(incarnation *membership.Incarnation, allocator *alloc.Allocator) *Writer {
+	return &Writer{incarnation: incarnation, allocator: allocator}
+}
+
+// Write stores each element of contents, of 1 to meta.ChunkSize bytes, as a chunk. On success the
+// caller must settle the chunks with the allocator.
+func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, error) {
+	chunks := make([]meta.Chunk, 0, len(contents))
+	pieces := make([]piece, 0, len(contents))
+	byteCount := 0
+	for _, data := range contents {
+		runs, err := w.allocator.Allocate(ctx, meta.CountBlocks(len(data)))
+		if err != nil {
+			w.allocator.Settle(chunks)
+			return nil, err
+		}
+		chunks = append(chunks, meta.Chunk{Length: uint32(len(data)), ValidLength: uint32(len(data)), Checksum: disk.Checksum(data), Runs: runs})
+		byteCount += len(data)
+		for _, run := range runs {
+			length := min(len(data), int(run.Count)*disk.BlockSize)
+			pieces, data = append(pieces, piece{run, data[:length]}), data[length:]
+		}
+	}
+	write := w.writeInGroup
+	if byteCount > groupLimitBytes {
+		write = w.writePieces
+	}
+	if err := write(pieces); err != nil {
+		w.allocator.Settle(chunks)
+		return nil, err
+	}
+	return chunks, nil
+}
+
+func (w *Writer) writeInGroup(pieces []piece) error {
+	w.mutex.Lock()
+	if !w.isWriting {
+		w.isWriting = true
+		w.mutex.Unlock()
+		defer w.startNextGroup()
+		return w.writePieces(pieces)
+	}
+	if joined := w.next; joined != nil {
+		joined.pieces = append(joined.pieces, pieces...)
+		w.mutex.Unlock()
+		<-joined.done
+		return joined.err
+	}
+	led := &group{pieces: pieces, start: make(chan struct{}), done: make(chan struct{})}
+	w.next = led
+	w.mutex.Unlock()
+	<-led.start
+	led.err = w.writePieces(led.pieces)
+	close(led.done)
+	w.startNextGroup()
+	return led.err
+}
+
+func (w *Writer) startNextGroup() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isWriting = w.next != nil; w.isWriting {
+		close(w.next.start)
+		w.next = nil
+	}
+}
+
+func (w *Writer) writePieces(pieces []piece) error {
+	slices.SortFunc(pieces, func(x, y piece) int { return cmp.Compare(x.run.Block, y.run.Block) })
+	var requests errgroup.Group
+	requests.SetLimit(writeConcurrency)
+	for {
+		first := pieces[0].run.Block
+		var segments [][]byte
+		for end := first; len(pieces) > 0 && pieces[0].run.Block == end && end-first < maxRequestBlocks; pieces = pieces[1:] {
+			segments, end = append(segments, pieces[0].data), pieces[0].run.GetEnd()
+		}
+		if len(pieces) == 0 {
+			return errors.Join(w.writeSegments(first, segments), requests.Wait())
+		}
+		requests.Go(func() error { return w.writeSegments(first, segments) })
+	}
+}
+
+func (w *Writer) writeSegments(block uint64, segments [][]byte) error {
+	start := time.Now()
+	time.Sleep(hook.GetDuration(hook.DiskDelay))
+	hook.Pause(hook.BeforeDiskWrite)
+	offset := int64(block) * disk.BlockSize
+	if hook.IsSet(hook.DiskWriteError) {
+		return syscall.EIO
+	} else if hook.IsSet(hook.SkipSync) {
+		w.writeLater(offset, segments)
+		return nil
+	}
+	hook.Trace(hook.DiskWriteStarted, w.incarnation.ID)
+	if err := w.incarnation.Writer.Write(offset, segments); err != nil {
+		if errors.Is(err, fence.ErrFenced) {
+			w.incarnation.End()
+		}
+		return err
+	}
+	hook.Trace(hook.DiskWritten, w.incarnation.ID)
+	metrics.DiskWriteDuration.Observe(time.Since(start).Seconds())
+	for _, segment := range segments {
+		metrics.DiskWrittenBytes.Add(float64(len(segment)))
+	}
+	return nil
+}
+
+// writeLater implements hook.SkipSync.
+func (w *Writer) writeLater(offset int64, segments [][]byte) {
+	for index, segment := range segments {
+		segments[index] = bytes.Clone(segment)
+	}
+	time.AfterFunc(time.Second, func() { _ = w.incarnation.Writer.Write(offset, segments) })
+}

@@ -1,0 +1,59 @@
+// Package hook gives tests pause points, injected faults and switches that each remove one safety
+// mechanism. Without the build tag testhooks every function is empty and compiles to nothing.
+//
+// With the tag, a process polls the directory named by LEASEFS_HOOK_DIR every 10 ms. A file
+// <directory>/<pid>/<name> sets the hook <name> for that process, and <directory>/all/<name> for
+// all of them. Create hook files by rename, so that their content is complete. The content of a
+// pause point's file selects the action:
+//
+//	stop   remove the file, create <directory>/<pid>.<name>.reached, and send SIGSTOP to the process
+//	block  create the same .reached file, and block the caller until the hook file is removed
+//
+// Trace appends "<CLOCK_BOOTTIME ns> <event> <incarnation>" lines to <directory>/<pid>.trace.
+// Tests that run the file system in their own process call Install instead.
+package hook
+
+// Name identifies a hook and is the name of its file.
+type Name string
+
+// Pause points.
+const (
+	BeforeDiskWrite    Name = "before-disk-write"
+	BeforeCommit       Name = "before-commit"
+	BeforeDiskRead     Name = "before-disk-read"
+	BeforeReply        Name = "before-reply"
+	BeforeCachingReply Name = "before-caching-reply"
+	BeforeRecall       Name = "before-recall"
+	BeforeFence        Name = "before-fence"
+	AfterFence         Name = "after-fence"
+	BeforeFenceRecord  Name = "before-fence-record"
+)
+
+// Faults. DiskDelay and ClockOffset hold a duration such as "50ms" or "-1h".
+const (
+	DiskWriteError Name = "disk-write-error"
+	DiskDelay      Name = "disk-delay"
+	ClockOffset    Name = "clock-offset"
+)
+
+// Switches that remove a safety mechanism, to show that a test detects its absence.
+const (
+	SkipFence             Name = "skip-fence"
+	SkipIncarnationGuard  Name = "skip-incarnation-guard"
+	SkipRecallWait        Name = "skip-recall-wait"
+	SkipReadHorizon       Name = "skip-read-horizon"
+	SkipWatchResync       Name = "skip-watch-resync"
+	SkipOutcomeResolution Name = "skip-outcome-resolution"
+	SkipReplyDeadline     Name = "skip-reply-deadline"
+	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.
+	SkipSync Name = "skip-sync"
+)
+
+// Trace events.
+const (
+	// DiskWritten follows a successful disk write, and DiskWriteStarted precedes each attempt.
+	DiskWriteStarted Name = "disk-write-started"
+	DiskWritten      Name = "disk-written"
+	// FenceRecording precedes the transaction that voids the incarnation's locks.
+	FenceRecording Name = "fence-recording"
+)

@@ -1,0 +1,213 @@
+// Package kv is the file system's client for a key store with the etcd v3 API.
+//
+// Reads are linearizable and batched, and each begins after its call. A Committer batches guarded
+// operations and always learns whether each one took effect. Requests are retried across timeouts
+// and leader changes until their context ends, so without a quorum they block.
+package kv
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// DefaultVolume is the volume name that an empty Config.Volume stands for.
+	DefaultVolume = "default"
+	// MaxWidth is the largest Operation.GetWidth that fits a batch under etcd's default limit of
+	// 128, which counts the outer transaction and the widest nested one together.
+	MaxWidth = 120
+
+	maxTransactionWidth = 128
+	maxTransactionBytes = 1 << 20
+	firstAttemptTimeout = 400 * time.Millisecond
+	maxAttemptTimeout   = 10 * time.Second
+	retryDelay          = 10 * time.Millisecond
+)
+
+// Errors of reads and commits.
+var (
+	ErrConflict        = errors.New("a condition of the operation does not hold")
+	ErrFenced          = errors.New("the incarnation is no longer alive")
+	ErrStoreFull       = errors.New("the key store has reached its size quota")
+	ErrStoreRolledBack = errors.New("the key store's revision went backwards, so it lost data or was restored; mount again")
+)
+
+var volumeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Config locates a volume in a store.
+type Config struct {
+	Endpoints []string
+	Volume    string
+	// TLS is nil for plaintext connections.
+	TLS *tls.Config
+}
+
+// Backend sends one attempt of each request to the store, with absolute keys.
+type Backend interface {
+	Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error)
+	GrantLease(ctx context.Context, ttl time.Duration) (int64, error)
+	// RenewLease and RevokeLease succeed if the lease no longer exists.
+	RenewLease(ctx context.Context, lease int64) error
+	RevokeLease(ctx context.Context, lease int64) error
+	// WatchPuts reports the puts in a key range from revision on, until it fails or ctx ends.
+	WatchPuts(ctx context.Context, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error
+	// Reroute returns when it is worth retrying after a failed attempt.
+	Reroute(ctx context.Context)
+	Close()
+}
+
+// Client accesses the keys of one volume. It is safe for concurrent use.
+type Client struct {
+	backend    Backend
+	keys       keyspace
+	lifetime   context.Context
+	stop       context.CancelFunc
+	revision   atomic.Int64
+	rolledBack atomic.Bool
+	reads      readQueue
+}
+
+// Connect returns a client once an endpoint with a supported version answers, or fails within 10 s.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.Volume != "" && !volumeNamePattern.MatchString(config.Volume) {
+		return nil, fmt.Errorf("volume name %q does not match %s", config.Volume, volumeNamePattern)
+	}
+	backend, err := dialStore(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(backend, config.Volume), nil
+}
+
+// NewClient returns a client for the named volume in backend.
+func NewClient(backend Backend, volume string) *Client {
+	client := &Client{backend: backend, keys: keyspace(GetVolumePrefix(volume))}
+	client.lifetime, client.stop = context.WithCancel(context.Background())
+	client.reads.wakeup = make(chan struct{}, 1)
+	for range readConcurrency {
+		go client.serveReads()
+	}
+	return client
+}
+
+// GetVolumePrefix returns the prefix of all store keys of the named volume.
+func GetVolumePrefix(volume string) string {
+	if volume == "" {
+		volume = DefaultVolume
+	}
+	return "lfs/" + volume + "/"
+}
+
+// Close fails pending requests and closes the connections.
+func (c *Client) Close() {
+	c.stop()
+	c.backend.Close()
+}
+
+// GetRevision returns the highest store revision seen so far. Any later read is at least as new.
+func (c *Client) GetRevision() int64 { return c.revision.Load() }
+
+// Apply runs one operation outside any incarnation and returns its revision. A retry after a
+// timeout may report ErrConflict for an operation that took effect, so it must be idempotent.
+func (c *Client) Apply(ctx context.Context, operation *Operation) (int64, error) {
+	response, err := c.transact(ctx, c.keys.encodeOperation(operation))
+	if err != nil {
+		return 0, err
+	}
+	if !response.GetSucceeded() {
+		return 0, ErrConflict
+	}
+	return response.GetHeader().GetRevision(), nil
+}
+
+// GrantLease creates a lease.
+func (c *Client) GrantLease(ctx context.Context, ttl time.Duration) (lease int64, err error) {
+	err = c.retry(ctx, func(ctx context.Context) error {
+		lease, err = c.backend.GrantLease(ctx, ttl)
+		return err
+	})
+	return lease, err
+}
+
+// RenewLease restarts the time to live of a lease, if it still exists.
+func (c *Client) RenewLease(ctx context.Context, lease int64) error {
+	return c.retry(ctx, func(ctx context.Context) error { return c.backend.RenewLease(ctx, lease) })
+}
+
+// RevokeLease ends a lease and deletes its keys.
+func (c *Client) RevokeLease(ctx context.Context, lease int64) error {
+	return c.retry(ctx, func(ctx context.Context) error { return c.backend.RevokeLease(ctx, lease) })
+}
+
+// transact retries request, which must be idempotent, until the store answers.
+func (c *Client) transact(ctx context.Context, request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+	err = c.retry(ctx, func(ctx context.Context) error {
+		response, err = c.attemptTransaction(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (c *Client) attemptTransaction(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	knownRevision := c.revision.Load()
+	if c.rolledBack.Load() {
+		return nil, ErrStoreRolledBack
+	}
+	response, err := c.backend.Txn(ctx, request)
+	if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
+		return nil, ErrStoreFull
+	} else if err != nil {
+		return nil, err
+	}
+	revision := response.GetHeader().GetRevision()
+	if revision < knownRevision {
+		c.rolledBack.Store(true)
+		return nil, fmt.Errorf("%w (revision %d after %d)", ErrStoreRolledBack, revision, knownRevision)
+	}
+	for knownRevision < revision && !c.revision.CompareAndSwap(knownRevision, revision) {
+		knownRevision = c.revision.Load()
+	}
+	return response, nil
+}
+
+// retry calls attempt with a growing timeout until it succeeds, fails for good, or ctx ends.
+func (c *Client) retry(ctx context.Context, attempt func(context.Context) error) error {
+	for timeout := firstAttemptTimeout; ; {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := attempt(attemptContext)
+		if attemptContext.Err() != nil {
+			timeout = min(timeout*3/2, maxAttemptTimeout)
+		}
+		cancel()
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if stopErr := errors.Join(c.lifetime.Err(), wait.Sleep(ctx, retryDelay)); stopErr != nil {
+			return fmt.Errorf("%w (last store error: %s)", stopErr, err.Error())
+		}
+		metrics.StoreRetries.Inc()
+		c.backend.Reroute(ctx)
+	}
+}
+
+// isPermanent reports whether err ended its attempt in a way that a retry would repeat.
+func isPermanent(err error) bool {
+	code := status.Code(err)
+	return code == codes.InvalidArgument || code == codes.Unimplemented || code == codes.PermissionDenied ||
+		errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) ||
+		errors.Is(err, ErrStoreFull) || errors.Is(err, ErrStoreRolledBack)
+}

@@ -1,0 +1,177 @@
+package kv
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// Span is the keys from Start up to but excluding End, or only Start if End is empty. Keys are
+// relative to the volume's prefix.
+type Span struct{ Start, End string }
+
+// Key returns the span of one key.
+func Key(key string) Span { return Span{Start: key} }
+
+// Prefix returns the span of all keys that start with prefix, which has a byte below 0xff.
+func Prefix(prefix string) Span {
+	end := []byte(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return Span{Start: prefix, End: string(end)}
+}
+
+// After returns the part of the span that follows key.
+func (s Span) After(key string) Span { return Span{Start: key + "\x00", End: s.End} }
+
+func (s Span) contains(key string) bool {
+	return key == s.Start || (key > s.Start && key < s.End)
+}
+
+func (s Span) overlaps(other Span) bool { return s.contains(other.Start) || other.contains(s.Start) }
+
+type condition struct {
+	span     Span
+	result   pb.Compare_CompareResult
+	revision int64
+}
+
+type write struct {
+	span     Span
+	value    []byte
+	lease    int64
+	isDelete bool
+}
+
+// Operation is a set of writes that take effect atomically if all its conditions hold. It must not
+// write a key twice. The zero value is an empty operation.
+type Operation struct {
+	conditions []condition
+	writes     []write
+	touches    []write
+}
+
+// RequireRevision adds the condition that key was last modified at revision; 0 means absent.
+func (o *Operation) RequireRevision(key string, revision int64) {
+	o.conditions = append(o.conditions, condition{Key(key), pb.Compare_EQUAL, revision})
+}
+
+// RequirePresent adds the condition that key exists.
+func (o *Operation) RequirePresent(key string) {
+	o.conditions = append(o.conditions, condition{Key(key), pb.Compare_GREATER, 0})
+}
+
+// RequireEmpty adds the condition that span holds no key.
+func (o *Operation) RequireEmpty(span Span) {
+	o.conditions = append(o.conditions, condition{span, pb.Compare_EQUAL, 0})
+}
+
+// RequireNoneNewer adds the condition that no key in span was put after revision. Deletions pass.
+func (o *Operation) RequireNoneNewer(span Span, revision int64) {
+	o.conditions = append(o.conditions, condition{span, pb.Compare_LESS, revision + 1})
+}
+
+// Put sets key to value.
+func (o *Operation) Put(key string, value []byte) {
+	o.writes = append(o.writes, write{span: Key(key), value: value})
+}
+
+// PutWithLease sets key to value until the lease ends.
+func (o *Operation) PutWithLease(key string, value []byte, lease int64) {
+	o.writes = append(o.writes, write{span: Key(key), value: value, lease: lease})
+}
+
+// Delete removes key.
+func (o *Operation) Delete(key string) { o.DeleteSpan(Key(key)) }
+
+// DeleteSpan removes every key in span.
+func (o *Operation) DeleteSpan(span Span) {
+	o.writes = append(o.writes, write{span: span, isDelete: true})
+}
+
+// Touch sets key to value if it exists, in the operation's transaction but whether or not its
+// conditions hold. Operations that touch the same key can share a batch; the last value wins.
+func (o *Operation) Touch(key string, value []byte) {
+	o.touches = append(o.touches, write{span: Key(key), value: value})
+}
+
+// Clone returns a copy that can be extended without changing o.
+func (o *Operation) Clone() *Operation {
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches)}
+}
+
+// GetWidth returns the size of the operation as the store counts it against MaxWidth.
+func (o *Operation) GetWidth() int { return max(len(o.conditions), len(o.writes), 1) }
+
+func (o *Operation) countBytes() int {
+	const overheadPerKey = 64
+	byteCount := 0
+	for _, c := range o.conditions {
+		byteCount += overheadPerKey + len(c.span.Start) + len(c.span.End)
+	}
+	for _, w := range o.writes {
+		byteCount += overheadPerKey + len(w.span.Start) + len(w.span.End) + len(w.value)
+	}
+	return byteCount
+}
+
+// keyspace translates between volume-relative keys and store requests. Its value is the prefix.
+type keyspace string
+
+func (k keyspace) encodeKey(key string) []byte {
+	return append(append(make([]byte, 0, len(k)+len(key)), k...), key...)
+}
+
+func (k keyspace) encodeSpan(span Span) (start, end []byte) {
+	if span.End == "" {
+		return k.encodeKey(span.Start), nil
+	}
+	return k.encodeKey(span.Start), k.encodeKey(span.End)
+}
+
+func (k keyspace) encodeCondition(c condition) *pb.Compare {
+	start, end := k.encodeSpan(c.span)
+	return &pb.Compare{
+		Key: start, RangeEnd: end, Target: pb.Compare_MOD, Result: c.result,
+		TargetUnion: &pb.Compare_ModRevision{ModRevision: c.revision},
+	}
+}
+
+func (k keyspace) encodeWrite(w write) *pb.RequestOp {
+	start, end := k.encodeSpan(w.span)
+	if w.isDelete {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
+			RequestDeleteRange: &pb.DeleteRangeRequest{Key: start, RangeEnd: end},
+		}}
+	}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{
+		RequestPut: &pb.PutRequest{Key: start, Value: w.value, Lease: w.lease},
+	}}
+}
+
+func (k keyspace) encodeOperation(o *Operation) *pb.TxnRequest {
+	request := &pb.TxnRequest{
+		Compare: make([]*pb.Compare, len(o.conditions)),
+		Success: make([]*pb.RequestOp, len(o.writes)),
+	}
+	for index, c := range o.conditions {
+		request.Compare[index] = k.encodeCondition(c)
+	}
+	for index, w := range o.writes {
+		request.Success[index] = k.encodeWrite(w)
+	}
+	return request
+}
+
+func (k keyspace) encodeQuery(query Query) *pb.RequestOp {
+	start, end := k.encodeSpan(query.Span)
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+		Key: start, RangeEnd: end, Limit: int64(query.Limit), KeysOnly: query.KeysOnly, CountOnly: query.CountOnly,
+	}}}
+}
+
+func nestTransaction(request *pb.TxnRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}}
+}

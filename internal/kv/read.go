@@ -1,0 +1,210 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	readConcurrency = 2
+	scanPageSize    = 1024
+)
+
+// Query selects keys. A Limit of 0 means all of them.
+type Query struct {
+	Span      Span
+	Limit     int
+	KeysOnly  bool
+	CountOnly bool
+}
+
+// Get returns the query for one key.
+func Get(key string) Query { return Query{Span: Key(key)} }
+
+// List returns the query for all keys with a prefix.
+func List(prefix string) Query { return Query{Span: Prefix(prefix)} }
+
+// Pair is a stored key and its value. The zero Pair stands for an absent key.
+type Pair struct {
+	Key            string
+	Value          []byte
+	CreateRevision int64
+	ModRevision    int64
+}
+
+// Exists reports whether the key is present.
+func (p Pair) Exists() bool { return p.ModRevision != 0 }
+
+// Result answers one Query. Count is valid only for a query without a Limit.
+type Result struct {
+	Pairs []Pair
+	Count int64
+	More  bool
+}
+
+// GetFirst returns the first pair, or the zero Pair.
+func (r Result) GetFirst() Pair {
+	if len(r.Pairs) == 0 {
+		return Pair{}
+	}
+	return r.Pairs[0]
+}
+
+// Snapshot holds the results of queries that were all answered at Revision.
+type Snapshot struct {
+	Results  []Result
+	Revision int64
+}
+
+type pendingRead struct {
+	queries  []Query
+	snapshot Snapshot
+	err      error
+	done     chan struct{}
+}
+
+// readQueue holds the reads that are not yet sent. A worker removes reads before it sends them, so
+// a read never joins a request that is already in flight.
+type readQueue struct {
+	wakeup  chan struct{}
+	mutex   sync.Mutex
+	pending []*pendingRead
+}
+
+// Read answers up to MaxWidth queries atomically, in a request shared with concurrent callers.
+func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
+	read := &pendingRead{queries: queries, done: make(chan struct{})}
+	c.reads.mutex.Lock()
+	c.reads.pending = append(c.reads.pending, read)
+	c.reads.mutex.Unlock()
+	wait.Signal(c.reads.wakeup)
+	select {
+	case <-read.done:
+		return read.snapshot, read.err
+	case <-c.lifetime.Done():
+		return Snapshot{}, c.lifetime.Err()
+	case <-ctx.Done():
+		c.reads.mutex.Lock()
+		c.reads.pending = slices.DeleteFunc(c.reads.pending, func(other *pendingRead) bool { return other == read })
+		c.reads.mutex.Unlock()
+		return Snapshot{}, fmt.Errorf("read from the key store: %w", ctx.Err())
+	}
+}
+
+// ReadKey returns the pair of one key.
+func (c *Client) ReadKey(ctx context.Context, key string) (Pair, error) {
+	snapshot, err := c.Read(ctx, Get(key))
+	if err != nil {
+		return Pair{}, err
+	}
+	return snapshot.Results[0].GetFirst(), nil
+}
+
+// ReadAlone is Read in a request of its own, for large results and for reads that must not queue.
+func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, error) {
+	read := &pendingRead{queries: queries}
+	c.sendReads(ctx, []*pendingRead{read})
+	return read.snapshot, read.err
+}
+
+// Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
+func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
+	return func(yield func(Pair, error) bool) {
+		for remaining := span; ; {
+			snapshot, err := c.ReadAlone(ctx, Query{Span: remaining, Limit: scanPageSize})
+			if err != nil {
+				yield(Pair{}, err)
+				return
+			}
+			page := snapshot.Results[0]
+			for _, pair := range page.Pairs {
+				if !yield(pair, nil) {
+					return
+				}
+			}
+			if !page.More {
+				return
+			}
+			remaining = span.After(page.Pairs[len(page.Pairs)-1].Key)
+		}
+	}
+}
+
+func (c *Client) serveReads() {
+	for {
+		select {
+		case <-c.reads.wakeup:
+		case <-c.lifetime.Done():
+			return
+		}
+		for batch := c.reads.takeBatch(); len(batch) > 0; batch = c.reads.takeBatch() {
+			c.sendReads(c.lifetime, batch)
+			for _, read := range batch {
+				close(read.done)
+			}
+		}
+	}
+}
+
+func (q *readQueue) takeBatch() []*pendingRead {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	readCount, queryCount := 0, 0
+	for _, read := range q.pending {
+		if queryCount += len(read.queries); queryCount > maxTransactionWidth && readCount > 0 {
+			break
+		}
+		readCount++
+	}
+	batch := q.pending[:readCount:readCount]
+	q.pending = q.pending[readCount:]
+	return batch
+}
+
+func (c *Client) sendReads(ctx context.Context, batch []*pendingRead) {
+	request := &pb.TxnRequest{}
+	for _, read := range batch {
+		for _, query := range read.queries {
+			request.Success = append(request.Success, c.keys.encodeQuery(query))
+		}
+	}
+	start := time.Now()
+	response, err := c.transact(ctx, request)
+	metrics.StoreReadDuration.Observe(time.Since(start).Seconds())
+	metrics.StoreQueries.Add(float64(len(request.Success)))
+	results := make([]Result, len(response.GetResponses()))
+	for index, answer := range response.GetResponses() {
+		results[index] = c.keys.decodeResult(answer.GetResponseRange())
+	}
+	for _, read := range batch {
+		if read.err = err; err == nil {
+			read.snapshot = Snapshot{Results: results[:len(read.queries)], Revision: response.GetHeader().GetRevision()}
+			results = results[len(read.queries):]
+		}
+	}
+}
+
+func (k keyspace) decodeResult(response *pb.RangeResponse) Result {
+	result := Result{Pairs: make([]Pair, len(response.GetKvs())), Count: response.GetCount(), More: response.GetMore()}
+	for index, stored := range response.GetKvs() {
+		result.Pairs[index] = k.decodePair(stored)
+	}
+	return result
+}
+
+func (k keyspace) decodePair(stored *mvccpb.KeyValue) Pair {
+	return Pair{
+		Key: string(stored.GetKey()[len(k):]), Value: stored.GetValue(),
+		CreateRevision: stored.GetCreateRevision(), ModRevision: stored.GetModRevision(),
+	}
+}

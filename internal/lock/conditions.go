@@ -1,0 +1,41 @@
+// Package lock implements the store side of inode locks and of advisory locks.
+//
+// The exclusive lock of an inode is the Writer field of its record, and a shared lock is a key. A
+// change to an inode requires that no other incarnation holds either, and that nobody is waiting.
+// Whoever finds a conflict waits for a Turn, which recalls the holders. A holder answers a recall
+// by releasing its lock; that never needs a turn, so recalls cannot deadlock. Turns on several
+// inodes are taken in order of inode number.
+package lock
+
+import (
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// GetSharedKey returns the key of an incarnation's shared lock.
+func GetSharedKey(inode, incarnation uint64) string {
+	return meta.ClassLock.Key(inode, meta.LockShared, incarnation)
+}
+
+// ListKeys returns the query for the shared locks and waiters of an inode.
+func ListKeys(inode uint64) kv.Query {
+	return kv.Query{Span: kv.Prefix(meta.ClassLock.Key(inode)), KeysOnly: true}
+}
+
+// RequireNoWaiter adds the condition under which a shared lock may be granted without a turn.
+func RequireNoWaiter(operation *kv.Operation, inode uint64) {
+	operation.RequireEmpty(kv.Prefix(meta.ClassLock.Key(inode, meta.LockWaiting)))
+}
+
+// RequireUncontended adds the condition that the inode has no waiter, and no shared lock except
+// that of sharedHolder, which may be 0.
+func RequireUncontended(operation *kv.Operation, inode, sharedHolder uint64) {
+	all := kv.Prefix(meta.ClassLock.Key(inode))
+	if sharedHolder == 0 {
+		operation.RequireEmpty(all)
+		return
+	}
+	ownKey := GetSharedKey(inode, sharedHolder)
+	operation.RequireEmpty(kv.Span{Start: all.Start, End: ownKey})
+	operation.RequireEmpty(all.After(ownKey))
+}

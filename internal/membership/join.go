@@ -1,0 +1,176 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// predecessorTimeout is long enough for the lease of a crashed predecessor to expire.
+const predecessorTimeout = 3 * leaseTTL
+
+// Member is a member record and whether its lease still exists.
+type Member struct {
+	meta.Member
+	IsAlive bool
+}
+
+// ListMembers returns the members that are not yet recorded as fenced, oldest first.
+func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
+	snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassAlive.Key()))
+	if err != nil {
+		return nil, err
+	}
+	isAlive := map[uint64]bool{}
+	for _, pair := range snapshot.Results[1].Pairs {
+		isAlive[meta.GetKeyNumber(pair.Key, 0)] = true
+	}
+	var members []Member
+	for _, pair := range snapshot.Results[0].Pairs {
+		record, err := meta.DecodeMember(pair)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, Member{record, isAlive[record.Incarnation]})
+	}
+	return members, nil
+}
+
+// Join makes the node a member of the volume. It fails if the node and a member cannot fence each
+// other, or if the store now holds another volume.
+func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation, error) {
+	if err := waitForPredecessors(ctx, config); err != nil {
+		return nil, err
+	}
+	id, err := issueID(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	incarnation := &Incarnation{Config: config, ID: id}
+	if incarnation.Writer, err = config.Fence.Attach(ctx, id); err != nil {
+		return nil, fmt.Errorf("attach to the disk: %w", err)
+	}
+	if err := incarnation.register(ctx, volume); err != nil {
+		return nil, errors.Join(err, incarnation.Writer.Close())
+	}
+	incarnation.start()
+	// Of two nodes that join concurrently, at least one sees the other here, before its first write.
+	if err := incarnation.checkPeers(ctx); err != nil {
+		return nil, errors.Join(err, incarnation.Close(ctx))
+	}
+	slog.Info("joined the volume", "node", config.NodeName, "incarnation", id)
+	return incarnation, nil
+}
+
+// waitForPredecessors fences every member that has this node's fence identity, once its lease has
+// expired, because attaching would restore its access to the disk.
+func waitForPredecessors(ctx context.Context, config Config) error {
+	members, err := ListMembers(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, member := range members {
+		group.Go(func() error {
+			err := checkPeer(config, member)
+			if !errors.Is(err, fence.ErrIdentityInUse) {
+				return err
+			}
+			for deadline := config.Now() + predecessorTimeout; config.Now() < deadline; {
+				alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation))
+				if err != nil {
+					return err
+				} else if !alive.Exists() {
+					return FenceMember(ctx, config, member.Member)
+				} else if err := wait.Sleep(ctx, HeartbeatInterval); err != nil {
+					return err
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func checkPeer(config Config, member Member) error {
+	if err := config.Fence.CheckPeer(member.FenceIdentity); err != nil {
+		return fmt.Errorf("cannot share the volume with node %q (incarnation %d): %w", member.NodeName, member.Incarnation, err)
+	}
+	return nil
+}
+
+func (i *Incarnation) checkPeers(ctx context.Context) error {
+	members, err := ListMembers(ctx, i.Client)
+	for _, member := range members {
+		if err == nil && member.Incarnation != i.ID {
+			err = checkPeer(i.Config, member)
+		}
+	}
+	return err
+}
+
+// issueID returns an id that no other caller gets. A lost reply only skips an id.
+func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
+	key := meta.ClassIncarnation.Key()
+	for attempt := 0; ; attempt++ {
+		if err := wait.Backoff(ctx, 2*attempt); err != nil {
+			return 0, err
+		}
+		pair, err := client.ReadKey(ctx, key)
+		if err != nil {
+			return 0, err
+		}
+		lastID, err := meta.DecodeNumber(pair.Value)
+		if err != nil {
+			return 0, err
+		}
+		if lastID+1 >= 1<<(63-meta.InodeSequenceBits) {
+			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
+		}
+		var operation kv.Operation
+		operation.RequireRevision(key, pair.ModRevision)
+		operation.Put(key, meta.EncodeNumber(lastID+1))
+		if _, err := client.Apply(ctx, &operation); !errors.Is(err, kv.ErrConflict) {
+			return lastID + 1, err
+		}
+	}
+}
+
+// register writes the member's keys. A late duplicate of its transaction cannot revive a departed
+// member: the departure key stops it until the lease is revoked.
+func (i *Incarnation) register(ctx context.Context, expected meta.Volume) error {
+	pair, err := i.Client.ReadKey(ctx, meta.ClassVolume.Key())
+	if err != nil {
+		return err
+	}
+	if volume, err := meta.DecodeVolume(pair); err != nil {
+		return err
+	} else if volume.UUID != expected.UUID {
+		return fmt.Errorf("the key store now holds volume %s instead of %s", volume.UUID, expected.UUID)
+	}
+	if i.lease, err = i.Client.GrantLease(ctx, leaseTTL); err != nil {
+		return err
+	}
+	memberKey := meta.ClassMember.Key(i.ID)
+	var operation kv.Operation
+	operation.RequireRevision(meta.ClassVolume.Key(), pair.ModRevision)
+	operation.RequireRevision(memberKey, 0)
+	operation.RequireRevision(meta.ClassDeparture.Key(i.ID), 0)
+	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, i.lease)
+	operation.Put(memberKey, meta.Member{NodeName: i.NodeName, Lease: i.lease, FenceIdentity: i.Writer.Identity()}.Encode())
+	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))
+	if _, err = i.Client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
+		if member, readErr := i.Client.ReadKey(ctx, memberKey); readErr != nil || member.Exists() {
+			return readErr
+		}
+	}
+	return err
+}

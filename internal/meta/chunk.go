@@ -1,0 +1,171 @@
+package meta
+
+import (
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+// A file is an array of chunks, and its extent map is an array of pages of chunks.
+const (
+	ChunkSize     = 64 << 10
+	ChunksPerPage = 64
+	PageSize      = ChunkSize * ChunksPerPage
+
+	maxBlock = 1 << 50
+)
+
+// Run is a sequence of consecutive disk blocks within one area.
+type Run struct {
+	Block uint64
+	Count uint64
+}
+
+// GetEnd returns the block that follows the run.
+func (r Run) GetEnd() uint64 { return r.Block + r.Count }
+
+// CountBlocks returns the number of blocks that hold length bytes.
+func CountBlocks(length int) uint64 { return uint64(length+disk.BlockSize-1) / disk.BlockSize }
+
+// CountPages returns the number of pages that a file of size bytes spans.
+func CountPages(size uint64) uint64 { return (size + PageSize - 1) / PageSize }
+
+// Chunk locates up to ChunkSize bytes of a file, in blocks that nothing else refers to. The zero
+// Chunk is a hole.
+type Chunk struct {
+	// Length is the number of stored bytes, which Checksum covers.
+	Length uint32
+	// ValidLength is at most Length. Later bytes were truncated away and read as zeros.
+	ValidLength uint32
+	Checksum    uint32
+	Runs        []Run
+}
+
+// IsHole reports whether the chunk has no data.
+func (c Chunk) IsHole() bool { return c.Length == 0 }
+
+// CountBlocks returns the number of blocks in the chunk's runs.
+func (c Chunk) CountBlocks() uint64 { return CountBlocks(int(c.Length)) }
+
+// Page is the chunks of PageSize bytes of a file. Chunks past its length are holes.
+type Page []Chunk
+
+// GetChunk returns the chunk that has chunkIndex in the file, which lies in this page.
+func (p Page) GetChunk(chunkIndex uint64) Chunk {
+	if index := chunkIndex % ChunksPerPage; index < uint64(len(p)) {
+		return p[index]
+	}
+	return Chunk{}
+}
+
+// Encode returns the stored form of the page.
+func (p Page) Encode() []byte {
+	e := make(encoder, 0, 12*len(p)+8)
+	e.writeChunks(p)
+	return e
+}
+
+// DecodePage decodes a pair of ClassPage.
+func DecodePage(pair kv.Pair) (Page, error) {
+	d := decoder{data: pair.Value}
+	page := d.readChunks()
+	d.require(len(page) <= ChunksPerPage)
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("page %d of inode %d: %w", GetKeyNumber(pair.Key, 1), GetKeyNumber(pair.Key, 0), err)
+	}
+	return page, nil
+}
+
+// Append is bytes added to a file in shared append mode. The file continues after Inode.Size with
+// its appends in the order of their revisions.
+type Append struct {
+	Key      string
+	Revision int64
+	Time     int64
+	// Chunks are consecutive, and not aligned to the file's own chunks.
+	Chunks []Chunk
+}
+
+// CountBytes returns the length of the append.
+func (a Append) CountBytes() (byteCount uint64) {
+	for _, chunk := range a.Chunks {
+		byteCount += uint64(chunk.Length)
+	}
+	return byteCount
+}
+
+// Encode returns the stored form of the append.
+func (a Append) Encode() []byte {
+	var e encoder
+	e.writeInt(a.Time)
+	e.writeChunks(a.Chunks)
+	return e
+}
+
+// DecodeAppend decodes a pair of ClassAppend.
+func DecodeAppend(pair kv.Pair) (Append, error) {
+	d := decoder{data: pair.Value}
+	record := Append{Key: pair.Key, Revision: pair.ModRevision, Time: d.readInt(), Chunks: d.readChunks()}
+	if err := d.finish(); err != nil {
+		return Append{}, fmt.Errorf("append to inode %d: %w", GetKeyNumber(pair.Key, 0), err)
+	}
+	return record, nil
+}
+
+// writeRun stores the start of run relative to the end of the previous run.
+func (e *encoder) writeRun(run Run, previousEnd *uint64) {
+	e.writeInt(int64(run.Block - *previousEnd))
+	e.writeUint(run.Count)
+	*previousEnd = run.GetEnd()
+}
+
+func (d *decoder) readRun(previousEnd *uint64) Run {
+	run := Run{Block: *previousEnd + uint64(d.readInt()), Count: d.readBounded(maxAreaBlocks)}
+	d.require(run.Block >= FirstDataBlock && run.Block < maxBlock && run.Count > 0)
+	*previousEnd = run.GetEnd()
+	return run
+}
+
+func (e *encoder) writeChunks(chunks []Chunk) {
+	e.writeCount(len(chunks))
+	var previousEnd uint64
+	for _, chunk := range chunks {
+		e.writeUint32(ChunkSize - chunk.Length)
+		if chunk.IsHole() {
+			continue
+		}
+		e.writeUint32(chunk.Length - chunk.ValidLength)
+		e.writeChecksum(chunk.Checksum)
+		for _, run := range chunk.Runs {
+			e.writeRun(run, &previousEnd)
+		}
+	}
+}
+
+func (d *decoder) readChunks() []Chunk {
+	chunkCount := d.readCount()
+	if chunkCount == 0 {
+		return nil
+	}
+	chunks := make([]Chunk, chunkCount)
+	runs := make([]Run, 0, chunkCount)
+	var previousEnd uint64
+	for index := 0; index < chunkCount && !d.failed; index++ {
+		chunk := &chunks[index]
+		if chunk.Length = ChunkSize - uint32(d.readBounded(ChunkSize)); chunk.IsHole() {
+			continue
+		}
+		chunk.ValidLength = chunk.Length - uint32(d.readBounded(uint64(chunk.Length)))
+		chunk.Checksum = d.readChecksum()
+		firstRun := len(runs)
+		for missingBlocks := chunk.CountBlocks(); missingBlocks > 0 && !d.failed; {
+			run := d.readRun(&previousEnd)
+			d.require(run.Count <= missingBlocks)
+			missingBlocks -= run.Count
+			runs = append(runs, run)
+		}
+		chunk.Runs = runs[firstRun:len(runs):len(runs)]
+	}
+	return chunks
+}

@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+const maxEmbeddedBytes = 1024
+
+// Entry is a name in a directory.
+type Entry struct {
+	Name     string
+	Revision int64
+	Number   uint64
+	// Type is the file type bits of the inode's mode.
+	Type uint32
+	// Inode is a current copy of the inode's record, which saves a lookup its second read. It is
+	// nil if the record is large or has no Name.
+	Inode *Inode
+}
+
+func encodeEntry(inode *Inode, embedded []byte) []byte {
+	e := make(encoder, 0, 12+len(embedded))
+	e.writeUint(inode.Number)
+	e.writeUint32(inode.GetType() >> 12)
+	return append(e, embedded...)
+}
+
+// PutLink adds the write of an entry for an inode that has no Name.
+func PutLink(operation *kv.Operation, parent uint64, name string, inode *Inode) {
+	operation.Put(EntryKey(parent, name), encodeEntry(inode, nil))
+}
+
+// DecodeEntry decodes a pair of ClassEntry that exists.
+func DecodeEntry(pair kv.Pair) (Entry, error) {
+	d := decoder{data: pair.Value}
+	entry := Entry{
+		Name: GetEntryName(pair.Key), Revision: pair.ModRevision,
+		Number: d.readUint(), Type: uint32(d.readBounded(15)) << 12,
+	}
+	var err error
+	if len(d.data) == 0 {
+		err = d.finish()
+	} else {
+		// PutInode writes both keys in one transaction, so their revisions are equal.
+		entry.Inode, err = decodeInode(d.data, entry.Number, pair.ModRevision)
+	}
+	if err != nil {
+		return Entry{}, fmt.Errorf("entry %q in directory %d: %w", entry.Name, GetKeyNumber(pair.Key, 0), err)
+	}
+	return entry, nil
+}
+
+// DirectoryTime holds the times that change with a directory's entries. It has its own key so that
+// a create does not rewrite the parent. The directory's ctime is the later of both ChangeTimes.
+type DirectoryTime struct {
+	ModifyTime, ChangeTime int64
+}
+
+// Encode returns the stored form of the record.
+func (t DirectoryTime) Encode() []byte {
+	e := make(encoder, 0, 12)
+	e.writeInt(t.ChangeTime)
+	e.writeInt(t.ChangeTime - t.ModifyTime)
+	return e
+}
+
+// DecodeDirectoryTime decodes a pair of ClassDirectoryTime that exists.
+func DecodeDirectoryTime(pair kv.Pair) (DirectoryTime, error) {
+	d := decoder{data: pair.Value}
+	times := DirectoryTime{ChangeTime: d.readInt()}
+	times.ModifyTime = times.ChangeTime - d.readInt()
+	if err := d.finish(); err != nil {
+		return DirectoryTime{}, fmt.Errorf("times of directory %d: %w", GetKeyNumber(pair.Key, 0), err)
+	}
+	return times, nil
+}
+
+// PutDirectoryTime adds the write of a directory's times.
+func PutDirectoryTime(operation *kv.Operation, directory *Inode) {
+	operation.Put(ClassDirectoryTime.Key(directory.Number), DirectoryTime{directory.ModifyTime, directory.ChangeTime}.Encode())
+}

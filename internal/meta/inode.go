@@ -1,0 +1,175 @@
+package meta
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+const (
+	// RootInode is the number of the root directory.
+	RootInode = 1
+	// MaxNameLength is the longest name in bytes.
+	MaxNameLength = 255
+	// MaxFileSize is the largest size of a file in bytes.
+	MaxFileSize = 1 << 62
+	// InodeSequenceBits is the width of the counter in an inode number. The higher bits are the
+	// incarnation that created the inode, so numbers are never reused.
+	InodeSequenceBits = 36
+)
+
+// Xattr is an extended attribute.
+type Xattr struct{ Name, Value string }
+
+// Inode is one version of an inode's record. A decoded Inode is shared, so change only a Clone.
+type Inode struct {
+	// Number and Revision come from the key. Every change to a page also rewrites the inode.
+	Number   uint64
+	Revision int64
+
+	Mode, UID, GID uint32
+	// Links is 0 for an orphan, and 1 for a directory.
+	Links  uint32
+	Device uint32
+	Size   uint64
+	// Blocks counts the disk blocks of all chunks.
+	Blocks uint64
+	// Times are nanoseconds since 1970. A directory's ModifyTime is in its DirectoryTime.
+	AccessTime, ModifyTime, ChangeTime int64
+
+	// Writer is the incarnation that holds the exclusive lock, or 0.
+	Writer uint64
+	// SharedAppend excludes all locks, and means that the file may continue in Append records.
+	SharedAppend bool
+
+	// Parent and Name locate the inode's only entry. They are zero for the root, an orphan, and a
+	// file that has ever had a second link.
+	Parent uint64
+	Name   string
+
+	Target string
+	Xattrs []Xattr
+	// FirstPage is page 0. No other page at or after PageLimit exists.
+	FirstPage Page
+	PageLimit uint64
+}
+
+// GetType returns the file type bits of the mode.
+func (i *Inode) GetType() uint32 { return i.Mode & syscall.S_IFMT }
+
+// IsReclaimed reports whether the inode is an orphan whose pages are being freed, and so no longer
+// has a type or a valid extent map.
+func (i *Inode) IsReclaimed() bool { return i.Mode == 0 }
+
+// IsDirectory reports whether the inode is a directory.
+func (i *Inode) IsDirectory() bool { return i.GetType() == syscall.S_IFDIR }
+
+// Clone returns a shallow copy. Replace its slices instead of changing their elements.
+func (i *Inode) Clone() *Inode {
+	clone := *i
+	return &clone
+}
+
+// GetFirstExcessPage returns the index of the first stored page that lies wholly past Size.
+func (i *Inode) GetFirstExcessPage() uint64 { return max(CountPages(i.Size), 1) }
+
+// HasExcessPages reports whether a truncation left pages that must be freed before the file grows.
+func (i *Inode) HasExcessPages() bool { return i.PageLimit > i.GetFirstExcessPage() }
+
+// GetXattr returns the value of an extended attribute, and whether it exists.
+func (i *Inode) GetXattr(name string) (string, bool) {
+	for _, xattr := range i.Xattrs {
+		if xattr.Name == name {
+			return xattr.Value, true
+		}
+	}
+	return "", false
+}
+
+// RemoveXattr removes an extended attribute, if it exists.
+func (i *Inode) RemoveXattr(name string) {
+	i.Xattrs = slices.DeleteFunc(slices.Clone(i.Xattrs), func(xattr Xattr) bool { return xattr.Name == name })
+}
+
+// SetXattr adds or replaces an extended attribute.
+func (i *Inode) SetXattr(name, value string) {
+	i.RemoveXattr(name)
+	i.Xattrs = append(i.Xattrs, Xattr{name, value})
+}
+
+// Encode returns the stored form of the record.
+func (i *Inode) Encode() []byte {
+	e := make(encoder, 0, 96+len(i.Name)+12*len(i.FirstPage))
+	for _, field := range [...]uint32{i.Mode, i.UID, i.GID, i.Links, i.Device} {
+		e.writeUint32(field)
+	}
+	for _, field := range [...]uint64{i.Size, i.Blocks, i.Writer, i.Parent, i.PageLimit} {
+		e.writeUint(field)
+	}
+	e.writeInt(i.ChangeTime)
+	e.writeInt(i.ChangeTime - i.ModifyTime)
+	e.writeInt(i.ChangeTime - i.AccessTime)
+	e.writeBool(i.SharedAppend)
+	e.writeString(i.Name)
+	e.writeString(i.Target)
+	e.writeCount(len(i.Xattrs))
+	for _, xattr := range i.Xattrs {
+		e.writeString(xattr.Name)
+		e.writeString(xattr.Value)
+	}
+	e.writeChunks(i.FirstPage)
+	return e
+}
+
+// DecodeInode decodes a pair of ClassInode. It returns nil for an absent key.
+func DecodeInode(pair kv.Pair) (*Inode, error) {
+	if !pair.Exists() {
+		return nil, nil
+	}
+	return decodeInode(pair.Value, GetKeyNumber(pair.Key, 0), pair.ModRevision)
+}
+
+func decodeInode(value []byte, number uint64, revision int64) (*Inode, error) {
+	d := decoder{data: value}
+	i := &Inode{
+		Number: number, Revision: revision,
+		Mode: d.readUint32(), UID: d.readUint32(), GID: d.readUint32(), Links: d.readUint32(), Device: d.readUint32(),
+		Size: d.readBounded(MaxFileSize), Blocks: d.readBounded(maxBlock), Writer: d.readUint(), Parent: d.readUint(),
+		PageLimit: d.readBounded(math.MaxInt64), ChangeTime: d.readInt(),
+	}
+	i.ModifyTime = i.ChangeTime - d.readInt()
+	i.AccessTime = i.ChangeTime - d.readInt()
+	i.SharedAppend = d.readBool()
+	i.Name = d.readString()
+	i.Target = d.readString()
+	for remaining := d.readCount(); remaining > 0 && !d.failed; remaining-- {
+		i.Xattrs = append(i.Xattrs, Xattr{d.readString(), d.readString()})
+	}
+	i.FirstPage = d.readChunks()
+	d.require(len(i.FirstPage) <= ChunksPerPage)
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("inode %d: %w", number, err)
+	}
+	return i, nil
+}
+
+// PutInode adds the writes of an inode and, if it has a Name, of its entry, so that the copy in the
+// entry is never stale.
+func PutInode(operation *kv.Operation, inode *Inode) {
+	value := inode.Encode()
+	operation.Put(ClassInode.Key(inode.Number), value)
+	if inode.Name != "" {
+		if len(value) > maxEmbeddedBytes {
+			value = nil
+		}
+		operation.Put(EntryKey(inode.Parent, inode.Name), encodeEntry(inode, value))
+	}
+}
+
+// RequireUnchanged adds the condition that inode is still the current version.
+func RequireUnchanged(operation *kv.Operation, inode *Inode) {
+	operation.RequireRevision(ClassInode.Key(inode.Number), inode.Revision)
+}

@@ -1,0 +1,92 @@
+// Package meta defines how a volume is stored in the key store: its keys, the encoding of its
+// records, and the writes that keep related keys consistent. It does no I/O, except to load the
+// volume record. Decoders return ErrCorrupt for bad bytes and never panic.
+package meta
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Class is the first byte of a key. Numbers in keys are 8 bytes, big-endian.
+type Class string
+
+// The key classes, with the components that follow the class byte and the value.
+const (
+	ClassVolume      Class = "V" // Volume.
+	ClassIncarnation Class = "N" // The last incarnation id that was issued.
+	ClassAlive       Class = "A" // incarnation: empty, with the incarnation's lease.
+	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
+	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.
+	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number.
+	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
+
+	ClassInode         Class = "i" // inode: Inode.
+	ClassEntry         Class = "e" // parent, name: Entry.
+	ClassDirectoryTime Class = "t" // inode: DirectoryTime.
+	ClassPage          Class = "p" // inode, page index: Page.
+	ClassAppend        Class = "a" // inode, incarnation, sequence: Append.
+	ClassAppendGate    Class = "G" // inode: the folding incarnation. Appends commit while it exists.
+	ClassOrphan        Class = "O" // inode: the incarnation that is to reclaim its space.
+	ClassTopology      Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
+
+	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
+	ClassPin          Class = "P" // inode, incarnation: empty.
+	ClassRecall       Class = "R" // incarnation, inode: empty.
+	ClassAdvisory     Class = "K" // inode, incarnation: AdvisoryLocks.
+	ClassAdvisoryWait Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
+
+	ClassAreaOwner     Class = "W" // area: AreaOwner.
+	ClassAreaBitmap    Class = "b" // area: Bitmap.
+	ClassAreaUsage     Class = "s" // usage page index: UsagePage.
+	ClassAllocationLog Class = "U" // incarnation, sequence: runs that became referenced.
+	ClassFreeLog       Class = "F" // incarnation, sequence: runs that became unreferenced.
+	ClassMergeState    Class = "S" // MergeState.
+)
+
+// LockKind is the second number of a ClassLock key.
+const (
+	LockShared  uint64 = 1
+	LockWaiting uint64 = 2
+)
+
+// Key returns the key, or key prefix, with the given numbers.
+func (c Class) Key(numbers ...uint64) string {
+	var buffer [32]byte
+	key := append(buffer[:0], c...)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return string(key)
+}
+
+// GetKeyNumber returns the number at index in key, or 0 if the key is too short.
+func GetKeyNumber(key string, index int) uint64 {
+	start := 1 + 8*index
+	if len(key) < start+8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64([]byte(key[start : start+8]))
+}
+
+// EntryKey returns the key of a name in a directory.
+func EntryKey(parent uint64, name string) string { return ClassEntry.Key(parent) + name }
+
+// GetEntryName returns the name in an entry key.
+func GetEntryName(key string) string { return key[min(len(key), 9):] }
+
+// EncodeNumber returns the value of a key that holds one number.
+func EncodeNumber(number uint64) []byte { return binary.AppendUvarint(nil, number) }
+
+// DecodeNumber is the inverse of EncodeNumber. The value of an absent key decodes as 0.
+func DecodeNumber(value []byte) (uint64, error) {
+	if len(value) == 0 {
+		return 0, nil
+	}
+	d := decoder{data: value}
+	number := d.readUint()
+	if err := d.finish(); err != nil {
+		return 0, fmt.Errorf("number: %w", err)
+	}
+	return number, nil
+}

@@ -1,0 +1,32 @@
+package meta
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+// Member describes an incarnation from its join until its fence or clean leave is recorded. The
+// locks, pins and areas of an incarnation without this record are void.
+type Member struct {
+	Incarnation   uint64         `json:"-"`
+	NodeName      string         `json:"node_name"`
+	Lease         int64          `json:"lease"`
+	FenceIdentity fence.Identity `json:"fence_identity"`
+	// FenceError is the error of the last failed attempt to fence the member.
+	FenceError string `json:"fence_error,omitempty"`
+}
+
+// Encode returns the stored form of the record.
+func (m Member) Encode() []byte { return encodeJSON(m) }
+
+// DecodeMember decodes a pair of ClassMember.
+func DecodeMember(pair kv.Pair) (Member, error) {
+	member := Member{Incarnation: GetKeyNumber(pair.Key, 0)}
+	if err := json.Unmarshal(pair.Value, &member); err != nil {
+		return Member{}, fmt.Errorf("member %d: %w: %w", member.Incarnation, ErrCorrupt, err)
+	}
+	return member, nil
+}

@@ -1,0 +1,156 @@
+package meta
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+// AreasPerUsagePage is the number of areas that one UsagePage describes.
+const AreasPerUsagePage = 1024
+
+// AreaOwner names the incarnation that may allocate in an area.
+type AreaOwner struct {
+	Incarnation uint64
+	// Released means that the owner will log no more allocations in the area. The key is deleted
+	// once its earlier allocations are merged into the bitmap.
+	Released bool
+}
+
+// Encode returns the stored form of the record.
+func (o AreaOwner) Encode() []byte {
+	var e encoder
+	e.writeUint(o.Incarnation)
+	e.writeBool(o.Released)
+	return e
+}
+
+// DecodeAreaOwner decodes a pair of ClassAreaOwner that exists.
+func DecodeAreaOwner(pair kv.Pair) (AreaOwner, error) {
+	d := decoder{data: pair.Value}
+	owner := AreaOwner{Incarnation: d.readUint(), Released: d.readBool()}
+	if err := d.finish(); err != nil {
+		return AreaOwner{}, fmt.Errorf("owner of area %d: %w", GetKeyNumber(pair.Key, 0), err)
+	}
+	return owner, nil
+}
+
+// MergeState is rewritten by every transaction that merges log records into bitmaps.
+//
+// The used blocks of a volume are its bitmaps with these log records applied in order: the frees
+// whose revision is at most FreeBound, all allocations, and the remaining frees.
+type MergeState struct {
+	// UsedBlocks is the number of set bits in all bitmaps.
+	UsedBlocks uint64
+	// FreeBound is a revision that every read horizon has passed, and up to which all allocations
+	// are merged.
+	FreeBound int64
+}
+
+// Encode returns the stored form of the record.
+func (s MergeState) Encode() []byte {
+	var e encoder
+	e.writeUint(s.UsedBlocks)
+	e.writeInt(s.FreeBound)
+	return e
+}
+
+// DecodeMergeState decodes the pair at ClassMergeState. An absent key is the zero state.
+func DecodeMergeState(pair kv.Pair) (MergeState, error) {
+	if !pair.Exists() {
+		return MergeState{}, nil
+	}
+	d := decoder{data: pair.Value}
+	state := MergeState{UsedBlocks: d.readUint(), FreeBound: d.readInt()}
+	if err := d.finish(); err != nil {
+		return MergeState{}, fmt.Errorf("merge state: %w", err)
+	}
+	return state, nil
+}
+
+// EncodeRuns returns the value of a ClassAllocationLog or ClassFreeLog key.
+func EncodeRuns(runs []Run) []byte {
+	e := make(encoder, 0, 6*len(runs))
+	var previousEnd uint64
+	for _, run := range runs {
+		e.writeRun(run, &previousEnd)
+	}
+	return e
+}
+
+// DecodeRuns decodes a log record, and checks that each run lies within one area.
+func (v Volume) DecodeRuns(pair kv.Pair) ([]Run, error) {
+	d := decoder{data: pair.Value}
+	var runs []Run
+	var previousEnd uint64
+	for len(d.data) > 0 {
+		run := d.readRun(&previousEnd)
+		d.require(v.GetArea(run.Block) == v.GetArea(run.GetEnd()-1))
+		runs = append(runs, run)
+	}
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("space log record %q: %w", pair.Key, err)
+	}
+	return runs, nil
+}
+
+// Bitmap has one bit for each block of an area, set if the block is used. It is its own stored form.
+type Bitmap []byte
+
+// DecodeBitmap decodes a pair of ClassAreaBitmap. An absent key is an empty area.
+func (v Volume) DecodeBitmap(pair kv.Pair) (Bitmap, error) {
+	bitmap := make(Bitmap, v.AreaBlocks/8)
+	if pair.Exists() && len(pair.Value) != len(bitmap) {
+		return nil, fmt.Errorf("bitmap of area %d: %w", GetKeyNumber(pair.Key, 0), ErrCorrupt)
+	}
+	copy(bitmap, pair.Value)
+	return bitmap, nil
+}
+
+// IsUsed reports whether the block at index in the area is used.
+func (b Bitmap) IsUsed(index uint64) bool { return b[index/8]&(1<<(index%8)) != 0 }
+
+// SetUsed marks count blocks from index in the area as used or free.
+func (b Bitmap) SetUsed(index, count uint64, isUsed bool) {
+	for end := index + count; index < end; index++ {
+		if isUsed {
+			b[index/8] |= 1 << (index % 8)
+		} else {
+			b[index/8] &^= 1 << (index % 8)
+		}
+	}
+}
+
+// CountUsed returns the number of used blocks.
+func (b Bitmap) CountUsed() (blockCount uint64) {
+	for offset := 0; offset < len(b); offset += 8 {
+		blockCount += uint64(bits.OnesCount64(binary.LittleEndian.Uint64(b[offset:])))
+	}
+	return blockCount
+}
+
+// UsagePage has the Bitmap.CountUsed of AreasPerUsagePage areas, so that a node can find free space
+// without reading bitmaps. It is its own stored form.
+type UsagePage []byte
+
+// DecodeUsagePage decodes a pair of ClassAreaUsage. An absent key describes empty areas.
+func DecodeUsagePage(pair kv.Pair) (UsagePage, error) {
+	page := make(UsagePage, 2*AreasPerUsagePage)
+	if pair.Exists() && len(pair.Value) != len(page) {
+		return nil, fmt.Errorf("usage page %d: %w", GetKeyNumber(pair.Key, 0), ErrCorrupt)
+	}
+	copy(page, pair.Value)
+	return page, nil
+}
+
+// GetUsed returns the used blocks of an area that the page describes.
+func (p UsagePage) GetUsed(area uint64) uint64 {
+	return uint64(binary.LittleEndian.Uint16(p[area%AreasPerUsagePage*2:]))
+}
+
+// SetUsed stores the used blocks of an area that the page describes.
+func (p UsagePage) SetUsed(area, blockCount uint64) {
+	binary.LittleEndian.PutUint16(p[area%AreasPerUsagePage*2:], uint16(blockCount))
+}

@@ -1,0 +1,132 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/google/uuid"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+const (
+	// FormatVersion is the version of the stored format that this program reads and writes.
+	FormatVersion = 1
+	// FirstDataBlock is the first block of area 0. Earlier blocks are reserved for the superblock.
+	FirstDataBlock = 256
+	// MinDiskSize is the smallest disk that can be formatted.
+	MinDiskSize = 16 << 20
+
+	minAreaBlocks   = 64
+	maxAreaBlocks   = 32768
+	targetAreaCount = 1024
+)
+
+// ErrNoVolume reports that the store holds no volume of the configured name.
+var ErrNoVolume = errors.New("the key store holds no such volume; run leasefs format first")
+
+// Volume is the identity and geometry of a volume. It is stored as JSON, so that any version can
+// read FormatVersion.
+type Volume struct {
+	UUID          uuid.UUID `json:"uuid"`
+	FormatVersion uint32    `json:"format_version"`
+	// AreaBlocks is the size of an area, the unit in which nodes own space.
+	AreaBlocks uint64 `json:"area_blocks"`
+	AreaCount  uint64 `json:"area_count"`
+}
+
+// NewVolume returns the record of a new volume on a disk of diskSize bytes.
+func NewVolume(diskSize int64) (Volume, error) {
+	if diskSize < MinDiskSize {
+		return Volume{}, fmt.Errorf("the disk has %d bytes, but a volume needs at least %d", diskSize, MinDiskSize)
+	}
+	idealBlocks := uint64(diskSize) / disk.BlockSize / targetAreaCount
+	volume := Volume{
+		UUID: uuid.New(), FormatVersion: FormatVersion,
+		AreaBlocks: min(max(uint64(1)<<(bits.Len64(idealBlocks)-1), minAreaBlocks), maxAreaBlocks),
+	}
+	volume.AreaCount = volume.CountAreas(diskSize)
+	return volume, nil
+}
+
+// CountAreas returns how many whole areas fit on a disk of diskSize bytes.
+func (v Volume) CountAreas(diskSize int64) uint64 {
+	return (max(uint64(diskSize)/disk.BlockSize, FirstDataBlock) - FirstDataBlock) / v.AreaBlocks
+}
+
+// GetArea returns the area of a block.
+func (v Volume) GetArea(block uint64) uint64 { return (block - FirstDataBlock) / v.AreaBlocks }
+
+// GetFirstBlock returns the first block of an area.
+func (v Volume) GetFirstBlock(area uint64) uint64 { return FirstDataBlock + area*v.AreaBlocks }
+
+// CountBlocks returns the data capacity in blocks.
+func (v Volume) CountBlocks() uint64 { return v.AreaCount * v.AreaBlocks }
+
+// Encode returns the stored form of the record.
+func (v Volume) Encode() []byte { return encodeJSON(v) }
+
+// DecodeVolume decodes the pair at ClassVolume.
+func DecodeVolume(pair kv.Pair) (Volume, error) {
+	if !pair.Exists() {
+		return Volume{}, ErrNoVolume
+	}
+	var volume Volume
+	if err := json.Unmarshal(pair.Value, &volume); err != nil {
+		return Volume{}, fmt.Errorf("volume: %w: %w", ErrCorrupt, err)
+	}
+	if err := checkFormatVersion("key store", volume.FormatVersion); err != nil {
+		return Volume{}, err
+	}
+	if volume.AreaBlocks < minAreaBlocks || volume.AreaBlocks > maxAreaBlocks || volume.AreaBlocks%64 != 0 ||
+		volume.AreaCount == 0 || volume.AreaCount > maxBlock/volume.AreaBlocks {
+		return Volume{}, fmt.Errorf("volume with %d areas of %d blocks: %w", volume.AreaCount, volume.AreaBlocks, ErrCorrupt)
+	}
+	return volume, nil
+}
+
+// LoadVolume reads the volume record and checks that device is that volume's disk.
+func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Volume, error) {
+	superblock, err := device.ReadSuperblock()
+	if err != nil {
+		return Volume{}, err
+	}
+	if err := checkFormatVersion("disk", superblock.FormatVersion); err != nil {
+		return Volume{}, err
+	}
+	pair, err := client.ReadKey(ctx, ClassVolume.Key())
+	if err != nil {
+		return Volume{}, err
+	}
+	volume, err := DecodeVolume(pair)
+	if err != nil {
+		return Volume{}, err
+	}
+	if superblock.UUID != volume.UUID {
+		return Volume{}, fmt.Errorf("disk %q belongs to volume %s, but the key store holds a different volume, %s", device.Path(), superblock.UUID, volume.UUID)
+	}
+	diskSize, err := device.Size()
+	if err == nil && volume.CountAreas(diskSize) < volume.AreaCount {
+		err = fmt.Errorf("disk %q has %d bytes, but the volume needs %d", device.Path(), diskSize, volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize)
+	}
+	return volume, err
+}
+
+func checkFormatVersion(location string, version uint32) error {
+	if version != FormatVersion {
+		return fmt.Errorf("the %s has format version %d, but this program supports only version %d", location, version, FormatVersion)
+	}
+	return nil
+}
+
+func encodeJSON[Record Volume | Member](record Record) []byte {
+	value, err := json.Marshal(record)
+	if err != nil {
+		panic(err) // These types have no field that can fail to marshal.
+	}
+	return value
+}

@@ -1,0 +1,57 @@
+// Package metrics declares the Prometheus metrics of a node, in the default registry.
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var latencyBuckets = prometheus.ExponentialBuckets(25e-6, 2, 20)
+
+// The metrics of a node.
+var (
+	RequestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "leasefs_request_duration_seconds", Help: "Duration of FUSE requests.", Buckets: latencyBuckets,
+	}, []string{"operation"})
+	RequestFailures = newCounter("leasefs_request_failures_total", "FUSE requests that failed with EIO.")
+
+	StoreReadDuration   = newHistogram("leasefs_store_read_duration_seconds", "Duration of batched store reads.")
+	StoreCommitDuration = newHistogram("leasefs_store_commit_duration_seconds", "Duration of batched store transactions.")
+	StoreQueries        = newCounter("leasefs_store_queries_total", "Queries in store reads.")
+	StoreOperations     = newCounter("leasefs_store_operations_total", "Operations in store transactions.")
+	StoreConflicts      = newCounter("leasefs_store_conflicts_total", "Operations whose conditions failed.")
+	StoreRetries        = newCounter("leasefs_store_retries_total", "Store requests that were sent again.")
+	WatchEvents         = newCounter("leasefs_watch_events_total", "Events received from the store.")
+
+	DiskReadDuration  = newHistogram("leasefs_disk_read_duration_seconds", "Duration of disk reads.")
+	DiskWriteDuration = newHistogram("leasefs_disk_write_duration_seconds", "Duration of synchronous disk writes.")
+	DiskReadBytes     = newCounter("leasefs_disk_read_bytes_total", "Bytes read from the disk.")
+	DiskWrittenBytes  = newCounter("leasefs_disk_written_bytes_total", "Bytes written to the disk.")
+	ChecksumErrors    = newCounter("leasefs_checksum_errors_total", "Chunks that failed their checksum.")
+
+	Recalls           = newCounter("leasefs_recalls_total", "Recalls that this node served.")
+	LockWaitDuration  = newHistogram("leasefs_lock_wait_duration_seconds", "Time spent in inode lock queues.")
+	LocksHeld         = newGauge("leasefs_locks_held", "Inode locks that this node holds.")
+	DirtyBytes        = newGauge("leasefs_dirty_bytes", "Buffered bytes that are not yet on the disk.")
+	CachedBytes       = newGauge("leasefs_cached_bytes", "Bytes in the data cache.")
+	FailedPublication = newCounter("leasefs_failed_publications_total", "Publications that lost buffered writes.")
+
+	Incarnations  = newCounter("leasefs_incarnations_total", "Times that this node joined the volume.")
+	Members       = newGauge("leasefs_members", "Members of the volume, including those not yet fenced.")
+	DeadMembers   = newGauge("leasefs_dead_members", "Members without a lease that are not yet fenced.")
+	FenceFailures = newCounter("leasefs_fence_failures_total", "Failed attempts to fence another member.")
+	CapacityBytes = newGauge("leasefs_capacity_bytes", "Data capacity of the volume.")
+	UsedBytes     = newGauge("leasefs_used_bytes", "Allocated bytes of the volume.")
+)
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+}
+
+func newGauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+}
+
+func newHistogram(name, help string) prometheus.Histogram {
+	return promauto.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: latencyBuckets})
+}

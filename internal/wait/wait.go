@@ -1,0 +1,89 @@
+// Package wait has the clock and the cancellable blocking primitives of the file system. All of
+// them block on channels or timers, so code that uses them also runs under testing/synctest.
+package wait
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// GetBootTime reads CLOCK_BOOTTIME, which keeps running while the machine is suspended.
+func GetBootTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Fails only for an unknown clock.
+	return time.Duration(now.Nano())
+}
+
+// Sleep blocks for duration, or returns the error of ctx when it ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Backoff sleeps for a random time that grows with attempt, up to 64 ms. Attempts 0 and 1 do not sleep.
+func Backoff(ctx context.Context, attempt int) error {
+	if attempt < 2 {
+		return ctx.Err()
+	}
+	return Sleep(ctx, rand.N(250*time.Microsecond<<min(attempt, 8)))
+}
+
+// Repeat calls task, then sleeps for interval, until ctx ends.
+func Repeat(ctx context.Context, interval time.Duration, task func()) {
+	for ctx.Err() == nil {
+		task()
+		_ = Sleep(ctx, interval)
+	}
+}
+
+// Mutex is a first-come, first-served mutex that may be held across I/O. Create it with NewMutex.
+type Mutex chan struct{}
+
+// NewMutex returns an unlocked Mutex.
+func NewMutex() Mutex { return make(Mutex, 1) }
+
+// Lock acquires the mutex, or returns the error of ctx when it ends first.
+func (m Mutex) Lock(ctx context.Context) error {
+	if m.TryLock() {
+		return nil
+	}
+	select {
+	case m <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// MustLock acquires the mutex and cannot be cancelled.
+func (m Mutex) MustLock() { m <- struct{}{} }
+
+// TryLock acquires the mutex if it is free.
+func (m Mutex) TryLock() bool {
+	select {
+	case m <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// Unlock releases the mutex. Any goroutine may call it.
+func (m Mutex) Unlock() { <-m }
+
+// Signal wakes one receiver of a channel with capacity 1, and never blocks.
+func Signal(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

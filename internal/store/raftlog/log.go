@@ -1,0 +1,250 @@
+// Package raftlog stores Raft entries and hard state durably.
+//
+// Each append is one O_DIRECT|O_DSYNC write into a segment file whose blocks were written before,
+// so it needs no file system journal commit. Released segments are renamed and reused.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"unsafe"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/store/durable"
+)
+
+const (
+	segmentSize      = 8 << 20
+	segmentSuffix    = ".log"
+	maxSpareSegments = 48
+	// zeroFillSize is small enough that filling a segment does not delay concurrent appends.
+	zeroFillSize = 256 << 10
+	writeFlags   = os.O_WRONLY | unix.O_DIRECT | unix.O_DSYNC
+)
+
+type segment struct {
+	number, maxIndex uint64
+}
+
+type preparedSegment struct {
+	file *os.File
+	err  error
+}
+
+// Log is a sequence of frames in numbered segments. One goroutine calls Append; Release may run
+// concurrently. A background goroutine prepares the next segment. Segments are reused or deleted
+// oldest first, so the files on disk always hold consecutive frames.
+type Log struct {
+	directory   string
+	file        *os.File
+	current     segment
+	offset      int
+	frameNumber uint64
+	buffer      []byte
+	next        chan preparedSegment
+
+	mutex         sync.Mutex
+	full          []segment
+	releasedIndex uint64
+}
+
+// Contents is what a log held when it was opened.
+type Contents struct {
+	HardState HardState
+	Entries   []*raftpb.Entry
+}
+
+// Open opens or creates the log in directory and returns its entries from firstIndex on.
+func Open(directory string, firstIndex uint64) (*Log, Contents, error) {
+	log := &Log{directory: directory, current: segment{number: 1}, next: make(chan preparedSegment, 1), releasedIndex: firstIndex}
+	var contents Contents
+	if err := errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(filepath.Dir(directory))); err != nil {
+		return nil, contents, err
+	}
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, contents, err
+	}
+	for _, file := range files {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(file.Name(), segmentSuffix), 16, 64); err == nil {
+			if err := log.replaySegment(number, firstIndex, &contents); err != nil {
+				return nil, contents, err
+			}
+		}
+	}
+	if log.file, err = log.prepareSegment(log.current.number); err != nil {
+		return nil, contents, err
+	}
+	log.startPreparation()
+	return log, contents, nil
+}
+
+func (log *Log) formatPath(number uint64) string {
+	return filepath.Join(log.directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
+}
+
+// replaySegment adds the frames of a segment to contents. An invalid frame is a torn write if no
+// valid frame follows it, and corruption otherwise.
+func (log *Log) replaySegment(number, firstIndex uint64, contents *Contents) error {
+	data, err := os.ReadFile(log.formatPath(number))
+	if err != nil {
+		return err
+	}
+	for offset := 0; offset < len(data); {
+		decoded, length := decodeFrame(data[offset:], number, firstIndex)
+		if length == 0 {
+			offset += blockSize
+			continue
+		}
+		if log.frameNumber == 0 && offset != 0 || log.frameNumber != 0 && decoded.number != log.frameNumber+1 {
+			return fmt.Errorf("log segment %q is corrupt before offset %d; empty the data directory to copy the state from the other replicas", log.formatPath(number), offset)
+		}
+		if log.current.number != number {
+			if log.frameNumber != 0 {
+				log.full = append(log.full, log.current)
+			}
+			log.current = segment{number: number}
+		}
+		offset += length
+		log.offset, log.frameNumber, contents.HardState = offset, decoded.number, decoded.hardState
+		for _, entry := range decoded.entries {
+			log.current.maxIndex = max(log.current.maxIndex, entry.GetIndex())
+			for count := len(contents.Entries); count > 0 && contents.Entries[count-1].GetIndex() >= entry.GetIndex(); count-- {
+				contents.Entries = contents.Entries[:count-1]
+			}
+			if entry.GetIndex() >= firstIndex {
+				contents.Entries = append(contents.Entries, entry)
+			}
+		}
+	}
+	return nil
+}
+
+func allocateAligned(length int) []byte {
+	buffer := make([]byte, length+blockSize)
+	skip := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockSize - 1))
+	return buffer[skip : skip+length]
+}
+
+// Append durably writes hardState and entries. An entry replaces all entries from its index on.
+func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
+	appended := frame{number: log.frameNumber + 1, hardState: hardState, entries: entries}
+	length := roundUpToBlock(appended.computeLength())
+	if log.offset > 0 && log.offset+length > segmentSize {
+		if err := log.switchSegment(); err != nil {
+			return err
+		}
+	}
+	if len(log.buffer) < length {
+		log.buffer = allocateAligned(2 * length)
+	}
+	appended.segmentNumber = log.current.number
+	appended.encodeInto(log.buffer[:length])
+	if _, err := log.file.WriteAt(log.buffer[:length], int64(log.offset)); err != nil {
+		return err
+	}
+	log.offset, log.frameNumber = log.offset+length, appended.number
+	if len(entries) > 0 {
+		log.current.maxIndex = max(log.current.maxIndex, entries[len(entries)-1].GetIndex())
+	}
+	return nil
+}
+
+func (log *Log) switchSegment() error {
+	prepared := <-log.next
+	if prepared.err != nil {
+		log.next <- prepared
+		return prepared.err
+	}
+	log.mutex.Lock()
+	log.full = append(log.full, log.current)
+	log.mutex.Unlock()
+	err := log.file.Close()
+	log.file, log.current, log.offset = prepared.file, segment{number: log.current.number + 1}, 0
+	log.startPreparation()
+	return err
+}
+
+func (log *Log) startPreparation() {
+	number := log.current.number + 1
+	go func() {
+		file, err := log.prepareSegment(number)
+		log.next <- preparedSegment{file, err}
+	}()
+}
+
+// takeReleased removes the oldest segment from the log if more than keepCount are released. The
+// newest full segment stays, because the current one may not have a frame yet.
+func (log *Log) takeReleased(keepCount int) (path string, found bool) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if len(log.full) <= keepCount+1 {
+		return "", false
+	}
+	for _, candidate := range log.full[:keepCount+1] {
+		if candidate.maxIndex >= log.releasedIndex {
+			return "", false
+		}
+	}
+	path, log.full = log.formatPath(log.full[0].number), log.full[1:]
+	return path, true
+}
+
+// prepareSegment opens segment number, after creating it from a released segment or from zeros.
+func (log *Log) prepareSegment(number uint64) (*os.File, error) {
+	path := log.formatPath(number)
+	if file, err := os.OpenFile(path, writeFlags, 0); !errors.Is(err, os.ErrNotExist) {
+		return file, err
+	}
+	for excess, found := log.takeReleased(maxSpareSegments); found; excess, found = log.takeReleased(maxSpareSegments) {
+		if err := errors.Join(os.Remove(excess), durable.SyncDirectory(log.directory)); err != nil {
+			return nil, err
+		}
+	}
+	source, found := log.takeReleased(0)
+	if !found {
+		source = filepath.Join(log.directory, "zero-filled.tmp")
+		if err := writeZeroSegment(source); err != nil {
+			return nil, err
+		}
+	}
+	if err := durable.Rename(source, path); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, writeFlags, 0)
+}
+
+func writeZeroSegment(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT, 0o600)
+	if err != nil {
+		return err
+	}
+	zeros := allocateAligned(zeroFillSize)
+	for offset := int64(0); offset < segmentSize && err == nil; offset += zeroFillSize {
+		_, err = file.WriteAt(zeros, offset)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Release allows the log to discard the entries below index.
+func (log *Log) Release(index uint64) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.releasedIndex = max(log.releasedIndex, index)
+}
+
+// Close waits for the background goroutine and closes all files.
+func (log *Log) Close() error {
+	prepared := <-log.next
+	if prepared.err == nil {
+		prepared.err = prepared.file.Close()
+	}
+	return errors.Join(prepared.err, log.file.Close())
+}

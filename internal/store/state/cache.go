@@ -1,0 +1,116 @@
+package state
+
+// maxLoadCount bounds the records that one miss of a range adds to the cache.
+const maxLoadCount = 64
+
+// cache is the write-back layer in front of Pebble. Engine.mutex guards it.
+//
+// Invariant: the state of a key is its record in the tree if it has one; otherwise absent if its
+// floor has gapKnown; otherwise whatever disk holds. Only records that disk already reflects are
+// evicted. Because gaps are cached, proving that a key or a range is absent needs no Pebble seek.
+type cache struct {
+	tree
+	disk  diskReader
+	epoch uint32
+	// frozenRevision is the revision of the last checkpoint that was started.
+	frozenRevision int64
+	missCount      uint64
+}
+
+// resolveKey returns the floor of key, after loading whatever is needed to know the state of key.
+func (current *cache) resolveKey(key string) *record {
+	floor := current.root.findFloor(key)
+	if floor.key == key || floor.gapKnown {
+		return floor
+	}
+	current.loadRange(key, key)
+	return current.root.findFloor(key)
+}
+
+// loadRange caches the stored state from start, which is in an unknown gap, up to the first key
+// that is at least end, the next cached record, or maxLoadCount records.
+func (current *cache) loadRange(start, end string) {
+	current.missCount++
+	current.insertLoaded(readGap(current.root, &current.disk, start, end))
+}
+
+// readGap returns the records that loadRange caches. The first one has the key start.
+func readGap(root *node, disk *diskReader, start, end string) []*record {
+	gapEnd := ""
+	root.ascendFromFloor(start, func(cached *record) bool {
+		if cached.key > start {
+			gapEnd = cached.key
+		}
+		return gapEnd == ""
+	})
+	loaded := []*record{newRecord(start, "")}
+	reachedGapEnd := disk.scanRecords(start, gapEnd, func(stored *record) bool {
+		if stored.key == start {
+			loaded[0] = stored
+		} else {
+			loaded[len(loaded)-1].gapKnown = true
+			loaded = append(loaded, stored)
+		}
+		return (end == "" || stored.key < end) && len(loaded) < maxLoadCount
+	})
+	loaded[len(loaded)-1].gapKnown = reachedGapEnd
+	return loaded
+}
+
+func (current *cache) insertLoaded(loaded []*record) {
+	for _, item := range loaded {
+		item.epoch = current.epoch
+		current.setRecord(item)
+	}
+}
+
+// putKey writes key and returns its new record and its previous one, which is nil for a new key.
+func (current *cache) putKey(key, value string, lease, revision int64) (written, previous *record) {
+	floor := current.resolveKey(key)
+	written = newRecord(key, value)
+	written.createRevision, written.modRevision, written.firstRevision = revision, revision, revision
+	written.version, written.lease, written.epoch, written.gapKnown = 1, lease, current.epoch, floor.gapKnown
+	if floor.key == key {
+		written.firstRevision = floor.firstRevision
+		if floor.exists() {
+			previous = floor
+			written.createRevision, written.version = floor.createRevision, floor.version+1
+		}
+	}
+	current.setRecord(written)
+	return written, previous
+}
+
+// deleteKey deletes an existing key. A key that no checkpoint has written leaves no tombstone.
+func (current *cache) deleteKey(key string, revision int64) {
+	previous := current.resolveKey(key)
+	if previous.firstRevision > current.frozenRevision && current.root.findPredecessor(key).gapKnown == previous.gapKnown {
+		current.removeRecord(key)
+		return
+	}
+	tombstone := newRecord(key, "")
+	tombstone.modRevision, tombstone.firstRevision = revision, previous.firstRevision
+	tombstone.epoch, tombstone.gapKnown = current.epoch, previous.gapKnown
+	current.setRecord(tombstone)
+}
+
+// evictKey removes the record of key if it was not modified after cleanRevision and is either a
+// redundant tombstone or older than minimumEpoch.
+func (current *cache) evictKey(key string, cleanRevision int64, minimumEpoch uint32) {
+	victim := current.root.findFloor(key)
+	if victim.key != key || victim.modRevision > cleanRevision {
+		return
+	}
+	predecessor := current.root.findPredecessor(key)
+	if victim.exists() || predecessor.gapKnown != victim.gapKnown {
+		if victim.epoch >= minimumEpoch {
+			return
+		}
+		if predecessor.gapKnown {
+			predecessor = new(*predecessor)
+			predecessor.gapKnown = false
+			current.setRecord(predecessor)
+		}
+	}
+	current.removeRecord(key)
+}

@@ -1,0 +1,124 @@
+package state
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// evictionGroupSize bounds how long an eviction holds Engine.mutex.
+	evictionGroupSize = 64
+	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
+	maxTrackedAge = 255
+)
+
+// Bootstrap makes the state of a new cluster durable as log entry 1 of term 1.
+func (engine *Engine) Bootstrap(clusterID uint64, members []Member) error {
+	engine.mutex.Lock()
+	engine.metadata.ClusterID = clusterID
+	engine.mutex.Unlock()
+	if err := engine.Apply([]Entry{{Index: 1, Term: 1, Members: members}}); err != nil {
+		return err
+	}
+	_, err := engine.WriteCheckpoint()
+	return err
+}
+
+// WriteCheckpoint makes the applied state durable, shrinks the cache to its budget, and returns the
+// index of the last durable entry. Apply and Read continue meanwhile.
+func (engine *Engine) WriteCheckpoint() (uint64, error) {
+	engine.checkpointMutex.Lock()
+	defer engine.checkpointMutex.Unlock()
+	err := engine.writeCheckpointLocked()
+	return engine.checkpointIndex, err
+}
+
+func (engine *Engine) writeCheckpointLocked() error {
+	engine.mutex.Lock()
+	if engine.failure != nil || engine.metadata.Index == engine.checkpointIndex {
+		defer engine.mutex.Unlock()
+		return engine.failure
+	}
+	root, epoch, cleanRevision := engine.cache.takeSnapshot(), engine.cache.epoch, engine.cache.frozenRevision
+	index, revision := engine.metadata.Index, engine.metadata.Revision
+	metadata, err := engine.metadata.encode()
+	engine.cache.frozenRevision = revision
+	engine.cache.epoch++
+	engine.mutex.Unlock()
+
+	if err == nil {
+		err = writeRecords(engine.db, root, cleanRevision, metadata)
+	}
+	engine.mutex.Lock()
+	if err != nil {
+		engine.failure = err
+	} else {
+		engine.replaceDiskSnapshot(engine.db.takeSnapshot())
+		engine.checkpointIndex = index
+	}
+	engine.mutex.Unlock()
+	if err == nil {
+		engine.evictRecords(root, revision, selectMinimumEpoch(root, epoch, engine.options.RecordCacheBytes))
+	}
+	return err
+}
+
+// writeRecords durably writes metadata and the records modified after cleanRevision, atomically.
+func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte) error {
+	batch := db.NewBatch()
+	err := batch.Set([]byte(metadataKey), metadata, nil)
+	var key, value []byte
+	root.ascendFromFloor("", func(item *record) bool {
+		if item.modRevision > cleanRevision && err == nil {
+			if key = appendDiskKey(key[:0], item.key); item.exists() {
+				value = appendDiskValue(value[:0], item)
+				err = batch.Set(key, value, nil)
+			} else {
+				err = batch.Delete(key, nil)
+			}
+		}
+		return err == nil
+	})
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close(), db.Flush())
+}
+
+// selectMinimumEpoch returns the oldest epoch whose records, with all newer ones, fit budgetBytes.
+func selectMinimumEpoch(root *node, epoch uint32, budgetBytes int) uint32 {
+	var bytesByAge [maxTrackedAge + 1]int
+	root.ascendFromFloor("", func(item *record) bool {
+		if item.exists() || item.modRevision == 0 {
+			bytesByAge[min(epoch-item.epoch, maxTrackedAge)] += item.estimateSize()
+		}
+		return true
+	})
+	for age, size := range bytesByAge {
+		if budgetBytes -= size; budgetBytes < 0 {
+			return epoch + 1 - uint32(age)
+		}
+	}
+	return 0
+}
+
+func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch uint32) {
+	var keys []string
+	root.ascendFromFloor("", func(item *record) bool {
+		if item.key != "" && (!item.exists() || item.epoch < minimumEpoch) {
+			keys = append(keys, item.key)
+		}
+		return true
+	})
+	for group := range slices.Chunk(keys, evictionGroupSize) {
+		engine.mutex.Lock()
+		for _, key := range group {
+			engine.cache.evictKey(key, cleanRevision, minimumEpoch)
+		}
+		engine.mutex.Unlock()
+		runtime.Gosched() // lets a waiting Apply take the mutex
+	}
+}

@@ -1,0 +1,209 @@
+// Package state is the store's replicated state machine: keys, leases, members and watch history.
+//
+// Writes go to an ordered in-memory cache. A checkpoint writes the modified records and the index
+// of the last applied log entry to Pebble in one batch. The caller must keep the log entries after
+// the last checkpoint, and apply them again after a restart.
+package state
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+// eagerPublishCount is the number of Apply calls that publish a view after a reader needed one.
+// Without readers, as on a follower, no view is published and the tree is modified in place.
+const eagerPublishCount = 4096
+
+var errClosed = errors.New("state engine is closed")
+
+// Options sizes an Engine.
+type Options struct {
+	Directory        string
+	RecordCacheBytes int
+	BlockCacheBytes  int64
+	// HistoryBytes bounds the events kept for watches.
+	HistoryBytes int
+}
+
+// view is an immutable state: a tree, and the disk snapshot that its unknown gaps refer to.
+type view struct {
+	root     *node
+	disk     *diskSnapshot
+	revision int64
+}
+
+// Engine is the state machine.
+//
+// One goroutine calls Apply, which holds mutex. Readers take no lock: they load the published view,
+// which Apply replaces before it returns results or delivers events. A checkpoint holds mutex only
+// to freeze the tree and to evict records in small groups. Lock order: checkpointMutex, mutex,
+// History.mutex.
+type Engine struct {
+	History *History
+
+	options   Options
+	published atomic.Pointer[view] // nil if no view of the current state was taken
+	revision  atomic.Int64
+
+	checkpointMutex sync.Mutex
+	checkpointIndex uint64
+
+	mutex          sync.Mutex
+	db             *database // written under both mutexes
+	failure        error     // set once the state must no longer be read or saved
+	cache          cache
+	metadata       Metadata
+	eagerPublishes int
+	parser         wire.Parser
+	writer         executor
+	events         []event
+}
+
+const databasePattern = "state-????????????????"
+
+func formatDatabasePath(directory string, index uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("state-%016x", index))
+}
+
+// Open opens the newest database in options.Directory, or creates an empty one.
+func Open(options Options) (*Engine, error) {
+	entries, err := os.ReadDir(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	newest := formatDatabasePath(options.Directory, 0)
+	for _, entry := range entries {
+		if matched, _ := filepath.Match(databasePattern, entry.Name()); !matched {
+			continue
+		}
+		if path := filepath.Join(options.Directory, entry.Name()); path > newest {
+			if err := os.RemoveAll(newest); err != nil {
+				return nil, err
+			}
+			newest = path
+		}
+	}
+	engine := &Engine{options: options, History: newHistory(options.HistoryBytes)}
+	return engine, engine.switchDatabase(newest)
+}
+
+// switchDatabase replaces all state with the database in directory. The caller holds checkpointMutex.
+func (engine *Engine) switchDatabase(directory string) error {
+	db, err := openDatabase(directory, engine.options.BlockCacheBytes)
+	if err != nil {
+		return err
+	}
+	metadata, err := readMetadata(db)
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	engine.replaceDiskSnapshot(db.takeSnapshot())
+	engine.db, engine.metadata, engine.checkpointIndex = db, metadata, metadata.Index
+	engine.cache.tree, engine.cache.frozenRevision = newTree(&record{}), metadata.Revision
+	engine.cache.loadRange("\x00", "\x00")
+	engine.revision.Store(metadata.Revision)
+	engine.History.resetTo(metadata.Revision)
+	return engine.cache.disk.err
+}
+
+// replaceDiskSnapshot makes the cache read from snapshot. The caller holds mutex.
+func (engine *Engine) replaceDiskSnapshot(snapshot *diskSnapshot) {
+	engine.published.Store(nil)
+	disk := &engine.cache.disk
+	disk.closeIterator()
+	if disk.snapshot != nil {
+		disk.snapshot.release()
+	}
+	disk.snapshot = snapshot
+}
+
+// Close releases the database without a checkpoint. Apply must not be called afterwards.
+func (engine *Engine) Close() error {
+	engine.checkpointMutex.Lock()
+	defer engine.checkpointMutex.Unlock()
+	engine.mutex.Lock()
+	db := engine.db
+	engine.failure = errClosed
+	engine.replaceDiskSnapshot(nil)
+	engine.mutex.Unlock()
+	return db.closeAfterReaders()
+}
+
+func (engine *Engine) publishView() {
+	engine.published.Store(&view{engine.cache.takeSnapshot(), engine.cache.disk.snapshot, engine.metadata.Revision})
+}
+
+func (engine *Engine) acquireView() (*view, error) {
+	for {
+		if current := engine.published.Load(); current != nil && current.disk.tryAcquire() {
+			return current, nil
+		}
+		engine.mutex.Lock()
+		failure := engine.failure
+		if failure == nil && engine.published.Load() == nil {
+			engine.eagerPublishes = eagerPublishCount
+			engine.publishView()
+		}
+		engine.mutex.Unlock()
+		if failure != nil {
+			return nil, failure
+		}
+	}
+}
+
+// Read runs a request without writes on the applied state and appends its response to buffer.
+func (engine *Engine) Read(operation *wire.Operation, buffer []byte) ([]byte, error) {
+	current, err := engine.acquireView()
+	if err != nil {
+		return buffer, err
+	}
+	defer current.disk.release()
+	disk := diskReader{snapshot: current.disk}
+	reader := executor{Encoder: wire.Encoder{Buffer: buffer}, root: current.root, disk: &disk, revision: current.revision}
+	err = reader.executeRequest(operation)
+	disk.closeIterator()
+	if disk.err != nil {
+		err = fmt.Errorf("read from Pebble: %w", disk.err)
+	}
+	return reader.Buffer, err
+}
+
+// GetRevision returns the revision of the applied state.
+func (engine *Engine) GetRevision() int64 { return engine.revision.Load() }
+
+// GetMetadata returns the applied metadata without its leases.
+func (engine *Engine) GetMetadata() Metadata {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	metadata := engine.metadata
+	metadata.Members, metadata.Leases = slices.Clone(metadata.Members), nil
+	return metadata
+}
+
+// Statistics describes an Engine for monitoring.
+type Statistics struct {
+	DiskBytes      uint64
+	CacheMissCount uint64
+}
+
+// GetStatistics returns current statistics, or zeros after Close.
+func (engine *Engine) GetStatistics() Statistics {
+	current, err := engine.acquireView()
+	if err != nil {
+		return Statistics{}
+	}
+	defer current.disk.release()
+	diskBytes := current.disk.owner.Metrics().DiskSpaceUsage()
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	return Statistics{DiskBytes: diskBytes, CacheMissCount: engine.cache.missCount}
+}

@@ -1,0 +1,273 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+const maxResponseBytes = 256 << 20
+
+var errResponseTooLarge = status.Errorf(codes.ResourceExhausted, "leasefs store: response exceeds %d bytes; set a limit on the range", maxResponseBytes)
+
+// executor runs one request with etcd's semantics and encodes its response. It either reads an
+// immutable view, or reads and writes the engine while Engine.mutex is held.
+type executor struct {
+	wire.Encoder
+	engine *Engine // nil for a read-only request
+	root   *node   // the view of a read-only request
+	disk   *diskReader
+	// revision becomes writeRevision at the first write.
+	revision, writeRevision int64
+	// discardResponse skips reads whose only effect is the response.
+	discardResponse bool
+	// overflowed means that a sorted range exceeded maxResponseBytes.
+	overflowed bool
+	matches    []*record
+}
+
+// visitSpan visits the existing keys of span in order until visit returns false.
+func (current *executor) visitSpan(span wire.Span, visit func(*record) bool) {
+	if span.End == "" {
+		if found := current.getRecord(span.Key); found != nil {
+			visit(found)
+		}
+		return
+	}
+	start, end := span.Bounds()
+	if current.engine == nil {
+		current.disk.scanMerged(current.root, start, end, visit)
+	} else if firstMiss := current.disk.scanMerged(current.engine.cache.root, start, end, visit); firstMiss != "" {
+		current.engine.cache.loadRange(firstMiss, end)
+	}
+}
+
+func (current *executor) getRecord(key string) *record {
+	var floor *record
+	if current.engine != nil {
+		floor = current.engine.cache.resolveKey(key)
+	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.key != key {
+		return current.disk.getRecord(key)
+	}
+	if floor.exists() && floor.key == key {
+		return floor
+	}
+	return nil
+}
+
+// executeRequest evaluates all compares, nested ones too, before it runs any operation.
+func (current *executor) executeRequest(operation *wire.Operation) error {
+	if err := current.planOperation(operation); err != nil {
+		return err
+	}
+	current.executeOperation(operation)
+	if operation.Kind == wire.KindTxn {
+		current.AppendHeader(wire.Header{Revision: current.revision})
+	}
+	if current.overflowed || len(current.Buffer) > maxResponseBytes {
+		return errResponseTooLarge
+	}
+	return nil
+}
+
+func (current *executor) planOperation(operation *wire.Operation) error {
+	if operation.Lease != 0 && current.engine.metadata.Leases[operation.Lease] == nil {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	operation.Succeeded = true
+	for index := range operation.Compares {
+		if !current.evaluateCompare(&operation.Compares[index]) {
+			operation.Succeeded = false
+			break
+		}
+	}
+	branch := operation.SelectBranch()
+	for index := range branch {
+		if err := current.planOperation(&branch[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var absentRecord record
+
+func (current *executor) evaluateCompare(compare *wire.Compare) bool {
+	found, holds := false, true
+	current.visitSpan(compare.Span, func(item *record) bool {
+		found, holds = true, compareRecord(compare, item)
+		return holds
+	})
+	if !found {
+		return compare.Target != pb.Compare_VALUE && compareRecord(compare, &absentRecord)
+	}
+	return holds
+}
+
+func compareRecord(compare *wire.Compare, item *record) bool {
+	var order int
+	switch compare.Target {
+	case pb.Compare_VERSION:
+		order = cmp.Compare(item.version, compare.Number)
+	case pb.Compare_CREATE:
+		order = cmp.Compare(item.createRevision, compare.Number)
+	case pb.Compare_MOD:
+		order = cmp.Compare(item.modRevision, compare.Number)
+	case pb.Compare_VALUE:
+		order = strings.Compare(item.value, compare.Value)
+	case pb.Compare_LEASE:
+		order = cmp.Compare(item.lease, compare.Number)
+	}
+	switch compare.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+func (current *executor) executeOperation(operation *wire.Operation) {
+	switch operation.Kind {
+	case wire.KindRange:
+		if !current.discardResponse {
+			current.executeRange(operation)
+		}
+	case wire.KindPut:
+		current.revision = current.writeRevision
+		if previous := current.engine.putKey(operation); previous != nil && operation.PrevKV {
+			current.appendKeyValue(2, previous, false)
+		}
+	case wire.KindDeleteRange:
+		current.executeDeleteRange(operation)
+	case wire.KindTxn:
+		current.executeTxn(operation)
+		return
+	}
+	if !current.discardResponse {
+		current.AppendHeader(wire.Header{Revision: current.revision})
+	}
+}
+
+func (current *executor) executeTxn(txn *wire.Operation) {
+	current.AppendHeader(wire.Header{})
+	if txn.Succeeded {
+		current.AppendInteger(2, 1)
+	}
+	branch := txn.SelectBranch()
+	for index := range branch {
+		responseOp := current.BeginMessage(3)
+		response := current.BeginMessage(byte(branch[index].Kind))
+		current.executeOperation(&branch[index])
+		current.EndMessage(response)
+		current.EndMessage(responseOp)
+	}
+}
+
+func (current *executor) executeDeleteRange(operation *wire.Operation) {
+	current.visitSpan(operation.Span, func(item *record) bool {
+		current.matches = append(current.matches, item)
+		return true
+	})
+	for _, item := range current.matches {
+		current.revision = current.writeRevision
+		current.engine.deleteKey(item)
+		if operation.PrevKV {
+			current.appendKeyValue(3, item, false)
+		}
+	}
+	current.AppendInteger(2, int64(len(current.matches)))
+	current.clearMatches()
+}
+
+func (current *executor) clearMatches() {
+	clear(current.matches)
+	current.matches = current.matches[:0]
+}
+
+// executeRange stops one key after the limit, so the count of a limited range is at most limit+1.
+func (current *executor) executeRange(operation *wire.Operation) {
+	var count, returnedCount int64
+	appendMatch := func(item *record) bool {
+		if operation.Limit > 0 && returnedCount == operation.Limit {
+			current.AppendInteger(3, 1)
+			return false
+		}
+		returnedCount++
+		current.appendKeyValue(2, item, operation.KeysOnly)
+		return len(current.Buffer) <= maxResponseBytes
+	}
+	selectedBytes := 0
+	current.visitSpan(operation.Span, func(item *record) bool {
+		count++
+		switch {
+		case operation.CountOnly:
+		case operation.Selection == nil:
+			return appendMatch(item)
+		case passesFilters(operation.Selection, item):
+			current.matches = append(current.matches, item)
+			selectedBytes += item.estimateSize()
+		}
+		return selectedBytes <= maxResponseBytes
+	})
+	if len(current.matches) > 0 {
+		current.overflowed = current.overflowed || selectedBytes > maxResponseBytes
+		sortRecords(current.matches, operation.Selection)
+		for _, item := range current.matches {
+			if !appendMatch(item) {
+				break
+			}
+		}
+		current.clearMatches()
+	}
+	current.AppendInteger(4, count)
+}
+
+func passesFilters(selection *wire.Selection, item *record) bool {
+	return item.modRevision >= selection.MinMod && (selection.MaxMod == 0 || item.modRevision <= selection.MaxMod) &&
+		item.createRevision >= selection.MinCreate && (selection.MaxCreate == 0 || item.createRevision <= selection.MaxCreate)
+}
+
+func sortRecords(records []*record, selection *wire.Selection) {
+	slices.SortStableFunc(records, func(left, right *record) int {
+		if selection.Order == pb.RangeRequest_DESCEND {
+			left, right = right, left
+		}
+		switch selection.Target {
+		case pb.RangeRequest_VERSION:
+			return cmp.Compare(left.version, right.version)
+		case pb.RangeRequest_CREATE:
+			return cmp.Compare(left.createRevision, right.createRevision)
+		case pb.RangeRequest_MOD:
+			return cmp.Compare(left.modRevision, right.modRevision)
+		case pb.RangeRequest_VALUE:
+			return strings.Compare(left.value, right.value)
+		default:
+			return strings.Compare(left.key, right.key)
+		}
+	})
+}
+
+func (current *executor) appendKeyValue(field byte, item *record, keysOnly bool) {
+	offset := current.BeginMessage(field)
+	current.AppendBytes(1, item.key)
+	current.AppendInteger(2, item.createRevision)
+	current.AppendInteger(3, item.modRevision)
+	current.AppendInteger(4, item.version)
+	if !keysOnly {
+		current.AppendBytes(5, item.value)
+		current.AppendInteger(6, item.lease)
+	}
+	current.EndMessage(offset)
+}

@@ -1,0 +1,232 @@
+package state
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// event is a put, or a delete if written is nil. previous is nil for a new key.
+type event struct {
+	revision          int64
+	written, previous *record
+}
+
+// getRecord returns a record that has the key of the event.
+func (current event) getRecord() *record {
+	if current.written != nil {
+		return current.written
+	}
+	return current.previous
+}
+
+func (current event) estimateSize() int { return current.getRecord().estimateSize() }
+
+func convertRecord(item *record) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{
+		Key: []byte(item.key), Value: []byte(item.value), Lease: item.lease,
+		CreateRevision: item.createRevision, ModRevision: item.modRevision, Version: item.version,
+	}
+}
+
+// Watch selects events. Its exported fields must not change after History.AddWatch.
+type Watch struct {
+	// Start and End bound the keys. An empty End means no upper bound.
+	Start, End string
+	// StartRevision is the first revision to deliver; 0 means the next one.
+	StartRevision           int64
+	NoPut, NoDelete, PrevKV bool
+	// Ready receives a non-blocking send when History.TakeEvents has something to return.
+	Ready chan<- struct{}
+
+	pending         []event
+	pendingBytes    int
+	compactRevision int64
+}
+
+func (watch *Watch) containsKey(key string) bool {
+	return key >= watch.Start && (watch.End == "" || key < watch.End)
+}
+
+// eventChunk holds whole revisions. History discards its events one chunk at a time.
+type eventChunk struct {
+	events []event
+	bytes  int
+}
+
+const chunkEventCount = 1024
+
+// History keeps the most recent events and queues new ones for watches. It never blocks Apply on a
+// client: a watch whose queue exceeds the history's size is cancelled as compacted.
+type History struct {
+	maxBytes int
+
+	mutex         sync.Mutex
+	chunks        []eventChunk
+	bytes         int
+	firstRevision int64 // all events from this revision on are in chunks
+	revision      int64
+	watches       map[*Watch]struct{}
+	// Keys in [boundaries[i], boundaries[i+1]) match the watches in matching[i]. Both are nil after
+	// a change of watches, until the next event.
+	boundaries []string
+	matching   [][]*Watch
+}
+
+func newHistory(maxBytes int) *History {
+	return &History{maxBytes: maxBytes, watches: map[*Watch]struct{}{}}
+}
+
+func (history *History) resetTo(revision int64) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	history.chunks, history.bytes, history.revision, history.firstRevision = nil, 0, revision, revision+1
+	if revision == 1 {
+		history.firstRevision = 1 // revision 1 is the empty store and has no events
+	}
+	for watch := range history.watches {
+		if watch.StartRevision <= revision {
+			cancelWatch(watch, history.firstRevision)
+		}
+	}
+}
+
+func cancelWatch(watch *Watch, compactRevision int64) {
+	watch.pending, watch.compactRevision = nil, compactRevision
+	signalWatch(watch)
+}
+
+func signalWatch(watch *Watch) {
+	select {
+	case watch.Ready <- struct{}{}:
+	default:
+	}
+}
+
+func (history *History) queueEvent(watch *Watch, current event) {
+	isDelete := current.written == nil
+	if watch.compactRevision != 0 || current.revision < watch.StartRevision || isDelete && watch.NoDelete || !isDelete && watch.NoPut {
+		return
+	}
+	if watch.pendingBytes += current.estimateSize(); watch.pendingBytes > history.maxBytes {
+		cancelWatch(watch, current.revision+1)
+		return
+	}
+	watch.pending = append(watch.pending, current)
+	signalWatch(watch)
+}
+
+func (history *History) rebuildIndex() {
+	history.boundaries = []string{""}
+	for watch := range history.watches {
+		history.boundaries = append(history.boundaries, watch.Start, watch.End)
+	}
+	slices.Sort(history.boundaries)
+	history.boundaries = slices.Compact(history.boundaries)
+	history.matching = make([][]*Watch, len(history.boundaries))
+	for watch := range history.watches {
+		for index := history.findInterval(watch.Start); index < len(history.boundaries) && watch.containsKey(history.boundaries[index]); index++ {
+			history.matching[index] = append(history.matching[index], watch)
+		}
+	}
+}
+
+func (history *History) findInterval(key string) int {
+	return sort.Search(len(history.boundaries), func(index int) bool { return history.boundaries[index] > key }) - 1
+}
+
+func (history *History) appendEvents(events []event, revision int64) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	history.revision = revision
+	if len(events) == 0 {
+		return
+	}
+	if history.boundaries == nil {
+		history.rebuildIndex()
+	}
+	size := 0
+	for _, current := range events {
+		size += current.estimateSize()
+		for _, watch := range history.matching[history.findInterval(current.getRecord().key)] {
+			history.queueEvent(watch, current)
+		}
+	}
+	if count := len(history.chunks); count == 0 || len(history.chunks[count-1].events)+len(events) > chunkEventCount {
+		history.chunks = append(history.chunks, eventChunk{events: make([]event, 0, max(chunkEventCount, len(events)))})
+	}
+	last := &history.chunks[len(history.chunks)-1]
+	last.events, last.bytes = append(last.events, events...), last.bytes+size
+	for history.bytes += size; history.bytes > history.maxBytes; history.chunks = history.chunks[1:] {
+		oldest := history.chunks[0]
+		history.bytes -= oldest.bytes
+		history.firstRevision = oldest.events[len(oldest.events)-1].revision + 1
+		history.chunks[0] = eventChunk{}
+	}
+}
+
+// AddWatch starts watch and returns the current revision.
+func (history *History) AddWatch(watch *Watch) int64 {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	history.watches[watch], history.boundaries, history.matching = struct{}{}, nil, nil
+	if watch.StartRevision == 0 {
+		watch.StartRevision = history.revision + 1
+	}
+	if watch.StartRevision < history.firstRevision {
+		cancelWatch(watch, history.firstRevision)
+		return history.revision
+	}
+	for _, chunk := range history.chunks {
+		if chunk.events[len(chunk.events)-1].revision < watch.StartRevision {
+			continue
+		}
+		for _, current := range chunk.events {
+			if watch.containsKey(current.getRecord().key) {
+				history.queueEvent(watch, current)
+			}
+		}
+	}
+	return history.revision
+}
+
+// RemoveWatch stops watch.
+func (history *History) RemoveWatch(watch *Watch) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	delete(history.watches, watch)
+	history.boundaries, history.matching = nil, nil
+}
+
+// GetRevision returns the revision up to which all events have been queued.
+func (history *History) GetRevision() int64 {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	return history.revision
+}
+
+// TakeEvents returns the queued events of watch, which are complete up to revision. If
+// compactRevision is not 0, events were lost and the watch must be removed.
+func (history *History) TakeEvents(watch *Watch) (events []*mvccpb.Event, revision, compactRevision int64) {
+	history.mutex.Lock()
+	pending := watch.pending
+	revision, compactRevision = history.revision, watch.compactRevision
+	watch.pending, watch.pendingBytes = nil, 0
+	history.mutex.Unlock()
+	for _, current := range pending {
+		converted := &mvccpb.Event{}
+		if current.written != nil {
+			converted.Kv = convertRecord(current.written)
+		} else {
+			converted.Type = mvccpb.Event_DELETE
+			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.previous.key), ModRevision: current.revision}
+		}
+		if watch.PrevKV && current.previous != nil {
+			converted.PrevKv = convertRecord(current.previous)
+		}
+		events = append(events, converted)
+	}
+	return events, revision, compactRevision
+}

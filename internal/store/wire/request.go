@@ -1,0 +1,292 @@
+// Package wire decodes etcd key-value requests and encodes their responses without allocation.
+//
+// The generated protobuf code allocates several objects per operation. Every replica decodes every
+// write, so this package reads the protobuf encoding in place: the strings of an Operation alias
+// the request buffer, which must stay unchanged while the Operation is in use.
+package wire
+
+import (
+	"unsafe"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Kind is the type of an operation. Its values are the field numbers of RequestOp and ResponseOp.
+type Kind uint8
+
+// The operation kinds.
+const (
+	KindRange Kind = iota + 1
+	KindPut
+	KindDeleteRange
+	KindTxn
+)
+
+const maxNestingDepth = 32
+
+var (
+	errMalformed    = status.Error(codes.InvalidArgument, "leasefs store: request is not valid protobuf")
+	errTooDeep      = status.Errorf(codes.InvalidArgument, "leasefs store: transaction nesting exceeds %d levels", maxNestingDepth)
+	errPastRevision = status.Error(codes.Unimplemented, "leasefs store: reading at a given revision is not supported")
+	errIgnoreOption = status.Error(codes.Unimplemented, "leasefs store: ignore_value and ignore_lease are not supported")
+)
+
+// Span is one key (End is empty), the keys in [Key, End), or all keys from Key (End is "\x00").
+type Span struct{ Key, End string }
+
+// Bounds returns the span as a half-open interval. An empty end means no upper bound.
+func (span Span) Bounds() (start, end string) {
+	switch span.End {
+	case "":
+		return span.Key, span.Key + "\x00"
+	case "\x00":
+		return span.Key, ""
+	}
+	return span.Key, span.End
+}
+
+// Compare is one condition of a transaction.
+type Compare struct {
+	Span
+	Value  string
+	Number int64
+	Target pb.Compare_CompareTarget
+	Result pb.Compare_CompareResult
+}
+
+// Operation is a decoded Range, Put, DeleteRange or Txn request.
+type Operation struct {
+	Span
+	Value            string
+	Lease, Limit     int64
+	Compares         []Compare
+	Success, Failure []Operation
+	// Selection is nil for a range in key order without revision filters.
+	Selection *Selection
+
+	Kind                                      Kind
+	PrevKV, KeysOnly, CountOnly, Serializable bool
+	// Succeeded is set by the executor when it evaluates Compares.
+	Succeeded bool
+}
+
+// Selection holds the sort order and the revision filters of a range. A zero filter is unset.
+type Selection struct {
+	Order                                pb.RangeRequest_SortOrder
+	Target                               pb.RangeRequest_SortTarget
+	MinMod, MaxMod, MinCreate, MaxCreate int64
+}
+
+// SelectBranch returns the operations that Succeeded selects.
+func (operation *Operation) SelectBranch() []Operation {
+	if operation.Succeeded {
+		return operation.Success
+	}
+	return operation.Failure
+}
+
+// Parser decodes requests into reused memory. It is not safe for concurrent use.
+type Parser struct {
+	// HasWrites reports whether the last request has a put or a delete in any branch.
+	HasWrites bool
+
+	operations []Operation
+	compares   []Compare
+	duplicates duplicateChecker
+}
+
+// Parse decodes and validates a request. The result is valid until the next call.
+func (parser *Parser) Parse(kind Kind, request []byte) (*Operation, error) {
+	parser.HasWrites = false
+	parser.operations, parser.compares = parser.operations[:0], parser.compares[:0]
+	operation := &reserveElements(&parser.operations, 1)[0]
+	return operation, parser.parseOperation(operation, kind, unsafe.String(unsafe.SliceData(request), len(request)), 0)
+}
+
+// reserveElements returns count zeroed elements. Elements returned earlier do not move.
+func reserveElements[T any](arena *[]T, count int) []T {
+	if cap(*arena)-len(*arena) < count {
+		*arena = make([]T, 0, 2*cap(*arena)+count)
+	}
+	start := len(*arena)
+	*arena = (*arena)[:start+count]
+	clear((*arena)[start:])
+	return (*arena)[start : start+count : start+count]
+}
+
+func (parser *Parser) parseOperation(operation *Operation, kind Kind, message string, depth int) error {
+	operation.Kind = kind
+	var err error
+	switch kind {
+	case KindTxn:
+		return parser.parseTxn(operation, message, depth)
+	case KindRange:
+		err = parseRange(operation, message)
+	case KindPut:
+		parser.HasWrites = true
+		err = parsePut(operation, message)
+	case KindDeleteRange:
+		parser.HasWrites = true
+		err = parseDeleteRange(operation, message)
+	default:
+		return rpctypes.ErrGRPCKeyNotFound // etcd's error for a RequestOp without a request
+	}
+	if err == nil && operation.Key == "" {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return err
+}
+
+func parseRange(operation *Operation, message string) error {
+	var selection Selection
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		switch field.number {
+		case 1:
+			operation.Key = field.bytes
+		case 2:
+			operation.End = field.bytes
+		case 3:
+			operation.Limit = field.integer
+		case 4:
+			if field.integer > 0 {
+				return errPastRevision
+			}
+		case 5:
+			selection.Order = pb.RangeRequest_SortOrder(field.integer)
+		case 6:
+			selection.Target = pb.RangeRequest_SortTarget(field.integer)
+		case 7:
+			operation.Serializable = field.integer != 0
+		case 8:
+			operation.KeysOnly = field.integer != 0
+		case 9:
+			operation.CountOnly = field.integer != 0
+		case 10:
+			selection.MinMod = field.integer
+		case 11:
+			selection.MaxMod = field.integer
+		case 12:
+			selection.MinCreate = field.integer
+		case 13:
+			selection.MaxCreate = field.integer
+		}
+	}
+	if uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE) {
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	if selection != (Selection{}) && selection != (Selection{Order: pb.RangeRequest_ASCEND}) {
+		operation.Selection = new(selection)
+	}
+	return field.err
+}
+
+func parsePut(operation *Operation, message string) error {
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		switch field.number {
+		case 1:
+			operation.Key = field.bytes
+		case 2:
+			operation.Value = field.bytes
+		case 3:
+			operation.Lease = field.integer
+		case 4:
+			operation.PrevKV = field.integer != 0
+		case 5, 6:
+			if field.integer != 0 {
+				return errIgnoreOption
+			}
+		}
+	}
+	return field.err
+}
+
+func parseDeleteRange(operation *Operation, message string) error {
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		switch field.number {
+		case 1:
+			operation.Key = field.bytes
+		case 2:
+			operation.End = field.bytes
+		case 3:
+			operation.PrevKV = field.integer != 0
+		}
+	}
+	return field.err
+}
+
+func parseCompare(compare *Compare, message string) error {
+	var operandField uint64
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		switch field.number {
+		case 1:
+			compare.Result = pb.Compare_CompareResult(field.integer)
+		case 2:
+			compare.Target = pb.Compare_CompareTarget(field.integer)
+		case 3:
+			compare.Key = field.bytes
+		case 4, 5, 6, 7, 8:
+			operandField, compare.Number, compare.Value = field.number, field.integer, field.bytes
+		case 64:
+			compare.End = field.bytes
+		}
+	}
+	// The operand fields are numbered in target order from 4. An operand for another target is zero.
+	if operandField != uint64(compare.Target)+4 {
+		compare.Number, compare.Value = 0, ""
+	}
+	if field.err == nil && compare.Key == "" {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return field.err
+}
+
+func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error {
+	if depth > maxNestingDepth {
+		return errTooDeep
+	}
+	var counts [4]int
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		if field.number < uint64(len(counts)) {
+			counts[field.number]++
+		}
+	}
+	txn.Compares = reserveElements(&parser.compares, counts[1])
+	txn.Success = reserveElements(&parser.operations, counts[2])
+	txn.Failure = reserveElements(&parser.operations, counts[3])
+	compares, success, failure := txn.Compares, txn.Success, txn.Failure
+	err := field.err
+	for field = (fieldReader{remaining: message}); err == nil && field.readNext(); {
+		switch field.number {
+		case 1:
+			err, compares = parseCompare(&compares[0], field.bytes), compares[1:]
+		case 2:
+			err, success = parser.parseRequestOp(&success[0], field.bytes, depth), success[1:]
+		case 3:
+			err, failure = parser.parseRequestOp(&failure[0], field.bytes, depth), failure[1:]
+		}
+	}
+	return err
+}
+
+func (parser *Parser) parseRequestOp(operation *Operation, message string, depth int) error {
+	var kind Kind
+	var body string
+	field := fieldReader{remaining: message}
+	for field.readNext() {
+		if field.number <= uint64(KindTxn) {
+			kind, body = Kind(field.number), field.bytes
+		}
+	}
+	if field.err != nil {
+		return field.err
+	}
+	return parser.parseOperation(operation, kind, body, depth+1)
+}

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/leasefs/leasefs/internal/store/durable"
+	"github.com/leasefs/leasefs/internal/store/replica"
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+// A backup is a state archive followed by its SHA-256 digest.
+
+type snapshotWriter struct{ stream pb.Maintenance_SnapshotServer }
+
+func (writer snapshotWriter) Write(data []byte) (int, error) {
+	return len(data), writer.stream.Send(&pb.SnapshotResponse{Blob: data})
+}
+
+// Snapshot streams a backup that has every write acknowledged before the call.
+func (current *server) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	ctx := stream.Context()
+	return current.routeRequest(ctx, func() error {
+		if err := current.replica.ConfirmLeadership(ctx); err != nil {
+			return err
+		}
+		output, digest := bufio.NewWriterSize(snapshotWriter{stream}, 1<<20), sha256.New()
+		if err := current.replica.WriteArchive(io.MultiWriter(output, digest), func(state.Metadata) error { return nil }); err != nil {
+			return err
+		}
+		_, err := output.Write(digest.Sum(nil))
+		return errors.Join(err, output.Flush())
+	}, func(ctx context.Context, leader *grpc.ClientConn) error {
+		return copySnapshot(ctx, leader, snapshotWriter{stream})
+	})
+}
+
+func copySnapshot(ctx context.Context, connection *grpc.ClientConn, output io.Writer) error {
+	stream, err := pb.NewMaintenanceClient(connection).Snapshot(ctx, &pb.SnapshotRequest{})
+	for err == nil {
+		var response *pb.SnapshotResponse
+		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			_, err = output.Write(response.Blob)
+		}
+	}
+	return err
+}
+
+// SaveBackup writes a backup to path. It replaces path only with a complete, verified backup.
+func SaveBackup(ctx context.Context, connection *grpc.ClientConn, path string) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	if err = copySnapshot(ctx, connection, file); err == nil {
+		_, err = verifyBackup(file)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return durable.Rename(file.Name(), path)
+}
+
+// verifyBackup checks the digest of file and returns its archive.
+func verifyBackup(file *os.File) (io.Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	archiveSize := max(info.Size()-sha256.Size, 0)
+	digest := sha256.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, archiveSize)); err != nil {
+		return nil, err
+	}
+	expected, err := io.ReadAll(io.NewSectionReader(file, archiveSize, sha256.Size))
+	if err == nil && !slices.Equal(expected, digest.Sum(nil)) {
+		err = fmt.Errorf("%q is truncated, corrupt or not a backup: its SHA-256 digest does not match", file.Name())
+	}
+	return io.NewSectionReader(file, 0, archiveSize), err
+}
+
+// RestoreBackup fills an empty data directory from the backup at path, as a member of a new cluster
+// without leases. It returns the restored revision.
+func RestoreBackup(path, directory string, initialCluster map[string]string) (int64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	archive, err := verifyBackup(file)
+	if err != nil {
+		return 0, err
+	}
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	names, err := lock.Readdirnames(0)
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); err != nil || len(names) > 0 {
+		return 0, errors.Join(err, fmt.Errorf("data directory %q is not empty", directory))
+	}
+	clusterID, members := replica.BuildInitialMembers(initialCluster)
+	metadata, err := state.Restore(archive, state.Options{Directory: directory}, clusterID, members)
+	return metadata.Revision, err
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// activeServer is the server that the process's metrics and health check describe.
+var activeServer atomic.Pointer[server]
+
+var (
+	readRequests      = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_reads_total", Help: "Read-only requests answered from the local state."})
+	forwardedRequests = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
+	writeSeconds      = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "leasefs_store_write_seconds", Help: "Duration of successful write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
+	})
+)
+
+// RegisterGauges adds the gauges of this process's replica to the default registry. Call it once.
+func RegisterGauges() {
+	register := func(name, help string, read func(*server) float64) {
+		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if current := activeServer.Load(); current != nil {
+				return read(current)
+			}
+			return 0
+		})
+	}
+	register("leasefs_store_is_leader", "1 if this replica serves as the leader.", func(current *server) float64 {
+		if current.replica.GetStatus().Serving {
+			return 1
+		}
+		return 0
+	})
+	register("leasefs_store_revision", "Revision of the applied state.", func(current *server) float64 {
+		return float64(current.replica.Engine.GetRevision())
+	})
+	register("leasefs_store_disk_bytes", "Size of the state on disk, without the Raft log.", func(current *server) float64 {
+		return float64(current.replica.Engine.GetStatistics().DiskBytes)
+	})
+	register("leasefs_store_apply_cache_misses", "Pebble seeks by the apply loop since the start.", func(current *server) float64 {
+		return float64(current.replica.Engine.GetStatistics().CacheMissCount)
+	})
+}
+
+// CheckHealth returns nil if this process's replica has recovered and knows a leader.
+func CheckHealth() error {
+	current := activeServer.Load()
+	if current == nil {
+		return errors.New("the replica is starting")
+	}
+	if err := current.checkRecovered(); err != nil {
+		return err
+	}
+	if current.replica.GetStatus().Leader == 0 {
+		return errors.New("the cluster has no leader")
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package peer connects the replicas of the store over TCP, optionally with mutual TLS.
+//
+// A connection starts with a Hello and then carries length-prefixed frames. Raft messages may be
+// lost, which Raft tolerates.
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	protocolVersion = 1
+	maxFrameBytes   = 64 << 20
+	dialTimeout     = time.Second
+)
+
+// Purpose says what a connection carries.
+type Purpose string
+
+// The purposes of a connection.
+const (
+	PurposeRaft     Purpose = "raft"
+	PurposeProbe    Purpose = "probe"
+	PurposeSnapshot Purpose = "snapshot"
+)
+
+// Hello identifies the replica that opened a connection. A probe has no IDs.
+type Hello struct {
+	Version                          int
+	Purpose                          Purpose
+	ClusterID, From, To              uint64
+	Name, PeerAddress, ClientAddress string
+}
+
+// Connection is a buffered connection between two replicas.
+type Connection struct {
+	// Timeout limits each single read from the socket, if not 0.
+	Timeout time.Duration
+
+	socket       net.Conn
+	stopWatching func() bool
+	reader       *bufio.Reader
+	writer       *bufio.Writer
+	input        []byte
+	output       []byte
+}
+
+// timedSocket applies the timeouts of a Connection.
+type timedSocket struct{ *Connection }
+
+const writeTimeout = 5 * time.Second
+
+func (socket timedSocket) Read(buffer []byte) (int, error) {
+	var deadline time.Time
+	if socket.Timeout != 0 {
+		deadline = time.Now().Add(socket.Timeout)
+	}
+	if err := socket.socket.SetReadDeadline(deadline); err != nil {
+		return 0, err
+	}
+	return socket.socket.Read(buffer)
+}
+
+func (socket timedSocket) Write(buffer []byte) (int, error) {
+	if err := socket.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return socket.socket.Write(buffer)
+}
+
+func newConnection(ctx context.Context, socket net.Conn) *Connection {
+	connection := &Connection{socket: socket, Timeout: dialTimeout}
+	connection.stopWatching = context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection.reader = bufio.NewReaderSize(timedSocket{connection}, 128<<10)
+	connection.writer = bufio.NewWriterSize(timedSocket{connection}, 128<<10)
+	return connection
+}
+
+// Dial connects to address and sends hello. The connection is closed when ctx ends.
+func Dial(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello) (*Connection, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: setUserTimeout}
+	dial := dialer.DialContext
+	if tlsConfig != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: tlsConfig}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := newConnection(ctx, socket)
+	hello.Version = protocolVersion
+	if err := connection.WriteJSON(hello); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}
+
+// Accept reads the Hello of an incoming connection. It closes socket on an error or when ctx ends.
+func Accept(ctx context.Context, socket net.Conn) (*Connection, Hello, error) {
+	connection := newConnection(ctx, socket)
+	var hello Hello
+	err := connection.ReadJSON(&hello)
+	if err == nil && hello.Version != protocolVersion {
+		err = fmt.Errorf("peer protocol version is %d, expected %d", hello.Version, protocolVersion)
+	}
+	if err != nil {
+		return nil, hello, errors.Join(err, connection.Close())
+	}
+	return connection, hello, nil
+}
+
+// Close closes the connection without flushing it.
+func (connection *Connection) Close() error {
+	connection.stopWatching()
+	return connection.socket.Close()
+}
+
+func (connection *Connection) Read(buffer []byte) (int, error) { return connection.reader.Read(buffer) }
+
+func (connection *Connection) Write(buffer []byte) (int, error) {
+	return connection.writer.Write(buffer)
+}
+
+// Flush sends the buffered output.
+func (connection *Connection) Flush() error { return connection.writer.Flush() }
+
+func (connection *Connection) writeFrame(payload []byte) error {
+	if _, err := connection.Write(binary.AppendUvarint(connection.writer.AvailableBuffer(), uint64(len(payload)))); err != nil {
+		return err
+	}
+	_, err := connection.Write(payload)
+	return err
+}
+
+func (connection *Connection) readFrame() ([]byte, error) {
+	length, err := binary.ReadUvarint(connection.reader)
+	if err != nil {
+		return nil, err
+	}
+	if length > maxFrameBytes {
+		return nil, fmt.Errorf("peer frame has %d bytes, the limit is %d", length, maxFrameBytes)
+	}
+	connection.input = slices.Grow(connection.input[:0], int(length))[:length]
+	_, err = io.ReadFull(connection.reader, connection.input)
+	return connection.input, err
+}
+
+// WriteJSON sends value in one frame and flushes.
+func (connection *Connection) WriteJSON(value any) error {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return errors.Join(connection.writeFrame(payload), connection.Flush())
+}
+
+// ReadJSON decodes the next frame into value.
+func (connection *Connection) ReadJSON(value any) error {
+	payload, err := connection.readFrame()
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(payload, value)
+}
+
+// WriteMessage buffers message.
+func (connection *Connection) WriteMessage(message *raftpb.Message) (err error) {
+	if connection.output, err = (proto.MarshalOptions{}).MarshalAppend(connection.output[:0], message); err != nil {
+		return err
+	}
+	return connection.writeFrame(connection.output)
+}
+
+// ReadMessage returns the next Raft message.
+func (connection *Connection) ReadMessage() (*raftpb.Message, error) {
+	payload, err := connection.readFrame()
+	if err != nil {
+		return nil, err
+	}
+	message := &raftpb.Message{}
+	return message, proto.Unmarshal(payload, message)
+}

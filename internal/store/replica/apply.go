@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+func (replica *Replica) runApplier() error {
+	return replica.applyQueue.consumeMessages(replica.ctx, func(messages []*raftpb.Message) error {
+		for _, message := range messages {
+			if err := replica.applyMessage(message); err != nil {
+				return err
+			}
+			for replica.uncheckpointedBytes.Load() > 2*checkpointBytes && replica.ctx.Err() == nil {
+				signalChannel(replica.checkpointRequests)
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return nil
+	})
+}
+
+func (replica *Replica) applyMessage(message *raftpb.Message) error {
+	start := time.Now()
+	entries := make([]state.Entry, len(message.Entries))
+	changes := map[int]*raftpb.ConfChange{}
+	size := 0
+	for index, committed := range message.Entries {
+		entries[index] = state.Entry{Index: committed.GetIndex(), Term: committed.GetTerm()}
+		size += len(committed.Data) + entryOverheadBytes
+		if committed.GetType() == raftpb.EntryConfChange {
+			changes[index] = &raftpb.ConfChange{}
+			if err := errors.Join(proto.Unmarshal(committed.Data, changes[index]), json.Unmarshal(changes[index].Context, &entries[index].Members)); err != nil {
+				return fmt.Errorf("decode membership change at index %d: %w", committed.GetIndex(), err)
+			}
+		} else if len(committed.Data) > batchIDSize {
+			entries[index].Commands = committed.Data[batchIDSize:]
+		}
+	}
+	proposals := replica.attachProposals(message.Entries, entries)
+	if err := replica.Engine.Apply(entries); err != nil {
+		finishProposals(proposals, rpctypes.ErrGRPCStopped)
+		return err
+	}
+	finishProposals(proposals, nil)
+	applySeconds.Observe(time.Since(start).Seconds())
+	if replica.uncheckpointedBytes.Add(int64(size)) > checkpointBytes {
+		signalChannel(replica.checkpointRequests)
+	}
+	replica.driveRaft(func() {
+		last := entries[len(entries)-1]
+		replica.advanceApplied(entryID{last.Term, last.Index})
+		for index, entry := range entries {
+			// Raft has already taken the configuration of a later snapshot.
+			if change := changes[index]; change != nil && entry.Index > replica.restoredIndex {
+				replica.applyMemberChange(change, entry.Members)
+			}
+		}
+		if replica.leaseExpiry.Load() == 0 {
+			replica.updateLease()
+		}
+		replica.deliverResponses(message)
+	})
+	return nil
+}
+
+// attachProposals sets the Results of the entries that this replica proposed.
+func (replica *Replica) attachProposals(committed []*raftpb.Entry, entries []state.Entry) (proposals []*Proposal) {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	for index := range entries {
+		if entries[index].Commands == nil {
+			continue
+		}
+		if batch := replica.takeBatch(binary.LittleEndian.Uint64(committed[index].Data)); batch != nil {
+			entries[index].Results = make([]*state.Result, len(batch))
+			for position, proposal := range batch {
+				entries[index].Results[position] = &proposal.Result
+			}
+			proposals = append(proposals, batch...)
+		}
+	}
+	return proposals
+}
+
+// advanceApplied records that the engine reflects id. The caller holds mutex.
+func (replica *Replica) advanceApplied(id entryID) {
+	if id.Index <= replica.applied.Index {
+		return
+	}
+	replica.applied = id
+	replica.publishStatus()
+}

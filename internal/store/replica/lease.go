@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+)
+
+// A replica neither votes nor campaigns for voteEmbargoDuration after it received a heartbeat or
+// started. So once a majority has answered a heartbeat, no other leader can be elected within
+// leaseDuration of the time at which it was sent. The difference allows for 12% of clock drift.
+const (
+	leaseDuration       = int64(250 * time.Millisecond)
+	voteEmbargoDuration = int64(280 * time.Millisecond)
+)
+
+// readBootTime returns CLOCK_BOOTTIME in nanoseconds. Unlike Go's clock, it counts a suspend.
+func readBootTime() int64 {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err) // the clock exists since Linux 2.6.39
+	}
+	return now.Nano()
+}
+
+type leaseState struct {
+	voteEmbargo int64
+	// acknowledged has the send time of the last heartbeat that each peer answered in this term.
+	acknowledged map[uint64]int64
+	// leaseChanged is closed when leaseExpiry changes, if a reader waits.
+	leaseChanged chan struct{}
+}
+
+func (replica *Replica) mayVoteFor(request *raftpb.Message) bool {
+	return readBootTime() >= replica.voteEmbargo && !(entryID{request.GetLogTerm(), request.GetIndex()}).isBefore(replica.floor)
+}
+
+func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
+	if !replica.isLeader() || response.GetTerm() != replica.hardState.Term || len(response.Context) != 8 {
+		return
+	}
+	if replica.acknowledged == nil {
+		replica.acknowledged = map[uint64]int64{}
+	}
+	replica.acknowledged[response.GetFrom()] = max(replica.acknowledged[response.GetFrom()], int64(binary.LittleEndian.Uint64(response.Context)))
+	replica.updateLease()
+}
+
+func (replica *Replica) updateLease() {
+	if !replica.status.Load().Serving {
+		return
+	}
+	sendTimes := make([]int64, 0, 8)
+	for _, member := range replica.members {
+		if member.ID == replica.id {
+			sendTimes = append(sendTimes, readBootTime())
+		} else if !member.IsLearner {
+			sendTimes = append(sendTimes, replica.acknowledged[member.ID])
+		}
+	}
+	slices.Sort(sendTimes)
+	replica.setLeaseExpiry(sendTimes[(len(sendTimes)-1)/2] + leaseDuration)
+}
+
+func (replica *Replica) setLeaseExpiry(expiry int64) {
+	replica.leaseExpiry.Store(expiry)
+	if replica.leaseChanged != nil {
+		close(replica.leaseChanged)
+		replica.leaseChanged = nil
+	}
+}
+
+// resignLeadership runs before any message of the replica's new role is sent.
+func (replica *Replica) resignLeadership() {
+	replica.acknowledged = nil
+	replica.setLeaseExpiry(0)
+	replica.failProposals()
+}
+
+// ConfirmLeadership returns nil if this replica was the only leader at some instant of the call.
+// A read of Engine afterwards is linearizable: a write becomes visible anywhere only after the
+// leader has applied it, so the read need not wait for entries that are merely committed.
+// Without a valid lease it waits for a heartbeat round, as ReadIndex does.
+func (replica *Replica) ConfirmLeadership(ctx context.Context) error {
+	for start := readBootTime(); start >= replica.leaseExpiry.Load(); {
+		replica.mutex.Lock()
+		if replica.leaseChanged == nil {
+			replica.leaseChanged = make(chan struct{})
+		}
+		changed, isLeader, expiry := replica.leaseChanged, replica.isLeader(), replica.leaseExpiry.Load()
+		replica.mutex.Unlock()
+		if !isLeader {
+			return ErrNotLeader
+		}
+		if start < expiry {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func newHistogram(name, help string, start float64) prometheus.Histogram {
+	return promauto.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(start, 2, 16)})
+}
+
+var (
+	logWriteSeconds   = newHistogram("leasefs_store_log_write_seconds", "Duration of one synced write of the Raft log.", 64e-6)
+	applySeconds      = newHistogram("leasefs_store_apply_seconds", "Duration of applying one group of log entries.", 16e-6)
+	checkpointSeconds = newHistogram("leasefs_store_checkpoint_seconds", "Duration of one checkpoint of the state.", 1e-3)
+	batchSizes        = newHistogram("leasefs_store_batch_requests", "Write requests per log entry.", 1)
+	leaderChanges     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_leader_changes_total", Help: "Changes of the known leader, including to none."})
+	snapshotsReceived = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_snapshots_installed_total", Help: "Snapshots installed from the leader."})
+)

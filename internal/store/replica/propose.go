@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+const (
+	// maxUncommittedEntries makes proposals that arrive during a disk write share the next one.
+	maxUncommittedEntries = 1
+	// maxOutstandingBytes bounds the proposals that are accepted but not applied.
+	maxOutstandingBytes = 64 << 20
+	batchIDSize         = 8
+)
+
+// ErrNotLeader means that the request had no effect and may be sent to the leader.
+var ErrNotLeader = errors.New("this replica is not the leader")
+
+// Proposal is a command and, after Propose, its result.
+type Proposal struct {
+	state.Command
+	state.Result
+	// Term, if not 0, is the only term in which the command may be proposed.
+	Term uint64
+	done chan struct{}
+}
+
+// proposalState groups proposals into batches. A batch is one log entry: a random ID, then commands.
+type proposalState struct {
+	queued           []*Proposal
+	batches          map[uint64][]*Proposal
+	outstandingBytes int
+	entryBuffer      []byte
+}
+
+// Propose replicates and applies proposal. Unless the error is ErrNotLeader or
+// ErrGRPCRequestTooManyRequests, the command may still take effect after an error. If ctx has ended,
+// the caller must not reuse the proposal's buffers.
+func (replica *Replica) Propose(ctx context.Context, proposal *Proposal) error {
+	proposal.done = make(chan struct{})
+	err := ErrNotLeader
+	replica.driveRaft(func() {
+		switch {
+		case !replica.isLeader() || proposal.Term != 0 && proposal.Term != replica.hardState.Term:
+		case replica.outstandingBytes > maxOutstandingBytes:
+			err = rpctypes.ErrGRPCRequestTooManyRequests
+		default:
+			replica.queued, err = append(replica.queued, proposal), nil
+			replica.outstandingBytes += len(proposal.Payload)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-proposal.done:
+		return proposal.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// flushProposals proposes one batch if the pipeline has room. The caller holds mutex.
+func (replica *Replica) flushProposals() bool {
+	if len(replica.queued) == 0 {
+		return false
+	}
+	count, size := 0, batchIDSize
+	for ; count < len(replica.queued) && size < maxMessageBytes; count++ {
+		size += len(replica.queued[count].Payload) + 1 + binary.MaxVarintLen32
+	}
+	if replica.lastEntry.Index >= replica.hardState.Commit+maxUncommittedEntries && size < maxMessageBytes {
+		return false
+	}
+	batch, batchID := replica.queued[:count:count], rand.Uint64()
+	if replica.queued = replica.queued[count:]; len(replica.queued) == 0 {
+		replica.queued = make([]*Proposal, 0, count)
+	}
+	// Raft copies the data, so the buffer is reused.
+	replica.entryBuffer = binary.LittleEndian.AppendUint64(replica.entryBuffer[:0], batchID)
+	for _, proposal := range batch {
+		replica.entryBuffer = proposal.AppendTo(replica.entryBuffer)
+	}
+	replica.batches[batchID] = batch
+	if replica.raw.Propose(replica.entryBuffer) != nil {
+		finishProposals(replica.takeBatch(batchID), ErrNotLeader)
+	}
+	batchSizes.Observe(float64(count))
+	return true
+}
+
+// takeBatch transfers the duty to finish a batch to the caller, who holds mutex.
+func (replica *Replica) takeBatch(batchID uint64) []*Proposal {
+	batch := replica.batches[batchID]
+	delete(replica.batches, batchID)
+	for _, proposal := range batch {
+		replica.outstandingBytes -= len(proposal.Payload)
+	}
+	return batch
+}
+
+func finishProposals(proposals []*Proposal, err error) {
+	for _, proposal := range proposals {
+		if err != nil {
+			proposal.Err = err
+		}
+		close(proposal.done)
+	}
+}
+
+func (replica *Replica) failProposals() {
+	for batchID := range replica.batches {
+		finishProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+	}
+	finishProposals(replica.queued, ErrNotLeader)
+	replica.queued, replica.outstandingBytes = nil, 0
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasefs/leasefs/internal/store/raftlog"
+)
+
+// driveRaft calls action with mutex held, if Raft is running, and dispatches the resulting output.
+func (replica *Replica) driveRaft(action func()) bool {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	if replica.raw == nil {
+		return false
+	}
+	action()
+	replica.dispatchReady(false)
+	for replica.flushProposals() {
+		replica.dispatchReady(false)
+	}
+	return true
+}
+
+// dispatchReady hands Raft's output to the queues. Raft follows each commit with an empty append,
+// which doubles the message count; those are dropped unless sendEmptyAppends is set. The next
+// append or heartbeat carries the commit index instead.
+func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
+	for replica.raw.HasReady() {
+		ready := replica.raw.Ready()
+		wasLeader, previousTerm := replica.isLeader(), replica.hardState.Term
+		if ready.SoftState != nil {
+			replica.leader = ready.Lead
+		}
+		if !raft.IsEmptyHardState(ready.HardState) {
+			replica.hardState = raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
+		}
+		if wasLeader && (!replica.isLeader() || replica.hardState.Term != previousTerm) {
+			replica.resignLeadership()
+		}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			replica.lastEntry = getSnapshotID(ready.Snapshot)
+			replica.restoredIndex = replica.lastEntry.Index
+		}
+		if count := len(ready.Entries); count > 0 {
+			replica.lastEntry = entryID{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
+		}
+		replica.publishStatus()
+		for _, message := range ready.Messages {
+			switch {
+			case message.GetTo() == raft.LocalAppendThread:
+				replica.appendQueue.push(message)
+			case message.GetTo() == raft.LocalApplyThread:
+				replica.applyQueue.push(message)
+			case sendEmptyAppends || message.GetType() != raftpb.MsgApp || len(message.Entries) > 0:
+				replica.sendMessage(message)
+			}
+		}
+	}
+}
+
+// sendMessage sends a message to a peer. The caller holds mutex.
+func (replica *Replica) sendMessage(message *raftpb.Message) {
+	sender := replica.senders[message.GetTo()]
+	if sender == nil {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !replica.mayVoteFor(message) {
+			return
+		}
+	case raftpb.MsgSnap:
+		replica.startSnapshotTransfer(message, sender.Address)
+		return
+	case raftpb.MsgHeartbeat:
+		// The context returns the send time. Index, otherwise unused, keeps Raft's commit index.
+		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
+		fallthrough
+	case raftpb.MsgApp:
+		// No follower may apply an entry before the leader does. See ConfirmLeadership.
+		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
+	default:
+	}
+	if !sender.TrySend(message) {
+		replica.raw.ReportUnreachable(message.GetTo())
+	}
+}
+
+// stepPeerMessage processes a message from a peer. The caller holds mutex.
+func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !replica.mayVoteFor(message) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if message.GetTerm() < replica.hardState.Term {
+			break
+		}
+		replica.voteEmbargo = readBootTime() + voteEmbargoDuration
+		if message.GetIndex() > replica.lastEntry.Index {
+			replica.fail(ErrLogRegressed)
+			return
+		}
+		// Raft trusts the commit index of a heartbeat. That is safe even on an outdated disk if
+		// the log ends in the leader's term, because it is then a prefix of the leader's log.
+		if replica.lastEntry.Term != message.GetTerm() {
+			message.Commit = nil
+		}
+	case raftpb.MsgHeartbeatResp:
+		replica.recordHeartbeatResponse(message)
+		message.Context = nil
+	default:
+	}
+	if err := replica.raw.Step(message); err != nil {
+		slog.Debug("Raft message ignored", "type", message.GetType(), "error", err)
+	}
+	// These responses make Raft probe the follower's log with an empty append.
+	replica.dispatchReady(message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject())
+}
+
+// deliverResponses delivers the responses of a finished storage message. The caller holds mutex.
+func (replica *Replica) deliverResponses(message *raftpb.Message) {
+	for _, response := range message.Responses {
+		if response.GetTo() != replica.id {
+			replica.sendMessage(response)
+		} else if err := replica.raw.Step(response); err != nil {
+			slog.Debug("Raft response ignored", "type", response.GetType(), "error", err)
+		}
+	}
+}
+
+// raftLogger sends Raft's informational output to the debug level.
+type raftLogger struct{ *raft.DefaultLogger }
+
+func newRaftLogger() raftLogger {
+	return raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)}}
+}
+
+func (raftLogger) Infof(format string, arguments ...any) {
+	slog.Debug(fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,270 @@
+// Package replica runs one member of the store's Raft group: replication, the leader lease,
+// snapshots, membership changes, and recovery from an empty or outdated data directory.
+//
+// Only the leader accepts proposals and linearizable reads. The caller forwards other requests.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/leasefs/leasefs/internal/store/peer"
+	"github.com/leasefs/leasefs/internal/store/raftlog"
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// electionTicks makes a follower campaign 300 to 600 ms after the last heartbeat.
+	electionTicks   = 15
+	maxMessageBytes = 1 << 20
+)
+
+var (
+	// ErrLogRegressed ends Run when the leader knows of acknowledged entries that the log lacks.
+	// A new Replica on the same directory then recovers as from an outdated disk.
+	ErrLogRegressed = errors.New("the data directory lacks log entries that this replica acknowledged")
+	errRemoved      = errors.New("this replica was removed from the cluster")
+)
+
+// Config describes one replica.
+type Config struct {
+	State state.Options
+	Name  string
+	// InitialCluster maps member names to peer addresses. It includes Name.
+	InitialCluster map[string]string
+	ClientAddress  string
+	// DialTLS is the configuration for connections to other replicas, or nil.
+	DialTLS *tls.Config
+	// CheckpointInterval is the longest time between two checkpoints of the state.
+	CheckpointInterval time.Duration
+	// RetainedLogBytes is how much of the log before the last checkpoint stays in memory for a
+	// replica that is down. One that needs more gets a snapshot.
+	RetainedLogBytes int
+	// DistrustData treats the data directory as possibly outdated.
+	DistrustData bool
+	// AcceptDataLoss lets recovery proceed although most replicas have lost their data.
+	AcceptDataLoss bool
+}
+
+// Status is a replica's view of the cluster.
+type Status struct {
+	ClusterID, ID, Term, Leader uint64
+	// LeaderAddress is the client address of the leader, if known.
+	LeaderAddress string
+	// Serving means that this replica leads and has applied all entries of earlier terms.
+	Serving bool
+	// Recovery says why the replica does not answer yet. It is empty once it does.
+	Recovery string
+	// Changed is closed when this Status is replaced.
+	Changed chan struct{}
+}
+
+// Replica is one Raft member.
+//
+// mutex guards the RawNode and is never held during I/O. Whichever goroutine has an event (a
+// proposal, a message, a tick, a finished write) steps the RawNode and dispatches its output to
+// queues, so there is no hand-off to a Raft goroutine. One goroutine appends to the log, one applies,
+// one writes checkpoints, and one per peer sends. Lock order: mutex is a leaf.
+type Replica struct {
+	Engine *state.Engine
+
+	config  Config
+	parent  context.Context
+	ctx     context.Context // ends with parent or at a fatal error
+	fail    context.CancelCauseFunc
+	workers sync.WaitGroup
+	log     *raftlog.Log
+	storage logStorage
+
+	status atomic.Pointer[Status]
+	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
+	leaseExpiry atomic.Int64
+
+	appendQueue, applyQueue messageQueue
+	checkpointRequests      chan struct{}
+	uncheckpointedBytes     atomic.Int64
+	transferLocks
+
+	mutex     sync.Mutex
+	raw       *raft.RawNode // nil until recovery has set floor
+	id        uint64
+	clusterID uint64
+	leader    uint64
+	hardState raftlog.HardState
+	lastEntry entryID
+	applied   entryID
+	members   []state.Member
+	// memberChange is the last membership change that this replica proposed.
+	memberChange entryID
+	hellos       map[uint64]peer.Hello
+	senders      map[uint64]*peer.Sender
+	recoveryState
+	leaseState
+	proposalState
+	snapshotState
+}
+
+// entryID identifies a log entry.
+type entryID struct{ Term, Index uint64 }
+
+// isBefore reports whether a log that ends at id is less up to date than one that ends at other.
+func (id entryID) isBefore(other entryID) bool {
+	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
+}
+
+// Open loads the data directory, which must exist. The caller must call Run, which closes it.
+func Open(ctx context.Context, config Config) (*Replica, error) {
+	if err := os.RemoveAll(filepath.Join(config.State.Directory, transferDirectory)); err != nil {
+		return nil, err
+	}
+	engine, err := state.Open(config.State)
+	if err != nil {
+		return nil, err
+	}
+	replica := &Replica{
+		Engine: engine, config: config, parent: ctx, checkpointRequests: make(chan struct{}, 1),
+		appendQueue: newMessageQueue(), applyQueue: newMessageQueue(),
+		hellos: map[uint64]peer.Hello{}, senders: map[uint64]*peer.Sender{},
+	}
+	log, contents, err := raftlog.Open(filepath.Join(config.State.Directory, "log"), engine.GetMetadata().Index)
+	if err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	replica.log, replica.hardState = log, contents.HardState
+	replica.trusted = !config.DistrustData && contents.HardState.Term > 0 && engine.GetMetadata().Index > 0 && hasValidStamp(config.State.Directory)
+	if !replica.trusted {
+		err = removeStamp(config.State.Directory)
+	}
+	if err := errors.Join(err, replica.loadStorage(contents.Entries)); err != nil {
+		return nil, errors.Join(err, log.Close(), engine.Close())
+	}
+	replica.ctx, replica.fail = context.WithCancelCause(ctx)
+	replica.recovery = "starting"
+	replica.status.Store(&Status{Recovery: replica.recovery, Changed: make(chan struct{})})
+	return replica, nil
+}
+
+// Run serves peers on listener until the context of Open ends or a fatal error occurs.
+func (replica *Replica) Run(listener net.Listener) error {
+	replica.workers.Go(func() { replica.acceptPeers(listener) })
+	err := replica.recoverIdentity()
+	if err == nil {
+		err = replica.startRaft()
+	}
+	if err != nil {
+		replica.fail(err)
+	}
+	<-replica.ctx.Done()
+	replica.mutex.Lock()
+	replica.raw, replica.leader = nil, 0
+	replica.resignLeadership()
+	replica.publishStatus()
+	replica.mutex.Unlock()
+	err = listener.Close()
+	replica.workers.Wait()
+	if cause := context.Cause(replica.ctx); cause != context.Cause(replica.parent) { //nolint:errorlint // identity is intended
+		err = errors.Join(err, cause)
+	}
+	if errors.Is(err, ErrLogRegressed) {
+		err = errors.Join(err, removeStamp(replica.config.State.Directory))
+	}
+	return errors.Join(err, replica.log.Close(), replica.Engine.Close())
+}
+
+func (replica *Replica) startRaft() error {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	replica.hardState.Commit = max(min(replica.hardState.Commit, replica.lastEntry.Index), replica.applied.Index)
+	hardState := replica.hardState
+	if err := replica.storage.SetHardState(&raftpb.HardState{Term: &hardState.Term, Vote: &hardState.Vote, Commit: &hardState.Commit}); err != nil {
+		return err
+	}
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID: replica.id, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: replica.storage, Applied: replica.applied.Index,
+		AsyncStorageWrites: true, MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes,
+		MaxInflightMsgs: 256, MaxInflightBytes: 32 * maxMessageBytes, CheckQuorum: true, PreVote: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: newRaftLogger(),
+	})
+	if err != nil {
+		return err
+	}
+	replica.raw, replica.voteEmbargo = raw, readBootTime()+voteEmbargoDuration
+	replica.batches = map[uint64][]*Proposal{}
+	replica.setMembers(replica.members)
+	replica.publishStatus()
+	replica.appenderStopped.Add(1)
+	replica.startWorker(func() error {
+		defer replica.appenderStopped.Done()
+		return replica.runAppender(hardState)
+	})
+	replica.startWorker(replica.runApplier)
+	replica.startWorker(replica.runCheckpointer)
+	replica.startWorker(func() error {
+		ticker := time.NewTicker(tickInterval)
+		defer ticker.Stop()
+		for ; replica.ctx.Err() == nil; <-ticker.C {
+			replica.driveRaft(func() {
+				replica.raw.Tick()
+				replica.updateLease()
+				replica.reconcileMembers()
+				replica.finishRecovery()
+			})
+		}
+		return nil
+	})
+	slog.Info("replica started", "name", replica.config.Name, "id", fmt.Sprintf("%x", replica.id), "applied_index", replica.applied.Index, "last_index", replica.lastEntry.Index)
+	return nil
+}
+
+func (replica *Replica) startWorker(work func() error) {
+	replica.workers.Go(func() {
+		if err := work(); err != nil {
+			replica.fail(err)
+		}
+	})
+}
+
+// GetStatus returns the current status without locking.
+func (replica *Replica) GetStatus() *Status { return replica.status.Load() }
+
+// GetProgress returns the commit index and the applied index.
+func (replica *Replica) GetProgress() (commitIndex, appliedIndex uint64) {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	return replica.hardState.Commit, replica.applied.Index
+}
+
+// publishStatus replaces the status if it has changed. The caller holds mutex.
+func (replica *Replica) publishStatus() {
+	previous := replica.status.Load()
+	next := Status{
+		ClusterID: replica.clusterID, ID: replica.id, Term: replica.hardState.Term, Leader: replica.leader,
+		LeaderAddress: replica.hellos[replica.leader].ClientAddress, Recovery: replica.recovery, Changed: previous.Changed,
+		Serving: replica.isLeader() && replica.applied.Term == replica.hardState.Term,
+	}
+	if next == *previous {
+		return
+	}
+	if next.Leader != previous.Leader {
+		slog.Info("leader changed", "leader", fmt.Sprintf("%x", next.Leader), "term", next.Term)
+		leaderChanges.Inc()
+	}
+	next.Changed = make(chan struct{})
+	replica.status.Store(new(next))
+	close(previous.Changed)
+}
+
+func (replica *Replica) isLeader() bool { return replica.leader != 0 && replica.leader == replica.id }

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/leasefs/leasefs/internal/store/raftlog"
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+const (
+	// checkpointBytes of applied entries trigger a checkpoint. At twice as many, apply waits for it.
+	// This bounds the unsaved records in memory and the replay after a restart.
+	checkpointBytes = 96 << 20
+	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
+	maxCatchUpBytes = 768 << 20
+)
+
+// logStorage is the part of the log that Raft reads. It is in memory; package raftlog is only read
+// at startup. Its Snapshot is a placeholder, which sendSnapshot replaces with a current export.
+type logStorage = *raft.MemoryStorage
+
+func buildSnapshot(metadata state.Metadata) *raftpb.Snapshot {
+	confState := &raftpb.ConfState{}
+	for _, member := range metadata.Members {
+		if member.IsLearner {
+			confState.Learners = append(confState.Learners, member.ID)
+		} else {
+			confState.Voters = append(confState.Voters, member.ID)
+		}
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &metadata.Index, Term: &metadata.Term, ConfState: confState}}
+}
+
+func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
+	return entryID{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
+}
+
+// resetLog durably replaces the log from id on with a placeholder for the state at id.
+func (replica *Replica) resetLog(hardState raftlog.HardState, id entryID) error {
+	return replica.log.Append(hardState, []*raftpb.Entry{{Index: &id.Index, Term: &id.Term}})
+}
+
+// loadStorage initializes the in-memory log from the engine and the entries from its index on.
+func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
+	metadata := replica.Engine.GetMetadata()
+	replica.storage = raft.NewMemoryStorage()
+	replica.clusterID, replica.members = metadata.ClusterID, metadata.Members
+	replica.applied = entryID{metadata.Term, metadata.Index}
+	replica.lastEntry = replica.applied
+	if metadata.Index == 0 {
+		return nil
+	}
+	replica.hardState.Term = max(replica.hardState.Term, metadata.Term)
+	if err := replica.storage.ApplySnapshot(buildSnapshot(metadata)); err != nil {
+		return err
+	}
+	if len(entries) == 0 || (entryID{entries[0].GetTerm(), entries[0].GetIndex()}) != replica.applied {
+		// The state came from a bootstrap, a restore or a snapshot, and the log predates it.
+		return replica.resetLog(replica.hardState, replica.applied)
+	}
+	last := entries[len(entries)-1]
+	if replica.lastEntry = (entryID{last.GetTerm(), last.GetIndex()}); last.GetIndex()-metadata.Index != uint64(len(entries)-1) {
+		return fmt.Errorf("log has %d entries from index %d to %d; empty the data directory to copy the state from the other replicas", len(entries), metadata.Index, last.GetIndex())
+	}
+	return replica.storage.Append(entries[1:])
+}
+
+// runAppender makes each group of queued messages durable with one write, and then delivers their
+// responses. A change of only the commit index is written with the next entries.
+func (replica *Replica) runAppender(hardState raftlog.HardState) error {
+	return replica.appendQueue.consumeMessages(replica.ctx, func(messages []*raftpb.Message) error {
+		var entries []*raftpb.Entry
+		mustWrite := false
+		writeLog := func() error {
+			if !mustWrite {
+				return nil
+			}
+			start := time.Now()
+			err := replica.log.Append(hardState, entries)
+			logWriteSeconds.Observe(time.Since(start).Seconds())
+			entries, mustWrite = nil, false
+			return err
+		}
+		for _, message := range messages {
+			if message.Term != nil {
+				mustWrite = mustWrite || message.GetTerm() != hardState.Term || message.GetVote() != hardState.Vote
+				hardState.Term, hardState.Vote = message.GetTerm(), message.GetVote()
+			}
+			if message.Snapshot != nil {
+				if err := writeLog(); err != nil {
+					return err
+				}
+				if err := replica.installSnapshot(message.Snapshot, hardState); err != nil {
+					return fmt.Errorf("install snapshot: %w", err)
+				}
+			}
+			// Raft reads entries from storage only after the response below marks them stable.
+			if err := replica.storage.Append(message.Entries); err != nil {
+				return err
+			}
+			entries, mustWrite = append(entries, message.Entries...), mustWrite || len(message.Entries) > 0
+			hardState.Commit = max(hardState.Commit, message.GetCommit())
+		}
+		if err := writeLog(); err != nil {
+			return fmt.Errorf("append to the Raft log: %w", err)
+		}
+		replica.driveRaft(func() {
+			for _, message := range messages {
+				replica.deliverResponses(message)
+			}
+		})
+		return nil
+	})
+}
+
+func (replica *Replica) runCheckpointer() error {
+	ticker := time.NewTicker(replica.config.CheckpointInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-replica.ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-replica.checkpointRequests:
+		}
+		start, savedBytes := time.Now(), replica.uncheckpointedBytes.Load()
+		if savedBytes == 0 {
+			continue
+		}
+		index, err := replica.Engine.WriteCheckpoint()
+		if err != nil {
+			return fmt.Errorf("write checkpoint: %w", err)
+		}
+		replica.uncheckpointedBytes.Add(-savedBytes)
+		checkpointSeconds.Observe(time.Since(start).Seconds())
+		// Requests that arrived meanwhile counted the bytes that are now saved.
+		select {
+		case <-replica.checkpointRequests:
+		default:
+		}
+		// The replicas reach checkpointBytes together; a random interval keeps them apart otherwise.
+		ticker.Reset(replica.config.CheckpointInterval - rand.N(replica.config.CheckpointInterval/4))
+		replica.log.Release(index)
+		if err := replica.compactStorage(index); err != nil {
+			return err
+		}
+	}
+}
+
+// compactStorage drops in-memory entries up to checkpointIndex, except those that a follower needs.
+func (replica *Replica) compactStorage(checkpointIndex uint64) error {
+	neededIndex := uint64(math.MaxUint64)
+	replica.driveRaft(func() {
+		checkpointIndex = min(checkpointIndex, replica.raw.BasicStatus().Applied)
+		replica.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if replica.isResponsive(id) {
+				neededIndex = min(neededIndex, max(progress.Match, progress.PendingSnapshot, replica.sentSnapshotIndex[id]))
+			}
+		})
+	})
+	firstIndex, _ := replica.storage.FirstIndex() // never fails
+	if lastIndex, _ := replica.storage.LastIndex(); checkpointIndex < firstIndex || checkpointIndex > lastIndex {
+		return nil // a snapshot is replacing the log
+	}
+	entries, err := replica.storage.Entries(firstIndex, checkpointIndex+1, math.MaxUint64)
+	retainedBytes := 0
+	for _, entry := range slices.Backward(entries) {
+		retainedBytes += len(entry.Data) + entryOverheadBytes
+		if retainedBytes > maxCatchUpBytes || retainedBytes > replica.config.RetainedLogBytes && entry.GetIndex() <= neededIndex {
+			err = replica.storage.Compact(entry.GetIndex())
+			break
+		}
+	}
+	if errors.Is(err, raft.ErrCompacted) {
+		return nil
+	}
+	return err
+}
+
+const entryOverheadBytes = 160

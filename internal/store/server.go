@@ -1,0 +1,195 @@
+// Package store is a server for the subset of the etcd v3 API that leasefs uses: ranges,
+// transactions, leases, watches, status and membership. It knows nothing about files.
+//
+// A write is acknowledged once a majority has synced it, and reads are linearizable. Only the latest
+// value of each key is kept. docs/store.md lists the differences from etcd.
+package store
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/leasefs/leasefs/internal/store/replica"
+)
+
+const (
+	maxRequestBytes = 10 << 20
+	// flowControlWindow is fixed, which also turns off gRPC's bandwidth-estimation pings.
+	flowControlWindow = 16 << 20
+	// streamWorkerCount goroutines keep their grown stacks. Each waiting write and each open
+	// stream occupies one; beyond that, gRPC starts a goroutine per request.
+	streamWorkerCount = 256
+)
+
+// Config describes one replica and its listeners.
+type Config struct {
+	replica.Config
+	ListenClient, ListenPeer string
+	// ServerTLS must require client certificates. It is nil without TLS.
+	ServerTLS *tls.Config
+	// AllowInsecure permits listening beyond loopback without TLS.
+	AllowInsecure bool
+	// MaxTxnRate, if not 0, delays write requests beyond this many per second.
+	MaxTxnRate int
+}
+
+// server implements the gRPC services on one replica.
+type server struct {
+	pb.UnimplementedClusterServer
+	pb.UnimplementedLeaseServer
+	pb.UnimplementedMaintenanceServer
+	pb.UnimplementedWatchServer
+
+	config  Config
+	replica *replica.Replica
+	limiter *rate.Limiter
+	leases  leaseDeadlines
+	leader  leaderConnection
+}
+
+// Serve runs a replica until ctx ends or a fatal error occurs.
+func Serve(ctx context.Context, config Config) error {
+	if _, found := config.InitialCluster[config.Name]; !found {
+		return fmt.Errorf("--initial-cluster has no entry for --name %q", config.Name)
+	}
+	lock, err := lockDirectory(config.State.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for {
+		err := serveReplica(ctx, config)
+		if !errors.Is(err, replica.ErrLogRegressed) {
+			return err
+		}
+		slog.Warn("restarting in recovery mode", "reason", err)
+	}
+}
+
+// lockDirectory creates directory if needed and locks it until the result is closed.
+func lockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %q is in use by another process: %w", directory, err), file.Close())
+	}
+	return file, nil
+}
+
+func openListener(config Config, address string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !resolved.IP.IsLoopback() && config.ServerTLS == nil && !config.AllowInsecure {
+		return nil, fmt.Errorf("listen address %q is not loopback: pass --tls-ca, --tls-cert and --tls-key, or --allow-insecure", address)
+	}
+	return net.ListenTCP("tcp", resolved)
+}
+
+func serveReplica(ctx context.Context, config Config) error {
+	clientListener, err := openListener(config, config.ListenClient)
+	if err != nil {
+		return err
+	}
+	defer clientListener.Close()
+	peerListener, err := openListener(config, config.ListenPeer)
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
+	if config.ServerTLS != nil {
+		peerListener = tls.NewListener(peerListener, config.ServerTLS)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	member, err := replica.Open(ctx, config.Config)
+	if err != nil {
+		return err
+	}
+	current := &server{config: config, replica: member}
+	if config.MaxTxnRate > 0 {
+		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
+	}
+	activeServer.Store(current)
+	grpcServer := current.buildGRPCServer()
+	var workers sync.WaitGroup
+	var serveErr error
+	workers.Go(func() {
+		defer cancel()
+		serveErr = grpcServer.Serve(clientListener)
+	})
+	workers.Go(func() { current.expireLeases(ctx) })
+	err = member.Run(peerListener)
+	cancel()
+	grpcServer.Stop()
+	workers.Wait()
+	if errors.Is(serveErr, grpc.ErrServerStopped) {
+		serveErr = nil
+	}
+	return errors.Join(err, serveErr, current.leader.close())
+}
+
+func (current *server) buildGRPCServer() *grpc.Server {
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.StaticStreamWindowSize(flowControlWindow),
+		grpc.StaticConnWindowSize(flowControlWindow),
+		grpc.MaxRecvMsgSize(maxRequestBytes),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			method, _ := grpc.MethodFromServerStream(stream)
+			return status.Errorf(codes.Unimplemented, "leasefs store: %s is not supported", method)
+		}),
+	}
+	if current.config.ServerTLS != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(current.config.ServerTLS)))
+	}
+	grpcServer := grpc.NewServer(options...)
+	grpcServer.RegisterService(current.describeKVService(), nil)
+	pb.RegisterClusterServer(grpcServer, current)
+	pb.RegisterLeaseServer(grpcServer, current)
+	pb.RegisterMaintenanceServer(grpcServer, current)
+	pb.RegisterWatchServer(grpcServer, current)
+	return grpcServer
+}
+
+func (current *server) buildHeader() *pb.ResponseHeader {
+	replicaStatus := current.replica.GetStatus()
+	return &pb.ResponseHeader{ClusterId: replicaStatus.ClusterID, MemberId: replicaStatus.ID, RaftTerm: replicaStatus.Term, Revision: current.replica.Engine.GetRevision()}
+}
+
+// checkRecovered fails while the local state may be older than one that this replica has served.
+func (current *server) checkRecovered() error {
+	return current.describeRecovery(current.replica.GetStatus())
+}
+
+func (current *server) describeRecovery(replicaStatus *replica.Status) error {
+	if replicaStatus.Recovery == "" {
+		return nil
+	}
+	return status.Errorf(codes.Unavailable, "leasefs store: replica %q is not ready: %s", current.config.Name, replicaStatus.Recovery)
+}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -86,7 +88,7 @@ func (a *agentProgram) setState(ctx context.Context, nodeName string, state node
 		if err == nil {
 			return nil
 		}
-		if attempt == agentAttemptCount || !sleepFor(ctx, agentRetryDelay) {
+		if attempt == agentAttemptCount || wait.Sleep(ctx, agentRetryDelay) != nil {
 			return fmt.Errorf("switch node %q %s, attempt %d: %w", nodeName, state, attempt, err)
 		}
 	}

@@ -85,7 +85,7 @@ type Writer interface {
 
 // New returns the fence method that config selects for device, which holds volume.
 func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
-	name := selectMethod(config, device)
+	name := config.SelectMethod(device)
 	if name != MethodAgent && (config.Agent != "" || len(config.AgentOptions) > 0) {
 		return nil, fmt.Errorf("a fence agent or its options are configured, but the fence method is %q", name)
 	}
@@ -101,7 +101,8 @@ func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 	}
 }
 
-func selectMethod(config Config, device *disk.Device) string {
+// SelectMethod returns the name of the method that New uses for device.
+func (config Config) SelectMethod(device *disk.Device) string {
 	switch {
 	case config.Method != "":
 		return config.Method

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // fileMethod fences processes that share a regular file on one host.
@@ -121,7 +122,7 @@ func (m *fileMethod) applyToLiveWriter(ctx context.Context, identity Identity, o
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, fs.ErrPermission) {
 			return fmt.Errorf("%s is alive and out of reach: %w", target, err)
 		}
-		if !sleepFor(ctx, processExitPollInterval) {
+		if wait.Sleep(ctx, processExitPollInterval) != nil {
 			return fmt.Errorf("%s has the disk open, but its write buffers are inaccessible: %w", target, err)
 		}
 	}

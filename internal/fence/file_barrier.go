@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +33,7 @@ func drainWrites(device *disk.Device) error {
 	// fallocate takes the inode lock exclusively and waits for direct I/O. Block 0 is the superblock,
 	// so it needs no space.
 	var err error = unix.EINTR
-	for err == unix.EINTR { //nolint:errorlint // System calls return unwrapped errno values.
+	for errors.Is(err, unix.EINTR) {
 		err = unix.Fallocate(device.Descriptor(), unix.FALLOC_FL_KEEP_SIZE, 0, disk.BlockSize)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // An exiting process keeps its locks and claims until its in-flight writes have returned.
@@ -64,18 +65,8 @@ func waitForClaim(ctx context.Context, claim func() (*disk.Device, error)) (*dis
 	defer cancel()
 	for {
 		device, err := claim()
-		if !errors.Is(err, errDiskClaimed) || !sleepFor(ctx, processExitPollInterval) {
+		if !errors.Is(err, errDiskClaimed) || wait.Sleep(ctx, processExitPollInterval) != nil {
 			return device, err
 		}
-	}
-}
-
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -23,12 +23,17 @@ const (
 	writeExclusiveAllRegistrants = 5
 	resetDeviceWithoutEscalation = 0x101
 
-	// Before Linux 6.2 a conflict is the raw SCSI status byte or NVMe status field.
+	statusCheckCondition = 0x2
+	// On older kernels a conflict is the raw SCSI status byte or NVMe status field.
 	statusConflict     = 0x18
 	statusConflictMask = 0xff
 	nvmeConflict       = 0x83
 	nvmeStatusMask     = 0x7ff
 )
+
+// ioctlAttemptCount covers queued unit attentions. Each reset or preemption makes a SCSI disk fail one
+// command of every host with CHECK CONDITION, and the kernel does not retry a reservation command.
+const ioctlAttemptCount = 32
 
 var errReservationConflict = errors.New("reservation conflict")
 
@@ -49,7 +54,14 @@ type preemptArgument struct {
 
 // registerKey registers key for this host in place of any previous key.
 func registerKey(device *disk.Device, key uint64) error {
-	return callIoctl(device, "register a reservation key", ioctlRegister, &registrationArgument{newKey: key, flags: flagIgnoreKey})
+	argument := registrationArgument{newKey: key, flags: flagIgnoreKey}
+	err := callIoctl(device, "register a reservation key", ioctlRegister, &argument)
+	if errors.Is(err, errReservationConflict) {
+		// NVMe has a separate action for a host that is already registered. Any non-zero oldKey selects it.
+		argument.oldKey = key
+		err = callIoctl(device, "replace the reservation key", ioctlRegister, &argument)
+	}
+	return err
 }
 
 // acquireReservation creates the reservation if necessary. It fails unless key is registered.
@@ -76,7 +88,14 @@ func resetLogicalUnit(device *disk.Device) error {
 func callIoctl[Argument registrationArgument | reservationArgument | preemptArgument | int32](
 	device *disk.Device, description string, request uintptr, argument *Argument,
 ) error {
-	status, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(device.Descriptor()), request, uintptr(unsafe.Pointer(argument)))
+	var status uintptr
+	var errno unix.Errno
+	for range ioctlAttemptCount {
+		status, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(device.Descriptor()), request, uintptr(unsafe.Pointer(argument)))
+		if status != statusCheckCondition {
+			break
+		}
+	}
 	var err error
 	switch {
 	case errno == unix.EOPNOTSUPP:
@@ -87,6 +106,8 @@ func callIoctl[Argument registrationArgument | reservationArgument | preemptArgu
 		err = errno
 	case status&statusConflictMask == statusConflict, status&nvmeStatusMask == nvmeConflict:
 		err = errReservationConflict
+	case status == statusCheckCondition:
+		err = errors.New("the device rejected the command; it may not support persistent reservations (see dmesg)")
 	case status != 0:
 		err = fmt.Errorf("device status %#x", status)
 	default:

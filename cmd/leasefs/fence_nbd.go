@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/leasefs/leasefs/internal/fence/nbd"
+)
+
+func newNBDServerCommand() *cobra.Command {
+	config := nbd.ServerConfig{Exports: map[string]*net.TCPListener{}}
+	var controlAddress string
+	var exports []string
+	command := &cobra.Command{
+		Use:   "nbd-server",
+		Short: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node",
+		Long: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node.\n\n" +
+			"Each node has its own port, on which a new connection replaces the previous one. Needs nbdkit.\n" +
+			"NBD is neither authenticated nor encrypted: listen only on a trusted network.",
+		Example: "  leasefs fence nbd-server --disk /srv/disk --secret-file /etc/leasefs/fence.secret \\\n" +
+			"    --control-listen 10.0.0.1:10800 --export a=10.0.0.1:10801 --export b=10.0.0.1:10802",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if config.DiskPath == "" || config.SecretPath == "" || controlAddress == "" || len(exports) == 0 {
+				return errors.New("--disk, --secret-file, --control-listen and --export are required")
+			}
+			for _, export := range exports {
+				nodeName, address, _ := strings.Cut(export, "=")
+				if nodeName == "" || address == "" || config.Exports[nodeName] != nil {
+					return fmt.Errorf("--export is %q, expected node=host:port with a unique node name", export)
+				}
+				listener, err := net.Listen("tcp", address)
+				if err != nil {
+					return fmt.Errorf("--export %q: %w", export, err)
+				}
+				config.Exports[nodeName] = listener.(*net.TCPListener)
+			}
+			var err error
+			if config.Control, err = net.Listen("tcp", controlAddress); err != nil {
+				return fmt.Errorf("--control-listen %q: %w", controlAddress, err)
+			}
+			return nbd.Serve(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DiskPath, "disk", "", "`path` of the block device or disk file to export")
+	flags.StringVar(&config.SecretPath, "secret-file", "", "`file` with the secret that fence agents must present")
+	flags.StringVar(&controlAddress, "control-listen", "", "`host:port` for the requests of fence agents")
+	flags.StringArrayVar(&exports, "export", nil, "`node=host:port` on which that node connects; repeatable")
+	return command
+}
+
+func newNBDAgentCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "nbd-agent",
+		Short:  "The implementation of the fence agent fence_leasefs_nbd",
+		Args:   cobra.NoArgs,
+		Hidden: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			exitCode, err := nbd.RunAgent(command.Context(), command.InOrStdin())
+			if err == nil && exitCode != 0 {
+				os.Exit(exitCode)
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,147 @@
+package fence
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// stallDuration is how long a test keeps a write in flight while a fence is running.
+const stallDuration = 500 * time.Millisecond
+
+func runCommand(t *testing.T, name string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.Command(name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s %q: %s", name, arguments, output)
+	return strings.TrimSpace(string(output))
+}
+
+func mountFileSystem(t *testing.T, arguments ...string) string {
+	t.Helper()
+	directory := t.TempDir()
+	runCommand(t, "mount", append(arguments, directory)...)
+	t.Cleanup(func() { runCommand(t, "umount", "-l", directory) })
+	return directory
+}
+
+// stallableDevice is a loop device whose writes stay in flight while the file system that holds its
+// image is frozen.
+type stallableDevice struct {
+	path, imagePath string
+}
+
+func createStallableDevice(t *testing.T) stallableDevice {
+	t.Helper()
+	outerImagePath := filepath.Join(t.TempDir(), "outer")
+	require.NoError(t, disk.CreateFile(outerImagePath, 512<<20, false))
+	runCommand(t, "mke2fs", "-q", "-F", "-b", "4096", "-i", "1048576", outerImagePath)
+	imagePath := filepath.Join(mountFileSystem(t, "-t", "ext4", "-o", "loop", outerImagePath), "image")
+	require.NoError(t, disk.CreateFile(imagePath, 320<<20, false))
+	path := runCommand(t, "losetup", "-f")
+	runCommand(t, "losetup", path, imagePath)
+	t.Cleanup(func() { runCommand(t, "losetup", "-d", path) })
+	return stallableDevice{path: path, imagePath: imagePath}
+}
+
+// stallWrites freezes the image until resume is called. A separate process holds the freeze and
+// ends it after a timeout, so that it cannot outlast a killed test.
+func (d stallableDevice) stallWrites(t *testing.T) (resume func()) {
+	t.Helper()
+	command := exec.Command("sh", "-c", `fsfreeze --freeze "$0" && echo && timeout 20 cat; fsfreeze --unfreeze "$0"`, filepath.Dir(d.imagePath))
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+	resume = sync.OnceFunc(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
+	t.Cleanup(resume)
+	_, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	return resume
+}
+
+func (d stallableDevice) waitForStalledWrites(t *testing.T, minimumCount int) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		counts, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(d.path), "inflight"))
+		if err != nil {
+			return false
+		}
+		writeCount, err := strconv.Atoi(strings.Fields(string(counts))[1])
+		return err == nil && writeCount >= minimumCount
+	}, 10*time.Second, time.Millisecond)
+}
+
+// returnsDuringStall runs operation, calls resume after stallDuration, and reports whether operation
+// had returned by then.
+func returnsDuringStall(t *testing.T, resume func(), operation func() error) bool {
+	t.Helper()
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	time.Sleep(stallDuration)
+	hasReturned := len(result) > 0
+	resume()
+	require.NoError(t, <-result)
+	return hasReturned
+}
+
+func TestBarrierDrainsStalledWrite(t *testing.T) {
+	if _, err := os.Stat("/dev/loop-control"); err != nil || exec.Command("unshare", "--mount", "true").Run() != nil {
+		t.Skip("needs loop devices and the privilege to mount")
+	}
+	for _, test := range []struct {
+		name, formatCommand string
+		isOverlay           bool
+	}{
+		{"ext4", "mkfs.ext4", false}, {"xfs", "mkfs.xfs", false}, {"btrfs", "mkfs.btrfs", false}, {"overlayfs", "mkfs.ext4", true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if _, err := exec.LookPath(test.formatCommand); err != nil {
+				t.Skip(err)
+			}
+			loop := createStallableDevice(t)
+			runCommand(t, test.formatCommand, "-q", loop.path)
+			directory := mountFileSystem(t, loop.path)
+			if test.isOverlay {
+				t.Chdir(directory)
+				runCommand(t, "mkdir", "lower", "upper", "work")
+				directory = mountFileSystem(t, "-t", "overlay", "-o", "lowerdir=lower,upperdir=upper,workdir=work", "overlay")
+			}
+			device := createDisk(t, directory)
+			method := createMethod(t, Config{}, device).(*fileMethod)
+
+			truncateOnly := func(victim Identity) error {
+				return method.applyToLiveWriter(t.Context(), victim, func(_ fileTarget, path string) error { return os.Truncate(path, 0) })
+			}
+			require.True(t, landsAfterCutOff(t, loop, device, truncateOnly), "negative control: truncation without the barrier")
+			require.False(t, landsAfterCutOff(t, loop, device, func(victim Identity) error { return method.Fence(t.Context(), victim) }))
+		})
+	}
+}
+
+// landsAfterCutOff reports whether cutOff returns before a write that is in flight reaches the disk.
+func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, cutOff func(victim Identity) error) bool {
+	t.Helper()
+	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), 0))
+	runCommand(t, "sync", "--file-system", device.Path())
+	victim := startVictim(t, waitBeforeSystemCall, device)
+	resume := loop.stallWrites(t)
+	require.NoError(t, victim.input.Close())
+	loop.waitForStalledWrites(t, 1)
+	// The loop device may have been busy with the file system's own writes instead.
+	time.Sleep(stallDuration)
+	hasReturned := returnsDuringStall(t, resume, func() error { return cutOff(victim.identity) })
+	victim.resumeAndWait(t)
+	require.True(t, bytes.HasPrefix(readDisk(t, device, 0, disk.BlockSize), []byte("late")), "the write was not in flight")
+	return hasReturned
+}

@@ -1,0 +1,143 @@
+// Package nbd exports a disk over NBD with a write switch for each node, and provides the fence agent
+// that operates the switches.
+//
+// When a node is reported as off, none of its writes is running and later ones fail with EPERM. All
+// nodes are off when the server starts. The control API has three fixed operations and requires a
+// shared secret. NBD itself is neither authenticated nor encrypted, so the network must be trusted.
+package nbd
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	minimumSecretLength = 16
+	requestReadTimeout  = 10 * time.Second
+)
+
+// ServerConfig configures Serve.
+type ServerConfig struct {
+	DiskPath   string
+	SecretPath string
+	// Control accepts the requests of fence agents.
+	Control net.Listener
+	// Exports has the NBD listener of each node, by node name.
+	Exports map[string]*net.TCPListener
+}
+
+// Serve runs until ctx ends. The caller closes the listeners if it fails.
+func Serve(ctx context.Context, config ServerConfig) error {
+	authorization, err := readAuthorization(config.SecretPath)
+	if err != nil {
+		return err
+	}
+	if _, err := exec.LookPath("nbdkit"); err != nil {
+		return fmt.Errorf("the NBD server needs nbdkit: %w", err)
+	}
+	disk, err := os.OpenFile(config.DiskPath, os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("open disk %q: %w", config.DiskPath, errors.Unwrap(err))
+	}
+	defer disk.Close()
+	if err := unix.Flock(int(disk.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("lock disk %q, which another NBD server may be exporting: %w", config.DiskPath, err)
+	}
+	directory, err := os.MkdirTemp("", "leasefs-nbd-")
+	if err != nil {
+		return err
+	}
+	return errors.Join(serveExports(ctx, config, authorization, disk, directory), os.RemoveAll(directory))
+}
+
+func serveExports(ctx context.Context, config ServerConfig, authorization string, disk *os.File, directory string) error {
+	// Removing a block file would switch its node on. systemd-tmpfiles skips a locked directory.
+	directoryFile, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer directoryFile.Close()
+	if err := unix.Flock(int(directoryFile.Fd()), unix.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %q: %w", directory, err)
+	}
+	exports := map[string]*export{}
+	for nodeName := range config.Exports {
+		e, err := newExport(nodeName, disk, filepath.Join(directory, strconv.Itoa(len(exports))))
+		if err != nil {
+			return err
+		}
+		exports[nodeName] = e
+	}
+	server := &http.Server{Handler: newControlHandler(exports, authorization), ReadTimeout: requestReadTimeout}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(config.Control) })
+	context.AfterFunc(groupCtx, func() { _ = server.Close() })
+	for nodeName, listener := range config.Exports {
+		group.Go(func() error { return exports[nodeName].serveConnections(listener) })
+		context.AfterFunc(groupCtx, func() { _ = listener.Close() })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func newControlHandler(exports map[string]*export, authorization string) http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, operation func(e *export, request *http.Request) (exportState, error)) {
+		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(authorization)) != 1 {
+				http.Error(response, "wrong secret", http.StatusUnauthorized)
+				return
+			}
+			e, exists := exports[request.PathValue("node")]
+			if !exists {
+				http.Error(response, "the server has no export for this node", http.StatusNotFound)
+				return
+			}
+			state, err := operation(e, request)
+			if err != nil {
+				http.Error(response, err.Error(), http.StatusConflict)
+			} else if err := json.NewEncoder(response).Encode(state); err != nil {
+				slog.Warn("cannot reply to a fence agent", "node", e.nodeName, "error", err)
+			}
+		})
+	}
+	handle("GET /nodes/{node}", func(e *export, _ *http.Request) (exportState, error) { return e.getState() })
+	handle("POST /nodes/{node}/off", func(e *export, _ *http.Request) (exportState, error) { return e.disableWrites() })
+	handle("POST /nodes/{node}/on/{generation}", func(e *export, request *http.Request) (exportState, error) {
+		generation, err := strconv.ParseUint(request.PathValue("generation"), 10, 64)
+		if err != nil {
+			return exportState{}, err
+		}
+		return e.enableWrites(generation)
+	})
+	return mux
+}
+
+// readAuthorization returns the value of the Authorization header for the secret at path.
+func readAuthorization(path string) (string, error) {
+	secret, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("read secret file %q: %w", path, errors.Unwrap(err))
+	}
+	if secret = bytes.TrimSpace(secret); len(secret) < minimumSecretLength {
+		return "", fmt.Errorf("secret file %q has %d bytes; the minimum is %d", path, len(secret), minimumSecretLength)
+	}
+	return fmt.Sprintf("Bearer %x", secret), nil
+}

@@ -1,0 +1,224 @@
+// Package fencing tests the fence commands and the NBD fence agent on real processes.
+package fencing
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+// nbdServer is "leasefs fence nbd-server" with the nodes a and b.
+type nbdServer struct {
+	diskPath, secretPath, agentPath string
+	controlAddress                  string
+	exportAddresses                 map[string]string
+}
+
+func createDisk(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, disk.CreateFile(path, 16<<20, false))
+	return path
+}
+
+func startNBDServer(t *testing.T) nbdServer {
+	for _, program := range []string{"nbdkit", "nbdfuse"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	binaryDirectory := t.TempDir()
+	require.NoError(t, os.Symlink(harness.GetBinary(t), filepath.Join(binaryDirectory, "leasefs")))
+	t.Setenv("PATH", binaryDirectory+":"+os.Getenv("PATH"))
+	t.Setenv("GORACE", "atexit_sleep_ms=0")
+	server := nbdServer{
+		diskPath:        createDisk(t),
+		secretPath:      filepath.Join(t.TempDir(), "secret"),
+		agentPath:       filepath.Join(harness.GetModuleRoot(t), "packaging/fence-agents/fence_leasefs_nbd"),
+		controlAddress:  harness.AllocateAddress(t),
+		exportAddresses: map[string]string{"a": harness.AllocateAddress(t), "b": harness.AllocateAddress(t)},
+	}
+	require.NoError(t, os.WriteFile(server.secretPath, []byte("a secret of enough length\n"), 0o600))
+	process := harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
+		"--control-listen", server.controlAddress, "--export", "a="+server.exportAddresses["a"], "--export", "b="+server.exportAddresses["b"])
+	t.Cleanup(process.Terminate)
+	harness.WaitUntil(t, "the control port accepts connections", func() bool {
+		connection, err := net.Dial("tcp", server.controlAddress)
+		return err == nil && connection.Close() == nil
+	})
+	return server
+}
+
+// connect returns the path of the disk as nodeName sees it.
+func (s nbdServer) connect(t *testing.T, nodeName string) string {
+	path := filepath.Join(harness.CreateDirectory(t), "disk")
+	command := exec.Command("nbdfuse", path, "nbd://"+s.exportAddresses[nodeName])
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	harness.WaitUntil(t, "nbdfuse has mounted", func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+	return path
+}
+
+func (s nbdServer) getFlags(nodeName, diskPath string) []string {
+	return []string{
+		"--disk", diskPath, "--node-name", nodeName, "--fence-agent", s.agentPath,
+		"--fence-option", "server=" + s.controlAddress, "--fence-option", "secret_file=" + s.secretPath,
+	}
+}
+
+func openDisk(t *testing.T, path string) *disk.Device {
+	device, err := disk.Open(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = device.Close() })
+	return device
+}
+
+func (s nbdServer) createMethod(t *testing.T, nodeName string, device *disk.Device) fence.Method {
+	method, err := fence.New(fence.Config{
+		NodeName:     nodeName,
+		Agent:        s.agentPath,
+		AgentOptions: map[string]string{"server": s.controlAddress, "secret_file": s.secretPath},
+	}, device, uuid.Nil)
+	require.NoError(t, err)
+	return method
+}
+
+func attachWriter(t *testing.T, method fence.Method) fence.Writer {
+	writer, err := method.Attach(t.Context(), 1)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = writer.Close() })
+	return writer
+}
+
+func TestNBDFenceAndRejoinUnderLoad(t *testing.T) {
+	server := startNBDServer(t)
+	victimDisk, fencerDisk := openDisk(t, server.connect(t, "a")), openDisk(t, server.connect(t, "b"))
+	victim, fencer := server.createMethod(t, "a", victimDisk), server.createMethod(t, "b", fencerDisk)
+	bystander := attachWriter(t, fencer)
+	const length = 1 << 20
+	readRegion := func() []byte {
+		data := disk.AllocateAligned(length)
+		require.NoError(t, fencerDisk.ReadAt(data, 0))
+		return data
+	}
+	require.ErrorIs(t, victimDisk.WriteAt(disk.AllocateAligned(length), 0), syscall.EPERM, "a node starts switched off")
+
+	sequence := uint64(0)
+	for range 10 {
+		writer := attachWriter(t, victim)
+		writeNext := func() error {
+			sequence++
+			return writer.Write(0, [][]byte{bytes.Repeat(binary.BigEndian.AppendUint64(nil, sequence), length/8)})
+		}
+		require.NoError(t, writeNext())
+		require.Equal(t, sequence, binary.BigEndian.Uint64(readRegion()))
+		var load errgroup.Group
+		load.Go(func() (err error) {
+			for err == nil {
+				err = writeNext()
+			}
+			return err
+		})
+		require.NoError(t, fencer.Fence(t.Context(), writer.Identity()))
+		atFence := readRegion()
+		require.ErrorIs(t, load.Wait(), fence.ErrFenced)
+		require.ErrorIs(t, writeNext(), fence.ErrFenced)
+		require.True(t, bytes.Equal(atFence, readRegion()), "a write landed after the fence")
+		require.NoError(t, bystander.Write(length, [][]byte{{1}}))
+		require.NoError(t, writer.Close())
+	}
+}
+
+func TestNBDFenceDrainsRunningWrite(t *testing.T) {
+	nbdkitPath, err := exec.LookPath("nbdkit")
+	if err != nil {
+		t.Skip(err)
+	}
+	// This wrapper logs and then delays each write that the server has admitted.
+	directory := t.TempDir()
+	logPath := filepath.Join(directory, "log")
+	script := fmt.Sprintf("#!/bin/sh\nexec %q \"$@\" --filter=log --filter=delay logfile=%q delay-write=2\n", nbdkitPath, logPath)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "nbdkit"), []byte(script), 0o700))
+	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+
+	server := startNBDServer(t)
+	writer := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
+	var write errgroup.Group
+	write.Go(func() error { return writer.Write(0, [][]byte{[]byte("slow")}) })
+	harness.WaitUntil(t, "the write is admitted", func() bool {
+		log, err := os.ReadFile(logPath)
+		return err == nil && bytes.Contains(log, []byte(" Write "))
+	})
+	serverDisk := openDisk(t, server.diskPath)
+	require.NoError(t, server.createMethod(t, "b", serverDisk).Fence(t.Context(), writer.Identity()))
+	block := disk.AllocateAligned(disk.BlockSize)
+	require.NoError(t, serverDisk.ReadAt(block, 0))
+	require.True(t, bytes.HasPrefix(block, []byte("slow")), "Fence returned before the write had ended")
+	require.NoError(t, write.Wait())
+}
+
+func TestNBDConnectionReplacesItsPredecessor(t *testing.T) {
+	server := startNBDServer(t)
+	old := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
+	require.NoError(t, old.Write(0, [][]byte{{1}}))
+	successor := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
+	require.Error(t, old.Write(0, [][]byte{{2}}))
+	require.NoError(t, successor.Write(0, [][]byte{{3}}))
+}
+
+func TestNBDRefusals(t *testing.T) {
+	server := startNBDServer(t)
+	diskPath := server.connect(t, "a")
+	harness.Run(t, "fence", "check", "--disk", diskPath).RequireFailure(t, "use a fence agent")
+	harness.Run(t, append([]string{"fence", "check"}, server.getFlags("c", diskPath)...)...).RequireFailure(t, "no export for this node")
+	harness.Run(t, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
+		"--control-listen", "127.0.0.1:0", "--export", "a=127.0.0.1:0").RequireFailure(t, "another NBD server")
+
+	require.NoError(t, os.WriteFile(server.secretPath, []byte("a different secret value"), 0o600))
+	harness.Run(t, append([]string{"fence", "check"}, server.getFlags("a", diskPath)...)...).RequireFailure(t, "wrong secret")
+}
+
+// startCheck returns a running "leasefs fence check" and the token that it printed.
+func startCheck(t *testing.T, flags []string) (*harness.Process, string) {
+	process := harness.StartProcess(t, nil, append([]string{"fence", "check"}, flags...)...)
+	var match []string
+	harness.WaitUntil(t, "the check has printed its token", func() bool {
+		match = regexp.MustCompile(`--victim (\S+)\n`).FindStringSubmatch(process.ReadLog())
+		return match != nil
+	})
+	return process, match[1]
+}
+
+func TestCheckFromTwoNodes(t *testing.T) {
+	server := startNBDServer(t)
+	fencerCommand := append([]string{"fence", "check"}, server.getFlags("b", server.connect(t, "b"))...)
+
+	process, token := startCheck(t, server.getFlags("a", server.connect(t, "a")))
+	harness.Run(t, append(fencerCommand, "--victim", token)...).RequireSuccess(t)
+	process.WaitForExit()
+	require.Contains(t, process.ReadLog(), "The agent fence works")
+
+	// This victim bypasses the NBD server, so the agent reports success and stops nothing.
+	process, token = startCheck(t, append(server.getFlags("a", server.diskPath), "--wait", "5s"))
+	harness.Run(t, append(fencerCommand, "--victim", token)...).RequireSuccess(t)
+	process.WaitForExit()
+	require.Contains(t, process.ReadLog(), "the disk still accepts writes")
+}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,9 @@ type Device struct {
 	file          *os.File
 	path          string
 	isBlockDevice bool
+	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
+	// with those that were reopened from it.
+	ioMutex *sync.RWMutex
 }
 
 // Open opens the regular file or block device at path for direct, synchronous I/O.
@@ -59,7 +63,7 @@ func Open(path string) (*Device, error) {
 	if !isBlockDevice && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("disk %q is neither a regular file nor a block device", path)
 	}
-	device := &Device{path: path, isBlockDevice: isBlockDevice}
+	device := &Device{path: path, isBlockDevice: isBlockDevice, ioMutex: new(sync.RWMutex)}
 	if err := device.openFile(path, 0); err != nil {
 		return nil, err
 	}
@@ -78,7 +82,7 @@ func (d *Device) Reopen() (*Device, error) { return d.reopen(0) }
 func (d *Device) ReopenExclusive() (*Device, error) { return d.reopen(unix.O_EXCL) }
 
 func (d *Device) reopen(extraFlags int) (*Device, error) {
-	device := &Device{path: d.path, isBlockDevice: d.isBlockDevice}
+	device := &Device{path: d.path, isBlockDevice: d.isBlockDevice, ioMutex: d.ioMutex}
 	if err := device.openFile(fmt.Sprintf("/proc/self/fd/%d", d.Descriptor()), extraFlags); err != nil {
 		return nil, err
 	}
@@ -118,6 +122,8 @@ func (d *Device) ReadAt(buffer []byte, offset int64) error {
 	if err := checkAlignment(buffer, offset); err != nil {
 		return err
 	}
+	d.ioMutex.RLock()
+	defer d.ioMutex.RUnlock()
 	_, err := d.file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -133,6 +139,8 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	if err := checkAlignment(buffer, offset); err != nil {
 		return err
 	}
+	d.ioMutex.RLock()
+	defer d.ioMutex.RUnlock()
 	_, err := d.file.WriteAt(buffer, offset)
 	if errors.Is(err, unix.EBADE) {
 		err = fmt.Errorf("%w: %w", ErrReservationConflict, err)
@@ -141,6 +149,13 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
 	}
 	return nil
+}
+
+// RunQuiesced calls operation while no ReadAt or WriteAt is running on d or on a reopened copy.
+func (d *Device) RunQuiesced(operation func() error) error {
+	d.ioMutex.Lock()
+	defer d.ioMutex.Unlock()
+	return operation()
 }
 
 func checkAlignment(buffer []byte, offset int64) error {

@@ -7,8 +7,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	resetAttemptCount      = 4
+	maximumResetRetryDelay = 200 * time.Millisecond
 )
 
 // reservationMethod fences with a SCSI or NVMe persistent reservation of type "write exclusive, all
@@ -129,16 +136,16 @@ func (m *reservationMethod) Fence(ctx context.Context, victim Identity) error {
 		}
 	}
 	if m.attached != nil && !m.attached.isClosed() {
-		return m.preemptAndDrain(m.attachedKey, target.Key)
+		return m.preemptAndDrain(ctx, m.attachedKey, target.Key)
 	}
 	claimed, key, err := m.claimAndRegister(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.preemptAndDrain(key, target.Key), claimed.Close())
+	return errors.Join(m.preemptAndDrain(ctx, key, target.Key), claimed.Close())
 }
 
-func (m *reservationMethod) preemptAndDrain(ownKey, victimKey uint64) error {
+func (m *reservationMethod) preemptAndDrain(ctx context.Context, ownKey, victimKey uint64) error {
 	// A conflict means that victimKey is already gone, or that ownKey is.
 	if err := preemptKey(m.device, ownKey, victimKey); err != nil && !errors.Is(err, errReservationConflict) {
 		return err
@@ -151,7 +158,13 @@ func (m *reservationMethod) preemptAndDrain(ownKey, victimKey uint64) error {
 	if m.skipReset {
 		return nil
 	}
-	return resetLogicalUnit(m.device)
+	// A reset can fail while other hosts are busy or resetting too.
+	for attempt := 1; ; attempt++ {
+		err := resetLogicalUnit(m.device)
+		if err == nil || attempt == resetAttemptCount || wait.Sleep(ctx, rand.N(maximumResetRetryDelay)) != nil {
+			return err
+		}
+	}
 }
 
 func (m *reservationMethod) Close() error { return nil }

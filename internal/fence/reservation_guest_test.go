@@ -198,18 +198,21 @@ func TestGuestSurvivorWritesThroughConcurrentFences(t *testing.T) {
 		})
 	}
 	const fenceCount = 50
-	start := time.Now()
+	var durations []time.Duration
 	for range fenceCount {
+		start := time.Now()
 		var fencers errgroup.Group
 		for _, method := range methods[1:] {
 			fencers.Go(func() error { return method.Fence(t.Context(), writers[0].Identity()) })
 		}
 		require.NoError(t, fencers.Wait())
+		durations = append(durations, time.Since(start))
 		require.ErrorIs(t, writeText(writers[0], "late"), ErrFenced)
 		require.NoError(t, writers[0].Close())
 		writers[0] = attachWriter(t, methods[0], 9)
 	}
-	t.Logf("%s per fence and rejoin", time.Since(start)/fenceCount)
+	slices.Sort(durations)
+	t.Logf("fence duration: median %s, maximum %s", durations[fenceCount/2], durations[fenceCount-1])
 	cancel()
 	require.NoError(t, load.Wait())
 }

@@ -79,10 +79,12 @@ func preemptKey(device *disk.Device, ownKey, victimKey uint64) error {
 // hosts retry theirs, and reservations persist. It does nothing on NVMe, which has no such request.
 func resetLogicalUnit(device *disk.Device) error {
 	operation := int32(resetDeviceWithoutEscalation)
-	if err := callIoctl(device, "reset the logical unit", ioctlSCSIReset, &operation); !errors.Is(err, unix.ENOTTY) {
-		return err
+	// LIO's iSCSI target deadlocks on a reset that aborts commands of the requesting host.
+	err := device.RunQuiesced(func() error { return callIoctl(device, "reset the logical unit", ioctlSCSIReset, &operation) })
+	if errors.Is(err, unix.ENOTTY) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func callIoctl[Argument registrationArgument | reservationArgument | preemptArgument | int32](

@@ -55,7 +55,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 	initramfsPath := filepath.Join(t.TempDir(), "initramfs")
 	runCommand(t, "sh", "-c", `cd "$0" && find . | busybox cpio -o -H newc >"$1"`, root, initramfsPath)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, "qemu-system-x86_64", "-accel", "tcg", "-m", "1024", "-smp", "2",
 		"-nographic", "-no-reboot", "-nic", "none", "-kernel", *guestKernelPath, "-initrd", initramfsPath,

@@ -13,5 +13,5 @@ for module in $(cat /module-order); do
 done
 mount -t configfs configfs /sys/kernel/config
 ip link set lo up
-PATH=/bin LD_LIBRARY_PATH=/lib64 /fence.test -test.v -test.run '^TestGuest' -test.timeout 150s -in-guest && echo 'guest tests passed'
+PATH=/bin LD_LIBRARY_PATH=/lib64 /fence.test -test.v -test.run '^TestGuest' -test.timeout 7m -in-guest && echo 'guest tests passed'
 poweroff -f

@@ -15,6 +15,9 @@ var pools [16]sync.Pool
 
 func getSizeClass(length int) int { return bits.Len(uint(max(length, 1)-1) / disk.BlockSize) }
 
+// GetBufferCapacity returns the memory that a buffer of length bytes occupies.
+func GetBufferCapacity(length int) int { return disk.BlockSize << getSizeClass(length) }
+
 // GetBuffer returns a block-aligned buffer with arbitrary content. Its capacity is a power of two.
 func GetBuffer(length int) []byte {
 	class := getSizeClass(length)

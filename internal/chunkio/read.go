@@ -30,9 +30,6 @@ type Contents struct {
 	buffer []byte
 }
 
-// CountBytes returns the memory that the contents occupy.
-func (c Contents) CountBytes() int { return cap(c.buffer) }
-
 // Release recycles the memory. Data must not be used afterwards.
 func (c Contents) Release() { PutBuffer(c.buffer) }
 

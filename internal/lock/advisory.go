@@ -187,12 +187,25 @@ func (a Advisory) grant(state advisoryState, request meta.AdvisoryLock, operatio
 
 // Unlock removes the request's range from the locks of its owner.
 func (a Advisory) Unlock(ctx context.Context, request meta.AdvisoryLock) error {
+	return a.removeOwnLocks(ctx, func(own meta.AdvisoryLocks) meta.AdvisoryLocks { return removeRange(own, request) })
+}
+
+// UnlockOtherType removes the locks of the request's owner that differ from it in type.
+func (a Advisory) UnlockOtherType(ctx context.Context, request meta.AdvisoryLock) error {
+	return a.removeOwnLocks(ctx, func(own meta.AdvisoryLocks) meta.AdvisoryLocks {
+		return slices.DeleteFunc(slices.Clone(own), func(lock meta.AdvisoryLock) bool {
+			return haveSameOwner(lock, request) && lock.IsExclusive != request.IsExclusive
+		})
+	})
+}
+
+func (a Advisory) removeOwnLocks(ctx context.Context, remove func(meta.AdvisoryLocks) meta.AdvisoryLocks) error {
 	for {
 		state, err := a.readState(ctx)
 		if err != nil {
 			return err
 		}
-		locks := removeRange(state.own, request)
+		locks := remove(state.own)
 		if slices.Equal(locks, state.own) {
 			return nil
 		}

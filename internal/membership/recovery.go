@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -17,8 +18,10 @@ import (
 const (
 	// clockRateMargin covers clocks that run at slightly different rates.
 	clockRateMargin = ValidityWindow / 20
-	// standbyDelay gives the janitor time to fence a member before every other node tries too.
-	standbyDelay       = ValidityWindow / 2
+	// standbyDelay, plus up to standbyJitter, lets the janitor record a fence before other nodes
+	// start their own. Concurrent fences are safe, but disturb a real disk.
+	standbyDelay       = ValidityWindow * 5 / 4
+	standbyJitter      = time.Second
 	fenceRetryInterval = 2 * time.Second
 )
 
@@ -36,7 +39,7 @@ func (i *Incarnation) startRecoveries(ctx context.Context) error {
 
 func (i *Incarnation) recoverMember(member meta.Member, observedAt time.Duration) {
 	ctx := i.Lifetime
-	delay := standbyDelay
+	delay := standbyDelay + rand.N(standbyJitter)
 	if i.IsJanitor() {
 		delay = 0
 	}

@@ -26,7 +26,8 @@ const (
 	ClassDirectoryTime Class = "t" // inode: DirectoryTime.
 	ClassPage          Class = "p" // inode, page index: Page.
 	ClassAppend        Class = "a" // inode, incarnation, sequence: Append.
-	ClassAppendGate    Class = "G" // inode: the folding incarnation. Appends commit while it exists.
+	ClassAppendGate    Class = "G" // inode: empty. Appends commit while it exists.
+	ClassFolder        Class = "f" // inode: the incarnation that folds its appends, while Inode.SharedAppend.
 	ClassOrphan        Class = "O" // inode: the incarnation that is to reclaim its space.
 	ClassTopology      Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
 

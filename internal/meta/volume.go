@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"syscall"
 
 	"github.com/google/uuid"
 
@@ -114,6 +115,20 @@ func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Vo
 		err = fmt.Errorf("disk %q has %d bytes, but the volume needs %d", device.Path(), diskSize, volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize)
 	}
 	return volume, err
+}
+
+// PlanFormat returns the operation that creates an empty volume where there is none.
+func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
+	root := &Inode{
+		Number: RootInode, Mode: syscall.S_IFDIR | 0o755, UID: uid, GID: gid, Links: 1,
+		AccessTime: now, ModifyTime: now, ChangeTime: now,
+	}
+	operation := &kv.Operation{}
+	operation.RequireRevision(ClassVolume.Key(), 0)
+	operation.Put(ClassVolume.Key(), volume.Encode())
+	PutInode(operation, root)
+	PutDirectoryTime(operation, root)
+	return operation
 }
 
 func checkFormatVersion(location string, version uint32) error {

@@ -1,0 +1,113 @@
+package fusefs
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// inodeCapacity is what statfs reports for inodes, which take no space on the disk.
+const inodeCapacity = 1 << 40
+
+func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	attributes, err := o.fs.GetAttributes(interruption(cancel), in.NodeId)
+	if err != nil {
+		return toStatus(err)
+	}
+	out.Attr = convertAttributes(&attributes)
+	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, false))
+	return fuse.OK
+}
+
+func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	change := vfs.AttributeChange{
+		Caller:           getCaller(&in.InHeader),
+		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
+		UID:              selectIf(in.Valid&fuse.FATTR_UID, in.Uid),
+		GID:              selectIf(in.Valid&fuse.FATTR_GID, in.Gid),
+		Size:             selectIf(in.Valid&fuse.FATTR_SIZE, in.Size),
+		AccessTime:       selectIf(in.Valid&fuse.FATTR_ATIME, joinTime(in.Atime, in.Atimensec, in.Valid&fuse.FATTR_ATIME_NOW != 0)),
+		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
+		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
+	}
+	attributes, err := o.fs.SetAttributes(interruption(cancel), in.NodeId, change)
+	out.Attr = convertAttributes(&attributes)
+	return toStatus(err)
+}
+
+func selectIf[Value uint32 | uint64 | int64](flag uint32, value Value) *Value {
+	if flag == 0 {
+		return nil
+	}
+	return &value
+}
+
+// joinTime clamps to the years 1678 to 2262, as local file systems clamp to their own range.
+func joinTime(seconds uint64, nanoseconds uint32, isNow bool) int64 {
+	if isNow {
+		return vfs.TimeNow
+	}
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return min(max(int64(seconds), -limit), limit)*int64(time.Second) + int64(nanoseconds)
+}
+
+func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	usage, err := o.fs.GetUsage(interruption(cancel))
+	freeBlocks := usage.TotalBlocks - usage.UsedBlocks
+	*out = fuse.StatfsOut{
+		Blocks: usage.TotalBlocks, Bfree: freeBlocks, Bavail: freeBlocks, Files: inodeCapacity, Ffree: inodeCapacity,
+		Bsize: disk.BlockSize, Frsize: disk.BlockSize, NameLen: meta.MaxNameLength,
+	}
+	return toStatus(err)
+}
+
+func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	xattrs, err := o.fs.ListXattrs(interruption(cancel), header.NodeId)
+	if err != nil {
+		return 0, toStatus(err)
+	}
+	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
+	if index < 0 {
+		return 0, fuse.ENODATA
+	}
+	return copyXattrReply(destination, xattrs[index].Value)
+}
+
+func (o *operations) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
+	xattrs, err := o.fs.ListXattrs(interruption(cancel), header.NodeId)
+	if err != nil {
+		return 0, toStatus(err)
+	}
+	var names strings.Builder
+	for _, xattr := range xattrs {
+		if header.Uid == 0 || !strings.HasPrefix(xattr.Name, "trusted.") {
+			names.WriteString(xattr.Name + "\x00")
+		}
+	}
+	return copyXattrReply(destination, names.String())
+}
+
+func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
+	if copy(destination, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return toStatus(o.fs.SetXattr(interruption(cancel), in.NodeId, vfs.XattrChange{
+		Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
+		ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
+	}))
+}
+
+func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return toStatus(o.fs.RemoveXattr(interruption(cancel), header.NodeId, name))
+}

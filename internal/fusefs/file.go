@@ -1,0 +1,110 @@
+package fusefs
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {
+	return vfs.OpenOptions{
+		PID: header.Pid, IsWritable: flags&syscall.O_ACCMODE != syscall.O_RDONLY,
+		Truncates: flags&syscall.O_TRUNC != 0, ClearsPrivileges: fuseFlags&fuse.OPEN_KILL_SUIDGID != 0,
+	}
+}
+
+func (o *operations) registerFile(handle *vfs.Handle) fuse.OpenOut {
+	return fuse.OpenOut{Fh: o.files.add(handle), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
+}
+
+func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	handle, err := o.fs.Open(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
+	if err == nil {
+		*out = o.registerFile(handle)
+	}
+	return toStatus(err)
+}
+
+func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	read := o.files.get(in.Fh).Read
+	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		read = o.files.get(in.Fh).ReadPages
+	}
+	length, err := read(interruption(cancel), in.Offset, buffer)
+	return fuse.ReadResultData(buffer[:length]), toStatus(err)
+}
+
+func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	handle := o.files.get(in.Fh)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return uint32(len(data)), toStatus(handle.WritePages(interruption(cancel), in.Offset, data))
+	}
+	return uint32(len(data)), toStatus(handle.Write(interruption(cancel), in.Offset, data, vfs.WriteOptions{
+		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
+		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
+	}))
+}
+
+func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	return toStatus(o.files.get(in.Fh).Flush(interruption(cancel), in.LockOwner))
+}
+
+func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return toStatus(o.files.get(in.Fh).Sync(interruption(cancel)))
+}
+
+func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { o.files.remove(in.Fh).Close() }
+
+func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(unix.FALLOC_FL_KEEP_SIZE|zeroingModes) != 0 {
+		return fuse.ENOTSUP
+	}
+	return toStatus(o.files.get(in.Fh).Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
+		KeepsSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, Zeroes: in.Mode&zeroingModes != 0, ClearsPrivileges: in.Uid != 0,
+	}))
+}
+
+func (o *operations) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	offset, err := o.files.get(in.Fh).FindBoundary(interruption(cancel), in.Offset, in.Whence == unix.SEEK_DATA)
+	out.Offset = offset
+	return toStatus(err)
+}
+
+func getLockRequest(in *fuse.LkIn) meta.AdvisoryLock {
+	return meta.AdvisoryLock{
+		Owner: in.Owner, Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid,
+		IsExclusive: in.Lk.Typ == syscall.F_WRLCK, IsFlock: in.LkFlags&fuse.LK_FLOCK != 0,
+	}
+}
+
+func (o *operations) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	conflict, err := o.files.get(in.Fh).FindConflictingLock(interruption(cancel), getLockRequest(in))
+	if out.Lk.Typ = syscall.F_UNLCK; conflict != nil {
+		if out.Lk = (fuse.FileLock{Start: conflict.Start, End: conflict.End, Pid: conflict.PID, Typ: syscall.F_RDLCK}); conflict.IsExclusive {
+			out.Lk.Typ = syscall.F_WRLCK
+		}
+	}
+	return toStatus(err)
+}
+
+func (o *operations) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return o.setLock(cancel, in, false)
+}
+
+func (o *operations) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return o.setLock(cancel, in, true)
+}
+
+func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking bool) fuse.Status {
+	handle := o.files.get(in.Fh)
+	if in.Lk.Typ == syscall.F_UNLCK {
+		return toStatus(handle.Unlock(getLockRequest(in)))
+	}
+	return toStatus(handle.Lock(interruption(cancel), getLockRequest(in), isBlocking))
+}

@@ -1,0 +1,210 @@
+package fusefs
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// maxTimeout is below one second, so that a reply's timeouts fit its nanosecond fields.
+	maxTimeout = 950 * time.Millisecond
+	// minTimeout is for a lock that was just taken. Timeouts grow with the lock's age, so that
+	// changing a short-lived directory from another node does not wait long.
+	minTimeout = 20 * time.Millisecond
+	// kernelDelay bounds the time from the write of a reply until the woken caller starts its timeout.
+	kernelDelay = 500 * time.Millisecond
+	// tickSlack covers the kernel's rounding of timeouts to jiffies.
+	tickSlack = 25 * time.Millisecond
+	// writeAllowance is the least time that a reply has to reach the kernel with its timeouts.
+	writeAllowance = 50 * time.Millisecond
+	grantPoll      = 2 * time.Millisecond
+)
+
+// grant is a reply that lets the kernel cache a directory.
+type grant struct {
+	inode   uint64
+	thread  uint32
+	timeout time.Duration
+	// writeBy is the boot time after which the reply must go out with zero timeouts.
+	writeBy time.Duration
+	// startedBy is the boot time by which the timeout has started, or 0 until the reply is written.
+	startedBy time.Duration
+}
+
+// grantTracker knows until when the kernel may use the name of each directory.
+//
+// A name cannot be withdrawn safely: the notification is lost if it overtakes a reply, and it blocks
+// uninterruptibly behind other calls in the parent. So a recall waits until the name has expired.
+// A timeout starts when the caller next runs, which is at the latest kernelDelay after the reply,
+// and certainly before that thread's next request.
+type grantTracker struct {
+	// threadCount is len(byThread), which most requests need not lock for.
+	threadCount atomic.Int32
+
+	mutex     sync.Mutex
+	byRequest map[uint64]*grant
+	byThread  map[uint32]*grant
+	names     map[*grant]struct{}
+	prunedAt  time.Duration
+}
+
+// start returns the timeout that the reply to a request may carry, which can be 0.
+func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, includesName bool) time.Duration {
+	if !attributes.Lease.IsOffered() {
+		return 0
+	}
+	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	validUntil, lockedAt := attributes.Lease.Confirm()
+	now := wait.GetBootTime()
+	latestExpiry := validUntil - kernelDelay - tickSlack
+	g := &grant{inode: attributes.Inode, thread: header.Pid}
+	if g.timeout = min(max(now-lockedAt, minTimeout), maxTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
+		return 0
+	}
+	if t.byRequest == nil {
+		t.byRequest, t.byThread, t.names = map[uint64]*grant{}, map[uint32]*grant{}, map[*grant]struct{}{}
+	}
+	g.writeBy, t.byRequest[header.Unique] = latestExpiry-g.timeout, g
+	if includesName {
+		t.names[g] = struct{}{}
+	}
+	return g.timeout
+}
+
+// take returns the grant of a reply that is about to be written.
+func (t *grantTracker) take(unique uint64) *grant {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	g := t.byRequest[unique]
+	delete(t.byRequest, unique)
+	// The caller waits for this reply, so its thread's next request follows it. Thread 0 stands for
+	// any caller outside this process's PID namespace.
+	if _, includesName := t.names[g]; includesName && g.thread != 0 {
+		t.byThread[g.thread] = g
+		t.threadCount.Store(int32(len(t.byThread)))
+	}
+	return g
+}
+
+// finish notes that a reply was written.
+func (t *grantTracker) finish(g *grant) {
+	now := wait.GetBootTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if g.startedBy == 0 {
+		g.startedBy = now + kernelDelay
+	}
+	if now-t.prunedAt < maxTimeout {
+		return
+	}
+	t.prunedAt = now
+	for other := range t.names {
+		if other.hasExpired(now) {
+			if delete(t.names, other); t.byThread[other.thread] == other {
+				delete(t.byThread, other.thread)
+			}
+		}
+	}
+	t.threadCount.Store(int32(len(t.byThread)))
+}
+
+func (g *grant) hasExpired(now time.Duration) bool {
+	return g.startedBy != 0 && now > g.startedBy+g.timeout+tickSlack
+}
+
+func (t *grantTracker) noteRequest(thread uint32) {
+	if t.threadCount.Load() == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if g := t.byThread[thread]; g != nil {
+		if now := wait.GetBootTime(); g.startedBy == 0 || now < g.startedBy {
+			g.startedBy = now
+		}
+		delete(t.byThread, thread)
+		t.threadCount.Store(int32(len(t.byThread)))
+	}
+}
+
+// waitForExpiry returns once every grant of the directory's name so far has expired.
+func (t *grantTracker) waitForExpiry(inode uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var grants []*grant
+	for g := range t.names {
+		if g.inode == inode {
+			grants = append(grants, g)
+		}
+	}
+	for _, g := range grants {
+		for !g.hasExpired(wait.GetBootTime()) {
+			t.mutex.Unlock()
+			time.Sleep(grantPoll)
+			t.mutex.Lock()
+		}
+	}
+}
+
+// findTimeouts returns the 8 bytes of a reply that hold its timeouts, or nil if they are zero.
+func findTimeouts(opcode uint32, reply []byte) *uint64 {
+	offset := int(unsafe.Sizeof(fuse.OutHeader{}))
+	switch opcode {
+	case opLookup, opMakeDirectory:
+		offset += int(unsafe.Offsetof(fuse.EntryOut{}.EntryValidNsec))
+	case opGetAttributes:
+		offset += int(unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
+	default:
+		return nil
+	}
+	if len(reply) <= offset || *castPrefix[uint64](reply[offset:]) == 0 {
+		return nil
+	}
+	return castPrefix[uint64](reply[offset:])
+}
+
+func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
+	g := s.grants.take(unique)
+	defer s.grants.finish(g)
+	if hook.IsSet(hook.SkipReplyDeadline) {
+		g.writeBy += time.Hour
+	}
+	runWithDeadline(g.writeBy, timeouts, func() {
+		hook.Pause(hook.BeforeCachingReply)
+		s.writeReply(reply)
+	})
+}
+
+// InvalidateDirectory implements vfs.Kernel.
+func (s *Server) InvalidateDirectory(inode uint64) {
+	s.grants.waitForExpiry(inode)
+	// The kernel also discards the attributes in replies to requests from before this notification.
+	s.invalidateInode(inode, -1)
+}
+
+// InvalidatePages implements vfs.Kernel.
+func (s *Server) InvalidatePages(inode uint64) { s.invalidateInode(inode, 0) }
+
+// invalidateInode drops an inode's attributes, and its pages from offset on unless that is negative.
+func (s *Server) invalidateInode(inode uint64, offset int64) {
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyInvalInodeOut
+	}
+	message := make([]byte, unsafe.Sizeof(notification{}))
+	*castPrefix[notification](message) = notification{
+		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
+		fuse.NotifyInvalInodeOut{Ino: inode, Off: offset},
+	}
+	s.writeReply(message)
+}

@@ -1,0 +1,81 @@
+package fusefs
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	attributes, err := o.fs.Lookup(interruption(cancel), header.NodeId, name)
+	return o.fillEntry(header, attributes, err, out)
+}
+
+func describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {
+	return vfs.NewInode{Parent: header.NodeId, Name: name, Caller: getCaller(header), Mode: mode, Umask: umask}
+}
+
+func (o *operations) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	attributes, err := o.fs.Make(interruption(cancel), describeNewInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, in.Umask))
+	return o.fillEntry(&in.InHeader, attributes, err, out)
+}
+
+func (o *operations) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	request := describeNewInode(&in.InHeader, name, in.Mode, in.Umask)
+	request.Device = in.Rdev
+	attributes, err := o.fs.Make(interruption(cancel), request)
+	return o.fillEntry(&in.InHeader, attributes, err, out)
+}
+
+func (o *operations) Symlink(cancel <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	request := describeNewInode(header, name, syscall.S_IFLNK|0o777, 0)
+	request.Target = target
+	attributes, err := o.fs.Make(interruption(cancel), request)
+	return o.fillEntry(header, attributes, err, out)
+}
+
+func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	target, err := o.fs.ReadLink(interruption(cancel), header.NodeId)
+	return []byte(target), toStatus(err)
+}
+
+func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	attributes, err := o.fs.Link(interruption(cancel), in.Oldnodeid, in.NodeId, name)
+	return o.fillEntry(&in.InHeader, attributes, err, out)
+}
+
+func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return toStatus(o.fs.Remove(interruption(cancel), header.NodeId, name, false))
+}
+
+func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return toStatus(o.fs.Remove(interruption(cancel), header.NodeId, name, true))
+}
+
+var renameModes = map[uint32]vfs.RenameMode{
+	0: vfs.RenameReplace, unix.RENAME_NOREPLACE: vfs.RenameNoReplace, unix.RENAME_EXCHANGE: vfs.RenameExchange,
+}
+
+func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	mode, isSupported := renameModes[in.Flags]
+	if !isSupported {
+		return fuse.EINVAL
+	}
+	return toStatus(o.fs.Rename(interruption(cancel), in.NodeId, oldName, in.Newdir, newName, mode))
+}
+
+func (o *operations) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.Fh = o.listings.add(o.fs.OpenListing(in.NodeId))
+	return fuse.OK
+}
+
+func (o *operations) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return toStatus(o.listings.get(in.Fh).Read(interruption(cancel), in.Offset, func(entry vfs.DirectoryEntry) bool {
+		return out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: entry.Type})
+	}))
+}
+
+func (o *operations) ReleaseDir(in *fuse.ReleaseIn) { o.listings.remove(in.Fh).Close() }

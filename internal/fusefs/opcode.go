@@ -1,0 +1,51 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+// The opcodes of linux/fuse.h that the server treats specially. go-fuse does not export them.
+const (
+	opLookup        = 1
+	opForget        = 2
+	opGetAttributes = 3
+	opReadLink      = 5
+	opMakeDirectory = 9
+	opRead          = 15
+	opGetXattr      = 22
+	opListXattr     = 23
+	opInit          = 26
+	opReadDirectory = 28
+	opSetLockWait   = 33
+	opInterrupt     = 36
+	opIoctl         = 39
+	opBatchForget   = 42
+)
+
+var operationNames = [...]string{
+	opLookup: "lookup", opGetAttributes: "getattr", 4: "setattr", opReadLink: "readlink", 6: "symlink", 8: "mknod",
+	opMakeDirectory: "mkdir", 10: "unlink", 11: "rmdir", 12: "rename", 13: "link", 14: "open", opRead: "read",
+	16: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
+	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
+	29: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
+	45: "rename", 46: "lseek",
+}
+
+var durationObservers = func() (observers [len(operationNames)]prometheus.Observer) {
+	for opcode, name := range operationNames {
+		if name != "" {
+			observers[opcode] = metrics.RequestDuration.WithLabelValues(name)
+		}
+	}
+	return observers
+}()
+
+func observeDuration(opcode uint32, duration time.Duration) {
+	if int(opcode) < len(durationObservers) && durationObservers[opcode] != nil {
+		durationObservers[opcode].Observe(duration.Seconds())
+	}
+}

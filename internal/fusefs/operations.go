@@ -1,0 +1,134 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+const preferredIOBytes = 128 << 10
+
+// operations translates FUSE requests to vfs calls. The kernel falls back on its own
+// implementations of those that stay unimplemented, such as statx and copy_file_range.
+type operations struct {
+	fuse.RawFileSystem
+	fs       *vfs.FileSystem
+	server   *Server
+	files    handleTable[vfs.Handle]
+	listings handleTable[vfs.Listing]
+	// conflictedNames has the names for which a deferred create failed a moment ago.
+	conflictedNames sync.Map
+}
+
+func newOperations(fs *vfs.FileSystem, server *Server) *operations {
+	return &operations{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, server: server}
+}
+
+// handleTable maps FUSE file handles to open files or directories.
+type handleTable[Open vfs.Handle | vfs.Listing] struct {
+	mutex  sync.Mutex
+	lastID uint64
+	open   map[uint64]*Open
+}
+
+func (t *handleTable[Open]) add(open *Open) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.open == nil {
+		t.open = map[uint64]*Open{}
+	}
+	t.lastID++
+	t.open[t.lastID] = open
+	return t.lastID
+}
+
+func (t *handleTable[Open]) get(id uint64) *Open {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.open[id]
+}
+
+func (t *handleTable[Open]) remove(id uint64) *Open {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	defer delete(t.open, id)
+	return t.open[id]
+}
+
+// interruption is the context of a request: it ends when the server forwards an interrupt.
+type interruption <-chan struct{}
+
+func (i interruption) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (i interruption) Done() <-chan struct{}       { return i }
+func (i interruption) Value(any) any               { return nil }
+
+func (i interruption) Err() error {
+	select {
+	case <-i:
+		return errInterrupted
+	default:
+		return nil
+	}
+}
+
+// errInterrupted tells an interrupt apart from the end of an incarnation, which also cancels.
+var errInterrupted = errors.Join(context.Canceled, errors.New("interrupted by a signal"))
+
+func toStatus(err error) fuse.Status {
+	// An errno from the disk arrives wrapped, and must not be taken for the outcome of the call.
+	errno, isErrno := err.(syscall.Errno) //nolint:errorlint // See above.
+	switch {
+	case err == nil:
+		return fuse.OK
+	case isErrno:
+		return fuse.Status(errno)
+	case errors.Is(err, errInterrupted):
+		return fuse.EINTR
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, kv.ErrStoreFull):
+		return fuse.Status(syscall.ENOSPC)
+	case !errors.Is(err, kv.ErrFenced):
+		slog.Warn("a call failed with EIO", "error", err)
+	}
+	return fuse.EIO
+}
+
+func getCaller(header *fuse.InHeader) vfs.Caller {
+	return vfs.Caller{UID: header.Uid, GID: header.Gid, PID: header.Pid}
+}
+
+func splitTime(nanoseconds int64) (uint64, uint32) {
+	t := time.Unix(0, nanoseconds)
+	return uint64(t.Unix()), uint32(t.Nanosecond())
+}
+
+func convertAttributes(a *vfs.Attributes) fuse.Attr {
+	out := fuse.Attr{
+		Ino: a.Inode, Size: a.Size, Blocks: a.Blocks * (disk.BlockSize / 512), Mode: a.Mode, Nlink: a.Links,
+		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID}, Rdev: a.Device, Blksize: preferredIOBytes,
+	}
+	out.Atime, out.Atimensec = splitTime(a.AccessTime)
+	out.Mtime, out.Mtimensec = splitTime(a.ModifyTime)
+	out.Ctime, out.Ctimensec = splitTime(a.ChangeTime)
+	return out
+}
+
+// fillEntry completes the reply to a request that returns a name's inode.
+func (o *operations) fillEntry(header *fuse.InHeader, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
+	if err != nil {
+		return toStatus(err)
+	}
+	out.NodeId, out.Attr = attributes.Inode, convertAttributes(&attributes)
+	timeout := o.server.grants.start(header, &attributes, true)
+	out.SetEntryTimeout(timeout)
+	out.SetAttrTimeout(timeout)
+	return fuse.OK
+}

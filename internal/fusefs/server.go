@@ -1,0 +1,243 @@
+// Package fusefs serves a vfs.FileSystem to the Linux kernel, and controls what the kernel caches.
+//
+// Regular files use direct I/O and zero timeouts, so every call on them reaches this process.
+// Only locked directories are cached by the kernel, for a time that ends within the node's validity.
+// FUSE node ids are inode numbers, which are never reused, so lookups need no reference counts.
+package fusefs
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+const (
+	maxTransferBytes = 1 << 20
+	// headerBytes holds the fixed part of any request or reply.
+	headerBytes = 4096
+	// copyLimitBytes is the largest request that is copied out of the device buffer.
+	copyLimitBytes = 64 << 10
+	maxIdleWorkers = 64
+
+	// interruptDelay is how long a call continues after a signal. Programs do not expect EINTR from
+	// a disk, so it is kept for calls that are stuck behind a lock or a lost quorum.
+	interruptDelay = 3 * time.Second
+
+	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 |
+		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+)
+
+// Server reads requests from a FUSE device and answers them.
+//
+// go-fuse decodes and encodes the messages, but this type does the device I/O: replies that allow
+// caching need a deadline around the write, and one reader on the runtime's poller costs much less
+// CPU than a blocked thread for each request.
+type Server struct {
+	device     *os.File
+	connection syscall.RawConn
+	mountPoint string
+	protocol   *fuse.ProtocolServer
+	grants     grantTracker
+	// idleWorkers hands a request to a goroutine whose stack has already grown.
+	idleWorkers     chan request
+	idleWorkerSlots chan struct{}
+	// lockWaits has the ids of the blocking lock requests in flight.
+	lockWaits sync.Map
+	ready     chan struct{}
+}
+
+// request is a message in a buffer from chunkio.GetBuffer.
+type request []byte
+
+func (r request) getHeader() *fuse.InHeader { return castPrefix[fuse.InHeader](r) }
+
+// castPrefix interprets the start of an aligned message as a protocol structure.
+func castPrefix[Message any](data []byte) *Message {
+	var message Message
+	return (*Message)(unsafe.Pointer(unsafe.SliceData(data[:unsafe.Sizeof(message)])))
+}
+
+// NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
+func NewServer() *Server {
+	return &Server{
+		idleWorkers: make(chan request), idleWorkerSlots: make(chan struct{}, maxIdleWorkers),
+		ready: make(chan struct{}),
+	}
+}
+
+// Mount attaches fs at mountPoint. Calls block until Serve runs.
+func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []string) error {
+	if err := installDeadlineHandler(); err != nil {
+		return fmt.Errorf("install the reply deadline handler: %w", err)
+	}
+	descriptor, err := mount(source, mountPoint, options)
+	if err != nil {
+		return fmt.Errorf("mount at %q: %w", mountPoint, err)
+	}
+	s.mountPoint = mountPoint
+	s.protocol = fuse.NewProtocolServer(newOperations(fs, s), &fuse.MountOptions{
+		MaxWrite: maxTransferBytes, MaxBackground: 1024, EnableLocks: true, EnableAcl: true,
+		// Attributes in a listing would have zero timeouts, so the kernel could not use them.
+		DisableReadDirPlus: true, ExplicitDataCacheControl: true,
+		ExtraCapabilities: capabilities, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		// After a panic, locks and buffers are in an unknown state. A crash is safe.
+		PanicHandler: func(cause any) fuse.Status { panic(cause) },
+	})
+	if err = syscall.SetNonblock(descriptor, true); err == nil {
+		s.device = os.NewFile(uintptr(descriptor), "/dev/fuse")
+		s.connection, err = s.device.SyscallConn()
+	}
+	if err != nil {
+		return errors.Join(err, s.Unmount())
+	}
+	return nil
+}
+
+// Ready is closed once the kernel's handshake is answered.
+func (s *Server) Ready() <-chan struct{} { return s.ready }
+
+// Unmount detaches the mount. Files that are still open keep working until Close.
+func (s *Server) Unmount() error { return unmount(s.mountPoint) }
+
+// Close ends Serve and fails every later call on the mount.
+func (s *Server) Close() error { return s.device.Close() }
+
+// Serve answers requests until the mount is removed or the server is closed.
+func (s *Server) Serve() error {
+	buffer := chunkio.GetBuffer(maxTransferBytes + headerBytes)
+	var readErr error
+	err := s.connection.Read(func(descriptor uintptr) (isDone bool) {
+		for {
+			length, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+			switch {
+			case errno == syscall.EAGAIN:
+				return false
+			case errno == syscall.EINTR || errno == syscall.ENOENT:
+			case errno != 0:
+				readErr = errno
+				return true
+			case length <= copyLimitBytes:
+				s.dispatch(append(chunkio.GetBuffer(int(length))[:0], buffer[:length]...))
+			default:
+				s.dispatch(buffer[:length])
+				buffer = chunkio.GetBuffer(len(buffer))
+			}
+		}
+	})
+	// The poller reports the error condition of an unmounted device without a read.
+	if readErr == nil || errors.Is(readErr, syscall.ENODEV) {
+		slog.Debug("the FUSE connection ended", "error", err)
+		return nil
+	}
+	return fmt.Errorf("read from /dev/fuse: %w", readErr)
+}
+
+func (s *Server) dispatch(r request) {
+	header := r.getHeader()
+	switch header.Opcode {
+	case opForget, opBatchForget:
+		chunkio.PutBuffer(r)
+		return
+	case opInterrupt:
+		s.forwardInterrupt(r)
+		return
+	case opSetLockWait:
+		s.lockWaits.Store(header.Unique, nil)
+	}
+	s.grants.noteRequest(header.Pid)
+	select {
+	case s.idleWorkers <- r:
+	default:
+		go s.runWorker(r)
+	}
+}
+
+func (s *Server) runWorker(r request) {
+	for {
+		s.answer(r)
+		select {
+		case s.idleWorkerSlots <- struct{}{}:
+			r = <-s.idleWorkers
+			<-s.idleWorkerSlots
+		default:
+			return
+		}
+	}
+}
+
+// forwardInterrupt cancels a blocking lock request at once, and any other request after interruptDelay.
+func (s *Server) forwardInterrupt(r request) {
+	target := castPrefix[fuse.InterruptIn](r).Unique
+	var forward func()
+	forward = func() {
+		length, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{make([]byte, headerBytes)})
+		// A reply means that the target is not running, which for a lock request means not yet.
+		if _, isWaiting := s.lockWaits.Load(target); isWaiting && length > 0 {
+			time.AfterFunc(time.Millisecond, forward)
+		}
+	}
+	if _, isWaiting := s.lockWaits.Load(target); isWaiting {
+		forward()
+	} else {
+		time.AfterFunc(interruptDelay, forward)
+	}
+}
+
+func (s *Server) answer(r request) {
+	start, header := time.Now(), *r.getHeader()
+	reply := chunkio.GetBuffer(headerBytes + getPayloadLimit(r))
+	defer chunkio.PutBuffer(reply)
+	length, status := s.protocol.HandleRequest([][]byte{r}, [][]byte{reply})
+	if chunkio.PutBuffer(r); !status.Ok() {
+		length = int(unsafe.Sizeof(fuse.OutHeader{}))
+		*castPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: header.Unique}
+	}
+	hook.Pause(hook.BeforeReply)
+	if timeouts := findTimeouts(header.Opcode, reply[:length]); timeouts != nil {
+		s.writeGrant(header.Unique, reply[:length], timeouts)
+	} else if length > 0 {
+		s.writeReply(reply[:length])
+	}
+	switch header.Opcode {
+	case opInit:
+		close(s.ready)
+	case opSetLockWait:
+		s.lockWaits.Delete(header.Unique)
+	}
+	if castPrefix[fuse.OutHeader](reply).Status == -int32(syscall.EIO) {
+		metrics.RequestFailures.Inc()
+	}
+	observeDuration(header.Opcode, time.Since(start))
+}
+
+func getPayloadLimit(r request) int {
+	switch r.getHeader().Opcode {
+	case opReadLink:
+		return syscall.PathMax
+	case opRead, opReadDirectory:
+		return int(castPrefix[fuse.ReadIn](r).Size)
+	case opGetXattr, opListXattr:
+		return int(castPrefix[fuse.GetXAttrIn](r).Size)
+	case opIoctl:
+		return int(castPrefix[fuse.IoctlIn](r).OutSize)
+	}
+	return 0
+}
+
+// writeReply ignores errors, which mean that the request or the connection no longer exists.
+func (s *Server) writeReply(reply []byte) {
+	_ = s.connection.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), reply) })
+}

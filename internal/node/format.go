@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// FormatConfig describes a volume to create.
+type FormatConfig struct {
+	Store kv.Config
+	Disk  string
+	// Force allows the loss of what the disk holds, and of a volume of the same name in the store.
+	Force bool
+}
+
+// Format creates an empty volume whose root belongs to the calling user. It refuses while the volume
+// has members, even with Force.
+func Format(ctx context.Context, config FormatConfig) (err error) {
+	client, device, err := openVolume(ctx, config.Store, config.Disk)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	defer func() { err = errors.Join(err, device.Close()) }()
+	diskSize, err := device.Size()
+	if err != nil {
+		return err
+	}
+	volume, err := meta.NewVolume(diskSize)
+	if err != nil {
+		return err
+	}
+	if err := checkNoMembers(ctx, client); err != nil {
+		return err
+	}
+	if !config.Force {
+		if err := checkBlank(ctx, client, device); err != nil {
+			return err
+		}
+	}
+	if err := eraseVolume(ctx, client); err != nil {
+		return err
+	}
+	if err := device.WriteSuperblock(disk.Superblock{UUID: volume.UUID, FormatVersion: volume.FormatVersion}); err != nil {
+		return err
+	}
+	operation := meta.PlanFormat(volume, uint32(os.Geteuid()), uint32(os.Getegid()), time.Now().UnixNano())
+	if _, err := client.Apply(ctx, operation); err != nil && !errors.Is(err, kv.ErrConflict) {
+		return err
+	}
+	_, err = meta.LoadVolume(ctx, client, device) // Settles a conflict, which a retry can also cause.
+	return err
+}
+
+// checkNoMembers includes members without a lease, because they can write until they are fenced.
+func checkNoMembers(ctx context.Context, client *kv.Client) error {
+	members, err := membership.ListMembers(ctx, client)
+	if err != nil || len(members) == 0 {
+		return err
+	}
+	return fmt.Errorf("the volume has %d members that are alive or not yet fenced, such as node %q; unmount them or run leasefs fence first",
+		len(members), members[0].NodeName)
+}
+
+func checkBlank(ctx context.Context, client *kv.Client, device *disk.Device) error {
+	if content, err := device.DescribeContent(); err != nil {
+		return err
+	} else if content != "" {
+		return fmt.Errorf("disk %q holds %s; use --force to erase it", device.Path(), content)
+	}
+	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
+	if err == nil && pair.Exists() {
+		return errors.New("the key store already holds a volume of this name; use another --volume, or --force to erase it")
+	}
+	return err
+}
+
+// eraseVolume deletes every key of the volume, after which no node can join it. It keeps the
+// incarnation counter, so that ids stay unique for the fence.
+func eraseVolume(ctx context.Context, client *kv.Client) error {
+	counterKey := meta.ClassIncarnation.Key()
+	var operation kv.Operation
+	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+	operation.DeleteSpan(kv.Span{Start: "\x00", End: counterKey})
+	operation.DeleteSpan(kv.Span{Start: counterKey + "\x00", End: "\xff"})
+	if _, err := client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
+		return errors.New("a node joined the volume during the format")
+	} else if err != nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+// Package node assembles the layers of the file system into the two things that a machine does with
+// a volume: format it, and serve a mount of it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/fusefs"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	minMemoryLimit = 32 << 20
+	joinTimeout    = time.Minute
+	leaveTimeout   = 10 * time.Second
+	hotInodeCount  = 20
+)
+
+// Config describes a mount.
+type Config struct {
+	Store      kv.Config
+	Disk       string
+	MountPoint string
+	Fence      fence.Config
+	// MemoryLimit is in bytes. 0 means vfs.DefaultMemoryLimit.
+	MemoryLimit int64
+	// MountOptions are allow_other and generic options such as ro, suid and dev.
+	MountOptions []string
+	// Ready, if set, is called once the mount serves.
+	Ready func(*Node)
+}
+
+// Node is a mount that is being served.
+type Node struct{ fs *vfs.FileSystem }
+
+// CheckHealth returns an error unless the node is a member with a recent heartbeat.
+func (n *Node) CheckHealth() error { return n.fs.CheckHealth() }
+
+// ListHotInodes returns the inodes with the most requests among those in use.
+func (n *Node) ListHotInodes() []vfs.HotInode { return n.fs.ListHotInodes(hotInodeCount) }
+
+// Run serves a mount until ctx ends or it is unmounted, then leaves the volume cleanly.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.MemoryLimit == 0 {
+		config.MemoryLimit = vfs.DefaultMemoryLimit
+	} else if config.MemoryLimit < minMemoryLimit {
+		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d", config.MemoryLimit, minMemoryLimit)
+	}
+	// The rest of the limit is for the program's code and the fence's write buffers.
+	debug.SetMemoryLimit(config.MemoryLimit * 3 / 4)
+	debug.SetGCPercent(400)
+
+	client, device, err := openVolume(ctx, config.Store, config.Disk)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	defer func() { err = errors.Join(err, device.Close()) }()
+	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	volume, err := meta.LoadVolume(joinContext, client, device)
+	if err != nil {
+		return err
+	}
+	method, err := fence.New(config.Fence, device, volume.UUID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, method.Close()) }()
+
+	server := fusefs.NewServer()
+	fs, err := vfs.Start(joinContext, vfs.Config{
+		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Now: wait.GetBootTime},
+		Volume:     volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
+	})
+	if err != nil {
+		return err
+	}
+	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
+		return errors.Join(err, leaveVolume(fs))
+	}
+	err = serveMount(ctx, config, server, fs)
+	return errors.Join(err, leaveVolume(fs), server.Close())
+}
+
+func openVolume(ctx context.Context, store kv.Config, diskPath string) (*kv.Client, *disk.Device, error) {
+	device, err := disk.Open(diskPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := kv.Connect(ctx, store)
+	if err != nil {
+		return nil, nil, errors.Join(err, device.Close())
+	}
+	return client, device, nil
+}
+
+func serveMount(ctx context.Context, config Config, server *fusefs.Server, fs *vfs.FileSystem) error {
+	served := make(chan error, 1)
+	go func() { served <- server.Serve() }()
+	for ready := server.Ready(); ; {
+		select {
+		case <-ready:
+			slog.Info("serving", "mount", config.MountPoint)
+			if ready = nil; config.Ready != nil {
+				config.Ready(&Node{fs})
+			}
+		case err := <-served:
+			return err
+		case <-ctx.Done():
+			return server.Unmount()
+		}
+	}
+}
+
+func leaveVolume(fs *vfs.FileSystem) error {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if err := fs.Close(ctx); err != nil {
+		return fmt.Errorf("leave the volume: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	maxBufferedAppendBytes = 1 << 20
+	// An appender counts the unfolded appends after it has added this many chunks, and folds them
+	// itself while there are more than maxUnfoldedAppends.
+	chunksBetweenChecks = 32
+	maxUnfoldedAppends  = 2048
+)
+
+// errSharedAppend reports that a file takes appends without a lock.
+var errSharedAppend = errors.New("the file is in shared append mode")
+
+// appendBuffer holds appends to a file in shared append mode. They get their position in the file
+// when they commit, so no node waits for another.
+type appendBuffer struct {
+	// isPending is set from the first append until all of them have committed or failed.
+	isPending atomic.Bool
+	// foldGeneration tells a background folder that a later one has replaced it.
+	foldGeneration atomic.Uint64
+
+	// publishing admits one commit at a time, which keeps this node's appends in order.
+	publishing wait.Mutex
+	// uncheckedChunks is guarded by publishing.
+	uncheckedChunks int
+
+	mutex sync.Mutex
+	data  []byte
+}
+
+// prefersSharedAppend reports whether an append should skip the lock. A wrong guess only costs time.
+func (n *inode) prefersSharedAppend() bool {
+	record := n.record.Load()
+	return n.appends.isPending.Load() || (record != nil && record.SharedAppend)
+}
+
+func (s *session) bufferAppend(h *Handle, data []byte) error {
+	n := h.inode
+	a := &n.appends
+	a.mutex.Lock()
+	if s.Lifetime.Err() != nil || h.getFailure() != nil {
+		a.mutex.Unlock()
+		return cmp.Or(h.getFailure(), kv.ErrFenced)
+	}
+	a.data = append(a.data, data...)
+	a.isPending.Store(true)
+	isFull := len(a.data) >= maxBufferedAppendBytes
+	a.mutex.Unlock()
+	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || dirtyBytes > s.fs.config.MemoryLimit/4 {
+		return errors.Join(s.publishAppends(s.Lifetime, n), h.getFailure())
+	}
+	return nil
+}
+
+// waitForAppends publishes this node's appends before a call that must see them. A failed
+// publication is reported to the writers, not to that call.
+func (s *session) waitForAppends(ctx context.Context, n *inode) error {
+	if err := s.publishAppends(ctx, n); err != nil && (ctx.Err() != nil || errors.Is(err, kv.ErrFenced)) {
+		return err
+	}
+	return nil
+}
+
+// publishAppends commits the appends buffered before the call. Concurrent callers share a commit.
+func (s *session) publishAppends(ctx context.Context, n *inode) error {
+	a := &n.appends
+	if !a.isPending.Load() {
+		return nil
+	}
+	if err := a.publishing.Lock(ctx); err != nil {
+		return err
+	}
+	defer a.publishing.Unlock()
+	if err := s.WaitUntilValid(ctx); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	data := a.data
+	a.data = nil
+	a.mutex.Unlock()
+	if len(data) == 0 {
+		return nil
+	}
+	err := s.commitAppends(n, data)
+	s.fs.dirtyBytes.Add(-int64(len(data)))
+	if err != nil {
+		reportLostWrites(n, err)
+		s.discardAppends(n) // Later records must not follow a gap.
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isPending.Store(len(a.data) > 0)
+	return nil
+}
+
+// discardAppends requires publishing.
+func (s *session) discardAppends(n *inode) {
+	a := &n.appends
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	s.fs.dirtyBytes.Add(-int64(len(a.data)))
+	a.data = nil
+	a.isPending.Store(false)
+}
+
+// commitAppends adds data to the end of the file: as an append record while the gate is open, and
+// otherwise under the exclusive lock.
+func (s *session) commitAppends(n *inode, data []byte) error {
+	ctx := s.Lifetime
+	if err := s.limitUnfoldedAppends(ctx, n); err != nil {
+		return err
+	}
+	chunks, err := s.writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize)))
+	if err != nil {
+		return err
+	}
+	defer s.allocator.Settle(chunks)
+	n.appends.uncheckedChunks += len(chunks)
+	for {
+		// Privileges are cleared in the inode's record, which an append record cannot do.
+		mayShare := !hasPrivileges(n.record.Load())
+		if mayShare {
+			var operation kv.Operation
+			operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
+			operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
+			s.allocator.LogAllocated(&operation, chunks)
+			if _, err := s.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
+				return err
+			}
+		}
+		if err := s.appendExclusively(ctx, n, data, mayShare); !errors.Is(err, errSharedAppend) {
+			return err
+		}
+	}
+}
+
+func hasPrivileges(record *meta.Inode) bool {
+	_, hasCapabilities := record.GetXattr(capabilityXattr)
+	return hasCapabilities || record.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
+}
+
+func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, mayShare bool) error {
+	if err := s.lockExclusive(ctx, n, mayShare); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, true); err != nil || n.buffer == nil {
+		return err
+	}
+	return s.publish(n, keepLock, &kv.Operation{})
+}
+
+func (s *session) limitUnfoldedAppends(ctx context.Context, n *inode) error {
+	for n.appends.uncheckedChunks >= chunksBetweenChecks {
+		snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassAppend.Key(n.number)), CountOnly: true})
+		if err != nil || snapshot.Results[0].Count <= maxUnfoldedAppends {
+			n.appends.uncheckedChunks = 0
+			return err
+		}
+		if _, err := s.fold(ctx, n); err != nil && !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package vfs
+
+import (
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// binding is a name and the inode that a transaction takes it to lead to.
+type binding struct {
+	nameKey
+	// inode is nil if the name is absent.
+	inode    *inode
+	fileType uint32
+	// entryRevision is 0 if the binding comes from a hint.
+	entryRevision int64
+}
+
+func (k nameKey) getEntryKey() string { return meta.EntryKey(k.parent, k.name) }
+
+func (k nameKey) isNameOf(record *meta.Inode) bool {
+	return record != nil && record.Parent == k.parent && record.Name == k.name
+}
+
+func checkName(name string) error {
+	if len(name) > meta.MaxNameLength {
+		return syscall.ENAMETOOLONG
+	}
+	return nil
+}
+
+// resolve binds names, in one snapshot if the attempt is fresh. Otherwise it takes the result of the
+// lookups that precede every change, and assumes that a name without one is absent.
+func (t *transaction) resolve(keys ...nameKey) ([]binding, error) {
+	bindings := make([]binding, len(keys))
+	queries := make([]kv.Query, len(keys))
+	for index, key := range keys {
+		if err := checkName(key.name); err != nil {
+			return nil, err
+		}
+		bindings[index].nameKey, queries[index] = key, kv.Get(key.getEntryKey())
+	}
+	if !t.isFresh {
+		for index, key := range keys {
+			if n := t.session.fs.table.acquireByName(key); n != nil {
+				t.referenced = append(t.referenced, n)
+				record := n.record.Load()
+				if !key.isNameOf(record) {
+					return nil, kv.ErrConflict
+				}
+				bindings[index].inode, bindings[index].fileType = n, record.GetType()
+			}
+		}
+		return bindings, nil
+	}
+	snapshot, err := t.session.Client.Read(t.ctx, queries...)
+	if err != nil {
+		return nil, err
+	}
+	for index, result := range snapshot.Results {
+		if pair := result.GetFirst(); pair.Exists() {
+			entry, err := meta.DecodeEntry(pair)
+			if err != nil {
+				return nil, err
+			}
+			bindings[index] = binding{keys[index], t.acquire(entry.Number), entry.Type, entry.Revision}
+		}
+	}
+	return bindings, nil
+}
+
+// editBound is edit for the inodes of bindings, with the condition that all bindings still hold.
+// The record of an absent name is nil.
+func (t *transaction) editBound(bindings ...binding) ([]*meta.Inode, error) {
+	var inodes []*inode
+	for _, b := range bindings {
+		if b.inode != nil {
+			inodes = append(inodes, b.inode)
+		}
+	}
+	edited, err := t.edit(inodes...)
+	if isGone(err) {
+		return nil, kv.ErrConflict
+	} else if err != nil {
+		return nil, err
+	}
+	records := make([]*meta.Inode, len(bindings))
+	for index, b := range bindings {
+		if b.inode != nil {
+			records[index], edited = edited[0], edited[1:]
+		}
+		// A record that carries its name is rewritten whenever that entry changes.
+		if !b.isNameOf(records[index]) {
+			if b.inode != nil && b.entryRevision == 0 {
+				return nil, kv.ErrConflict
+			}
+			t.RequireRevision(b.getEntryKey(), b.entryRevision)
+		}
+	}
+	return records, nil
+}
+
+// requireAbsent adds the condition that a name does not exist.
+func (t *transaction) requireAbsent(key nameKey) error {
+	if err := checkName(key.name); err != nil {
+		return err
+	}
+	if t.isFresh {
+		if pair, err := t.session.Client.ReadKey(t.ctx, key.getEntryKey()); err != nil {
+			return err
+		} else if pair.Exists() {
+			return syscall.EEXIST
+		}
+	}
+	t.RequireRevision(key.getEntryKey(), 0)
+	return nil
+}
+
+// requireEmpty adds the condition that the bound directory has no entries.
+func (t *transaction) requireEmpty(b binding) error {
+	entries := kv.Prefix(meta.ClassEntry.Key(b.inode.number))
+	if t.isFresh {
+		snapshot, err := t.session.Client.Read(t.ctx, kv.Get(b.getEntryKey()), kv.Query{Span: entries, Limit: 1, KeysOnly: true})
+		if err != nil {
+			return err
+		} else if snapshot.Results[0].GetFirst().ModRevision != b.entryRevision {
+			return kv.ErrConflict
+		} else if len(snapshot.Results[1].Pairs) > 0 {
+			return syscall.ENOTEMPTY
+		}
+	}
+	t.RequireEmpty(entries)
+	return nil
+}
+
+// bind makes a name lead to an edited inode, in place of the name that the record carries.
+func (t *transaction) bind(key nameKey, record *meta.Inode) {
+	if record.ChangeTime = t.now; record.Name == "" {
+		meta.PutLink(&t.Operation, key.parent, key.name, record)
+	} else {
+		record.Parent, record.Name = key.parent, key.name
+	}
+}
+
+// dropLink accounts for the loss of one name of an edited inode. The caller removes the entry.
+func (t *transaction) dropLink(record *meta.Inode) {
+	record.ChangeTime, record.Parent, record.Name = t.now, 0, ""
+	if record.Links--; record.Links == 0 && !record.IsDirectory() {
+		t.Put(meta.ClassOrphan.Key(record.Number), meta.EncodeNumber(t.session.ID))
+		t.orphaned = record
+	}
+}

@@ -1,0 +1,164 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// Caller is the process that makes a call.
+type Caller struct{ UID, GID, PID uint32 }
+
+// NewInode describes an inode to create.
+type NewInode struct {
+	Parent uint64
+	Name   string
+	Caller Caller
+	// Mode has the type and permission bits. Umask applies unless the parent has a default ACL.
+	Mode, Umask uint32
+	Device      uint32
+	Target      string
+}
+
+// creation is the outcome of a deferred create. err is set before done is closed.
+type creation struct {
+	done chan struct{}
+	err  error
+}
+
+func (n *inode) waitForCreation() error {
+	if c := n.creation.Load(); c != nil {
+		<-c.done
+		return c.err
+	}
+	return nil
+}
+
+// Make creates a directory, symbolic link, special file, or regular file that is not opened.
+func (fs *FileSystem) Make(ctx context.Context, request NewInode) (Attributes, error) {
+	s, n, err := fs.startCreate(ctx)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer fs.table.release(n)
+	defer n.mutex.Unlock()
+	return s.commitCreate(ctx, n, request, 0)
+}
+
+// Create creates and opens a regular file, with its exclusive lock. It returns syscall.EEXIST if
+// the name exists.
+func (fs *FileSystem) Create(ctx context.Context, request NewInode, options OpenOptions) (*Handle, Attributes, error) {
+	s, n, err := fs.startCreate(ctx)
+	if err != nil {
+		return nil, Attributes{}, err
+	}
+	defer fs.table.release(n)
+	handle := s.openNew(n, options)
+	attributes, err := s.commitCreate(ctx, n, request, s.ID)
+	if n.mutex.Unlock(); err != nil {
+		handle.Close()
+		return nil, Attributes{}, err
+	}
+	return handle, attributes, nil
+}
+
+// StartCreate is Create without the wait for the commit. The caller must not report success before
+// a GetAttributes of the new inode has succeeded; that call waits for the commit. It fails with
+// syscall.ESTALE if Create would have failed with an errno, and onFailure has then been called.
+func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options OpenOptions, onFailure func()) (*Handle, Attributes, error) {
+	if err := checkName(request.Name); err != nil {
+		return nil, Attributes{}, err
+	}
+	s, n, err := fs.startCreate(ctx)
+	if err != nil {
+		return nil, Attributes{}, err
+	}
+	pending := &creation{done: make(chan struct{})}
+	n.creation.Store(pending)
+	fs.table.setName(n, nameKey{request.Parent, request.Name})
+	handle := s.openNew(n, options)
+	go func() {
+		defer fs.table.release(n)
+		defer close(pending.done)
+		defer n.mutex.Unlock()
+		var errno syscall.Errno
+		if _, pending.err = s.commitCreate(s.Lifetime, n, request, s.ID); pending.err == nil {
+			n.creation.Store(nil)
+		} else if errors.As(pending.err, &errno) {
+			pending.err = syscall.ESTALE
+			onFailure()
+		}
+	}()
+	return handle, Attributes{Inode: n.number, Mode: request.Mode, UID: request.Caller.UID, GID: request.Caller.GID, Links: 1}, nil
+}
+
+// startCreate returns a referenced inode with a new number and its mutex held.
+func (fs *FileSystem) startCreate(ctx context.Context) (*session, *inode, error) {
+	s, err := fs.getSession(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	sequence := s.inodeSequence.Add(1)
+	if sequence >= 1<<meta.InodeSequenceBits {
+		s.End()
+		return nil, nil, fmt.Errorf("incarnation %d has used all its inode numbers and will join again", s.ID)
+	}
+	n := fs.table.acquire(s.ID<<meta.InodeSequenceBits | sequence)
+	if err := s.lockInode(ctx, n); err != nil {
+		fs.table.release(n)
+		return nil, nil, err
+	}
+	return s, n, nil
+}
+
+func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, writer uint64) (Attributes, error) {
+	var record *meta.Inode
+	err := s.transact(ctx, func(t *transaction) error {
+		parent, err := t.requireDirectory(request.Parent)
+		if err != nil {
+			return err
+		}
+		if err := t.requireAbsent(nameKey{request.Parent, request.Name}); err != nil {
+			return err
+		}
+		record = newRecord(n.number, request, parent, t.now)
+		if record.Writer = writer; record.IsDirectory() {
+			// A new directory is about to be used, so it starts with a shared lock.
+			meta.PutDirectoryTime(&t.Operation, record)
+			t.Put(lock.GetSharedKey(n.number, s.ID), nil)
+		}
+		t.insert(n, record)
+		t.touch(request.Parent)
+		return nil
+	})
+	if err != nil {
+		return Attributes{}, err
+	}
+	attributes := getAttributesOf(record)
+	if record.IsDirectory() {
+		s.setMode(n, shared)
+		attributes.Lease = CacheLease{s, n, n.lockGeneration.Load()}
+	}
+	return attributes, nil
+}
+
+func newRecord(number uint64, request NewInode, parent *meta.Inode, now int64) *meta.Inode {
+	record := &meta.Inode{
+		Number: number, Mode: request.Mode, UID: request.Caller.UID, GID: request.Caller.GID, Links: 1,
+		Device: request.Device, Size: uint64(len(request.Target)), Target: request.Target,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: request.Parent, Name: request.Name,
+	}
+	if parent.Mode&syscall.S_ISGID != 0 {
+		if record.GID = parent.GID; record.IsDirectory() {
+			record.Mode |= syscall.S_ISGID
+		}
+	}
+	if record.GetType() != syscall.S_IFLNK && !inheritACL(record, parent) {
+		record.Mode &^= request.Umask & 0o777
+	}
+	return record
+}

@@ -1,0 +1,177 @@
+// Package vfs implements the file and directory operations of one node. It knows nothing of FUSE.
+//
+// Operations name inodes by number and return syscall.Errno for outcomes that POSIX defines. Any
+// other error is an I/O error. Callers check permissions. When an operation returns the error of
+// its context it has had no effect, except that a Sync or Flush continues in the background.
+package vfs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// DefaultMemoryLimit is the memory that a node uses at most, unless configured otherwise.
+	DefaultMemoryLimit = 512 << 20
+
+	// failurePeriod is how long calls fail after an incarnation is lost, so that calls that were
+	// still queued in the kernel fail too. Later calls wait for the next incarnation.
+	failurePeriod       = 250 * time.Millisecond
+	rejoinRetryInterval = time.Second
+)
+
+// Kernel drops what the kernel caches. Its methods may wait for requests in flight.
+type Kernel interface {
+	// InvalidateDirectory returns once the kernel caches neither the attributes nor the name of a
+	// directory under any CacheLease.
+	InvalidateDirectory(inode uint64)
+	// InvalidatePages writes back and drops the mapped pages of a file.
+	InvalidatePages(inode uint64)
+}
+
+// Config is the dependencies and limits of a FileSystem.
+type Config struct {
+	Membership  membership.Config
+	Volume      meta.Volume
+	Disk        chunkio.Disk
+	Kernel      Kernel
+	MemoryLimit int64
+	// WallClock gives the physical part of file timestamps.
+	WallClock func() time.Time
+}
+
+// FileSystem is one node's view of a volume. It outlives incarnations: when one is lost, it drops
+// all cached and buffered state and joins again. It is safe for concurrent use.
+type FileSystem struct {
+	config Config
+	client *kv.Client
+	table  table
+	cache  dataCache
+	clock  hybridClock
+	// dirtyBytes is the memory in all write buffers.
+	dirtyBytes atomic.Int64
+	session    atomic.Pointer[session]
+
+	lifetime context.Context
+	stop     context.CancelFunc
+	stopped  chan error
+}
+
+// Start joins the volume.
+func Start(ctx context.Context, config Config) (*FileSystem, error) {
+	if config.MemoryLimit == 0 {
+		config.MemoryLimit = DefaultMemoryLimit
+	}
+	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan error, 1)}
+	fs.table.initialize()
+	fs.cache.limitBytes = config.MemoryLimit / 4
+	fs.clock.wallClock = config.WallClock
+	fs.lifetime, fs.stop = context.WithCancel(context.Background())
+	first, err := fs.startSession(ctx)
+	if err != nil {
+		fs.stop()
+		return nil, err
+	}
+	fs.session.Store(first)
+	go fs.rejoinUntilStopped()
+	return fs, nil
+}
+
+// Close publishes buffered writes and leaves the volume, which hands over all locks and areas.
+func (fs *FileSystem) Close(ctx context.Context) error {
+	s := fs.session.Load()
+	defer context.AfterFunc(ctx, s.End)()
+	publishErr := s.publishAll(ctx)
+	fs.stop()
+	s.End()
+	<-fs.stopped
+	return errors.Join(publishErr, fs.session.Load().close(ctx))
+}
+
+// CheckHealth returns an error unless the node is a member with a recent heartbeat.
+func (fs *FileSystem) CheckHealth() error {
+	switch s := fs.session.Load(); {
+	case s.Lifetime.Err() != nil:
+		return errors.New("the node lost its lease and has not joined again")
+	case s.Now() >= s.GetValidUntil():
+		return errors.New("the node cannot reach a quorum of the key store")
+	}
+	return nil
+}
+
+// GetUsage returns the capacity and use of the volume.
+func (fs *FileSystem) GetUsage(ctx context.Context) (alloc.Usage, error) {
+	return alloc.ReadUsage(ctx, fs.client)
+}
+
+// getSession returns the session to run a call in.
+func (fs *FileSystem) getSession(ctx context.Context) (*session, error) {
+	s := fs.session.Load()
+	if s.Lifetime.Err() == nil {
+		return s, nil
+	}
+	if !s.isAwaitingRejoin.Load() {
+		return nil, kv.ErrFenced
+	}
+	select {
+	case <-s.replaced:
+		return fs.getSession(ctx)
+	case <-fs.lifetime.Done():
+		return nil, kv.ErrFenced
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (fs *FileSystem) rejoinUntilStopped() {
+	defer close(fs.stopped)
+	for {
+		lost := fs.session.Load()
+		select {
+		case <-lost.Lifetime.Done():
+		case <-fs.lifetime.Done():
+			return
+		}
+		if wait.Sleep(fs.lifetime, failurePeriod) != nil {
+			return
+		}
+		lost.isAwaitingRejoin.Store(true)
+		next := fs.replaceSession(lost)
+		if next == nil {
+			return
+		}
+		fs.session.Store(next)
+		close(lost.replaced)
+	}
+}
+
+// replaceSession returns nil if the file system stops first.
+func (fs *FileSystem) replaceSession(lost *session) *session {
+	for fs.lifetime.Err() == nil {
+		err := lost.close(fs.lifetime)
+		if err == nil {
+			var next *session
+			if next, err = fs.startSession(fs.lifetime); err == nil {
+				return next
+			}
+		}
+		slog.Error("cannot join the volume again", "error", err)
+		// A failure that a retry will repeat must not leave calls waiting without end.
+		lost.isAwaitingRejoin.Store(!errors.Is(err, kv.ErrStoreRolledBack))
+		if !lost.isAwaitingRejoin.Load() {
+			fs.stop()
+		}
+		_ = wait.Sleep(fs.lifetime, rejoinRetryInterval)
+	}
+	return nil
+}

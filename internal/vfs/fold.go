@@ -1,0 +1,159 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	foldInterval        = 20 * time.Millisecond
+	foldRetryInterval   = time.Second
+	sharedAppendTimeout = 2 * time.Second
+	maxFoldedChunks     = 768
+	// maxFoldedNodes bounds the spans that one fold deletes.
+	maxFoldedNodes = 96
+	foldReadChunks = 128
+)
+
+// startFolding folds a file's appends in the background, and ends shared append mode once they stop.
+func (s *session) startFolding(n *inode) {
+	s.fs.table.retain(n)
+	generation := n.appends.foldGeneration.Add(1)
+	go func() {
+		defer s.fs.table.release(n)
+		ctx := s.Lifetime
+		for lastAppendAt, delay := s.Now(), foldInterval; wait.Sleep(ctx, delay) == nil && n.appends.foldGeneration.Load() == generation; {
+			v, err := s.fold(ctx, n)
+			if delay = foldInterval; err == nil && len(v.appends) > 0 {
+				lastAppendAt = s.Now()
+			} else if err == nil && s.Now()-lastAppendAt > sharedAppendTimeout {
+				err = s.closeGate(n)
+			}
+			if isGone(err) || (err == nil && !v.record.SharedAppend) {
+				return
+			} else if err != nil && !errors.Is(err, kv.ErrConflict) && ctx.Err() == nil {
+				slog.Warn("cannot fold appends", "inode", n.number, "error", err)
+				delay = foldRetryInterval
+			}
+		}
+	}()
+}
+
+// adoptSharedAppends takes over the folding of files whose folder has departed.
+func (s *session) adoptSharedAppends(ctx context.Context) error {
+	return s.adoptFromVoid(ctx, meta.ClassFolder, func(pair kv.Pair) {
+		n := s.fs.table.acquire(meta.GetKeyNumber(pair.Key, 0))
+		defer s.fs.table.release(n)
+		s.startFolding(n)
+	})
+}
+
+func (s *session) closeGate(n *inode) error {
+	var operation kv.Operation
+	operation.Delete(meta.ClassAppendGate.Key(n.number))
+	_, err := s.Committer.Commit(&operation)
+	return err
+}
+
+// endSharedAppend returns once all appends to a file are folded, and its remembered record is recent.
+func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
+	for {
+		v, err := s.fs.readView(ctx, n, 0, 0)
+		if err != nil || !v.record.SharedAppend {
+			return err
+		}
+		if v.isGateOpen {
+			err = s.closeGate(n)
+		}
+		if err == nil {
+			_, err = s.fold(ctx, n)
+		}
+		if err != nil && !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// fold rewrites the oldest appends as ordinary chunks, and returns the view that it started from.
+// Folding the last append after the gate has closed ends shared append mode. Any node may fold,
+// because the inode's revision admits one at a time.
+func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	v, err := s.fs.readView(ctx, n, 0, 0)
+	if err != nil || !v.record.SharedAppend || (v.isGateOpen && len(v.appends) == 0) {
+		return v, err
+	}
+	b := s.newWriteBuffer(v.record, func(ctx context.Context, index uint64) (meta.Page, error) {
+		return s.loadPageInto(ctx, v, index)
+	})
+	defer b.close()
+	var operation kv.Operation
+	folded, chunks := planAppendRemoval(&operation, v.appends)
+	for group := range slices.Chunk(chunks, foldReadChunks) {
+		if err := s.copyToEnd(ctx, b, group); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := b.prepare(ctx, &operation, chunks); err != nil {
+		return nil, err
+	}
+	for _, appended := range folded {
+		b.record.ModifyTime, b.record.ChangeTime = max(b.record.ModifyTime, appended.Time), max(b.record.ChangeTime, appended.Time)
+	}
+	if !v.isGateOpen && len(folded) == len(v.appends) {
+		b.record.SharedAppend = false
+		operation.Delete(meta.ClassFolder.Key(n.number))
+	}
+	return v, s.commitRecord(n, b.record, &operation)
+}
+
+// planAppendRemoval adds the deletion of the oldest appends, and returns them and their chunks. The
+// keys of an incarnation are in commit order, so one span covers exactly its share.
+func planAppendRemoval(operation *kv.Operation, appends []meta.Append) (removed []meta.Append, chunks []meta.Chunk) {
+	spans := map[uint64]kv.Span{}
+	for _, appended := range appends {
+		if len(chunks) >= maxFoldedChunks || len(spans) >= maxFoldedNodes {
+			break
+		}
+		appender := meta.GetKeyNumber(appended.Key, 1)
+		spans[appender] = kv.Span{Start: meta.ClassAppend.Key(meta.GetKeyNumber(appended.Key, 0), appender), End: appended.Key + "\x00"}
+		removed, chunks = append(removed, appended), append(chunks, appended.Chunks...)
+	}
+	for _, span := range spans {
+		operation.DeleteSpan(span)
+	}
+	return removed, chunks
+}
+
+func (s *session) copyToEnd(ctx context.Context, b *writeBuffer, chunks []meta.Chunk) error {
+	contents, err := s.readChunks(ctx, chunks)
+	defer contents.Release()
+	for index := 0; index < len(contents.Data) && err == nil; index++ {
+		err = b.write(ctx, b.record.Size, contents.Data[index])
+	}
+	return err
+}
+
+// loadPageInto returns a page of the version in v, or kv.ErrConflict if that is no longer current.
+func (s *session) loadPageInto(ctx context.Context, v *view, index uint64) (meta.Page, error) {
+	if _, isLoaded := v.pages[index]; isLoaded || index == 0 || index >= v.record.PageLimit {
+		return v.getPage(index), nil
+	}
+	pages, indexes, err := s.readNextPages(ctx, v.record, index)
+	if err != nil {
+		return nil, err
+	}
+	v.pages = map[uint64]meta.Page{index: nil}
+	for position, page := range pages {
+		v.pages[indexes[position]] = page
+	}
+	return v.pages[index], nil
+}

@@ -1,0 +1,148 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+)
+
+// OpenOptions describes how a file is opened.
+type OpenOptions struct {
+	PID        uint32
+	IsWritable bool
+	Truncates  bool
+	// ClearsPrivileges applies to the truncation.
+	ClearsPrivileges bool
+}
+
+// Handle is an open regular file. It keeps the file's data readable after any node unlinks it. Once
+// it has lost writes or advisory locks, every call on it fails.
+type Handle struct {
+	fs      *FileSystem
+	inode   *inode
+	options OpenOptions
+	failure atomic.Pointer[error]
+	// nextOffset and sequentialBytes drive readahead.
+	nextOffset, sequentialBytes atomic.Uint64
+	// lockOwners is guarded by inode.open.mutex.
+	lockOwners map[lockOwner]struct{}
+}
+
+// Open opens a regular file. The caller must Close the handle.
+func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptions) (*Handle, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	defer fs.table.release(n)
+	h := &Handle{fs: fs, inode: n, options: options}
+	if err = s.addHandle(ctx, h); err != nil {
+		return nil, err
+	}
+	if options.IsWritable {
+		err = s.dropReadOnlyPages(ctx, n)
+	}
+	if err == nil && options.Truncates {
+		err = s.truncate(ctx, n, AttributeChange{Size: new(uint64), ClearsPrivileges: options.ClearsPrivileges})
+	}
+	if err != nil {
+		h.Close()
+		return nil, err
+	}
+	return h, nil
+}
+
+// openNew returns a handle for an inode that is about to be created.
+func (s *session) openNew(n *inode, options OpenOptions) *Handle {
+	h := &Handle{fs: s.fs, inode: n, options: options}
+	raiseTo(&n.linkedRevision, s.Client.GetRevision())
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	n.open.hold = s.horizon.Acquire()
+	s.registerHandle(h)
+	return h
+}
+
+func (h *Handle) getFailure() error {
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// fail makes every later call report cause, as ENOSPC or as an I/O error.
+func (h *Handle) fail(cause error) {
+	var errno syscall.Errno
+	if errors.Is(cause, context.Canceled) || (errors.As(cause, &errno) && errno != syscall.ENOSPC) {
+		cause = errors.New(cause.Error())
+	}
+	h.failure.CompareAndSwap(nil, &cause)
+}
+
+// getSession returns the session for a call on the handle, or the handle's failure.
+func (h *Handle) getSession(ctx context.Context) (*session, error) {
+	s, err := h.fs.getSession(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h.inode.markUsed()
+	return s, h.getFailure()
+}
+
+// Sync publishes the file's buffered writes.
+func (h *Handle) Sync(ctx context.Context) error {
+	return h.syncInterruptibly(ctx, keepLock)
+}
+
+// Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
+// handle is writable, and releases the fcntl locks of owner.
+func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
+	if h.options.IsWritable {
+		release := keepLock
+		if h.inode.open.countWriters() == 1 && !h.inode.open.hasMapping() {
+			release = dropLock
+		}
+		err = h.syncInterruptibly(ctx, release)
+	}
+	return errors.Join(err, h.unlockAll(lockOwner{id: owner}))
+}
+
+func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) error {
+	s, err := h.getSession(ctx)
+	if err != nil || !h.inode.hasUnpublishedWrites() {
+		// A buffer that is being discarded fails its handles before it stops being reported.
+		return errors.Join(err, h.getFailure())
+	}
+	done := make(chan error, 1)
+	h.fs.table.retain(h.inode)
+	go func() {
+		defer h.fs.table.release(h.inode)
+		done <- s.sync(s.Lifetime, h.inode, release)
+	}()
+	select {
+	case err := <-done:
+		if failure := h.getFailure(); failure != nil {
+			return failure
+		}
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close publishes pages that were written back after the last Flush, and releases the handle's locks.
+func (h *Handle) Close() {
+	n, s := h.inode, h.fs.session.Load()
+	_ = n.waitForCreation()
+	if h.options.IsWritable && n.hasUnpublishedWrites() {
+		_ = s.sync(s.Lifetime, n, keepLock) // Nobody is left to report a failure to, except the log.
+	}
+	for _, owner := range h.listLockOwners() {
+		_ = h.unlockAll(owner)
+	}
+	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
+		_ = s.releaseLock(n, false)
+	}
+	h.fs.removeHandle(h)
+}

@@ -1,0 +1,111 @@
+package vfs
+
+import (
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+type lockMode uint32
+
+const (
+	unlocked lockMode = iota
+	shared
+	exclusive
+)
+
+// inode is what a node remembers about an inode. Without a lock, buffer or handle it is only a hint
+// and can be evicted, because inode numbers are never reused.
+//
+// Lock order: appends.publishing, releasing, mutex (several in order of number), then any
+// sync.Mutex. mutex is held across commits and disk I/O, but never while waiting for another node.
+// Every commit that changes a locked inode holds it, so a cached answer is never behind the store.
+type inode struct {
+	number uint64
+
+	// Guarded by table.mutex.
+	references int
+	name       nameKey
+	// idleTicks counts maintenance passes since the last use.
+	idleTicks    atomic.Int32
+	requestCount atomic.Uint64
+
+	// record is the newest version seen. It is current while a lock is held.
+	record atomic.Pointer[meta.Inode]
+	// linkedRevision is a revision at which the inode is known to have had a name.
+	linkedRevision atomic.Int64
+	// freshReadCount and lockRetryAt decide when to take a shared lock.
+	freshReadCount atomic.Int32
+	lockRetryAt    atomic.Int64
+
+	mutex wait.Mutex
+	// These four are written under mutex.
+	mode           atomic.Uint32
+	lockGeneration atomic.Uint64
+	lockedAt       atomic.Int64
+	bufferedSince  atomic.Int64
+	// Guarded by mutex, and valid only while a lock is held.
+	pages         map[uint64]meta.Page
+	buffer        *writeBuffer
+	directoryTime cachedDirectoryTime
+	// isMapped means that the kernel may hold pages that were filled under the current lock.
+	isMapped bool
+
+	// lastTouch is the time of this node's latest change to the directory's entries.
+	lastTouch atomic.Int64
+	// cachedChunks is guarded by dataCache.mutex.
+	cachedChunks map[uint64]cachedChunk
+
+	releasing wait.Mutex
+	// released is non-nil during a release, and closed after it.
+	released       atomic.Pointer[chan struct{}]
+	isKernelCached atomic.Bool
+	// stalePagePasses is positive while the kernel may hold pages from a lock that was lost.
+	stalePagePasses atomic.Int32
+
+	isMaintained, isLocking atomic.Bool
+	// recallCount is the number of reported recalls that are not yet served.
+	recallCount atomic.Int32
+
+	// creation is set while a deferred create is in flight, and stays set if it fails.
+	creation atomic.Pointer[creation]
+
+	open    openState
+	appends appendBuffer
+}
+
+func newInode(number uint64) *inode {
+	return &inode{number: number, mutex: wait.NewMutex(), releasing: wait.NewMutex(), appends: appendBuffer{publishing: wait.NewMutex()}}
+}
+
+func (n *inode) getMode() lockMode { return lockMode(n.mode.Load()) }
+
+func (n *inode) hasUnpublishedWrites() bool {
+	return n.bufferedSince.Load() != 0 || n.appends.isPending.Load()
+}
+
+// getWorkingRecord returns the record including buffered changes. It requires mutex and a lock.
+func (n *inode) getWorkingRecord() *meta.Inode {
+	if n.buffer != nil {
+		return n.buffer.record
+	}
+	return n.record.Load()
+}
+
+// observe notes that record was current at revision, and returns the newest version seen.
+func (fs *FileSystem) observe(n *inode, record *meta.Inode, revision int64) *meta.Inode {
+	fs.clock.observe(record.ChangeTime)
+	if record.Links > 0 {
+		raiseTo(&n.linkedRevision, revision)
+	}
+	for {
+		known := n.record.Load()
+		if known != nil && known.Revision >= record.Revision {
+			return known
+		}
+		if n.record.CompareAndSwap(known, record) {
+			return record
+		}
+	}
+}

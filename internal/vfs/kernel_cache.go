@@ -1,0 +1,129 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// pageFillDelay is how long a page fault waits for a release, which may in turn be waiting for the
+// page that the fault has locked.
+const pageFillDelay = 10 * time.Millisecond
+
+var errStalePage = errors.New("a mapped page was filled under a lock that has been lost")
+
+// CacheLease may allow the kernel to cache the name and attributes of a locked directory. The zero
+// value allows nothing.
+type CacheLease struct {
+	session    *session
+	inode      *inode
+	generation uint64
+}
+
+// IsOffered reports whether Confirm can succeed.
+func (l CacheLease) IsOffered() bool { return l.inode != nil }
+
+// Confirm returns the boot time until which the kernel may cache, or 0, and when the lock was taken.
+// Any release of the lock that it does not see calls Kernel.InvalidateDirectory afterwards.
+func (l CacheLease) Confirm() (validUntil, lockedAt time.Duration) {
+	l.inode.isKernelCached.Store(true)
+	if l.inode.released.Load() != nil || l.inode.lockGeneration.Load() != l.generation || l.session.Lifetime.Err() != nil {
+		return 0, 0
+	}
+	return l.session.GetValidUntil(), time.Duration(l.inode.lockedAt.Load())
+}
+
+func (s *session) invalidateDirectory(n *inode) {
+	if n.isKernelCached.Load() {
+		s.fs.config.Kernel.InvalidateDirectory(n.number)
+	}
+}
+
+// lockInodeWithoutPages returns with the inode's mutex held and none of its pages in the kernel.
+// The lock is still held during each invalidation, so dirty pages are written back as usual.
+func (s *session) lockInodeWithoutPages(n *inode) error {
+	for {
+		if err := s.lockInode(s.Lifetime, n); err != nil || !n.isMapped {
+			return err
+		}
+		n.isMapped = false
+		n.mutex.Unlock()
+		s.fs.config.Kernel.InvalidatePages(n.number)
+	}
+}
+
+// ReadPages is Read for the kernel's page cache, which backs mappings. It takes a lock, so that the
+// pages are dropped before another node changes the file. The lock is exclusive if they can be
+// dirtied, because writeback replaces whole pages.
+func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byte) (int, error) {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return 0, err
+	}
+	n := h.inode
+	if released := n.released.Load(); released != nil {
+		select {
+		case <-*released:
+		case <-time.After(pageFillDelay):
+		}
+	}
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	for {
+		if n.open.countWriters() > 0 {
+			if err = s.waitForAppends(ctx, n); err == nil {
+				err = s.lockExclusive(ctx, n, false)
+			}
+		} else {
+			err = s.lockShared(ctx, n)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if n.getMode() == exclusive || n.open.countWriters() == 0 {
+			break
+		}
+		n.mutex.Unlock()
+	}
+	n.isMapped = true
+	n.open.markMapped()
+	return s.readCachedAndUnlock(ctx, h, offset, destination)
+}
+
+// WritePages is Write for the writeback of mapped pages.
+func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	n := h.inode
+	if err := s.lockInode(s.Lifetime, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if n.getMode() != exclusive || n.stalePagePasses.Load() > 0 {
+		n.failWriters(errStalePage)
+		return errStalePage
+	}
+	size := n.getWorkingRecord().Size
+	if offset >= size {
+		return nil
+	}
+	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], false)
+}
+
+// dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.
+func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
+	if n.getMode() != shared {
+		return nil
+	}
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	hasReadOnlyPages := n.getMode() == shared && (n.isMapped || n.released.Load() != nil)
+	n.mutex.Unlock()
+	if !hasReadOnlyPages {
+		return nil
+	}
+	return s.releaseLock(n, false)
+}

@@ -1,0 +1,262 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+// A lock costs two key writes and makes other nodes' changes wait for a recall, so it is taken only
+// for inodes that are reused. Opening and reading a small file once stays below the threshold.
+const (
+	fileReadsBeforeLock      = 8
+	directoryReadsBeforeLock = 3
+	lockRetryDelay           = time.Second
+	fileLockIdleTimeout      = 2 * time.Second
+	reusedLockIdleTimeout    = 10 * time.Second
+	// memoryPerLock is the share of the memory limit that allows one cached lock.
+	memoryPerLock = 16 << 10
+)
+
+var errLockBusy = errors.New("the inode has a writer or a waiter")
+
+// setMode requires the inode's mutex. A change to unlocked drops everything cached.
+func (s *session) setMode(n *inode, mode lockMode) {
+	previous := lockMode(n.mode.Swap(uint32(mode)))
+	switch {
+	case previous == unlocked && mode != unlocked:
+		s.lockCount.Add(1)
+		n.lockedAt.Store(int64(s.Now()))
+	case previous != unlocked && mode == unlocked:
+		s.lockCount.Add(-1)
+		n.lockGeneration.Add(1)
+		n.pages, n.directoryTime.expiresAt = nil, 0
+		n.freshReadCount.Store(0)
+		s.fs.cache.dropInode(n)
+	}
+}
+
+func (s *session) isLockIdle(n *inode) bool {
+	if n.getMode() == unlocked || n.hasUnpublishedWrites() {
+		return false
+	}
+	timeout := fileLockIdleTimeout
+	if record := n.record.Load(); record.Links > 0 && (record.IsDirectory() || n.open.countHandles() > 0) {
+		timeout = reusedLockIdleTimeout
+	}
+	// Accesses to mapped pages are invisible here, so an open file with a mapping is never idle.
+	return n.idleTicks.Load() > int32(timeout/maintenanceInterval) && !n.open.hasMapping()
+}
+
+func (s *session) isLockWorthTrying(n *inode, record *meta.Inode) bool {
+	hasWriter := record.Writer != 0 && !s.IsKnownVoid(record.Writer)
+	return !record.SharedAppend && s.Now() >= time.Duration(n.lockRetryAt.Load()) &&
+		s.lockCount.Load() < s.fs.config.MemoryLimit/memoryPerLock && (!hasWriter || n.freshReadCount.Load() >= fileReadsBeforeLock)
+}
+
+// countFreshRead starts to take a shared lock once the inode is being reused.
+func (s *session) countFreshRead(n *inode, record *meta.Inode) {
+	threshold := int32(fileReadsBeforeLock)
+	if record.IsDirectory() {
+		threshold = directoryReadsBeforeLock
+	}
+	if n.freshReadCount.Add(1) >= threshold && s.isLockWorthTrying(n, record) {
+		s.runInBackground(n, &n.isLocking, func() { s.tryLockShared(s.Lifetime, n) })
+	}
+}
+
+// tryLockShared takes a shared lock if that needs no wait for another node.
+func (s *session) tryLockShared(ctx context.Context, n *inode) {
+	if s.lockInode(ctx, n) != nil {
+		return
+	}
+	defer n.mutex.Unlock()
+	if n.getMode() == unlocked && s.commitSharedLock(ctx, n, nil) != nil {
+		n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
+	}
+}
+
+// commitSharedLock requires the inode's mutex. It fails if the remembered record is out of date.
+func (s *session) commitSharedLock(ctx context.Context, n *inode, turn *lock.Turn) error {
+	record := n.record.Load()
+	if record.SharedAppend {
+		return errLockBusy
+	}
+	if record.Writer != 0 {
+		if isVoid, err := s.IsVoid(ctx, record.Writer); !isVoid {
+			return errors.Join(errLockBusy, err)
+		}
+	}
+	var operation kv.Operation
+	meta.RequireUnchanged(&operation, record)
+	if turn == nil {
+		lock.RequireNoWaiter(&operation, n.number)
+	} else {
+		turn.Consume(&operation)
+	}
+	operation.Put(lock.GetSharedKey(n.number, s.ID), nil)
+	_, err := s.Committer.Commit(&operation)
+	if err == nil {
+		s.setMode(n, shared)
+	}
+	return err
+}
+
+// lockShared returns with the inode's mutex and a lock held, recalling a writer if necessary.
+func (s *session) lockShared(ctx context.Context, n *inode) error {
+	for isFirst := true; ; isFirst = false {
+		if isCached, err := s.lockIfCached(ctx, n); isCached || err != nil {
+			return err
+		}
+		if isFirst && n.record.Load() != nil {
+			s.tryLockShared(ctx, n)
+		} else if err := s.lockSharedInTurn(ctx, n); !errors.Is(err, kv.ErrConflict) && !errors.Is(err, errLockBusy) {
+			return err
+		}
+	}
+}
+
+func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
+	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false)
+	if err != nil {
+		return err
+	}
+	if err = s.endSharedAppend(ctx, n); err == nil {
+		err = s.lockInode(ctx, n)
+	}
+	if err == nil {
+		if err = errLockBusy; n.getMode() == unlocked {
+			err = s.commitSharedLock(ctx, n, turn)
+		}
+		if err != nil {
+			n.mutex.Unlock()
+		}
+	}
+	if err != nil {
+		turn.Release()
+	}
+	return err
+}
+
+// lockExclusive returns with the inode's mutex and the exclusive lock held, and no excess pages.
+// If isForAppend and other nodes write to the file too, it returns errSharedAppend instead.
+func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool) error {
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	if n.getMode() != exclusive {
+		n.mutex.Unlock()
+		if err := s.acquireExclusive(ctx, n, isForAppend); err != nil {
+			return err
+		}
+	}
+	if err := s.freeExcessPages(ctx, n); err != nil {
+		n.mutex.Unlock()
+		return err
+	}
+	return nil
+}
+
+func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bool) error {
+	startsSharedAppend := false
+	err := s.transact(ctx, func(t *transaction) error {
+		if isForAppend && t.isFresh {
+			if v, err := s.fs.readView(ctx, n, 0, 0); err != nil {
+				return err
+			} else if v.isGateOpen {
+				return errSharedAppend
+			}
+		}
+		records, err := t.edit(n)
+		if err != nil {
+			return err
+		}
+		record := records[0]
+		if record.SharedAppend {
+			return t.requestEndOfSharedAppend(n)
+		}
+		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessPages()
+		if startsSharedAppend {
+			record.SharedAppend = true
+			t.Put(meta.ClassAppendGate.Key(n.number), nil)
+			t.Put(meta.ClassFolder.Key(n.number), meta.EncodeNumber(s.ID))
+			return nil
+		}
+		if n.getMode() == shared {
+			t.Delete(lock.GetSharedKey(n.number, s.ID))
+		}
+		record.Writer, t.keepsMutex = s.ID, true
+		return nil
+	})
+	if err == nil && startsSharedAppend {
+		s.startFolding(n)
+		return errSharedAppend
+	}
+	return err
+}
+
+func (s *session) serveRecall(number uint64) {
+	n := s.fs.table.acquire(number)
+	defer s.fs.table.release(n)
+	if n.recallCount.Add(1) > 1 {
+		return
+	}
+	s.fs.table.retain(n)
+	go func() {
+		defer s.fs.table.release(n)
+		// A recall that is reported during a release may be a new one.
+		for pending := int32(1); pending > 0; pending = n.recallCount.Add(-pending) {
+			hook.Pause(hook.BeforeRecall)
+			metrics.Recalls.Inc()
+			n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
+			_ = s.releaseLock(n, true) // A failure leaves the recall key, which is reported again.
+		}
+	}()
+}
+
+// releaseLock drops what the kernel and this node cache, publishes, and releases the lock.
+func (s *session) releaseLock(n *inode, isRecall bool) error {
+	if err := n.releasing.Lock(s.Lifetime); err != nil {
+		return err
+	}
+	released := make(chan struct{})
+	n.released.Store(&released)
+	defer func() {
+		n.released.Store(nil)
+		close(released)
+		n.releasing.Unlock()
+	}()
+	s.invalidateDirectory(n)
+	if err := s.lockInodeWithoutPages(n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	var operation kv.Operation
+	if isRecall {
+		operation.Delete(meta.ClassRecall.Key(s.ID, n.number))
+	}
+	switch n.getMode() {
+	case exclusive:
+		if s.publish(n, dropLock, operation.Clone()) == nil {
+			return nil
+		}
+		return s.publish(n, dropLock, &operation) // The writes are lost, but the lock must still pass on.
+	case shared:
+		operation.Delete(lock.GetSharedKey(n.number, s.ID))
+	case unlocked:
+		if !isRecall {
+			return nil
+		}
+	}
+	_, err := s.Committer.Commit(&operation)
+	if err == nil {
+		s.setMode(n, unlocked)
+	}
+	return err
+}

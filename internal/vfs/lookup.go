@@ -1,0 +1,193 @@
+package vfs
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// Attributes is the result of stat.
+type Attributes struct {
+	Inode                              uint64
+	Mode, UID, GID, Links, Device      uint32
+	Size, Blocks                       uint64
+	AccessTime, ModifyTime, ChangeTime int64
+	HasACL                             bool
+	// Lease tells whether the kernel may cache the attributes.
+	Lease CacheLease
+}
+
+func getAttributesOf(record *meta.Inode) Attributes {
+	_, hasACL := record.GetXattr(accessACLXattr)
+	return Attributes{
+		HasACL: hasACL, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
+		Device: record.Device, Size: record.Size, Blocks: record.Blocks,
+		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime,
+	}
+}
+
+func (a *Attributes) applyDirectoryTime(times meta.DirectoryTime) {
+	a.ModifyTime, a.ChangeTime = times.ModifyTime, max(a.ChangeTime, times.ChangeTime)
+}
+
+// Lookup returns the attributes of the inode that a name leads to.
+func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (Attributes, error) {
+	s, err := fs.getSession(ctx)
+	if err != nil {
+		return Attributes{}, err
+	}
+	if err := checkName(name); err != nil {
+		return Attributes{}, err
+	}
+	key := nameKey{parent, name}
+	if n := fs.table.acquireByName(key); n != nil {
+		defer fs.table.release(n)
+		// The kernel already has the name of a deferred create, and would drop it if it were absent.
+		_ = n.waitForCreation()
+		if isCached, err := s.lockIfCached(ctx, n); err != nil {
+			return Attributes{}, err
+		} else if isCached && key.isNameOf(n.record.Load()) {
+			return s.getCachedAttributesAndUnlock(ctx, n)
+		} else if isCached {
+			n.mutex.Unlock()
+		}
+	}
+	for {
+		if attributes, err := s.lookupFresh(ctx, key); !isGone(err) {
+			return attributes, err
+		}
+	}
+}
+
+func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, error) {
+	snapshot, err := s.Client.Read(ctx, kv.Get(key.getEntryKey()))
+	if err != nil {
+		return Attributes{}, err
+	}
+	pair := snapshot.Results[0].GetFirst()
+	if !pair.Exists() {
+		s.fs.table.forgetName(key)
+		return Attributes{}, syscall.ENOENT
+	}
+	entry, err := meta.DecodeEntry(pair)
+	if err != nil {
+		return Attributes{}, err
+	}
+	n := s.fs.table.acquire(entry.Number)
+	defer s.fs.table.release(n)
+	s.fs.table.setName(n, key)
+	raiseTo(&n.linkedRevision, snapshot.Revision)
+	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
+		// A version that this node published during the read is newer than the entry's copy.
+		if record := s.fs.observe(n, entry.Inode, snapshot.Revision); !record.IsDirectory() && !record.SharedAppend {
+			s.countFreshRead(n, record)
+			return getAttributesOf(record), nil
+		}
+	}
+	attributes, err := s.getAttributes(ctx, n)
+	if isGone(err) {
+		if current, readErr := s.Client.ReadKey(ctx, pair.Key); readErr == nil && current.ModRevision == pair.ModRevision {
+			return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.name, key.parent, n.number, meta.ErrCorrupt)
+		}
+	}
+	// The lock was not necessarily held when the name was read.
+	if !key.isNameOf(n.record.Load()) {
+		attributes.Lease = CacheLease{}
+	}
+	return attributes, err
+}
+
+// GetAttributes returns the attributes of an inode.
+func (fs *FileSystem) GetAttributes(ctx context.Context, number uint64) (Attributes, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer fs.table.release(n)
+	attributes, err := s.getAttributes(ctx, n)
+	if record := n.record.Load(); isGone(err) && record != nil && record.IsDirectory() {
+		// A removed directory can still be open, or be a working directory.
+		attributes = getAttributesOf(record)
+		attributes.Links = 0
+		return attributes, nil
+	}
+	return attributes, err
+}
+
+// enter returns the session and a referenced inode for a call, after any deferred create.
+func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inode, error) {
+	s, err := fs.getSession(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	n := fs.table.acquire(number)
+	if err := n.waitForCreation(); err != nil {
+		fs.table.release(n)
+		return nil, nil, err
+	}
+	return s, n, nil
+}
+
+func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, error) {
+	if isCached, err := s.lockIfCached(ctx, n); err != nil {
+		return Attributes{}, err
+	} else if isCached {
+		return s.getCachedAttributesAndUnlock(ctx, n)
+	}
+	v, err := s.fs.readView(ctx, n, 0, 0)
+	if err != nil {
+		return Attributes{}, err
+	}
+	s.countFreshRead(n, v.record)
+	attributes := getAttributesOf(v.record)
+	if v.record.IsDirectory() {
+		attributes.applyDirectoryTime(v.directoryTime)
+	}
+	for _, appended := range v.appends {
+		attributes.Size += appended.CountBytes()
+		attributes.Blocks += meta.CountBlocks(int(appended.CountBytes()))
+		attributes.ModifyTime, attributes.ChangeTime = max(attributes.ModifyTime, appended.Time), max(attributes.ChangeTime, appended.Time)
+	}
+	s.fs.clock.observe(attributes.ChangeTime)
+	return attributes, nil
+}
+
+func (s *session) getCachedAttributesAndUnlock(ctx context.Context, n *inode) (Attributes, error) {
+	defer n.mutex.Unlock()
+	record := n.getWorkingRecord()
+	attributes := getAttributesOf(record)
+	if n.buffer != nil {
+		attributes.Blocks = n.buffer.estimateBlocks()
+	}
+	if record.IsDirectory() && record.Links > 0 {
+		times, err := s.getCachedDirectoryTime(ctx, n)
+		if err != nil {
+			return Attributes{}, err
+		}
+		attributes.applyDirectoryTime(times)
+		attributes.Lease = CacheLease{s, n, n.lockGeneration.Load()}
+	}
+	return attributes, nil
+}
+
+// ReadLink returns the target of a symbolic link.
+func (fs *FileSystem) ReadLink(ctx context.Context, number uint64) (string, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return "", err
+	}
+	defer fs.table.release(n)
+	record := n.record.Load() // The target never changes, so any version has it.
+	if record == nil {
+		if record, err = s.getRecord(ctx, n); err != nil {
+			return "", err
+		}
+	}
+	if record.GetType() != syscall.S_IFLNK {
+		return "", syscall.EINVAL
+	}
+	return record.Target, nil
+}

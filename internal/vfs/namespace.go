@@ -1,0 +1,220 @@
+package vfs
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const maxLinks = 65000
+
+// RenameMode selects what Rename does if the new name exists.
+type RenameMode int
+
+// The modes of Rename.
+const (
+	RenameReplace RenameMode = iota
+	RenameNoReplace
+	RenameExchange
+)
+
+// Remove removes a name: of an empty directory if isDirectory, and of any other inode otherwise.
+func (fs *FileSystem) Remove(ctx context.Context, parent uint64, name string, isDirectory bool) error {
+	s, err := fs.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	return s.transact(ctx, func(t *transaction) error {
+		bindings, err := t.resolve(nameKey{parent, name})
+		if err != nil {
+			return err
+		} else if bindings[0].inode == nil {
+			return syscall.ENOENT
+		} else if err := t.requireRemovable(bindings[0], isDirectory); err != nil {
+			return err
+		}
+		records, err := t.editBound(bindings...)
+		if err != nil {
+			return err
+		}
+		t.Delete(bindings[0].getEntryKey())
+		t.dropLink(records[0])
+		t.touch(parent)
+		return nil
+	})
+}
+
+func (t *transaction) requireRemovable(b binding, expectsDirectory bool) error {
+	switch isDirectory := b.fileType == syscall.S_IFDIR; {
+	case isDirectory && expectsDirectory:
+		return t.requireEmpty(b)
+	case isDirectory:
+		return syscall.EISDIR
+	case expectsDirectory:
+		return syscall.ENOTDIR
+	}
+	return nil
+}
+
+// Link gives an inode another name.
+func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name string) (Attributes, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer fs.table.release(n)
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return Attributes{}, err
+	}
+	err = s.transact(ctx, func(t *transaction) error {
+		if _, err := t.requireDirectory(parent); err != nil {
+			return err
+		}
+		if err := t.requireAbsent(nameKey{parent, name}); err != nil {
+			return err
+		}
+		records, err := t.edit(n)
+		if err != nil {
+			return err
+		}
+		record := records[0]
+		switch {
+		case record.IsDirectory():
+			return syscall.EPERM
+		case record.Links == 0:
+			// The name that led here was removed or replaced, so the caller must resolve it again.
+			return errGone
+		case record.Links >= maxLinks:
+			return syscall.EMLINK
+		case record.Name != "":
+			meta.PutLink(&t.Operation, record.Parent, record.Name, record)
+			record.Parent, record.Name = 0, ""
+		}
+		record.Links++
+		t.bind(nameKey{parent, name}, record)
+		t.touch(parent)
+		return nil
+	})
+	if err != nil {
+		return Attributes{}, err
+	}
+	return s.getAttributesAfterChange(n)
+}
+
+// Rename moves or exchanges names. It publishes the buffered writes of the files first.
+func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode) error {
+	s, err := fs.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	return s.transact(ctx, func(t *transaction) error {
+		bindings, err := t.resolve(nameKey{oldParent, oldName}, nameKey{newParent, newName})
+		if err != nil {
+			return err
+		}
+		source, target := bindings[0], bindings[1]
+		switch {
+		case source.inode == nil, target.inode == nil && mode == RenameExchange:
+			return syscall.ENOENT
+		case target.inode != nil && mode == RenameNoReplace:
+			return syscall.EEXIST
+		case source.inode == target.inode:
+			return t.requireSameFile(source, target)
+		}
+		if err := t.requireValidMove(source, target, mode); err != nil {
+			return err
+		}
+		if err := s.waitForAppends(ctx, source.inode); err != nil {
+			return err
+		}
+		records, err := t.editBound(source, target)
+		if err != nil {
+			return err
+		}
+		if t.bind(target.nameKey, records[0]); mode == RenameExchange {
+			t.bind(source.nameKey, records[1])
+		} else if t.Delete(source.getEntryKey()); records[1] != nil {
+			t.dropLink(records[1])
+		}
+		t.touch(oldParent)
+		t.touch(newParent)
+		return nil
+	})
+}
+
+// requireSameFile makes a rename between two names of one file, which changes nothing, conditional.
+func (t *transaction) requireSameFile(source, target binding) error {
+	if !t.isFresh {
+		return kv.ErrConflict
+	}
+	t.RequireRevision(source.getEntryKey(), source.entryRevision)
+	t.RequireRevision(target.getEntryKey(), target.entryRevision)
+	return nil
+}
+
+func (t *transaction) requireValidMove(source, target binding, mode RenameMode) error {
+	if source.parent != target.parent {
+		if _, err := t.requireDirectory(target.parent); err != nil {
+			return err
+		}
+		var moves []directoryMove
+		if source.fileType == syscall.S_IFDIR {
+			moves = append(moves, directoryMove{source, target.parent})
+		}
+		if target.fileType == syscall.S_IFDIR && mode == RenameExchange {
+			moves = append(moves, directoryMove{target, source.parent})
+		}
+		if err := t.requireNoCycle(moves); err != nil {
+			return err
+		}
+	}
+	if target.inode == nil || mode == RenameExchange {
+		return nil
+	}
+	return t.requireRemovable(target, source.fileType == syscall.S_IFDIR)
+}
+
+type directoryMove struct {
+	directory binding
+	newParent uint64
+}
+
+// requireNoCycle proves that no directory moves below itself. Only such moves change ancestry, and
+// each rewrites the topology key, so the walk is valid if that key is unchanged at commit.
+func (t *transaction) requireNoCycle(moves []directoryMove) error {
+	if len(moves) == 0 {
+		return nil
+	}
+	topologyKey := meta.ClassTopology.Key()
+	topology, err := t.session.Client.ReadKey(t.ctx, topologyKey)
+	if err != nil {
+		return err
+	}
+	for _, move := range moves {
+		for ancestor := move.newParent; ancestor != meta.RootInode; {
+			snapshot, err := t.session.Client.Read(t.ctx,
+				kv.Get(meta.ClassInode.Key(ancestor)), kv.Get(topologyKey), kv.Get(move.directory.getEntryKey()))
+			if err != nil {
+				return err
+			}
+			record, err := decodeLiveInode(snapshot.Results[0].GetFirst())
+			switch {
+			case isGone(err) || snapshot.Results[1].GetFirst().ModRevision != topology.ModRevision:
+				return kv.ErrConflict
+			case err != nil:
+				return err
+			case ancestor != move.directory.inode.number:
+				ancestor = record.Parent
+			case snapshot.Results[2].GetFirst().ModRevision != move.directory.entryRevision:
+				return kv.ErrConflict
+			default:
+				return syscall.EINVAL
+			}
+		}
+	}
+	t.RequireRevision(topologyKey, topology.ModRevision)
+	t.Put(topologyKey, nil)
+	return nil
+}

@@ -1,0 +1,227 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// openState tracks the handles of an inode, and what keeps it from being reclaimed as an orphan.
+//
+// That is at first a hold on the read horizon, from a revision at which the inode had a name, so a
+// short open writes nothing to the store. A hold delays all frees on the volume, so a pin key
+// replaces it if the file stays open. After a fence there is neither until the pin is written again.
+type openState struct {
+	isPinning atomic.Bool
+
+	mutex       sync.Mutex
+	handles     []*Handle
+	writerCount int
+	isMapped    bool
+	hold        alloc.Hold
+	pinRevision int64
+	// isLongOpen means that an earlier maintenance pass has seen the handles.
+	isLongOpen bool
+	// session owns hold and pinRevision.
+	session *session
+}
+
+func (o *openState) countHandles() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.handles)
+}
+
+func (o *openState) countWriters() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.writerCount
+}
+
+func (o *openState) hasWriter(pid uint32) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return pid != 0 && slices.ContainsFunc(o.handles, func(h *Handle) bool { return h.options.IsWritable && h.options.PID == pid })
+}
+
+// hasMapping reports whether a page was faulted in since the file was opened.
+func (o *openState) hasMapping() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isMapped
+}
+
+func (o *openState) markMapped() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isMapped = true
+}
+
+// failWriters fails every writable handle, because they share one buffer.
+func (n *inode) failWriters(cause error) {
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	for _, h := range n.open.handles {
+		if h.options.IsWritable {
+			h.fail(cause)
+		}
+	}
+}
+
+// dropOpenState forgets the hold, pin and advisory locks of a lost session.
+func (n *inode) dropOpenState() {
+	o := &n.open
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.hold, o.pinRevision, o.isLongOpen = 0, 0, len(o.handles) > 0
+	// An fcntl lock belongs to a process, which can use the file through any of its handles.
+	if slices.ContainsFunc(o.handles, func(h *Handle) bool { return len(h.lockOwners) > 0 }) {
+		for _, h := range o.handles {
+			h.lockOwners = nil
+			h.fail(errAdvisoryLockLost)
+		}
+	}
+}
+
+// registerHandle requires open.mutex.
+func (s *session) registerHandle(h *Handle) {
+	o := &h.inode.open
+	o.handles, o.session = append(o.handles, h), s
+	if h.options.IsWritable {
+		o.writerCount++
+	}
+	s.fs.table.retain(h.inode)
+}
+
+// addHandle registers a handle once the inode is protected from reclamation.
+func (s *session) addHandle(ctx context.Context, h *Handle) error {
+	if isAdded, err := s.tryAddHandle(h); isAdded || err != nil {
+		return err
+	}
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	if _, err := s.getRecord(ctx, h.inode); err != nil {
+		return err
+	}
+	if isAdded, err := s.tryAddHandle(h); isAdded || err != nil {
+		return err
+	}
+	h.inode.open.mutex.Lock()
+	s.registerHandle(h)
+	h.inode.open.mutex.Unlock()
+	err := s.pin(ctx, h.inode)
+	if err != nil {
+		s.fs.removeHandle(h)
+	}
+	return err
+}
+
+func (s *session) tryAddHandle(h *Handle) (bool, error) {
+	o := &h.inode.open
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if s.Lifetime.Err() != nil {
+		return false, kv.ErrFenced
+	}
+	if o.hold == 0 && o.pinRevision == 0 {
+		if o.hold = s.horizon.AcquireAt(h.inode.linkedRevision.Load()); o.hold == 0 {
+			return false, nil
+		}
+	}
+	s.registerHandle(h)
+	return true, nil
+}
+
+func (fs *FileSystem) removeHandle(h *Handle) {
+	o := &h.inode.open
+	o.mutex.Lock()
+	o.handles = slices.DeleteFunc(o.handles, func(other *Handle) bool { return other == h })
+	if h.options.IsWritable {
+		o.writerCount--
+	}
+	o.releaseIfClosed(h.inode.number)
+	o.mutex.Unlock()
+	fs.table.release(h.inode)
+}
+
+// releaseIfClosed requires mutex.
+func (o *openState) releaseIfClosed(number uint64) {
+	if len(o.handles) > 0 {
+		return
+	}
+	if o.releaseHold(); o.pinRevision != 0 {
+		key := meta.ClassPin.Key(number, o.session.ID)
+		var operation kv.Operation
+		operation.RequireRevision(key, o.pinRevision) // A later open may have pinned it again.
+		operation.Delete(key)
+		o.session.Committer.Defer(&operation, nil)
+	}
+	o.pinRevision, o.isLongOpen, o.isMapped = 0, false, false
+}
+
+func (o *openState) releaseHold() {
+	if o.hold != 0 {
+		o.session.horizon.Release(o.hold)
+		o.hold = 0
+	}
+}
+
+func (s *session) pinIfLongOpen(n *inode) {
+	o := &n.open
+	o.mutex.Lock()
+	needsPin := o.isLongOpen && o.pinRevision == 0
+	o.isLongOpen = len(o.handles) > 0
+	o.mutex.Unlock()
+	if needsPin {
+		s.runInBackground(n, &o.isPinning, func() {
+			if isGone(s.pin(s.Lifetime, n)) {
+				o.mutex.Lock()
+				defer o.mutex.Unlock()
+				o.releaseHold()
+			}
+		})
+	}
+}
+
+// pin writes the inode's pin key, unless its reclamation has begun.
+func (s *session) pin(ctx context.Context, n *inode) error {
+	for {
+		v, err := s.fs.readView(ctx, n, 0, 0)
+		if err != nil {
+			return err
+		}
+		var operation kv.Operation
+		if v.record.Links == 0 {
+			meta.RequireUnchanged(&operation, v.record)
+		} else {
+			// A file that is being written changes often, but it is safe while it is no orphan.
+			operation.RequirePresent(meta.ClassInode.Key(n.number))
+			operation.RequireNoneNewer(kv.Key(meta.ClassOrphan.Key(n.number)), v.revision)
+		}
+		operation.Put(meta.ClassPin.Key(n.number, s.ID), nil)
+		revision, err := s.Committer.Commit(&operation)
+		if err == nil {
+			s.notePin(n, revision)
+		}
+		if !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (s *session) notePin(n *inode, revision int64) {
+	o := &n.open
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if s.Lifetime.Err() == nil {
+		o.releaseHold()
+		o.pinRevision, o.session = max(o.pinRevision, revision), s
+		o.releaseIfClosed(n.number)
+	}
+}

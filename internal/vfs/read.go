@@ -1,0 +1,247 @@
+package vfs
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	chunksPerSegment = 16
+	maxReadahead     = 8 << 20
+	// lockedReadSize is the file size from which a reader locks at once, to get readahead.
+	lockedReadSize = 256 << 10
+)
+
+// Read fills destination from offset, and returns fewer bytes only at the end of the file.
+func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (int, error) {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return 0, err
+	}
+	n := h.inode
+	if hint := n.record.Load(); n.getMode() == unlocked && hint != nil && hint.Size >= lockedReadSize &&
+		hint.Size > uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
+		s.tryLockShared(ctx, n)
+	}
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	if isCached, err := s.lockIfCached(ctx, n); err != nil {
+		return 0, err
+	} else if isCached {
+		return s.readCachedAndUnlock(ctx, h, offset, destination)
+	}
+	return s.readFresh(ctx, n, offset, destination)
+}
+
+func clampToSize(destination []byte, offset, size uint64) []byte {
+	return destination[:min(uint64(len(destination)), size-min(offset, size))]
+}
+
+// getChunkRange returns the indexes of the chunks that length bytes at offset touch.
+func getChunkRange(offset uint64, length int) (first, end uint64) {
+	if length == 0 {
+		return 0, 0
+	}
+	return offset / meta.ChunkSize, (offset+uint64(length)-1)/meta.ChunkSize + 1
+}
+
+// copyOverlap copies the part of source, which lies at sourceOffset in the file, that falls within
+// destination, which lies at offset.
+func copyOverlap(destination []byte, offset uint64, source []byte, sourceOffset uint64) {
+	if sourceOffset >= offset {
+		copy(destination[min(sourceOffset-offset, uint64(len(destination))):], source)
+	} else {
+		copy(destination, source[min(offset-sourceOffset, uint64(len(source))):])
+	}
+}
+
+// copyChunk is copyOverlap for the chunk at index, whose bytes after data are zeros.
+func copyChunk(destination []byte, offset uint64, data []byte, index uint64) {
+	start := index * meta.ChunkSize
+	copyOverlap(destination, offset, data, start)
+	getPosition := func(fileOffset uint64) uint64 { return min(max(fileOffset, offset)-offset, uint64(len(destination))) }
+	clear(destination[getPosition(start+uint64(len(data))):getPosition(start+meta.ChunkSize)])
+}
+
+// readChunks reads from the disk. The caller holds the horizon or the exclusive lock. A fence does
+// not stop reads, so the blocks are known not to have been reused only if the session is still valid.
+func (s *session) readChunks(ctx context.Context, chunks []meta.Chunk) (chunkio.Contents, error) {
+	contents, readErr := chunkio.Read(s.fs.config.Disk, chunks)
+	if err := s.WaitUntilValid(ctx); err != nil {
+		contents.Release()
+		return chunkio.Contents{}, err
+	}
+	return contents, readErr
+}
+
+// readFresh reads the published version of a file without a lock, and caches nothing.
+func (s *session) readFresh(ctx context.Context, n *inode, offset uint64, destination []byte) (int, error) {
+	v, err := s.fs.readView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
+	if err != nil {
+		return 0, err
+	}
+	s.countFreshRead(n, v.record)
+	var chunks []meta.Chunk
+	var chunkOffsets []uint64
+	folded := clampToSize(destination, offset, v.record.Size)
+	first, end := getChunkRange(offset, len(folded))
+	for index := first; index < end; index++ {
+		chunk := v.getPage(index / meta.ChunksPerPage).GetChunk(index)
+		if chunk.ValidLength < meta.ChunkSize {
+			copyChunk(folded, offset, nil, index)
+		}
+		if !chunk.IsHole() {
+			chunks, chunkOffsets = append(chunks, chunk), append(chunkOffsets, index*meta.ChunkSize)
+		}
+	}
+	size := v.record.Size
+	for _, appended := range v.appends {
+		for _, chunk := range appended.Chunks {
+			if size < offset+uint64(len(destination)) && size+uint64(chunk.Length) > offset {
+				chunks, chunkOffsets = append(chunks, chunk), append(chunkOffsets, size)
+			}
+			size += uint64(chunk.Length)
+		}
+	}
+	if destination = clampToSize(destination, offset, size); len(chunks) == 0 {
+		return len(destination), nil
+	}
+	contents, err := s.readChunks(ctx, chunks)
+	if err != nil {
+		return 0, err
+	}
+	defer contents.Release()
+	for position, data := range contents.Data {
+		copyOverlap(destination, offset, data, chunkOffsets[position])
+	}
+	return len(destination), nil
+}
+
+// cachedRead is the chunks that one read takes from the cache, and the segments that it adds.
+type cachedRead struct {
+	session *session
+	inode   *inode
+	// sources hold a reference each.
+	sources []cachedChunk
+	loads   []*segment
+}
+
+// readCachedAndUnlock requires the inode's mutex, a lock and a hold on the horizon. It waits for the
+// disk after it has released the mutex.
+func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uint64, destination []byte) (int, error) {
+	n := h.inode
+	destination = clampToSize(destination, offset, n.getWorkingRecord().Size)
+	r := &cachedRead{session: s, inode: n}
+	defer r.releaseSources()
+	err := r.planRange(ctx, offset, destination)
+	if err == nil {
+		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination)))
+	}
+	for _, load := range r.loads {
+		s.fs.cache.insert(load)
+	}
+	r.startLoads()
+	if err != nil {
+		return 0, err
+	}
+	for _, source := range r.sources {
+		if <-source.segment.ready; source.segment.err != nil {
+			return 0, source.segment.err
+		}
+		copyChunk(destination, offset, source.segment.contents.Data[source.position], source.segment.indexes[source.position])
+	}
+	return len(destination), nil
+}
+
+// planRange fills the buffered chunks and holes of destination, and finds sources for the rest.
+func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination []byte) error {
+	s, n := r.session, r.inode
+	first, end := getChunkRange(offset, len(destination))
+	for index := first; index < end; index++ {
+		if n.buffer != nil && n.buffer.chunks[index] != nil {
+			if err := n.buffer.readChunk(ctx, index, func(data []byte) { copyChunk(destination, offset, data, index) }); err != nil {
+				return err
+			}
+		} else if source, isCached := s.fs.cache.acquire(n, index); isCached {
+			r.sources = append(r.sources, source)
+		} else if page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage); err != nil {
+			return err
+		} else if chunk := page.GetChunk(index); chunk.IsHole() {
+			copyChunk(destination, offset, nil, index)
+		} else {
+			source := r.addToLoad(index, chunk)
+			source.segment.references++
+			r.sources = append(r.sources, source)
+		}
+	}
+	return nil
+}
+
+// advanceReadahead returns how many bytes to read ahead, which grows with the sequential run.
+func (h *Handle) advanceReadahead(offset uint64, length int) uint64 {
+	if h.nextOffset.Swap(offset+uint64(length)) != offset {
+		h.sequentialBytes.Store(0)
+		return 0
+	}
+	return min(2*h.sequentialBytes.Add(uint64(length)), maxReadahead, uint64(h.fs.cache.limitBytes/8))
+}
+
+// planReadahead loads whole aligned segments, so that a stream of small reads makes large requests.
+func (r *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
+	s, n := r.session, r.inode
+	first, end := getChunkRange(offset, int(length))
+	if length >= meta.ChunkSize {
+		end += (chunksPerSegment - end%chunksPerSegment) % chunksPerSegment
+	}
+	end = min(end, (n.record.Load().Size+meta.ChunkSize-1)/meta.ChunkSize)
+	if end <= first || s.fs.cache.contains(n, end-1) {
+		return
+	}
+	if count := len(r.loads); count > 0 {
+		first = max(first, r.loads[count-1].indexes[len(r.loads[count-1].indexes)-1]+1)
+	}
+	for index := first; index < end; index++ {
+		if (n.buffer != nil && n.buffer.chunks[index] != nil) || s.fs.cache.contains(n, index) {
+			continue
+		}
+		page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)
+		if err != nil {
+			return
+		}
+		if chunk := page.GetChunk(index); !chunk.IsHole() {
+			r.addToLoad(index, chunk)
+		}
+	}
+}
+
+func (r *cachedRead) addToLoad(index uint64, chunk meta.Chunk) cachedChunk {
+	if last := len(r.loads) - 1; last < 0 || r.loads[last].indexes[0]/chunksPerSegment != index/chunksPerSegment {
+		r.loads = append(r.loads, &segment{inode: r.inode, ready: make(chan struct{}), references: 1})
+	}
+	load := r.loads[len(r.loads)-1]
+	load.indexes, load.chunks = append(load.indexes, index), append(load.chunks, chunk)
+	return cachedChunk{load, len(load.chunks) - 1}
+}
+
+// startLoads releases the inode's mutex. Each load takes its own hold while the lock is still held.
+func (r *cachedRead) startLoads() {
+	s := r.session
+	for _, load := range r.loads {
+		hold := s.horizon.Acquire()
+		go func() {
+			defer s.horizon.Release(hold)
+			load.contents, load.err = s.readChunks(s.Lifetime, load.chunks)
+			s.fs.cache.release(load, load.err != nil)
+			close(load.ready)
+		}()
+	}
+	r.inode.mutex.Unlock()
+}
+
+func (r *cachedRead) releaseSources() {
+	for _, source := range r.sources {
+		r.session.fs.cache.release(source.segment, false)
+	}
+}

@@ -1,0 +1,191 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// maxBufferAge plus maintenanceInterval is how long a write can stay unpublished.
+	maxBufferAge    = 4 * time.Second
+	sweepInterval   = time.Second
+	usageInterval   = 5 * time.Second
+	hintIdleTimeout = 2 * time.Second
+)
+
+// session is the state of a FileSystem that belongs to one incarnation.
+//
+// The locks and buffers in the inode table belong to the current session. A goroutine of an earlier
+// one may still be running, so inode state is used only after session.lockInode has succeeded.
+type session struct {
+	*membership.Incarnation
+	fs        *FileSystem
+	allocator *alloc.Allocator
+	horizon   *alloc.Horizon
+	writer    *chunkio.Writer
+	orphans   orphanQueue
+
+	inodeSequence  atomic.Uint64
+	appendSequence atomic.Uint64
+	lockCount      atomic.Int64
+
+	dropOnce         sync.Once
+	isAwaitingRejoin atomic.Bool
+	// replaced is closed when the next session serves.
+	replaced chan struct{}
+}
+
+func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
+	incarnation, err := membership.Join(ctx, fs.config.Membership, fs.config.Volume)
+	if err != nil {
+		return nil, err
+	}
+	if err := incarnation.WaitUntilValid(ctx); err != nil {
+		return nil, errors.Join(err, incarnation.Close(ctx))
+	}
+	s := &session{Incarnation: incarnation, fs: fs, replaced: make(chan struct{})}
+	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
+	s.horizon = alloc.NewHorizon(incarnation)
+	s.writer = chunkio.NewWriter(incarnation, s.allocator)
+	lock.FollowRecalls(incarnation, s.serveRecall)
+	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
+	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
+	s.Repeat("measure usage", usageInterval, s.measureUsage)
+	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, func(ctx context.Context) error {
+		return alloc.MergeLogs(ctx, incarnation, fs.config.Volume)
+	})
+	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
+		return s.SweepDepartures(ctx, func(ctx context.Context) error {
+			return errors.Join(s.adoptOrphans(ctx), s.adoptSharedAppends(ctx))
+		})
+	})
+	return s, nil
+}
+
+func (s *session) repeatAsJanitor(name string, interval time.Duration, task func(context.Context) error) {
+	s.Repeat(name, interval, func(ctx context.Context) error {
+		if !s.IsJanitor() {
+			return nil
+		}
+		return task(ctx)
+	})
+}
+
+func (s *session) measureUsage(ctx context.Context) error {
+	usage, err := s.fs.GetUsage(ctx)
+	if err == nil {
+		metrics.CapacityBytes.Set(float64(usage.TotalBlocks * disk.BlockSize))
+		metrics.UsedBytes.Set(float64(usage.UsedBlocks * disk.BlockSize))
+	}
+	return err
+}
+
+// lockInode acquires the inode's mutex at an instant when the session's locks are valid.
+func (s *session) lockInode(ctx context.Context, n *inode) error {
+	if err := n.mutex.Lock(ctx); err != nil {
+		return err
+	}
+	if err := s.WaitUntilValid(ctx); err != nil {
+		n.mutex.Unlock()
+		return err
+	}
+	return nil
+}
+
+// runInBackground runs task on a referenced inode, unless isRunning shows that one already runs.
+func (s *session) runInBackground(n *inode, isRunning *atomic.Bool, task func()) {
+	if isRunning.CompareAndSwap(false, true) {
+		s.fs.table.retain(n)
+		go func() {
+			defer s.fs.table.release(n)
+			defer isRunning.Store(false)
+			task()
+		}()
+	}
+}
+
+// maintainInodes publishes old buffers, releases idle locks, pins open files and evicts idle inodes.
+func (s *session) maintainInodes(ctx context.Context) error {
+	now := s.Now()
+	for _, n := range s.fs.table.evictAndListBusy() {
+		bufferedSince := time.Duration(n.bufferedSince.Load())
+		switch {
+		case n.appends.isPending.Load():
+			s.runInBackground(n, &n.isMaintained, func() { _ = s.publishAppends(ctx, n) })
+		case bufferedSince != 0 && now-bufferedSince > maxBufferAge:
+			s.runInBackground(n, &n.isMaintained, func() { _ = s.sync(ctx, n, keepLock) })
+		case s.isLockIdle(n):
+			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n, false) })
+		}
+		s.pinIfLongOpen(n)
+		s.fs.table.release(n)
+	}
+	metrics.LocksHeld.Set(float64(s.lockCount.Load()))
+	metrics.DirtyBytes.Set(float64(s.fs.dirtyBytes.Load()))
+	return nil
+}
+
+// publishAll publishes every buffer before a clean leave.
+func (s *session) publishAll(ctx context.Context) (err error) {
+	for _, n := range s.fs.table.listAll() {
+		if n.hasUnpublishedWrites() {
+			err = errors.Join(err, s.sync(ctx, n, keepLock))
+		}
+	}
+	return err
+}
+
+// close drops the session's state and records its departure. It may be called again after a failure.
+func (s *session) close(ctx context.Context) error {
+	s.End()
+	s.dropOnce.Do(func() {
+		var group sync.WaitGroup
+		for _, n := range s.fs.table.listAll() {
+			s.dropInodeState(n)
+			if n.isKernelCached.Load() {
+				// The departure voids this node's locks without a wait for its validity to run out.
+				group.Go(func() { s.invalidateDirectory(n) })
+			}
+		}
+		group.Wait()
+	})
+	return s.Close(ctx)
+}
+
+// dropInodeState fails the handles that lose writes or advisory locks, and drops every cache.
+func (s *session) dropInodeState(n *inode) {
+	n.appends.publishing.MustLock()
+	n.mutex.MustLock()
+	if n.buffer != nil {
+		s.discardBuffer(n, kv.ErrFenced)
+	}
+	hasPages := n.isMapped || n.open.hasMapping()
+	if n.appends.isPending.Load() || (hasPages && n.getMode() == exclusive) {
+		reportLostWrites(n, kv.ErrFenced)
+	}
+	if s.discardAppends(n); hasPages {
+		n.isMapped = false
+		n.stalePagePasses.Add(1)
+		// Page faults wait for the next session with their pages locked, so this cannot be awaited.
+		go func() {
+			s.fs.config.Kernel.InvalidatePages(n.number)
+			n.stalePagePasses.Add(-1)
+		}()
+	}
+	s.setMode(n, unlocked)
+	n.mutex.Unlock()
+	n.appends.publishing.Unlock()
+	n.dropOpenState()
+}

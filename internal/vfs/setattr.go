@@ -1,0 +1,132 @@
+package vfs
+
+import (
+	"context"
+	"math"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// TimeNow stands for the current time in an AttributeChange.
+const TimeNow = math.MinInt64
+
+// AttributeChange lists attributes to set. Nil fields stay as they are.
+type AttributeChange struct {
+	Caller                 Caller
+	Mode, UID, GID         *uint32
+	Size                   *uint64
+	AccessTime, ModifyTime *int64
+	// ClearsPrivileges clears the setuid and setgid bits, as a write by another user does.
+	ClearsPrivileges bool
+}
+
+// SetAttributes changes attributes, and returns the result.
+func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change AttributeChange) (Attributes, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer fs.table.release(n)
+	if change.Size != nil {
+		err = s.truncate(ctx, n, change)
+	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
+		err = bufferErr
+	} else {
+		err = s.transact(ctx, func(t *transaction) error { return t.changeAttributes(n, change) })
+	}
+	if err != nil {
+		return Attributes{}, err
+	}
+	return s.getAttributesAfterChange(n)
+}
+
+// getAttributesAfterChange cannot be interrupted, because the call has already taken effect.
+func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
+	if record := n.record.Load(); n.getMode() == unlocked && !record.IsDirectory() && !record.SharedAppend {
+		return getAttributesOf(record), nil
+	}
+	attributes, err := s.getAttributes(s.Lifetime, n)
+	if isGone(err) {
+		return getAttributesOf(n.record.Load()), nil
+	}
+	return attributes, err
+}
+
+func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
+	records, err := t.edit(n)
+	if err != nil {
+		return err
+	}
+	record := records[0]
+	if change.ModifyTime != nil && record.SharedAppend {
+		return t.requestEndOfSharedAppend(n)
+	}
+	change.apply(record, t.now)
+	if change.ModifyTime != nil && record.IsDirectory() {
+		meta.PutDirectoryTime(&t.Operation, record)
+	}
+	return nil
+}
+
+// tryBufferChange publishes a change together with the caller's own unpublished writes, if it alters
+// only times. Archivers set the times, owner and mode of every file before they close it.
+func (s *session) tryBufferChange(ctx context.Context, n *inode, change AttributeChange) (bool, error) {
+	isCached, err := s.lockIfCached(ctx, n)
+	if !isCached {
+		return false, err
+	}
+	defer n.mutex.Unlock()
+	if n.buffer == nil || !n.open.hasWriter(change.Caller.PID) {
+		return false, nil
+	}
+	current := n.buffer.record
+	changed := current.Clone()
+	change.apply(changed, s.fs.clock.getNext())
+	if changed.Mode != current.Mode || changed.UID != current.UID || changed.GID != current.GID {
+		return false, nil
+	}
+	n.buffer.record = changed
+	return true, nil
+}
+
+// apply makes every change except that of the size.
+func (c AttributeChange) apply(record *meta.Inode, now int64) {
+	record.ChangeTime = now
+	if c.UID != nil {
+		record.UID = *c.UID
+	}
+	if c.GID != nil {
+		record.GID = *c.GID
+	}
+	if c.ClearsPrivileges {
+		clearPrivileges(record)
+	}
+	if c.Mode != nil {
+		record.Mode = record.GetType() | *c.Mode&0o7777
+		copyModeToACL(record)
+	}
+	setTime := func(field, value *int64) {
+		if value != nil && *value == TimeNow {
+			*field = now
+		} else if value != nil {
+			*field = *value
+		}
+	}
+	setTime(&record.AccessTime, c.AccessTime)
+	setTime(&record.ModifyTime, c.ModifyTime)
+}
+
+func clearPrivileges(record *meta.Inode) {
+	record.Mode &^= syscall.S_ISUID
+	if record.Mode&syscall.S_IXGRP != 0 {
+		record.Mode &^= syscall.S_ISGID
+	}
+	clearCapabilities(record)
+}
+
+func clearCapabilities(record *meta.Inode) {
+	if len(record.Xattrs) > 0 {
+		record.RemoveXattr(capabilityXattr)
+	}
+}

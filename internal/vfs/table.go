@@ -1,0 +1,134 @@
+package vfs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+)
+
+type nameKey struct {
+	parent uint64
+	name   string
+}
+
+// table holds the inodes that are in use, locked, or were used a moment ago.
+type table struct {
+	mutex  sync.Mutex
+	inodes map[uint64]*inode
+	// names has the name by which each inode was last reached. It is a hint until the inode's own
+	// record confirms it.
+	names map[nameKey]*inode
+}
+
+func (t *table) initialize() {
+	t.inodes, t.names = map[uint64]*inode{}, map[nameKey]*inode{}
+}
+
+// acquire returns a referenced inode, which the caller must release.
+func (t *table) acquire(number uint64) *inode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n := t.inodes[number]
+	if n == nil {
+		n = newInode(number)
+		t.inodes[number] = n
+	}
+	n.references++
+	n.markUsed()
+	return n
+}
+
+// acquireByName is acquire for the inode that a name last led to, or nil.
+func (t *table) acquireByName(key nameKey) *inode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n := t.names[key]
+	if n != nil {
+		n.references++
+		n.markUsed()
+	}
+	return n
+}
+
+func (n *inode) markUsed() {
+	n.idleTicks.Store(0)
+	n.requestCount.Add(1)
+}
+
+func (t *table) retain(n *inode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n.references++
+}
+
+func (t *table) release(n *inode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	n.references--
+}
+
+// setName records the name that leads to n. The zero key forgets it.
+func (t *table) setName(n *inode, key nameKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeName(n)
+	if n.name = key; key != (nameKey{}) {
+		t.names[key] = n
+	}
+}
+
+func (t *table) forgetName(key nameKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.names, key)
+}
+
+func (t *table) removeName(n *inode) {
+	if t.names[n.name] == n {
+		delete(t.names, n.name)
+	}
+}
+
+// evictAndListBusy drops idle hints, and returns references to the inodes that are in use or locked.
+func (t *table) evictAndListBusy() (busy []*inode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for number, n := range t.inodes {
+		idleTicks := n.idleTicks.Add(1)
+		if n.references > 0 || n.getMode() != unlocked || n.appends.isPending.Load() || n.stalePagePasses.Load() > 0 {
+			n.references++
+			busy = append(busy, n)
+		} else if idleTicks > int32(hintIdleTimeout/maintenanceInterval) {
+			t.removeName(n)
+			delete(t.inodes, number)
+		}
+	}
+	return busy
+}
+
+// listAll returns every inode, without references.
+func (t *table) listAll() []*inode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.inodes))
+}
+
+// HotInode is an inode and the requests for it since it entered the node's memory.
+type HotInode struct {
+	Inode        uint64 `json:"inode"`
+	Name         string `json:"name"`
+	RequestCount uint64 `json:"request_count"`
+}
+
+// ListHotInodes returns up to limit inodes with the most requests.
+func (fs *FileSystem) ListHotInodes(limit int) []HotInode {
+	var hot []HotInode
+	for _, n := range fs.table.listAll() {
+		if record := n.record.Load(); record != nil {
+			hot = append(hot, HotInode{n.number, record.Name, n.requestCount.Load()})
+		}
+	}
+	slices.SortFunc(hot, func(x, y HotInode) int { return cmp.Compare(y.RequestCount, x.RequestCount) })
+	return hot[:min(len(hot), limit)]
+}

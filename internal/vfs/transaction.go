@@ -1,0 +1,288 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
+const conflictsBeforeQueuing = 4
+
+var errNeedsTurn = errors.New("an inode is locked by another node")
+
+type editedInode struct {
+	inode *inode
+	// record is written at commit. A directory with no links is deleted instead.
+	record *meta.Inode
+}
+
+// transaction is an optimistic change to the namespace or to inodes.
+//
+// The first attempt plans from remembered records, which the operation's conditions verify. Later
+// attempts read afresh, and if other nodes hold locks they first wait for a turn on each inode.
+type transaction struct {
+	kv.Operation
+	session *session
+	ctx     context.Context
+	// now is the timestamp of the change.
+	now     int64
+	isFresh bool
+	// keepsMutex leaves the edited inode's mutex with the caller after a commit.
+	keepsMutex bool
+
+	edits   []editedInode
+	touched []*inode
+	// orphaned is the edited record that loses its last name.
+	orphaned *meta.Inode
+	// locked and referenced are released after each attempt.
+	locked, referenced []*inode
+
+	attempt int
+	turns   map[*inode]*lock.Turn
+	// foldTarget must leave shared append mode before the next attempt.
+	foldTarget *inode
+}
+
+// transact commits the change that plan builds. An errno from plan is returned only if it rests on
+// fresh reads.
+func (s *session) transact(ctx context.Context, plan func(*transaction) error) error {
+	t := &transaction{session: s, ctx: ctx}
+	defer t.releaseTurns()
+	for ; ; t.attempt++ {
+		if err := s.WaitUntilValid(ctx); err != nil {
+			return err
+		}
+		t.Operation, t.now, t.isFresh, t.keepsMutex = kv.Operation{}, s.fs.clock.getNext(), t.attempt > 0, false
+		err := plan(t)
+		if err == nil {
+			err = t.commit()
+		}
+		contended := t.unlockInodes(err == nil)
+		var errno syscall.Errno
+		switch {
+		case errors.Is(err, errNeedsTurn):
+			err = t.waitForTurns(contended)
+		case errors.Is(err, kv.ErrConflict) || (!t.isFresh && errors.As(err, &errno)):
+			err = wait.Backoff(ctx, t.attempt)
+		default:
+			t.releaseReferences()
+			return err
+		}
+		if t.releaseReferences(); err != nil {
+			return err
+		}
+	}
+}
+
+// acquire returns an inode that stays referenced until the attempt ends.
+func (t *transaction) acquire(number uint64) *inode {
+	n := t.session.fs.table.acquire(number)
+	t.referenced = append(t.referenced, n)
+	return n
+}
+
+// requireDirectory returns a directory's record, and adds the condition that it is unchanged.
+func (t *transaction) requireDirectory(number uint64) (*meta.Inode, error) {
+	n := t.acquire(number)
+	record := n.record.Load()
+	if record == nil || t.isFresh {
+		v, err := t.session.fs.readView(t.ctx, n, 0, 0)
+		if isGone(err) {
+			return nil, syscall.ENOENT
+		} else if err != nil {
+			return nil, err
+		}
+		record = v.record
+	}
+	if !record.IsDirectory() {
+		return nil, syscall.ENOTDIR
+	}
+	meta.RequireUnchanged(&t.Operation, record)
+	return record, nil
+}
+
+// touch updates the times of a directory whose entries change.
+func (t *transaction) touch(directory uint64) {
+	t.Touch(meta.ClassDirectoryTime.Key(directory), meta.DirectoryTime{ModifyTime: t.now, ChangeTime: t.now}.Encode())
+	t.touched = append(t.touched, t.acquire(directory))
+}
+
+// edit returns copies of the records of distinct inodes, which are written at commit. It publishes
+// their buffered writes first. An attempt calls it at most once.
+func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
+	ordered := slices.SortedFunc(slices.Values(inodes), func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
+	for _, n := range ordered {
+		if err := t.session.lockInode(t.ctx, n); err != nil {
+			return nil, err
+		}
+		t.locked = append(t.locked, n)
+	}
+	records := make([]*meta.Inode, len(inodes))
+	for index, n := range inodes {
+		if n.buffer != nil {
+			_ = t.session.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
+		}
+		record, err := t.requireUnlocked(n)
+		if err != nil {
+			return nil, err
+		}
+		meta.RequireUnchanged(&t.Operation, record)
+		records[index] = record.Clone()
+		if n.getMode() != exclusive {
+			records[index].Writer = 0
+		}
+		t.edits = append(t.edits, editedInode{n, records[index]})
+	}
+	t.now = t.session.fs.clock.getNext()
+	return records, nil
+}
+
+// requireUnlocked returns an inode's record, and adds the condition that no other node has it locked.
+func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
+	s, record, turn := t.session, n.record.Load(), t.turns[n]
+	isForeign := func(id uint64) bool { return id != 0 && id != s.ID && !s.IsKnownVoid(id) }
+	isBlocked := t.attempt > conflictsBeforeQueuing
+	if t.isFresh || record == nil || isForeign(record.Writer) {
+		snapshot, err := s.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(n.number)), lock.ListKeys(n.number))
+		if err != nil {
+			return nil, err
+		}
+		if record, err = decodeLiveInode(snapshot.Results[0].GetFirst()); err != nil {
+			return nil, err
+		}
+		s.fs.observe(n, record, snapshot.Revision)
+		ownKey := lock.GetSharedKey(n.number, s.ID)
+		isBlocked = isBlocked || isForeign(record.Writer) ||
+			slices.ContainsFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey })
+	}
+	switch mode := n.getMode(); {
+	case turn != nil:
+		turn.Consume(&t.Operation)
+	case mode == exclusive:
+	case isBlocked:
+		return nil, errNeedsTurn
+	case mode == shared:
+		lock.RequireUncontended(&t.Operation, n.number, s.ID)
+	default:
+		lock.RequireUncontended(&t.Operation, n.number, 0)
+	}
+	return record, nil
+}
+
+// insert adds a new inode, whose mutex the caller holds.
+func (t *transaction) insert(n *inode, record *meta.Inode) {
+	t.edits = append(t.edits, editedInode{n, record})
+}
+
+func (t *transaction) wasContested() bool {
+	for _, turn := range t.turns {
+		if turn.WasContested {
+			return true
+		}
+	}
+	return false
+}
+
+// requestEndOfSharedAppend returns the error with which plan has all appends to n folded. The turn
+// keeps appenders from starting shared append mode again before the next attempt.
+func (t *transaction) requestEndOfSharedAppend(n *inode) error {
+	if !t.isFresh {
+		return kv.ErrConflict
+	}
+	t.foldTarget = n
+	return errNeedsTurn
+}
+
+func (t *transaction) commit() error {
+	s := t.session
+	for _, edit := range t.edits {
+		if edit.record.IsDirectory() && edit.record.Links == 0 {
+			t.Delete(meta.ClassInode.Key(edit.inode.number))
+			t.Delete(meta.ClassDirectoryTime.Key(edit.inode.number))
+		} else {
+			meta.PutInode(&t.Operation, edit.record)
+		}
+	}
+	revision, err := s.Committer.Commit(&t.Operation)
+	if err != nil {
+		return err
+	}
+	for _, edit := range t.edits {
+		n, record := edit.inode, edit.record
+		record.Revision = revision
+		s.fs.observe(n, record, revision)
+		s.fs.table.setName(n, nameKey{record.Parent, record.Name})
+		if n.directoryTime.expiresAt = 0; record.Writer == s.ID {
+			s.setMode(n, exclusive)
+		}
+		if t.turns[n] != nil {
+			delete(t.turns, n)
+			s.fs.table.release(n)
+		}
+	}
+	for _, directory := range t.touched {
+		raiseTo(&directory.lastTouch, t.now)
+	}
+	if t.orphaned != nil {
+		s.orphans.add(orphan{number: t.orphaned.Number, revision: revision, record: t.orphaned})
+	}
+	return nil
+}
+
+// unlockInodes ends an attempt, and returns the inodes that it tried to edit.
+func (t *transaction) unlockInodes(isCommitted bool) []*inode {
+	locked := t.locked
+	for _, n := range locked {
+		if !isCommitted || !t.keepsMutex {
+			n.mutex.Unlock()
+		}
+	}
+	t.locked, t.edits, t.touched, t.orphaned = nil, nil, nil, nil
+	return locked
+}
+
+func (t *transaction) releaseReferences() {
+	for _, n := range t.referenced {
+		t.session.fs.table.release(n)
+	}
+	t.referenced = nil
+}
+
+// waitForTurns queues for inodes, which are in order of number.
+func (t *transaction) waitForTurns(inodes []*inode) error {
+	if slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
+		t.releaseTurns()
+		t.turns = map[*inode]*lock.Turn{}
+		for _, n := range inodes {
+			turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true)
+			if err != nil {
+				return err
+			}
+			t.session.fs.table.retain(n)
+			t.turns[n] = turn
+		}
+		// An appender that was queued behind the one that started shared append mode joins it.
+		t.foldTarget = nil
+	}
+	if n := t.foldTarget; n != nil {
+		t.foldTarget = nil
+		return t.session.endSharedAppend(t.ctx, n)
+	}
+	return nil
+}
+
+func (t *transaction) releaseTurns() {
+	for n, turn := range t.turns {
+		turn.Release()
+		t.session.fs.table.release(n)
+	}
+	t.turns = nil
+}

@@ -1,0 +1,190 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	pagesPerTrim = 256
+	runsPerTrim  = 1 << 15
+)
+
+// modify runs change on a file that is locked exclusively and has no unpublished writes, then
+// publishes the result.
+func (s *session) modify(ctx context.Context, n *inode, change func() error) error {
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return err
+	}
+	if err := s.lockExclusive(ctx, n, false); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if n.buffer != nil {
+		_ = s.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
+	}
+	if n.getMode() != exclusive {
+		return errGone
+	}
+	if err := change(); err != nil {
+		if n.buffer != nil {
+			s.closeBuffer(n)
+		}
+		return err
+	}
+	release := lockRelease(n.open.countWriters() == 0 && !n.isMapped && n.released.Load() == nil && !n.getWorkingRecord().HasExcessPages())
+	if err := s.publish(n, release, &kv.Operation{}); err != nil || release == dropLock {
+		return err
+	}
+	_ = s.freeExcessPages(s.Lifetime, n) // The change has taken effect, and the next writer tries again.
+	return nil
+}
+
+// truncate publishes the new size in one transaction. Whole pages past it are freed afterwards.
+func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange) error {
+	size := *change.Size
+	if size > meta.MaxFileSize {
+		return syscall.EFBIG
+	}
+	return s.modify(ctx, n, func() error {
+		b := s.getBuffer(n)
+		oldSize := b.record.Size
+		b.record.Size = size
+		first, end := getChunkRange(size, int(oldSize-min(size, oldSize)))
+		for index := first; index < min(end, b.record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
+			if err := b.cutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
+				return err
+			}
+		}
+		s.markModified(b.record, false)
+		change.apply(b.record, b.record.ChangeTime)
+		return nil
+	})
+}
+
+// freeExcessPages requires the inode's mutex and the exclusive lock. The orphan key that publish
+// wrote has another node finish the work after a crash.
+func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
+	for n.record.Load().HasExcessPages() {
+		n.pages = nil
+		s.fs.cache.dropInode(n)
+		record := n.record.Load().Clone()
+		var operation kv.Operation
+		if err := s.planTrim(ctx, &operation, record); err != nil {
+			return err
+		}
+		if !record.HasExcessPages() && record.Links > 0 {
+			operation.Delete(meta.ClassOrphan.Key(n.number))
+		}
+		if err := s.commitRecord(n, record, &operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// planTrim adds the deletion of some excess pages to operation, and updates record.
+func (s *session) planTrim(ctx context.Context, operation *kv.Operation, record *meta.Inode) error {
+	query := listPages(record.Number, record.GetFirstExcessPage(), record.PageLimit)
+	query.Limit = pagesPerTrim
+	snapshot, err := s.Client.ReadAlone(ctx, query)
+	if err != nil {
+		return err
+	}
+	var freed []meta.Chunk
+	remaining, runCount := snapshot.Results[0].Pairs, 0
+	for ; len(remaining) > 0 && runCount < runsPerTrim; remaining = remaining[1:] {
+		page, err := meta.DecodePage(remaining[0])
+		if err != nil {
+			return err
+		}
+		for _, chunk := range page {
+			record.Blocks -= chunk.CountBlocks()
+			runCount += len(chunk.Runs)
+		}
+		freed, query.Span.End = append(freed, page...), remaining[0].Key+"\x00"
+	}
+	if len(remaining) == 0 && !snapshot.Results[0].More {
+		record.PageLimit = record.GetFirstExcessPage()
+	}
+	operation.DeleteSpan(query.Span)
+	s.allocator.LogFreed(operation, freed)
+	return nil
+}
+
+// AllocateOptions modify Allocate.
+type AllocateOptions struct {
+	KeepsSize bool
+	// Zeroes makes the range read as zeros, and frees the chunks that it covers.
+	Zeroes           bool
+	ClearsPrivileges bool
+}
+
+// Allocate implements fallocate. Data is never written in place, so it reserves no space, but it
+// fails if the volume could not hold the growth now.
+func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options AllocateOptions) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	n, end := h.inode, offset+length
+	if end > meta.MaxFileSize {
+		return syscall.EFBIG
+	}
+	usage, err := h.fs.GetUsage(ctx)
+	if err != nil {
+		return err
+	}
+	return s.modify(ctx, n, func() error {
+		record := n.record.Load()
+		if !options.Zeroes && meta.CountBlocks(int(length)) > record.Blocks+usage.TotalBlocks-usage.UsedBlocks {
+			return syscall.ENOSPC
+		}
+		if options.Zeroes {
+			if err := s.zeroRange(n, offset, min(end, record.Size)); err != nil {
+				return err
+			}
+		}
+		working := s.getBuffer(n).record
+		if s.markModified(working, options.ClearsPrivileges); !options.KeepsSize {
+			working.Size = max(working.Size, end)
+		}
+		return nil
+	})
+}
+
+// zeroRange requires the inode's mutex and the exclusive lock. It may publish in several steps.
+func (s *session) zeroRange(n *inode, offset, end uint64) error {
+	ctx := s.Lifetime
+	for offset < end {
+		dataOffset, err := s.findBoundary(ctx, n.record.Load(), offset, true)
+		if errors.Is(err, syscall.ENXIO) || (err == nil && dataOffset >= end) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		b := s.getBuffer(n)
+		for offset = dataOffset; offset < min(end, (dataOffset/meta.PageSize+1)*meta.PageSize); {
+			index, start := offset/meta.ChunkSize, offset%meta.ChunkSize
+			chunkEnd := (index + 1) * meta.ChunkSize
+			if end >= min(chunkEnd, b.record.Size) {
+				err = b.cutChunk(ctx, index, uint32(start))
+			} else {
+				err = b.write(ctx, offset, make([]byte, end-offset))
+			}
+			if offset = chunkEnd; err != nil {
+				return err
+			}
+		}
+		if b.isFull() {
+			if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

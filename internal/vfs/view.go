@@ -1,0 +1,204 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	// directoryTimeLifetime is how long a locked directory's mtime may lag in this node's memory.
+	directoryTimeLifetime = 250 * time.Millisecond
+	pagesPerRead          = 16
+	maxCachedPages        = 8192
+)
+
+// errGone reports that an inode no longer exists.
+const errGone = syscall.ESTALE
+
+func isGone(err error) bool { return errors.Is(err, errGone) }
+
+// view is a consistent state of an inode, read from the store without a lock.
+type view struct {
+	revision      int64
+	record        *meta.Inode
+	pages         map[uint64]meta.Page
+	appends       []meta.Append
+	directoryTime meta.DirectoryTime
+	// isGateOpen means that more appends can commit.
+	isGateOpen bool
+}
+
+func (v *view) getPage(index uint64) meta.Page {
+	if index == 0 {
+		return v.record.FirstPage
+	}
+	return v.pages[index]
+}
+
+// readView reads an inode and its pages from firstPage up to endPage, in one snapshot that begins
+// after the call.
+func (fs *FileSystem) readView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
+	for hint := n.record.Load(); ; {
+		readsTime, readsAppends := hint == nil || hint.IsDirectory(), hint != nil && hint.SharedAppend
+		queries := []kv.Query{kv.Get(meta.ClassInode.Key(n.number))}
+		if readsTime {
+			queries = append(queries, kv.Get(meta.ClassDirectoryTime.Key(n.number)))
+		}
+		if readsAppends {
+			queries = append(queries, kv.List(meta.ClassAppend.Key(n.number)), kv.Get(meta.ClassAppendGate.Key(n.number)))
+		}
+		if endPage > max(firstPage, 1) {
+			queries = append(queries, listPages(n.number, firstPage, endPage))
+		}
+		snapshot, err := fs.client.Read(ctx, queries...)
+		if err != nil {
+			return nil, err
+		}
+		v := &view{revision: snapshot.Revision}
+		if v.record, err = decodeLiveInode(snapshot.Results[0].GetFirst()); err != nil {
+			return nil, err
+		}
+		fs.observe(n, v.record, snapshot.Revision)
+		if hint = v.record; readsAppends || !v.record.SharedAppend {
+			return v, v.decodeRelatedKeys(snapshot.Results[1:])
+		}
+	}
+}
+
+func decodeLiveInode(pair kv.Pair) (*meta.Inode, error) {
+	record, err := meta.DecodeInode(pair)
+	if err == nil && (record == nil || record.IsReclaimed()) {
+		return nil, errGone
+	}
+	return record, err
+}
+
+func (v *view) decodeRelatedKeys(results []kv.Result) (err error) {
+	for _, result := range results {
+		for _, pair := range result.Pairs {
+			switch meta.Class(pair.Key[:1]) {
+			case meta.ClassDirectoryTime:
+				v.directoryTime, err = meta.DecodeDirectoryTime(pair)
+			case meta.ClassAppendGate:
+				v.isGateOpen = true
+			case meta.ClassAppend:
+				v.appends = append(v.appends, meta.Append{})
+				v.appends[len(v.appends)-1], err = meta.DecodeAppend(pair)
+			default:
+				if v.pages == nil {
+					v.pages = map[uint64]meta.Page{}
+				}
+				v.pages[meta.GetKeyNumber(pair.Key, 1)], err = meta.DecodePage(pair)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	// An incarnation has one append in flight for each inode, so revisions are distinct.
+	slices.SortFunc(v.appends, func(x, y meta.Append) int { return cmp.Compare(x.Revision, y.Revision) })
+	return nil
+}
+
+func listPages(number, firstPage, endPage uint64) kv.Query {
+	return kv.Query{Span: kv.Span{Start: meta.ClassPage.Key(number, firstPage), End: meta.ClassPage.Key(number, endPage)}}
+}
+
+// lockIfCached publishes this node's shared appends. It then reports whether the inode is under a
+// valid lock, and if so returns with its mutex held.
+func (s *session) lockIfCached(ctx context.Context, n *inode) (bool, error) {
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return false, err
+	}
+	if n.getMode() == unlocked {
+		return false, nil
+	}
+	revision := s.Client.GetRevision()
+	if err := s.lockInode(ctx, n); err != nil {
+		return false, err
+	}
+	if n.getMode() == unlocked {
+		n.mutex.Unlock()
+		return false, nil
+	}
+	if n.record.Load().Links > 0 {
+		raiseTo(&n.linkedRevision, revision)
+	}
+	return true, nil
+}
+
+// getRecord returns the current record of an inode, including changes buffered on this node.
+func (s *session) getRecord(ctx context.Context, n *inode) (*meta.Inode, error) {
+	if isCached, err := s.lockIfCached(ctx, n); err != nil {
+		return nil, err
+	} else if isCached {
+		defer n.mutex.Unlock()
+		return n.getWorkingRecord().Clone(), nil
+	}
+	v, err := s.fs.readView(ctx, n, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	s.countFreshRead(n, v.record)
+	return v.record, nil
+}
+
+// getCachedPage returns a published page. It requires the inode's mutex and a lock.
+func (s *session) getCachedPage(ctx context.Context, n *inode, index uint64) (meta.Page, error) {
+	record := n.record.Load()
+	if index == 0 {
+		return record.FirstPage, nil
+	}
+	if page, isCached := n.pages[index]; isCached || index >= record.PageLimit {
+		return page, nil
+	}
+	firstPage := index - index%pagesPerRead
+	v, err := s.fs.readView(ctx, n, firstPage, firstPage+pagesPerRead)
+	if err != nil {
+		return nil, err
+	} else if v.record.Revision != record.Revision {
+		return nil, kv.ErrFenced // Only a fence lets a locked inode change.
+	}
+	if n.pages == nil || len(n.pages) > maxCachedPages {
+		n.pages = map[uint64]meta.Page{}
+	}
+	for pageIndex := firstPage; pageIndex < firstPage+pagesPerRead; pageIndex++ {
+		n.pages[pageIndex] = v.pages[pageIndex]
+	}
+	return n.pages[index], nil
+}
+
+type cachedDirectoryTime struct {
+	meta.DirectoryTime
+	expiresAt time.Duration
+	// lastTouch is inode.lastTouch from before the read.
+	lastTouch int64
+}
+
+// getCachedDirectoryTime requires the inode's mutex and a lock. Other nodes change a directory's
+// times without a recall, so the copy expires.
+func (s *session) getCachedDirectoryTime(ctx context.Context, n *inode) (meta.DirectoryTime, error) {
+	now, lastTouch := s.Now(), n.lastTouch.Load()
+	if cached := &n.directoryTime; now < cached.expiresAt {
+		if lastTouch != cached.lastTouch {
+			cached.DirectoryTime, cached.lastTouch = meta.DirectoryTime{ModifyTime: lastTouch, ChangeTime: lastTouch}, lastTouch
+		}
+		return cached.DirectoryTime, nil
+	}
+	pair, err := s.Client.ReadKey(ctx, meta.ClassDirectoryTime.Key(n.number))
+	if err != nil || !pair.Exists() {
+		return n.directoryTime.DirectoryTime, err
+	}
+	times, err := meta.DecodeDirectoryTime(pair)
+	if err == nil {
+		n.directoryTime = cachedDirectoryTime{times, now + directoryTimeLifetime, lastTouch}
+	}
+	return times, err
+}

@@ -1,0 +1,190 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/metrics"
+)
+
+// lockRelease tells whether a publication also releases the exclusive lock.
+type lockRelease bool
+
+const (
+	keepLock lockRelease = false
+	dropLock lockRelease = true
+)
+
+// WriteOptions modify a Write.
+type WriteOptions struct {
+	// IsAppend writes at the end of the file, whatever the offset.
+	IsAppend bool
+	// IsSynchronous publishes before Write returns.
+	IsSynchronous    bool
+	ClearsPrivileges bool
+}
+
+// Write buffers all of data, atomically with respect to other writers.
+func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options WriteOptions) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	n := h.inode
+	if !options.IsAppend {
+		err = s.waitForAppends(ctx, n)
+	} else if n.prefersSharedAppend() {
+		err = errSharedAppend
+	}
+	if err == nil {
+		err = s.lockExclusive(ctx, n, options.IsAppend)
+	}
+	if errors.Is(err, errSharedAppend) {
+		err = s.bufferAppend(h, data)
+	} else if err == nil {
+		err = s.writeAndUnlock(ctx, h, offset, data, options)
+	}
+	if err != nil || !options.IsSynchronous {
+		return err
+	}
+	return h.Sync(s.Lifetime)
+}
+
+func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) error {
+	n := h.inode
+	defer n.mutex.Unlock()
+	if err := h.getFailure(); err != nil {
+		return err // A publication failed while this write waited, and it must not leave a gap.
+	}
+	if options.IsAppend {
+		offset = n.getWorkingRecord().Size
+	}
+	return s.bufferWrite(ctx, n, offset, data, options.ClearsPrivileges)
+}
+
+// getBuffer requires the inode's mutex and the exclusive lock.
+func (s *session) getBuffer(n *inode) *writeBuffer {
+	if n.buffer == nil {
+		n.buffer = s.newWriteBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.Page, error) {
+			return s.getCachedPage(ctx, n, index)
+		})
+		n.bufferedSince.Store(int64(max(s.Now(), 1)))
+	}
+	return n.buffer
+}
+
+// bufferWrite requires the inode's mutex and the exclusive lock.
+func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data []byte, clearsPrivileges bool) error {
+	if offset > meta.MaxFileSize || offset+uint64(len(data)) > meta.MaxFileSize {
+		return syscall.EFBIG
+	}
+	b := s.getBuffer(n)
+	err := b.write(ctx, offset, data)
+	if err == nil {
+		s.markModified(b.record, clearsPrivileges)
+		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/4 {
+			err = b.writeOut()
+		}
+	}
+	if b.writeErr != nil {
+		s.discardBuffer(n, b.writeErr)
+	} else if err == nil && b.isFull() {
+		err = s.publish(n, keepLock, &kv.Operation{})
+	}
+	return err
+}
+
+func (s *session) markModified(record *meta.Inode, clearsPrivileges bool) {
+	record.ChangeTime = s.fs.clock.getNext()
+	record.ModifyTime = record.ChangeTime
+	if clearCapabilities(record); clearsPrivileges {
+		clearPrivileges(record)
+	}
+}
+
+// sync publishes what this node has buffered for a file.
+func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error {
+	if err := s.publishAppends(ctx, n); err != nil || n.bufferedSince.Load() == 0 {
+		return err
+	}
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if n.buffer == nil {
+		return nil
+	}
+	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil), &kv.Operation{})
+}
+
+// publish makes the buffer durable, and commits it together with operation. It requires the
+// inode's mutex and the exclusive lock. On failure the buffer is lost, and the writers fail.
+func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation) error {
+	published, b := n.record.Load(), n.buffer
+	record := published.Clone()
+	var pages map[uint64]meta.Page
+	var err error
+	if b != nil {
+		record = b.record
+		pages, err = b.prepare(s.Lifetime, operation, nil)
+	}
+	if err == nil {
+		if release == dropLock {
+			record.Writer = 0
+		}
+		if record.HasExcessPages() && record.Links > 0 {
+			operation.Put(meta.ClassOrphan.Key(n.number), meta.EncodeNumber(s.ID))
+		}
+		err = s.commitRecord(n, record, operation)
+	}
+	if err != nil && b != nil {
+		s.discardBuffer(n, err)
+	} else if b != nil {
+		if n.pages != nil {
+			maps.Copy(n.pages, pages)
+		}
+		for index := range b.chunks {
+			s.fs.cache.dropChunk(n, index)
+		}
+		s.closeBuffer(n)
+	}
+	// The record changes under the exclusive lock only when an orphan without handles is reclaimed.
+	if (err == nil && release == dropLock) || errors.Is(err, kv.ErrConflict) {
+		s.setMode(n, unlocked)
+	}
+	return err
+}
+
+// commitRecord writes the next version of an inode that no other node can have locked.
+func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Operation) error {
+	meta.RequireUnchanged(operation, record)
+	meta.PutInode(operation, record)
+	revision, err := s.Committer.Commit(operation)
+	if err == nil {
+		record.Revision = revision
+		s.fs.observe(n, record, revision)
+	}
+	return err
+}
+
+func (s *session) discardBuffer(n *inode, cause error) {
+	reportLostWrites(n, cause)
+	s.closeBuffer(n)
+}
+
+func reportLostWrites(n *inode, cause error) {
+	slog.Warn("buffered writes were not published", "inode", n.number, "error", cause)
+	metrics.FailedPublication.Inc()
+	n.failWriters(cause)
+}
+
+func (s *session) closeBuffer(n *inode) {
+	n.buffer.close()
+	n.buffer = nil
+	n.bufferedSince.Store(0)
+}

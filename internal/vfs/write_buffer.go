@@ -1,0 +1,294 @@
+package vfs
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	chunksPerFlight = 16
+	maxFlights      = 8
+	// A buffer is published when it reaches these limits, so that it always fits one transaction.
+	maxDirtyChunks = 1024
+	maxDirtyPages  = 64
+)
+
+// dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored.
+type dirtyChunk struct {
+	data   []byte
+	stored meta.Chunk
+	// isStaged means that stored was written for this buffer, and is in no extent map yet.
+	isStaged bool
+	// flight is the disk write that is using data.
+	flight *flight
+}
+
+// flight is a background disk write. chunks and err are set before done is closed.
+type flight struct {
+	members []*dirtyChunk
+	done    chan struct{}
+	chunks  []meta.Chunk
+	err     error
+}
+
+// writeBuffer is the next version of a file. Chunks that a sequential writer has filled go to the
+// disk in the background, so that publication has little left to write. It is not safe for
+// concurrent use, and must be discarded after any error from a disk write.
+type writeBuffer struct {
+	session *session
+	record  *meta.Inode
+	// getPage returns a page of the published version.
+	getPage func(ctx context.Context, index uint64) (meta.Page, error)
+
+	chunks     map[uint64]*dirtyChunk
+	dirtyPages map[uint64]struct{}
+	filled     []*dirtyChunk
+	flights    []*flight
+	// staged has every chunk that was written, for the allocator.
+	staged []meta.Chunk
+	// writeErr is the first failure of a disk write.
+	writeErr error
+}
+
+func (s *session) newWriteBuffer(published *meta.Inode, getPage func(context.Context, uint64) (meta.Page, error)) *writeBuffer {
+	return &writeBuffer{
+		session: s, record: published.Clone(), getPage: getPage,
+		chunks: map[uint64]*dirtyChunk{}, dirtyPages: map[uint64]struct{}{},
+	}
+}
+
+func (b *writeBuffer) isFull() bool {
+	return max(len(b.chunks), len(b.staged)) >= maxDirtyChunks || len(b.dirtyPages) >= maxDirtyPages
+}
+
+// estimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
+func (b *writeBuffer) estimateBlocks() uint64 {
+	blocksPerChunk := meta.CountBlocks(meta.ChunkSize)
+	return min(b.record.Blocks+uint64(len(b.chunks))*blocksPerChunk, meta.CountBlocks(int(b.record.Size)))
+}
+
+func (b *writeBuffer) setData(chunk *dirtyChunk, data []byte) {
+	b.session.fs.dirtyBytes.Add(int64(cap(data) - cap(chunk.data)))
+	chunkio.PutBuffer(chunk.data)
+	chunk.data = data
+}
+
+// getChunk returns the dirty chunk at index, with no write in flight. It starts as the published one.
+func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error) {
+	if chunk := b.chunks[index]; chunk != nil {
+		for chunk.flight != nil {
+			b.finishOldestFlight()
+		}
+		return chunk, b.writeErr
+	}
+	page, err := b.getPage(ctx, index/meta.ChunksPerPage)
+	if err != nil {
+		return nil, err
+	}
+	b.chunks[index] = &dirtyChunk{stored: page.GetChunk(index)}
+	b.dirtyPages[index/meta.ChunksPerPage] = struct{}{}
+	return b.chunks[index], nil
+}
+
+// readChunk passes the content of a dirty chunk to use.
+func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data []byte)) error {
+	chunk := b.chunks[index]
+	if chunk.data != nil || chunk.stored.IsHole() {
+		use(chunk.data)
+		return nil
+	}
+	contents, err := b.session.readChunks(ctx, []meta.Chunk{chunk.stored})
+	if err == nil {
+		use(contents.Data[0])
+		contents.Release()
+	}
+	return err
+}
+
+// write has no effect on the file's content if it fails to read a chunk that it partly covers.
+func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) error {
+	first, end := getChunkRange(offset, len(data))
+	endOffset := offset + uint64(len(data))
+	getBounds := func(index uint64) (from, to int) {
+		start := index * meta.ChunkSize
+		return int(max(offset, start) - start), int(min(endOffset-start, meta.ChunkSize))
+	}
+	for index := first; index < end; index++ {
+		chunk, err := b.getChunk(ctx, index)
+		if from, to := getBounds(index); err == nil && chunk.data == nil && !chunk.stored.IsHole() && (from > 0 || to < int(chunk.stored.ValidLength)) {
+			err = b.readChunk(ctx, index, func(old []byte) { b.setData(chunk, append(chunkio.GetBuffer(max(len(old), to))[:0], old...)) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for index := first; index < end; index++ {
+		chunk := b.chunks[index]
+		from, to := getBounds(index)
+		if to > cap(chunk.data) {
+			b.setData(chunk, append(chunkio.GetBuffer(to)[:0], chunk.data...))
+		}
+		if oldLength := len(chunk.data); to > oldLength {
+			chunk.data = chunk.data[:to]
+			clear(chunk.data[oldLength:max(from, oldLength)])
+		}
+		if data = data[copy(chunk.data[from:to], data):]; to == meta.ChunkSize {
+			b.filled = append(b.filled, chunk)
+		}
+	}
+	if b.record.Size = max(b.record.Size, endOffset); len(b.filled) >= chunksPerFlight {
+		b.startFlight(b.filled)
+		b.filled = b.filled[:0]
+	}
+	return b.writeErr
+}
+
+// cutChunk makes the chunk at index read as zeros from validLength on, without any disk I/O.
+func (b *writeBuffer) cutChunk(ctx context.Context, index uint64, validLength uint32) error {
+	chunk, err := b.getChunk(ctx, index)
+	switch {
+	case err != nil:
+		return err
+	case validLength == 0:
+		b.setData(chunk, nil)
+		chunk.stored, chunk.isStaged = meta.Chunk{}, false
+	case chunk.data != nil:
+		chunk.data = chunk.data[:min(len(chunk.data), int(validLength))]
+	default:
+		chunk.stored.ValidLength = min(chunk.stored.ValidLength, validLength)
+	}
+	return nil
+}
+
+// newFlight claims those candidates that are in memory and not yet being written.
+func newFlight(candidates []*dirtyChunk) (*flight, [][]byte) {
+	f := &flight{done: make(chan struct{})}
+	var contents [][]byte
+	for _, chunk := range candidates {
+		if chunk.data != nil && chunk.flight == nil {
+			chunk.flight, f.members, contents = f, append(f.members, chunk), append(contents, chunk.data)
+		}
+	}
+	return f, contents
+}
+
+func (b *writeBuffer) runFlight(f *flight, contents [][]byte) {
+	if len(contents) > 0 {
+		f.chunks, f.err = b.session.writer.Write(b.session.Lifetime, contents)
+	}
+	close(f.done)
+}
+
+func (b *writeBuffer) startFlight(candidates []*dirtyChunk) {
+	for len(b.flights) >= maxFlights || (len(b.flights) > 0 && isClosed(b.flights[0].done)) {
+		b.finishOldestFlight()
+	}
+	f, contents := newFlight(candidates)
+	b.flights = append(b.flights, f)
+	go b.runFlight(f, contents)
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func (b *writeBuffer) finishOldestFlight() {
+	f := b.flights[0]
+	b.flights = b.flights[1:]
+	if <-f.done; b.writeErr == nil {
+		b.writeErr = f.err
+	}
+	b.staged = append(b.staged, f.chunks...)
+	for position, chunk := range f.members {
+		if chunk.flight = nil; f.err == nil {
+			b.setData(chunk, nil)
+			chunk.stored, chunk.isStaged = f.chunks[position], true
+		}
+	}
+}
+
+// writeOut returns once no chunk is in memory.
+func (b *writeBuffer) writeOut() error {
+	ordered := make([]*dirtyChunk, 0, len(b.chunks))
+	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
+		ordered = append(ordered, b.chunks[index])
+	}
+	f, contents := newFlight(ordered)
+	b.flights, b.filled = append(b.flights, f), nil
+	for b.runFlight(f, contents); len(b.flights) > 0; {
+		b.finishOldestFlight()
+	}
+	return b.writeErr
+}
+
+// prepare makes the data durable, then adds the new extent map and its space accounting to
+// operation, and updates record. It returns the changed pages. The caller writes the record.
+func (b *writeBuffer) prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (map[uint64]meta.Page, error) {
+	if err := b.writeOut(); err != nil {
+		return nil, err
+	}
+	pages := make(map[uint64]meta.Page, len(b.dirtyPages))
+	var allocated []meta.Chunk
+	freed := alsoFreed
+	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
+		pageIndex, position := index/meta.ChunksPerPage, int(index%meta.ChunksPerPage)
+		page, isCopied := pages[pageIndex]
+		if !isCopied {
+			published, err := b.getPage(ctx, pageIndex)
+			if err != nil {
+				return nil, err
+			}
+			page = slices.Clone(published)
+		}
+		page = append(page, make(meta.Page, max(position+1-len(page), 0))...)
+		chunk := b.chunks[index]
+		if chunk.isStaged || chunk.stored.IsHole() {
+			allocated, freed = append(allocated, chunk.stored), append(freed, page[position])
+			b.record.Blocks += chunk.stored.CountBlocks() - page[position].CountBlocks()
+		}
+		page[position], pages[pageIndex] = chunk.stored, page
+	}
+	for index, page := range pages {
+		pages[index] = b.storePage(operation, index, page)
+	}
+	b.session.allocator.LogAllocated(operation, allocated)
+	b.session.allocator.LogFreed(operation, freed)
+	return pages, nil
+}
+
+func (b *writeBuffer) storePage(operation *kv.Operation, index uint64, page meta.Page) meta.Page {
+	for len(page) > 0 && page[len(page)-1].IsHole() {
+		page = page[:len(page)-1]
+	}
+	switch key := meta.ClassPage.Key(b.record.Number, index); {
+	case index == 0:
+		b.record.FirstPage = page
+	case len(page) == 0:
+		operation.Delete(key)
+	default:
+		operation.Put(key, page.Encode())
+		b.record.PageLimit = max(b.record.PageLimit, index+1)
+	}
+	return page
+}
+
+// close frees the buffer's memory and settles its space, whether or not it was published.
+func (b *writeBuffer) close() {
+	for len(b.flights) > 0 {
+		b.finishOldestFlight()
+	}
+	for _, chunk := range b.chunks {
+		b.setData(chunk, nil)
+	}
+	b.session.allocator.Settle(b.staged)
+}

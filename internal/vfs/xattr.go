@@ -1,0 +1,96 @@
+package vfs
+
+import (
+	"context"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	capabilityXattr = "security.capability"
+	// maxXattrBytes bounds the names and values of one inode, which are stored in its record.
+	maxXattrBytes = 128 << 10
+)
+
+// ListXattrs returns the extended attributes of an inode. The caller must not change them.
+func (fs *FileSystem) ListXattrs(ctx context.Context, number uint64) ([]meta.Xattr, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	defer fs.table.release(n)
+	record, err := s.getRecord(ctx, n)
+	if err != nil {
+		return nil, err
+	}
+	return record.Xattrs, nil
+}
+
+// XattrChange sets an extended attribute.
+type XattrChange struct {
+	meta.Xattr
+	// Flags is 0, unix.XATTR_CREATE or unix.XATTR_REPLACE.
+	Flags uint32
+	// ClearsSetgid is set when the caller of an access ACL change is not in the file's group.
+	ClearsSetgid bool
+}
+
+// SetXattr sets an extended attribute. Setting an access ACL also sets the permission bits.
+func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrChange) error {
+	namespace, _, _ := strings.Cut(change.Name, ".")
+	isACL := change.Name == accessACLXattr || change.Name == defaultACLXattr
+	if !isACL && namespace != "user" && namespace != "trusted" && namespace != "security" {
+		return syscall.EOPNOTSUPP
+	}
+	return fs.changeRecord(ctx, number, func(record *meta.Inode) error {
+		if _, exists := record.GetXattr(change.Name); exists && change.Flags&unix.XATTR_CREATE != 0 {
+			return syscall.EEXIST
+		} else if !exists && change.Flags&unix.XATTR_REPLACE != 0 {
+			return syscall.ENODATA
+		}
+		if record.SetXattr(change.Name, change.Value); change.Name == accessACLXattr {
+			if copyACLToMode(record); change.ClearsSetgid {
+				record.Mode &^= syscall.S_ISGID
+			}
+		}
+		byteCount := 0
+		for _, xattr := range record.Xattrs {
+			byteCount += len(xattr.Name) + len(xattr.Value)
+		}
+		if byteCount > maxXattrBytes {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// RemoveXattr removes an extended attribute.
+func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string) error {
+	return fs.changeRecord(ctx, number, func(record *meta.Inode) error {
+		if _, exists := record.GetXattr(name); !exists && name != accessACLXattr && name != defaultACLXattr {
+			return syscall.ENODATA
+		}
+		record.RemoveXattr(name)
+		return nil
+	})
+}
+
+func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, change func(*meta.Inode) error) error {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return err
+	}
+	defer fs.table.release(n)
+	return s.transact(ctx, func(t *transaction) error {
+		records, err := t.edit(n)
+		if err != nil {
+			return err
+		}
+		records[0].ChangeTime = t.now
+		return change(records[0])
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/localcluster"
 )
 
@@ -35,6 +36,10 @@ type volumeTarget struct {
 	TLS       *tls.Config // nil without TLS
 	Disk      string      // may be empty unless it came from resolveWithDisk
 	Mounts    []string    // only with --dir
+}
+
+func (t volumeTarget) getStoreConfig() kv.Config {
+	return kv.Config{Endpoints: t.Endpoints, Volume: t.Volume, TLS: t.TLS}
 }
 
 // addVolumeFlags adds --dir, --endpoints, --volume, --disk and the TLS flags.

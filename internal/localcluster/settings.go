@@ -9,7 +9,7 @@ import (
 const (
 	StoreEtcd    = "etcd"
 	StoreBuiltin = "builtin"
-	DefaultStore = StoreEtcd
+	DefaultStore = StoreBuiltin
 )
 
 const maxNodeCount = 1024

@@ -152,7 +152,7 @@ func writeInodeTable(table io.Writer, all intervals, rowLimit int) {
 	for _, inode := range slices.Sorted(maps.Keys(counts)) {
 		rows = append(rows, row{float64(counts[inode]), fmt.Sprintf("%d\t%d\t%d", inode, counts[inode], nodeCounts[inode])})
 	}
-	fmt.Fprintln(table, "\nINODE\tRECENT USES\tNODES")
+	fmt.Fprintln(table, "\nINODE\tREQUESTS\tNODES")
 	writeBusiestRows(table, rows, rowLimit)
 }
 

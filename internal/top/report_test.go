@@ -60,6 +60,6 @@ func TestReportSumsTheIncreaseOfRunningNodes(t *testing.T) {
 		"total (2)|100|1.9ms|2.0 MiB|0 B|0|-|0|8|0 B",
 		"a|50|1.9ms|1.0 MiB|0 B|0|-|0|4|0 B",
 		"", "OPERATION|REQUESTS/S|P50|P99", "lookup|100|560µs|1.9ms",
-		"", "INODE|RECENT USES|NODES", "9|10|2", "",
+		"", "INODE|REQUESTS|NODES", "9|10|2", "",
 	}, lines[3:])
 }

@@ -18,7 +18,7 @@ import (
 // HotInodesPath is the route on which a node serves a JSON array of HotInode.
 const HotInodesPath = "/hot-inodes"
 
-// HotInode is a node's recent use of one inode.
+// HotInode counts a node's requests for one inode since it entered the node's memory.
 type HotInode struct {
 	Inode uint64 `json:"inode"`
 	Count uint64 `json:"count"`

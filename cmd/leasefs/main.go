@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime/debug"
 	"syscall"
 
@@ -28,10 +29,21 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// After the first signal, a second one terminates the process at once.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := run(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "leasefs:", err)
 		os.Exit(1)
 	}
+}
+
+func run(ctx context.Context) error {
+	if filepath.Base(os.Args[0]) == mountHelperName {
+		arguments, err := translateMountHelperArguments(os.Args[1:])
+		if err != nil {
+			return err
+		}
+		os.Args = append([]string{"leasefs"}, arguments...)
+	}
+	return newRootCommand().ExecuteContext(ctx)
 }
 
 func newRootCommand() *cobra.Command {

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync/atomic"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/spf13/cobra"
+
+	"github.com/leasefs/leasefs/internal/monitoring"
+	"github.com/leasefs/leasefs/internal/mountpoint"
+	"github.com/leasefs/leasefs/internal/node"
+	"github.com/leasefs/leasefs/internal/top"
+)
+
+func init() { registerCommand(newMountCommand) }
+
+func newMountCommand() *cobra.Command {
+	var config node.Config
+	var nodeName, logFile string
+	var allowOther, detach bool
+	command := &cobra.Command{
+		Use:   "mount MOUNTPOINT",
+		Short: "Join a volume as a node and serve it at a mount point",
+		Long:  "Join a volume as a node and serve it at a mount point, until SIGINT, SIGTERM or an unmount.",
+		Args:  cobra.ExactArgs(1),
+	}
+	volume := addVolumeFlags(command)
+	fenceOptions := addFenceFlags(command)
+	monitoringConfig := addMonitoringFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&nodeName, "node-name", "", "`name` of this node in the status and for the fence agent (default: the host name)")
+	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included")
+	flags.StringSliceVarP(&config.MountOptions, "options", "o", nil, "mount `options`, such as ro, noexec, suid or dev (default: nosuid,nodev)")
+	flags.BoolVar(&allowOther, "allow-other", os.Geteuid() == 0, "let all users access the mount, subject to file permissions; on by default for root")
+	flags.BoolVar(&detach, detachFlagName, false, "return when the mount serves, and leave the node running")
+	flags.StringVar(&logFile, "log-file", "/var/log/leasefs.log", "`file` that receives the log with --detach")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		target, err := volume.resolveWithDisk()
+		if err != nil {
+			return err
+		}
+		if detach {
+			return runDetached(command, logFile)
+		}
+		if nodeName == "" {
+			if nodeName, err = os.Hostname(); err != nil {
+				return fmt.Errorf("get the default of --node-name: %w", err)
+			}
+		}
+		if config.Fence, err = fenceOptions.buildConfig(nodeName); err != nil {
+			return err
+		}
+		if config.MountPoint, err = mountpoint.Prepare(arguments[0]); err != nil {
+			return err
+		}
+		if allowOther {
+			config.MountOptions = append(config.MountOptions, "allow_other")
+		}
+		config.Store, config.Disk = target.getStoreConfig(), target.Disk
+		return runNode(command.Context(), config, *monitoringConfig)
+	}
+	return command
+}
+
+func runNode(ctx context.Context, config node.Config, monitoringConfig monitoring.Config) error {
+	var servingNode atomic.Pointer[node.Node]
+	monitoringConfig.Handlers = map[string]http.Handler{"GET " + top.HotInodesPath: http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		// File names are left out, because the endpoint has no authentication.
+		hotInodes := []top.HotInode{}
+		if current := servingNode.Load(); current != nil {
+			for _, hot := range current.ListHotInodes() {
+				hotInodes = append(hotInodes, top.HotInode{Inode: hot.Inode, Count: hot.RequestCount})
+			}
+		}
+		response.Header().Set("Content-Type", "application/json")
+		_ = writeJSON(response, hotInodes) // It fails only if the client has disconnected.
+	})}
+	stopMonitoring, err := monitoring.Start(monitoringConfig, func() error {
+		if current := servingNode.Load(); current != nil {
+			return current.CheckHealth()
+		}
+		return errors.New("not mounted yet")
+	})
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+	config.Ready = func(current *node.Node) {
+		servingNode.Store(current)
+		if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
+			slog.Warn("cannot report readiness to NOTIFY_SOCKET", "error", err)
+		}
+	}
+	return node.Run(ctx, config)
+}

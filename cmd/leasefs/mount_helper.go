@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// mountHelperName is the name of the link to this program that mount(8) runs for the type leasefs.
+const mountHelperName = "mount.leasefs"
+
+// userspaceMountOptions are interpreted by mount(8) or systemd, as are all that start with "x-".
+var userspaceMountOptions = []string{"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "comment"}
+
+// translateMountHelperArguments converts "DISK MOUNTPOINT [-snv] [-o OPTIONS]" to the arguments of the mount
+// command. An option KEY=VALUE becomes the flag --KEY=VALUE, and one without a value goes to the kernel.
+func translateMountHelperArguments(arguments []string) ([]string, error) {
+	flags := pflag.NewFlagSet(mountHelperName, pflag.ContinueOnError)
+	options := flags.StringArrayP("options", "o", nil, "comma-separated options")
+	flags.BoolP("sloppy", "s", false, "ignored")
+	flags.BoolP("no-mtab", "n", false, "ignored")
+	flags.BoolP("verbose", "v", false, "ignored")
+	if err := flags.Parse(arguments); err != nil {
+		return nil, err
+	}
+	if flags.NArg() != 2 {
+		return nil, fmt.Errorf("usage: %s DISK MOUNTPOINT [-o OPTION,...]", mountHelperName)
+	}
+	translated := []string{"mount", "--detach", "--disk=" + flags.Arg(0)}
+	for option := range strings.SplitSeq(strings.Join(*options, ","), ",") {
+		key, value, hasValue := strings.Cut(option, "=")
+		switch {
+		case option == "" || slices.Contains(userspaceMountOptions, key) || strings.HasPrefix(key, "x-"):
+		case option == "remount":
+			return nil, errors.New("the option remount is not supported: unmount, then mount again")
+		case hasValue:
+			translated = append(translated, "--"+strings.ReplaceAll(key, "_", "-")+"="+value)
+		default:
+			translated = append(translated, "--options="+option)
+		}
+	}
+	return append(translated, "--", flags.Arg(1)), nil
+}

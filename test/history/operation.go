@@ -145,14 +145,14 @@ func (o Operation) String() string {
 	if o.Runs != nil {
 		fmt.Fprintf(&line, " runs=%s", FormatRuns(o.Runs))
 	}
-	if o.Action == List {
-		fmt.Fprintf(&line, " entries=%#v", o.Entries[:min(len(o.Entries), 8)])
+	for _, entry := range o.Entries[:min(len(o.Entries), 8)] {
+		fmt.Fprintf(&line, " entry=%q:%d", entry.Name, entry.Inode)
 	}
 	appendField(&line, " opened_at=%.6f", time.Duration(o.OpenedAt).Seconds())
 	appendField(&line, " audit=%t", o.IsAudit)
 	appendField(&line, " answer=%s", o.Answer)
 	appendField(&line, " error=%q", o.Error)
-	return strings.ReplaceAll(line.String(), "history.Entry", "")
+	return line.String()
 }
 
 func appendField[T comparable](line *strings.Builder, format string, value T) {

@@ -59,7 +59,9 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 func CheckHistory(operations []operation, options Options) []Violation {
 	objects := map[string][]operation{}
 	for _, o := range operations {
-		if objectCheckers[o.Workload] != nil && o.Object != "" {
+		// Callers repeat an interrupted call, so a change of names must not have taken effect.
+		isVoid := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree)
+		if objectCheckers[o.Workload] != nil && o.Object != "" && !isVoid {
 			objects[o.Object] = append(objects[o.Object], o)
 		}
 	}

@@ -240,6 +240,7 @@ func TestCheckErrors(t *testing.T) {
 		"fault of another node":  {[]operation{fault, withNode(failure, 1)}, "no such fault"},
 		"ENOSPC with free space": {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
 		"ESTALE":                 {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
+		"EINTR without a wait":   {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
 		"call never returns":     {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
 		"audit":                  {[]operation{fault, withAudit(failure)}, "audit"},
 	})
@@ -252,6 +253,14 @@ func TestCheckQuorum(t *testing.T) {
 	legal := []operation{outage, cachedRead, withFailure(newRead(8)), withLateReturn(newRead(8)), withNode(newRead(8), 0)}
 	require.Empty(t, checkQuorum(assignTimes(legal)))
 	require.Len(t, checkQuorum(assignTimes([]operation{outage, newRead(8)})), 1)
+}
+
+func TestInterruptedCallMustHaveNoEffect(t *testing.T) {
+	mkdir := operation{Workload: history.Names, Object: "names-0", Action: history.Mkdir, Name: "p/a"}
+	interruptedMkdir := mkdir
+	interruptedMkdir.Error = interrupted
+	violations := CheckHistory(assignTimes([]operation{interruptedMkdir, withAnswer(mkdir, "EEXIST")}), Options{})
+	require.Contains(t, violations[len(violations)-1].Message, illegal)
 }
 
 func TestEmptyHistoryIsRejected(t *testing.T) {

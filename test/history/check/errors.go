@@ -16,6 +16,13 @@ const FullVolume history.Action = "full_volume"
 // can expire that late, and the node then has to be fenced and to join again.
 const recoveryTimeout = 15 * time.Second
 
+// A signal may interrupt a lock request, and any call that has been blocked for interruptDelay. The
+// Go runtime sends signals to the recorder.
+const (
+	interrupted    = "EINTR"
+	interruptDelay = time.Second
+)
+
 // faultErrors are the errors that a fault may cause. The kernel returns ENOTCONN and ECONNABORTED
 // when the daemon is dead.
 var faultErrors = []string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}
@@ -47,6 +54,8 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 	switch {
 	case failure.IsAudit:
 		return "in the audit"
+	case failure.Error == interrupted && (failure.Workload == history.Locks || failure.Return-failure.Call > int64(interruptDelay)):
+		return ""
 	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || slices.Contains(faultErrors, failure.Error)):
 		return ""
 	case !slices.Contains(faultErrors, failure.Error):

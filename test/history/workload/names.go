@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -69,7 +70,9 @@ func (c *client) openName(request operation, target string) {
 			return acceptAnswer(result, err, unix.ENOENT, unix.EEXIST, unix.EISDIR)
 		}
 		var stat unix.Stat_t
-		err = unix.Fstat(fd, &stat)
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); { // EINTR would say that the open had no effect.
+			err = unix.Fstat(fd, &stat)
+		}
 		storeStat(result, &stat)
 		return err
 	})

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+func init() {
+	registerCommand(newFsckCommand)
+	registerCommand(newScrubCommand)
+}
+
+func newFsckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check the consistency of a volume, which may be mounted",
+		Long: "Check the consistency of a volume, which may be mounted and in use.\n\n" +
+			"It checks entries against inodes, link counts, reachability, extent maps, and overlapping and leaked\n" +
+			"space. The exit status is 1 if there is any violation.",
+		Args: cobra.NoArgs,
+	}
+	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
+	var progress phaseProgress
+	options := fsck.Options{Progress: progress.add}
+	command.Flags().BoolVar(&options.Checksums, "checksums", false, "also read all file data and verify its checksums")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {
+			report, err := fsck.Check(command.Context(), client, device, options)
+			if progress.finish(); err != nil {
+				return err
+			}
+			return errors.Join(printResult(command, *isJSON, report, printFsckReport), report.Err())
+		})
+	}
+	return command
+}
+
+func printFindings(output io.Writer, findings fsck.Findings) {
+	for _, violation := range findings.Violations {
+		fmt.Fprintln(output, violation)
+	}
+	if findings.IsTruncated {
+		fmt.Fprintln(output, "Further violations are not listed.")
+	}
+}
+
+func describePendingWork(work fsck.PendingWork) string {
+	return fmt.Sprintf("%d orphans, %d unmerged frees, %d unmerged allocations", work.PendingOrphans, work.UnmergedFrees, work.UnmergedAllocations)
+}
+
+func printFsckReport(output io.Writer, report fsck.Report) error {
+	printFindings(output, report.Findings)
+	if report.UndecidedBlocks > 0 {
+		fmt.Fprintf(output, "%d blocks were not checked for leaks, because their areas kept changing.\n", report.UndecidedBlocks)
+	}
+	_, err := fmt.Fprintf(output, "%d files, %d directories, %s referenced, %s verified\nPending: %s\n%d violations\n",
+		report.FileCount, report.DirectoryCount, humanize.IBytes(report.ReferencedBlocks*disk.BlockSize),
+		humanize.IBytes(report.VerifiedBytes), describePendingWork(report.PendingWork), len(report.Violations))
+	return err
+}
+
+func newScrubCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scrub",
+		Short: "Verify all file data at a limited rate, and name each damaged file",
+		Args:  cobra.NoArgs,
+	}
+	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
+	var progress phaseProgress
+	options := fsck.ScrubOptions{Progress: progress.add}
+	addSizeFlag(command.Flags(), &options.BytesPerSecond, "read-rate", 100<<20, "bytes to read from the disk each second; 0 means no limit")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {
+			report, err := fsck.Scrub(command.Context(), client, device, options)
+			if progress.finish(); err != nil {
+				return err
+			}
+			return errors.Join(printResult(command, *isJSON, report, printScrubReport), report.Err())
+		})
+	}
+	return command
+}
+
+func printScrubReport(output io.Writer, report fsck.ScrubReport) error {
+	printFindings(output, report.Findings)
+	_, err := fmt.Fprintf(output, "%s verified, %d violations\n", humanize.IBytes(report.VerifiedBytes), len(report.Violations))
+	return err
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/leasefs/leasefs/internal/admin"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show replicas, members, fences, space and file counts",
+		Long: "Show replicas, members, fences, space and file counts.\n\n" +
+			"Without a quorum it shows only the replicas, and the exit status is 1.",
+		Args: cobra.NoArgs,
+	}
+	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
+	countsFiles := command.Flags().Bool("count-files", true, "count files and directories, which scans the key of every inode")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		target, err := volume.resolve()
+		if err != nil {
+			return err
+		}
+		status, err := admin.ReadStatus(command.Context(), buildStoreConfig(target), *countsFiles)
+		return errors.Join(printResult(command, *isJSON, status, printStatus), err)
+	}
+	return command
+}
+
+func newColumnWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+func quoteIfSet(text string) string {
+	if text == "" {
+		return "-"
+	}
+	return strconv.Quote(text)
+}
+
+func printStatus(output io.Writer, status admin.Status) error {
+	table := newColumnWriter(output)
+	fmt.Fprintln(table, "REPLICA\tSTATE\tTERM\tAPPLIED\tSIZE\tERROR")
+	for _, replica := range status.Replicas {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", replica.Endpoint, replica.State, replica.RaftTerm, replica.AppliedIndex,
+			humanize.IBytes(uint64(replica.DatabaseBytes)), quoteIfSet(replica.Error))
+	}
+	if volume := status.Volume; volume != nil {
+		fmt.Fprintln(table, "\nNODE\tINCARNATION\tSTATE\tLEASE\tFENCE ERROR")
+		for _, member := range volume.Members {
+			fmt.Fprintf(table, "%q\t%d\t%s\t%x\t%s\n", member.NodeName, member.Incarnation, member.State, member.Lease, quoteIfSet(member.FenceError))
+		}
+		fmt.Fprintf(table, "\nVolume:\t%s, format version %d\n", volume.UUID, volume.FormatVersion)
+		fmt.Fprintf(table, "Space:\t%s used of %s\n", humanize.IBytes(volume.UsedBytes), humanize.IBytes(volume.TotalBytes))
+		if volume.FileCount != nil {
+			fmt.Fprintf(table, "Inodes:\t%d files, %d directories\n", *volume.FileCount, *volume.DirectoryCount)
+		}
+		fmt.Fprintf(table, "Pending:\t%s\n", describePendingWork(volume.PendingWork))
+	}
+	return table.Flush()
+}

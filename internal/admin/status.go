@@ -1,0 +1,184 @@
+// Package admin implements the administrator's commands on a volume: status, inspection of one file,
+// growth, and the backup, restore and migration of its metadata. None of them joins the volume.
+package admin
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	replicaTimeout = 2 * time.Second
+	quorumTimeout  = 5 * time.Second
+)
+
+// Replica is the state of one endpoint of the key store.
+type Replica struct {
+	Endpoint string `json:"endpoint"`
+	// State is leader, follower, learner, no-leader or unreachable.
+	State         string `json:"state"`
+	Version       string `json:"version,omitempty"`
+	RaftTerm      uint64 `json:"raft_term"`
+	AppliedIndex  uint64 `json:"applied_index"`
+	DatabaseBytes int64  `json:"database_bytes"`
+	Error         string `json:"error,omitempty"`
+}
+
+// Member is the state of one incarnation that has not departed.
+type Member struct {
+	NodeName    string `json:"node_name"`
+	Incarnation uint64 `json:"incarnation"`
+	// State is alive; fencing, if the lease has ended; or fence-failed.
+	State      string `json:"state"`
+	Lease      int64  `json:"lease"`
+	FenceError string `json:"fence_error,omitempty"`
+}
+
+// VolumeStatus is the part of Status that needs a quorum.
+type VolumeStatus struct {
+	UUID          uuid.UUID `json:"uuid"`
+	FormatVersion uint32    `json:"format_version"`
+	TotalBytes    uint64    `json:"total_bytes"`
+	UsedBytes     uint64    `json:"used_bytes"`
+	// FileCount counts the inodes that are not directories, including orphans. Both counts are nil
+	// if they were not requested.
+	FileCount      *int64 `json:"file_count,omitempty"`
+	DirectoryCount *int64 `json:"directory_count,omitempty"`
+	fsck.PendingWork
+	Members []Member `json:"members"`
+}
+
+// Status is the state of a volume and its store.
+type Status struct {
+	Replicas []Replica `json:"replicas"`
+	// Volume is nil if it could not be read.
+	Volume *VolumeStatus `json:"volume"`
+}
+
+// ReadStatus returns the replicas even with an error, such as the lack of a quorum. countsFiles
+// scans the keys of all inodes.
+func ReadStatus(ctx context.Context, config kv.Config, countsFiles bool) (Status, error) {
+	status := Status{Replicas: make([]Replica, len(config.Endpoints))}
+	var probes sync.WaitGroup
+	for index, endpoint := range config.Endpoints {
+		probes.Go(func() { status.Replicas[index] = probeReplica(ctx, config, endpoint) })
+	}
+	quorumContext, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errors.New("the key store has no quorum or is unreachable"))
+	defer cancel()
+	client, err := kv.Connect(quorumContext, config)
+	if err == nil {
+		defer client.Close()
+		status.Volume, err = readVolumeStatus(quorumContext, client)
+	}
+	if err != nil {
+		err = errors.Join(context.Cause(quorumContext), err)
+	} else if countsFiles {
+		err = status.Volume.countFiles(ctx, client)
+	}
+	probes.Wait()
+	return status, err
+}
+
+func probeReplica(ctx context.Context, config kv.Config, endpoint string) Replica {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	var response *pb.StatusResponse
+	connection, err := kv.DialEndpoint(config, endpoint)
+	if err == nil {
+		defer connection.Close()
+		response, err = pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{})
+	}
+	replica := Replica{
+		Endpoint: endpoint, State: "follower", Version: response.GetVersion(), RaftTerm: response.GetRaftTerm(),
+		AppliedIndex: response.GetRaftAppliedIndex(), DatabaseBytes: response.GetDbSize(), Error: strings.Join(response.GetErrors(), "; "),
+	}
+	switch {
+	case err != nil:
+		replica.State, replica.Error = "unreachable", err.Error()
+	case response.GetLeader() == 0:
+		replica.State = "no-leader"
+	case response.GetLeader() == response.GetHeader().GetMemberId():
+		replica.State = "leader"
+	case response.GetIsLearner():
+		replica.State = "learner"
+	}
+	return replica
+}
+
+func readVolume(ctx context.Context, client *kv.Client) (volume meta.Volume, revision int64, err error) {
+	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
+	if err == nil {
+		volume, err = meta.DecodeVolume(pair)
+	}
+	return volume, pair.ModRevision, err
+}
+
+func readVolumeStatus(ctx context.Context, client *kv.Client) (*VolumeStatus, error) {
+	volume, _, err := readVolume(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	usage, err := alloc.ReadUsage(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	status := &VolumeStatus{
+		UUID: volume.UUID, FormatVersion: volume.FormatVersion, Members: []Member{},
+		TotalBytes: usage.TotalBlocks * disk.BlockSize, UsedBytes: usage.UsedBlocks * disk.BlockSize,
+	}
+	if status.PendingWork, err = fsck.CountPendingWork(ctx, client); err != nil {
+		return nil, err
+	}
+	members, err := membership.ListMembers(ctx, client)
+	for _, member := range members {
+		status.Members = append(status.Members, describeMember(member))
+	}
+	return status, err
+}
+
+func describeMember(member membership.Member) Member {
+	state := "fencing"
+	if member.IsAlive {
+		state = "alive"
+	} else if member.FenceError != "" {
+		state = "fence-failed"
+	}
+	return Member{member.NodeName, member.Incarnation, state, member.Lease, member.FenceError}
+}
+
+func (s *VolumeStatus) countFiles(ctx context.Context, client *kv.Client) error {
+	directoryCount, err := countKeys(ctx, client, meta.ClassDirectoryTime)
+	if err != nil {
+		return err
+	}
+	inodeCount, err := countKeys(ctx, client, meta.ClassInode)
+	if err == nil {
+		s.DirectoryCount, s.FileCount = &directoryCount, new(max(inodeCount-directoryCount, 0))
+	}
+	return err
+}
+
+// countKeys scans, because one count of a whole class can outlast the timeout of a request.
+func countKeys(ctx context.Context, client *kv.Client, class meta.Class) (int64, error) {
+	var keyCount atomic.Int64
+	err := records.Scan(ctx, client, kv.Query{Span: kv.Prefix(class.Key()), KeysOnly: true}, func(pairs []kv.Pair) error {
+		keyCount.Add(int64(len(pairs)))
+		return nil
+	})
+	return keyCount.Load(), err
+}

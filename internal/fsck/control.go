@@ -1,0 +1,79 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// PendingWork counts what the members of a volume have yet to do. None of it is a violation.
+type PendingWork struct {
+	// PendingOrphans counts unlinked or truncated files whose space is not yet freed.
+	PendingOrphans int64 `json:"pending_orphans"`
+	// UnmergedFrees and UnmergedAllocations count log records that are not yet in the bitmaps.
+	UnmergedFrees       int64 `json:"unmerged_frees"`
+	UnmergedAllocations int64 `json:"unmerged_allocations"`
+}
+
+// CountPendingWork returns the PendingWork at one revision.
+func CountPendingWork(ctx context.Context, client *kv.Client) (PendingWork, error) {
+	countKeys := func(class meta.Class) kv.Query { return kv.Query{Span: kv.Prefix(class.Key()), CountOnly: true} }
+	snapshot, err := client.ReadAlone(ctx, countKeys(meta.ClassOrphan), countKeys(meta.ClassFreeLog), countKeys(meta.ClassAllocationLog))
+	if err != nil {
+		return PendingWork{}, err
+	}
+	return PendingWork{snapshot.Results[0].Count, snapshot.Results[1].Count, snapshot.Results[2].Count}, nil
+}
+
+func getDecodeError[Record any](decode func(kv.Pair) (Record, error)) func(kv.Pair) error {
+	return func(pair kv.Pair) error {
+		_, err := decode(pair)
+		return err
+	}
+}
+
+func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.Value) }
+
+// controlDecoders has the classes whose values no other part of the check decodes.
+var controlDecoders = map[meta.Class]func(kv.Pair) error{
+	meta.ClassIncarnation:  getDecodeError(decodeNumber),
+	meta.ClassMember:       getDecodeError(meta.DecodeMember),
+	meta.ClassHorizon:      getDecodeError(decodeNumber),
+	meta.ClassAreaOwner:    getDecodeError(meta.DecodeAreaOwner),
+	meta.ClassAdvisory:     getDecodeError(meta.DecodeAdvisoryLocks),
+	meta.ClassAdvisoryWait: getDecodeError(meta.DecodeAdvisoryLocks),
+	meta.ClassOrphan:       getDecodeError(decodeNumber),
+	meta.ClassFolder:       getDecodeError(decodeNumber),
+}
+
+// checkControlKeys checks the records of members and their locks.
+func (c *checker) checkControlKeys(ctx context.Context) error {
+	for class, decode := range controlDecoders {
+		err := records.ScanEach(ctx, c.client, kv.List(class.Key()), func(pair kv.Pair) error {
+			if err := decode(pair); err != nil {
+				c.findings.add(KindCorruptRecord, pair.Key, 0, fmt.Sprintf("key %q: %v", pair.Key, err))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	snapshot, err := c.client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassHorizon.Key()))
+	if err != nil {
+		return err
+	}
+	isMember := map[uint64]bool{}
+	for _, pair := range snapshot.Results[0].Pairs {
+		isMember[meta.GetKeyNumber(pair.Key, 0)] = true
+	}
+	for _, pair := range snapshot.Results[1].Pairs {
+		if id := meta.GetKeyNumber(pair.Key, 0); !isMember[id] {
+			c.findings.add(KindStrayKey, pair.Key, 0, fmt.Sprintf("incarnation %d has departed, but its read horizon still holds back all frees", id))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+var fileTypes = []uint32{
+	syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK,
+}
+
+// fileChecker checks each inode against the other keys that carry its number. It is safe for
+// concurrent use.
+type fileChecker struct {
+	*checker
+	mutex sync.Mutex
+	// isRead has the inodes whose keys were read together. Small files need no such read.
+	isRead map[uint64]bool
+}
+
+func newFileChecker(c *checker) *fileChecker {
+	return &fileChecker{checker: c, isRead: map[uint64]bool{}}
+}
+
+// checkInodes takes the last incarnation id that was issued at revision.
+func (f *fileChecker) checkInodes(ctx context.Context, inodes []*meta.Inode, revision int64, lastIncarnation uint64) error {
+	for _, inode := range inodes {
+		if inode.IsDirectory() {
+			f.directoryCount.Add(1)
+		} else if inode.Links > 0 {
+			f.fileCount.Add(1)
+		}
+		if creator := inode.Number >> meta.InodeSequenceBits; creator > lastIncarnation && inode.Revision <= revision {
+			f.findings.add(KindIncarnationCounter, meta.ClassIncarnation.Key(), 0,
+				fmt.Sprintf("the last issued incarnation is %d, but incarnation %d created inode %d", lastIncarnation, creator, inode.Number))
+		}
+		if problem := describeInvalidFields(inode); problem != "" {
+			f.addForInode(KindInvalidInode, inode, problem)
+		}
+		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.PageLimit > 1 {
+			if err := f.checkFile(ctx, inode.Number); err != nil {
+				return err
+			}
+		} else {
+			f.checkBlockCount(inode, f.checkPage(inode, 0, inode.FirstPage))
+		}
+	}
+	return nil
+}
+
+func (c *checker) addForInode(kind Kind, inode *meta.Inode, message string) {
+	c.findings.addForKey(kind, meta.ClassInode.Key(inode.Number), message)
+}
+
+func describeInvalidFields(inode *meta.Inode) string {
+	isRoot := inode.Number == meta.RootInode
+	switch {
+	case !slices.Contains(fileTypes, inode.GetType()) && (!inode.IsReclaimed() || inode.Links > 0):
+		return fmt.Sprintf("mode %#o has no valid file type", inode.Mode)
+	case isRoot && (!inode.IsDirectory() || inode.Name != ""):
+		return fmt.Sprintf("the root has mode %#o and name %q, expected a directory without a name", inode.Mode, inode.Name)
+	case !isRoot && inode.IsDirectory() && inode.Name == "":
+		return "the directory records no parent and name"
+	case (inode.Name == "") != (inode.Parent == 0):
+		return fmt.Sprintf("only one of parent %d and name %q is set", inode.Parent, inode.Name)
+	case inode.GetType() != syscall.S_IFREG && !inode.IsReclaimed() && (len(inode.FirstPage) > 0 || inode.PageLimit > 1 || inode.SharedAppend):
+		return fmt.Sprintf("mode %#o is not a regular file, but the inode has an extent map", inode.Mode)
+	case inode.GetType() == syscall.S_IFLNK && inode.Size != uint64(len(inode.Target)):
+		return fmt.Sprintf("the symbolic link has size %d, but its target has %d bytes", inode.Size, len(inode.Target))
+	}
+	return ""
+}
+
+// checkOwners checks the inodes that the first number of each key names.
+func (f *fileChecker) checkOwners(ctx context.Context, pairs []kv.Pair) error {
+	for _, pair := range pairs {
+		if err := f.checkFile(ctx, meta.GetKeyNumber(pair.Key, 0)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fileChecker) checkFile(ctx context.Context, number uint64) error {
+	f.mutex.Lock()
+	wasRead := f.isRead[number]
+	f.isRead[number] = true
+	f.mutex.Unlock()
+	if wasRead {
+		return nil
+	}
+	file, err := records.ReadFile(ctx, f.client, number)
+	if err != nil {
+		return err
+	}
+	inode, err := meta.DecodeInode(file.Inode)
+	switch {
+	case err != nil:
+		return nil // The scan of inodes reports it.
+	case inode == nil:
+		err = f.reportStrayKeys(ctx, file)
+	default:
+		f.checkMarkers(inode, file)
+		err = f.checkPages(ctx, inode, file)
+	}
+	if errors.Is(err, records.ErrChanged) {
+		return nil
+	}
+	return err
+}
+
+func (f *fileChecker) reportStrayKeys(ctx context.Context, file *records.File) error {
+	report := func(pair kv.Pair) error {
+		if pair.Exists() {
+			f.findings.addForKey(KindStrayKey, pair.Key, fmt.Sprintf("the inode does not exist, but key %q does", pair.Key))
+		}
+		return nil
+	}
+	for _, pair := range append(file.Appends, file.DirectoryTime, file.Orphan, file.AppendGate, file.Folder) {
+		_ = report(pair)
+	}
+	return file.VisitPages(ctx, report)
+}
+
+func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
+	timeKey := meta.ClassDirectoryTime.Key(inode.Number)
+	switch _, err := meta.DecodeDirectoryTime(file.DirectoryTime); {
+	case !inode.IsDirectory() && file.DirectoryTime.Exists():
+		f.findings.addForKey(KindStrayKey, timeKey, "the inode is not a directory, but has directory times")
+	case inode.IsDirectory() && !file.DirectoryTime.Exists():
+		f.findings.addForKey(KindDirectoryTime, timeKey, "the directory has no record of its times")
+	case inode.IsDirectory() && err != nil:
+		f.findings.addForKey(KindDirectoryTime, timeKey, err.Error())
+	}
+	if (inode.Links == 0 || inode.HasExcessPages()) && !file.Orphan.Exists() {
+		f.findings.addForKey(KindMissingOrphanKey, meta.ClassOrphan.Key(inode.Number),
+			fmt.Sprintf("with %d links, size %d and page limit %d the inode has space to reclaim, but no orphan key", inode.Links, inode.Size, inode.PageLimit))
+	}
+	hasAppendKeys := len(file.Appends) > 0 || file.AppendGate.Exists() || file.Folder.Exists()
+	if inode.SharedAppend && !file.Folder.Exists() {
+		f.addForInode(KindAppendState, inode, "the file is in shared append mode, but no incarnation is assigned to fold it")
+	} else if !inode.SharedAppend && hasAppendKeys {
+		f.addForInode(KindAppendState, inode, fmt.Sprintf("the file is not in shared append mode, but has %d append records (gate: %t, folder: %t)",
+			len(file.Appends), file.AppendGate.Exists(), file.Folder.Exists()))
+	}
+}
+
+func (f *fileChecker) checkPages(ctx context.Context, inode *meta.Inode, file *records.File) error {
+	blockCount := f.checkPage(inode, 0, inode.FirstPage)
+	err := file.VisitPages(ctx, func(pair kv.Pair) error {
+		index := meta.GetKeyNumber(pair.Key, 1)
+		if index == 0 || index >= inode.PageLimit {
+			f.addForInode(KindExtentMap, inode, fmt.Sprintf("page %d is stored, but the page limit is %d", index, inode.PageLimit))
+		}
+		page, _ := meta.DecodePage(pair) // The scan of pages reports an error.
+		blockCount += f.checkPage(inode, index, page)
+		return nil
+	})
+	if err == nil {
+		f.checkBlockCount(inode, blockCount)
+	}
+	return err
+}
+
+// checkPage returns the number of blocks in the page.
+func (f *fileChecker) checkPage(inode *meta.Inode, index uint64, page meta.Page) (blockCount uint64) {
+	isReadable := !inode.IsReclaimed() && index < inode.GetFirstExcessPage()
+	for position, chunk := range page {
+		blockCount += chunk.CountBlocks()
+		if end := getChunkEnd(index, position, chunk); isReadable && end > inode.Size {
+			f.addForInode(KindExtentMap, inode, fmt.Sprintf("a chunk has valid data up to offset %d, but the size is %d", end, inode.Size))
+		}
+	}
+	return blockCount
+}
+
+// getChunkEnd returns the file offset at which the valid data of a chunk ends, or 0 if it has none.
+func getChunkEnd(pageIndex uint64, position int, chunk meta.Chunk) uint64 {
+	if chunk.ValidLength == 0 {
+		return 0
+	}
+	return pageIndex*meta.PageSize + uint64(position)*meta.ChunkSize + uint64(chunk.ValidLength)
+}
+
+func (f *fileChecker) checkBlockCount(inode *meta.Inode, blockCount uint64) {
+	if inode.Blocks != blockCount {
+		f.addForInode(KindBlockCount, inode, fmt.Sprintf("the inode counts %d blocks, but its chunks have %d", inode.Blocks, blockCount))
+	}
+}

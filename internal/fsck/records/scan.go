@@ -1,0 +1,93 @@
+// Package records reads the records of a live volume without joining it: whole key classes in
+// parallel, one file consistently, and the paths of inodes.
+package records
+
+import (
+	"context"
+	"math/big"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+const (
+	scanConcurrency = 16
+	scanPageSize    = 2048
+	// midpointBytes is the length of the key prefix that a span is split on.
+	midpointBytes = 40
+)
+
+// Scan passes the pairs that query selects to visit, in pages, concurrently and in no order. A key
+// that exists throughout the call is visited exactly once.
+//
+// The rest of a span is halved after each page. That spreads the work without knowledge of the key
+// distribution, and keeps spans narrow for etcd, which counts a limited range to its end.
+func Scan(ctx context.Context, client *kv.Client, query kv.Query, visit func([]kv.Pair) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scanConcurrency)
+	var scanSpan func(span kv.Span) error
+	scanSpan = func(span kv.Span) error {
+		for pending := []kv.Span{span}; len(pending) > 0; {
+			span, pending = pending[len(pending)-1], pending[:len(pending)-1]
+			snapshot, err := client.ReadAlone(ctx, kv.Query{Span: span, Limit: scanPageSize, KeysOnly: query.KeysOnly})
+			if err != nil {
+				return err
+			}
+			page := snapshot.Results[0]
+			if page.More {
+				for _, half := range splitSpan(span.After(page.Pairs[len(page.Pairs)-1].Key)) {
+					if !group.TryGo(func() error { return scanSpan(half) }) {
+						pending = append(pending, half)
+					}
+				}
+			}
+			if err := visit(page.Pairs); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group.Go(func() error { return scanSpan(query.Span) })
+	return group.Wait()
+}
+
+func splitSpan(span kv.Span) []kv.Span {
+	sum := new(big.Int)
+	for _, key := range []string{span.Start, span.End} {
+		padded := make([]byte, midpointBytes)
+		copy(padded, key)
+		sum.Add(sum, new(big.Int).SetBytes(padded))
+	}
+	midpoint := string(sum.Rsh(sum, 1).FillBytes(make([]byte, midpointBytes)))
+	if midpoint <= span.Start || midpoint >= span.End {
+		return []kv.Span{span}
+	}
+	return []kv.Span{{Start: span.Start, End: midpoint}, {Start: midpoint, End: span.End}}
+}
+
+// ScanEach is Scan with one call of visit for each pair.
+func ScanEach(ctx context.Context, client *kv.Client, query kv.Query, visit func(kv.Pair) error) error {
+	return Scan(ctx, client, query, func(pairs []kv.Pair) error {
+		for _, pair := range pairs {
+			if err := visit(pair); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ReadKeys returns the pair of each key, all at one revision. It takes up to kv.MaxWidth keys.
+func ReadKeys(ctx context.Context, client *kv.Client, keys ...string) ([]kv.Pair, error) {
+	queries := make([]kv.Query, len(keys))
+	for index, key := range keys {
+		queries[index] = kv.Get(key)
+	}
+	snapshot, err := client.ReadAlone(ctx, queries...)
+	pairs := make([]kv.Pair, len(snapshot.Results))
+	for index, result := range snapshot.Results {
+		pairs[index] = result.GetFirst()
+	}
+	return pairs, err
+}

@@ -111,6 +111,10 @@ func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
 		return errors.New("found a list, expected a single value")
 	}
 	for _, element := range elements {
+		// YAML reads 007 as 7 and 1.10 as 1.1, which would be another name.
+		if _, isText := element.(string); !isText && strings.HasPrefix(flag.Value.Type(), "string") {
+			return fmt.Errorf("expected text, but YAML reads the value as %v: put it in quotes", element)
+		}
 		text, err := cast.ToStringE(element)
 		if err != nil {
 			return err

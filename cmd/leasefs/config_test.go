@@ -76,6 +76,7 @@ func TestBadConfigurationNamesItsCause(t *testing.T) {
 		"endponts: a:1":         `unknown key "endponts"`,
 		"mount:\n  volume: a":   `unknown key "mount.volume"`,
 		"force: true":           `key "force" is accepted only on the command line`,
+		"volume: 1.10":          `key "volume": expected text`,
 		"volume:":               `key "volume" has no value`,
 		"volume: [a, b]":        `key "volume": found a list`,
 		"volume: a\nvolume: b":  `"volume" already defined`,

@@ -98,5 +98,8 @@ func runNode(ctx context.Context, config node.Config, monitoringConfig monitorin
 			slog.Warn("cannot report readiness to NOTIFY_SOCKET", "error", err)
 		}
 	}
-	return node.Run(ctx, config)
+	if err := node.Run(ctx, config); err != nil {
+		return fmt.Errorf("volume %q at %q: %w", config.Store.Volume, config.MountPoint, err)
+	}
+	return nil
 }

@@ -29,6 +29,9 @@ func newSettingsCommand() *cobra.Command {
 			if err := applyConfiguration(subject); err != nil {
 				return err
 			}
+			if err := subject.ValidateFlagGroups(); err != nil {
+				return err
+			}
 			subject.Flags().VisitAll(func(flag *pflag.Flag) {
 				value := flag.Value.String()
 				if flag.Name == "fence-option" && flag.Changed {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/test/harness"
 )
 
@@ -49,9 +50,22 @@ func startTLSStore(t *testing.T, command []string, certificateDirectory string) 
 	return endpoints
 }
 
+// startNode runs 'leasefs mount' and returns its mount point once it serves.
+func startNode(t *testing.T, flags ...string) string {
+	t.Helper()
+	mountPoint, address := harness.CreateDirectory(t), harness.AllocateAddress(t)
+	node := harness.StartProcess(t, nil, append([]string{"mount", mountPoint, "--metrics-listen", address}, flags...)...)
+	harness.WaitUntil(t, "a healthy node", func() bool {
+		require.True(t, node.IsAlive())
+		_, err := monitoring.Fetch(t.Context(), address, "/health")
+		return err == nil
+	})
+	return mountPoint
+}
+
 func TestMutualTLS(t *testing.T) {
 	t.Parallel()
-	for store, command := range map[string][]string{"etcd": {"etcd"}} {
+	for store, command := range map[string][]string{"etcd": {"etcd"}, "builtin": {"store", "serve"}} {
 		t.Run(store, func(t *testing.T) {
 			t.Parallel()
 			certificateDirectory := t.TempDir()
@@ -62,6 +76,12 @@ func TestMutualTLS(t *testing.T) {
 				_, err := client.Put(ctx, "key", "value")
 				return err == nil
 			})
+
+			volumeFlags := slices.Concat(nodeFlags, []string{"--endpoints", strings.Join(endpoints, ","), "--disk", createDiskFile(t)})
+			harness.Run(t, append([]string{"format"}, volumeFlags...)...).RequireSuccess(t)
+			mounts := []string{startNode(t, volumeFlags...), startNode(t, volumeFlags...)}
+			writeFile(t, filepath.Join(mounts[0], "file"), "content")
+			require.Equal(t, "content", readFile(t, filepath.Join(mounts[1], "file")))
 
 			withoutCertificate := &tls.Config{RootCAs: buildClientTLS(t, nodeFlags).RootCAs}
 			otherAuthority := buildClientTLS(t, issueCertificate(t, t.TempDir(), "node"))

@@ -178,10 +178,12 @@ func TestFullStore(t *testing.T) {
 
 	// The operator's remedy: raise the quota and disarm the alarm.
 	cluster.GetReplica(0).Terminate()
-	cluster.Up("LEASEFS_ETCD_QUOTA=1GiB")
+	// In the background, because up waits for any node that must join again, which the alarm prevents.
+	harness.StartProcess(t, []string{"LEASEFS_ETCD_QUOTA=1GiB"}, "up", "--detach", "--dir", cluster.Directory)
 	ctx, client := connectToStore(t, nil, cluster.GetState().Endpoints...)
 	_, err := client.AlarmDisarm(ctx, &clientv3.AlarmMember{})
 	require.NoError(t, err)
+	cluster.Up()
 	harness.WaitUntil(t, "a successful write", func() bool { return os.WriteFile(cluster.GetMount(0, "after"), nil, 0o644) == nil })
 	for _, name := range names {
 		require.Equal(t, "content", readFile(t, cluster.GetMount(1, name)))

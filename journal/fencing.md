@@ -51,7 +51,7 @@ The reset has its own faults. Runs of 40 fences, with other initiators reading a
 | Reset from an idle initiator | No error, 9 to 14 ms |
 | Reset from an initiator with commands in flight | The target deadlocked in `core_tmr_lun_reset`, in both runs |
 | The same, with that initiator's I/O quiesced first (chosen) | No deadlock; 1 reset in 40 failed with EIO in each of two runs, so it is retried |
-| Quiesced, two fencers at once | As above, and in one of two runs I/O stalled for the 30 s command timeout, twice |
+| Quiesced, two fencers at once | As above, and in one of two runs I/O stalled for the 30 s command timeout, and had stalled again when the run was stopped |
 
 So only one node should fence at a time in the normal case. Reads by other processes on the fencer's host
 are not quiesced.

@@ -34,7 +34,11 @@ func newFenceCommand() *cobra.Command {
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
-		target, err := volumeSettings.resolveWithDisk()
+		resolve := volumeSettings.resolveWithDisk
+		if *force {
+			resolve = volumeSettings.resolve
+		}
+		target, err := resolve()
 		if err != nil {
 			return err
 		}
@@ -43,19 +47,20 @@ func newFenceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		client, err := kv.Connect(ctx, kv.Config{Endpoints: target.Endpoints, Volume: target.Volume, TLS: target.TLS})
+		client, err := kv.Connect(ctx, target.getStoreConfig())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
+		config := membership.Config{Client: client, Fence: manualFence{}, Now: wait.GetBootTime}
+		if *force {
+			return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
+		}
 		return runWithFenceMethod(target.Disk, fenceConfig, func(device *disk.Device, method fence.Method) error {
 			if _, err := meta.LoadVolume(ctx, client, device); err != nil {
 				return err
 			}
-			if *force {
-				method = manualFence{method}
-			}
-			config := membership.Config{Client: client, Fence: method, Now: wait.GetBootTime}
+			config.Fence = method
 			return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
 		})
 	}
@@ -63,7 +68,7 @@ func newFenceCommand() *cobra.Command {
 	return command
 }
 
-// manualFence stands for a fence that the operator has already applied.
+// manualFence stands for a fence that the operator has already applied. It supports only Fence.
 type manualFence struct{ fence.Method }
 
 func (manualFence) Fence(context.Context, fence.Identity) error { return nil }

@@ -21,6 +21,9 @@ import (
 // stallDuration is how long a test keeps a write in flight while a fence is running.
 const stallDuration = 500 * time.Millisecond
 
+// stallableDeviceSize is just over the minimum for XFS.
+const stallableDeviceSize = 320 << 20
+
 func runCommand(t *testing.T, name string, arguments ...string) string {
 	t.Helper()
 	output, err := exec.Command(name, arguments...).CombinedOutput()
@@ -48,7 +51,7 @@ func createStallableDevice(t *testing.T) stallableDevice {
 	require.NoError(t, disk.CreateFile(outerImagePath, 512<<20, false))
 	runCommand(t, "mke2fs", "-q", "-F", "-b", "4096", "-i", "1048576", outerImagePath)
 	imagePath := filepath.Join(mountFileSystem(t, "-t", "ext4", "-o", "loop", outerImagePath), "image")
-	require.NoError(t, disk.CreateFile(imagePath, 320<<20, false))
+	require.NoError(t, disk.CreateFile(imagePath, stallableDeviceSize, false))
 	path := runCommand(t, "losetup", "-f")
 	runCommand(t, "losetup", path, imagePath)
 	t.Cleanup(func() { runCommand(t, "losetup", "-d", path) })

@@ -29,6 +29,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 	}
 	root := t.TempDir()
 	runCommand(t, "env", "CGO_ENABLED=0", "go", "test", "-c", "-o", filepath.Join(root, "fence.test"))
+	runCommand(t, "env", "CGO_ENABLED=0", "go", "build", "-o", filepath.Join(root, "bin/leasefs"), "../../cmd/leasefs")
 	for _, name := range []string{"busybox", "iscsistart"} {
 		path, err := exec.LookPath(name)
 		require.NoError(t, err)
@@ -43,7 +44,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 
 	dependencies := runCommand(t, "modprobe", "--show-depends", "--all",
 		"--dirname", filepath.Join(*guestModulesPath, "../../.."), "--set-version", filepath.Base(*guestModulesPath),
-		"crc32c_generic", "ext4", "loop", "sd_mod", "target_core_iblock", "iscsi_target_mod", "iscsi_tcp")
+		"crc32c_generic", "ext4", "fuse", "loop", "sd_mod", "target_core_iblock", "iscsi_target_mod", "iscsi_tcp")
 	var moduleNames []string
 	for line := range strings.Lines(dependencies) {
 		if fields := strings.Fields(line); fields[0] == "insmod" && !slices.Contains(moduleNames, filepath.Base(fields[1])) {
@@ -57,7 +58,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, "qemu-system-x86_64", "-accel", "tcg", "-m", "1024", "-smp", "2",
+	output, err := exec.CommandContext(ctx, "qemu-system-x86_64", "-accel", "tcg", "-m", "2048", "-smp", "2",
 		"-nographic", "-no-reboot", "-nic", "none", "-kernel", *guestKernelPath, "-initrd", initramfsPath,
 		"-append", "console=ttyS0 loglevel=1 panic=-1").CombinedOutput()
 	t.Logf("%s", output[max(0, bytes.Index(output, []byte("=== RUN"))):])

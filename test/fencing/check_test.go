@@ -3,6 +3,7 @@ package fencing
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/google/uuid"
@@ -13,7 +14,8 @@ import (
 )
 
 func TestCheckLeavesDiskUnchanged(t *testing.T) {
-	path := createDisk(t)
+	path := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, disk.CreateFile(path, 4<<20, false))
 	require.Contains(t, harness.Run(t, "fence", "check", "--disk", path).RequireSuccess(t), "The file fence works")
 
 	require.NoError(t, openDisk(t, path).WriteSuperblock(disk.Superblock{UUID: uuid.New(), FormatVersion: 1}))

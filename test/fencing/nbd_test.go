@@ -27,11 +27,12 @@ type nbdServer struct {
 	diskPath, secretPath, agentPath string
 	controlAddress                  string
 	exportAddresses                 map[string]string
+	process                         *harness.Process
 }
 
 func createDisk(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "disk")
-	require.NoError(t, disk.CreateFile(path, 16<<20, false))
+	require.NoError(t, disk.CreateFile(path, 256<<20, false))
 	return path
 }
 
@@ -53,9 +54,9 @@ func startNBDServer(t *testing.T) nbdServer {
 		exportAddresses: map[string]string{"a": harness.AllocateAddress(t), "b": harness.AllocateAddress(t)},
 	}
 	require.NoError(t, os.WriteFile(server.secretPath, []byte("a secret of enough length\n"), 0o600))
-	process := harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
+	server.process = harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
 		"--control-listen", server.controlAddress, "--export", "a="+server.exportAddresses["a"], "--export", "b="+server.exportAddresses["b"])
-	t.Cleanup(process.Terminate)
+	t.Cleanup(server.process.Terminate)
 	harness.WaitUntil(t, "the control port accepts connections", func() bool {
 		connection, err := net.Dial("tcp", server.controlAddress)
 		return err == nil && connection.Close() == nil

@@ -53,7 +53,8 @@ The reset has its own faults. Runs of 40 fences, with other initiators reading a
 | The same, with that initiator's I/O quiesced first (chosen) | No deadlock; 1 reset in 40 failed with EIO in each of two runs, so it is retried |
 | Quiesced, two fencers at once | As above, and in one of two runs I/O stalled for the 30 s command timeout, and had stalled again when the run was stopped |
 
-So only one node should fence at a time in the normal case. Reads by other processes on the fencer's host
+The test of 50 fences by two initiators at once had such a stall in one of three runs. So only one node
+fences in the normal case: the others wait, with jitter, until it should have recorded the fence. Reads by other processes on the fencer's host
 are not quiesced.
 
 Other findings:
@@ -67,7 +68,7 @@ Other findings:
 - Reading the keys needs a very new kernel or transport-specific commands. A RESERVE after the preemption
   confirms instead: it succeeds only if the fencer's own key is valid, so a conflict on the preemption must
   have meant that the victim's key was gone.
-- Nested KVM hung at boot on the test machine. Software emulation runs the suite in about a minute.
+- Nested KVM hung at boot on the test machine. Software emulation runs the suite in about 90 s.
 
 ## NBD agent
 

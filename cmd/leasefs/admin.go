@@ -18,17 +18,13 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-func buildStoreConfig(target volumeTarget) kv.Config {
-	return kv.Config{Endpoints: target.Endpoints, Volume: target.Volume, TLS: target.TLS}
-}
-
 // runWithStore connects to the store that flags address.
 func runWithStore(ctx context.Context, flags *volumeFlags, operation func(*kv.Client) error) error {
 	target, err := flags.resolve()
 	if err != nil {
 		return err
 	}
-	client, err := kv.Connect(ctx, buildStoreConfig(target))
+	client, err := kv.Connect(ctx, target.getStoreConfig())
 	if err != nil {
 		return err
 	}

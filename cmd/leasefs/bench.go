@@ -28,7 +28,7 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newBenchPublishCommand(), newBenchMergeCommand())
+	command.AddCommand(newBenchPublishCommand(), newBenchMergeCommand(), newBenchPopulateCommand())
 	command.AddCommand(slices.Concat(newBenchHotFileCommands(), newBenchDataCommands(), newBenchTreeCommands())...)
 	return command
 }

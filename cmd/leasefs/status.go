@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := admin.ReadStatus(command.Context(), buildStoreConfig(target), *countsFiles)
+		status, err := admin.ReadStatus(command.Context(), target.getStoreConfig(), *countsFiles)
 		return errors.Join(printResult(command, *isJSON, status, printStatus), err)
 	}
 	return command

@@ -92,6 +92,7 @@ func (engine *Engine) Apply(entries []Entry) error {
 
 func (engine *Engine) applyEntry(entry Entry) error {
 	var discarded Result
+	engine.prefetcher.touchBytes(entry.Commands)
 	for index, remaining := 0, entry.Commands; len(remaining) > 0; index++ {
 		command, next, ok := cutCommand(remaining)
 		if !ok {
@@ -128,6 +129,7 @@ func (engine *Engine) applyCommand(command Command) error {
 		if err != nil {
 			return err
 		}
+		engine.prefetcher.prefetchRequest(engine.cache.root, operation)
 		return engine.writer.executeRequest(operation)
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))

@@ -17,14 +17,14 @@ type cache struct {
 	missCount      uint64
 }
 
-// resolveKey returns the floor of key, after loading whatever is needed to know the state of key.
+// resolveKey seeks the floor of key, after loading whatever is needed to know the state of key.
 func (current *cache) resolveKey(key string) *record {
-	floor := current.root.findFloor(key)
+	floor := current.seekFloor(key)
 	if floor.key == key || floor.gapKnown {
 		return floor
 	}
 	current.loadRange(key, key)
-	return current.root.findFloor(key)
+	return current.seekFloor(key)
 }
 
 // loadRange caches the stored state from start, which is in an unknown gap, up to the first key
@@ -77,40 +77,41 @@ func (current *cache) putKey(key, value string, lease, revision int64) (written,
 			written.createRevision, written.version = floor.createRevision, floor.version+1
 		}
 	}
-	current.setRecord(written)
+	current.setAtPosition(written)
 	return written, previous
 }
 
 // deleteKey deletes an existing key. A key that no checkpoint has written leaves no tombstone.
 func (current *cache) deleteKey(key string, revision int64) {
 	previous := current.resolveKey(key)
-	if previous.firstRevision > current.frozenRevision && current.root.findPredecessor(key).gapKnown == previous.gapKnown {
-		current.removeRecord(key)
+	if previous.firstRevision > current.frozenRevision && current.getPredecessor().gapKnown == previous.gapKnown {
+		current.removeAtPosition()
 		return
 	}
 	tombstone := newRecord(key, "")
 	tombstone.modRevision, tombstone.firstRevision = revision, previous.firstRevision
 	tombstone.epoch, tombstone.gapKnown = current.epoch, previous.gapKnown
-	current.setRecord(tombstone)
+	current.setAtPosition(tombstone)
 }
 
 // evictKey removes the record of key if it was not modified after cleanRevision and is either a
 // redundant tombstone or older than minimumEpoch.
 func (current *cache) evictKey(key string, cleanRevision int64, minimumEpoch uint32) {
-	victim := current.root.findFloor(key)
+	victim := current.seekFloor(key)
 	if victim.key != key || victim.modRevision > cleanRevision {
 		return
 	}
-	predecessor := current.root.findPredecessor(key)
+	predecessor := current.getPredecessor()
 	if victim.exists() || predecessor.gapKnown != victim.gapKnown {
 		if victim.epoch >= minimumEpoch {
 			return
 		}
 		if predecessor.gapKnown {
-			predecessor = new(*predecessor)
+			predecessor = new(*predecessor) // shares the key and the value
 			predecessor.gapKnown = false
 			current.setRecord(predecessor)
+			current.seekFloor(key)
 		}
 	}
-	current.removeRecord(key)
+	current.removeAtPosition()
 }

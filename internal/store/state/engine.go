@@ -63,6 +63,7 @@ type Engine struct {
 	eagerPublishes int
 	parser         wire.Parser
 	writer         executor
+	prefetcher     prefetcher
 	events         []event
 }
 
@@ -197,13 +198,13 @@ type Statistics struct {
 
 // GetStatistics returns current statistics, or zeros after Close.
 func (engine *Engine) GetStatistics() Statistics {
-	current, err := engine.acquireView()
-	if err != nil {
+	engine.mutex.Lock()
+	snapshot, missCount := engine.cache.disk.snapshot, engine.cache.missCount
+	isOpen := snapshot != nil && snapshot.tryAcquire()
+	engine.mutex.Unlock()
+	if !isOpen {
 		return Statistics{}
 	}
-	defer current.disk.release()
-	diskBytes := current.disk.owner.Metrics().DiskSpaceUsage()
-	engine.mutex.Lock()
-	defer engine.mutex.Unlock()
-	return Statistics{DiskBytes: diskBytes, CacheMissCount: engine.cache.missCount}
+	defer snapshot.release()
+	return Statistics{DiskBytes: snapshot.owner.Metrics().DiskSpaceUsage(), CacheMissCount: missCount}
 }

@@ -28,12 +28,38 @@ func (current *record) estimateSize() int {
 	return recordOverheadBytes + len(current.key) + len(current.value)
 }
 
-// newRecord copies key and value into one allocation.
-func newRecord(key, value string) *record {
-	buffer := make([]byte, len(key)+len(value))
+// allocateInline returns a record and a byte array that follows it in the same allocation.
+func allocateInline[Array any]() (*record, []byte) {
+	allocation := new(struct {
+		record
+		data Array
+	})
+	return &allocation.record, unsafe.Slice((*byte)(unsafe.Pointer(&allocation.data)), unsafe.Sizeof(allocation.data))
+}
+
+// newRecord copies key and value. Small ones share the record's allocation, which saves a cache miss
+// at each access and halves the objects that the garbage collector marks.
+func newRecord(key, value string) (created *record) {
+	var buffer []byte
+	size := len(key) + len(value)
+	switch {
+	case size <= 48:
+		created, buffer = allocateInline[[48]byte]()
+	case size <= 112:
+		created, buffer = allocateInline[[112]byte]()
+	case size <= 144:
+		created, buffer = allocateInline[[144]byte]()
+	case size <= 176:
+		created, buffer = allocateInline[[176]byte]()
+	case size <= 240:
+		created, buffer = allocateInline[[240]byte]()
+	default:
+		created, buffer = &record{}, make([]byte, size)
+	}
 	copy(buffer[copy(buffer, key):], value)
 	data := aliasString(buffer)
-	return &record{key: data[:len(key)], value: data[len(key):]}
+	created.key, created.value = data[:len(key)], data[len(key):size]
+	return created
 }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 const (
-	maxNodeWidth = 32
+	maxNodeWidth = 16
 	mergeWidth   = maxNodeWidth / 2
+	// maxPrefixLength makes a node fill the allocator's 320-byte size class.
+	maxPrefixLength = 39
 )
 
 // tree is a copy-on-write B+ tree of records. It always holds the empty key, so every key has a
@@ -19,19 +22,25 @@ const (
 type tree struct {
 	root       *node
 	generation uint64
+	// path has the slot at each level that the last seekFloor chose, and leaf is its last node.
+	path []int
+	leaf *node
 }
 
 // node holds up to maxNodeWidth slots. In a leaf, records are the items. In an inner node,
 // records[i] has the lowest key under children[i], and only that key is meaningful.
 type node struct {
+	records    [maxNodeWidth]*record
+	children   *[maxNodeWidth]*node
 	generation uint64
 	width      int
 	// prefix is common to all keys in records, and abbreviations[i] is the next 8 bytes of key i.
-	prefix        string
-	children      *[maxNodeWidth]*node
-	records       [maxNodeWidth]*record
+	prefixLength  uint8
+	prefix        [maxPrefixLength]byte
 	abbreviations [maxNodeWidth]uint64
 }
+
+func (current *node) getPrefix() string { return aliasString(current.prefix[:current.prefixLength]) }
 
 func newTree(sentinel *record) tree {
 	root := &node{width: 1}
@@ -47,26 +56,44 @@ func (current *tree) takeSnapshot() *node {
 
 func abbreviateKey(suffix string) uint64 {
 	if len(suffix) >= 8 {
-		return binary.BigEndian.Uint64([]byte(suffix[:8]))
+		return binary.BigEndian.Uint64(unsafe.Slice(unsafe.StringData(suffix), 8))
 	}
-	var padded [8]byte
-	copy(padded[:], suffix)
-	return binary.BigEndian.Uint64(padded[:])
+	var abbreviation uint64
+	for index := range len(suffix) {
+		abbreviation |= uint64(suffix[index]) << (56 - 8*uint(index))
+	}
+	return abbreviation
+}
+
+// findTies returns the slots [low, high) that the abbreviations cannot order relative to key.
+func (current *node) findTies(key string) (low, high int) {
+	prefix := current.getPrefix()
+	if !strings.HasPrefix(key, prefix) {
+		if key < prefix {
+			return 0, 0
+		}
+		return current.width, current.width
+	}
+	abbreviation, abbreviations := abbreviateKey(key[len(prefix):]), current.abbreviations[:current.width]
+	for high < len(abbreviations) && abbreviations[high] <= abbreviation {
+		high++
+	}
+	low = high
+	for low > 0 && abbreviations[low-1] == abbreviation {
+		low--
+	}
+	return low, high
 }
 
 // findFloorIndex returns the last slot whose key is at most key, or -1.
 func (current *node) findFloorIndex(key string) int {
-	if !strings.HasPrefix(key, current.prefix) {
-		if key < current.prefix {
-			return -1
-		}
-		return current.width - 1
-	}
-	abbreviation := abbreviateKey(key[len(current.prefix):])
-	low, high := 0, current.width
+	low, high := current.findTies(key)
+	return current.resolveTies(key, low, high)
+}
+
+func (current *node) resolveTies(key string, low, high int) int {
 	for low < high {
-		middle := int(uint(low+high) / 2)
-		if other := current.abbreviations[middle]; other < abbreviation || other == abbreviation && current.records[middle].key <= key {
+		if middle := (low + high) / 2; current.records[middle].key <= key {
 			low = middle + 1
 		} else {
 			high = middle
@@ -114,10 +141,10 @@ func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool 
 func (current *node) recomputeAbbreviations() {
 	first, last := current.records[0].key, current.records[current.width-1].key
 	length := 0
-	for length < min(len(first), len(last)) && first[length] == last[length] {
+	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
 		length++
 	}
-	current.prefix = first[:length]
+	current.prefixLength = uint8(copy(current.prefix[:], first[:length]))
 	for index, item := range current.records[:current.width] {
 		current.abbreviations[index] = abbreviateKey(item.key[length:])
 	}
@@ -125,8 +152,8 @@ func (current *node) recomputeAbbreviations() {
 
 func (current *node) setSlot(index int, item *record) {
 	current.records[index] = item
-	if strings.HasPrefix(item.key, current.prefix) {
-		current.abbreviations[index] = abbreviateKey(item.key[len(current.prefix):])
+	if strings.HasPrefix(item.key, current.getPrefix()) {
+		current.abbreviations[index] = abbreviateKey(item.key[current.prefixLength:])
 	} else {
 		current.recomputeAbbreviations()
 	}
@@ -176,9 +203,36 @@ func (current *tree) makeWritable(link **node) *node {
 	return *link
 }
 
+// seekFloor returns the floor of key and positions the tree there until the next write.
+func (current *tree) seekFloor(key string) *record {
+	path, visited := current.path[:0], current.root
+	for {
+		index := visited.findFloorIndex(key)
+		if path = append(path, index); visited.children == nil {
+			current.path, current.leaf = path, visited
+			return visited.records[index]
+		}
+		visited = visited.children[index]
+	}
+}
+
+// getPredecessor returns the record before the position, which must not be the empty key.
+func (current *tree) getPredecessor() *record {
+	if index := current.path[len(current.path)-1]; index > 0 {
+		return current.leaf.records[index-1]
+	}
+	return current.root.findPredecessor(current.leaf.records[0].key)
+}
+
 // setRecord inserts item or replaces the record with its key.
 func (current *tree) setRecord(item *record) {
-	if sibling := current.setBelow(&current.root, item); sibling != nil {
+	current.seekFloor(item.key)
+	current.setAtPosition(item)
+}
+
+// setAtPosition is setRecord for a tree that is positioned at the floor of item's key.
+func (current *tree) setAtPosition(item *record) {
+	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
 		root := &node{generation: current.generation, children: new([maxNodeWidth]*node)}
 		root.insertSlot(0, current.root.records[0], current.root)
 		root.insertSlot(1, sibling.records[0], sibling)
@@ -187,11 +241,11 @@ func (current *tree) setRecord(item *record) {
 }
 
 // setBelow returns the new right sibling of *link if the node was split.
-func (current *tree) setBelow(link **node, item *record) *node {
+func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	target := current.makeWritable(link)
-	index := target.findFloorIndex(item.key)
+	index := path[0]
 	if target.children != nil {
-		sibling := current.setBelow(&target.children[index], item)
+		sibling := current.setBelow(&target.children[index], path[1:], item)
 		if sibling == nil {
 			return nil
 		}
@@ -211,28 +265,28 @@ func (current *tree) setBelow(link **node, item *record) *node {
 	return sibling
 }
 
-// removeRecord removes key, which must be in the tree and not empty.
-func (current *tree) removeRecord(key string) {
-	current.removeBelow(&current.root, key)
+// removeAtPosition removes the record at the position, which must not be the empty key.
+func (current *tree) removeAtPosition() {
+	current.removeBelow(&current.root, current.path)
 	for current.root.children != nil && current.root.width == 1 {
 		current.root = current.root.children[0]
 	}
 }
 
-func (current *tree) removeBelow(link **node, key string) {
+func (current *tree) removeBelow(link **node, path []int) {
 	target := current.makeWritable(link)
-	index := target.findFloorIndex(key)
+	index := path[0]
 	if target.children == nil {
 		target.removeSlots(index, index+1)
 		return
 	}
-	current.removeBelow(&target.children[index], key)
+	current.removeBelow(&target.children[index], path[1:])
 	child := target.children[index]
 	if child.width == 0 {
 		target.removeSlots(index, index+1)
 		return
 	}
-	if target.records[index] != child.records[0] {
+	if !slices.ContainsFunc(path[1:], func(slot int) bool { return slot != 0 }) {
 		target.setSlot(index, child.records[0])
 	}
 	if child.width >= mergeWidth/2 {

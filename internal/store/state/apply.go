@@ -92,7 +92,6 @@ func (engine *Engine) Apply(entries []Entry) error {
 
 func (engine *Engine) applyEntry(entry Entry) error {
 	var discarded Result
-	engine.prefetcher.touchBytes(entry.Commands)
 	for index, remaining := 0, entry.Commands; len(remaining) > 0; index++ {
 		command, next, ok := cutCommand(remaining)
 		if !ok {
@@ -129,7 +128,6 @@ func (engine *Engine) applyCommand(command Command) error {
 		if err != nil {
 			return err
 		}
-		engine.prefetcher.prefetchRequest(engine.cache.root, operation)
 		return engine.writer.executeRequest(operation)
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))
@@ -157,14 +155,22 @@ func (engine *Engine) putKey(put *wire.Operation) *record {
 	if put.Lease != 0 {
 		engine.metadata.Leases[put.Lease].keys[written.key] = struct{}{}
 	}
-	engine.events = append(engine.events, event{written.modRevision, written, previous})
+	engine.events = append(engine.events, event{revision: written.modRevision, subject: written, previous: previous})
 	return previous
 }
 
 func (engine *Engine) deleteKey(previous *record) {
 	engine.cache.deleteKey(previous.key, engine.writer.writeRevision)
 	engine.detachLease(previous)
-	engine.events = append(engine.events, event{engine.writer.writeRevision, nil, previous})
+	deletion := event{revision: engine.writer.writeRevision, subject: previous, previous: previous, isDelete: true}
+	if previous.modRevision == deletion.revision { // this transaction has put the key
+		for _, earlier := range slices.Backward(engine.events) {
+			if earlier.revision == deletion.revision && earlier.subject.key == previous.key {
+				deletion.previous = earlier.previous
+			}
+		}
+	}
+	engine.events = append(engine.events, deletion)
 }
 
 func (engine *Engine) detachLease(previous *record) {

@@ -63,7 +63,6 @@ type Engine struct {
 	eagerPublishes int
 	parser         wire.Parser
 	writer         executor
-	prefetcher     prefetcher
 	events         []event
 }
 

@@ -8,21 +8,14 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// event is a put, or a delete if written is nil. previous is nil for a new key.
+// event is the put or the delete of subject. previous is the key's record one revision earlier, if any.
 type event struct {
 	revision          int64
-	written, previous *record
+	subject, previous *record
+	isDelete          bool
 }
 
-// getRecord returns a record that has the key of the event.
-func (current event) getRecord() *record {
-	if current.written != nil {
-		return current.written
-	}
-	return current.previous
-}
-
-func (current event) estimateSize() int { return current.getRecord().estimateSize() }
+func (current event) estimateSize() int { return current.subject.estimateSize() }
 
 func convertRecord(item *record) *mvccpb.KeyValue {
 	return &mvccpb.KeyValue{
@@ -106,8 +99,7 @@ func signalWatch(watch *Watch) {
 }
 
 func (history *History) queueEvent(watch *Watch, current event) {
-	isDelete := current.written == nil
-	if watch.compactRevision != 0 || current.revision < watch.StartRevision || isDelete && watch.NoDelete || !isDelete && watch.NoPut {
+	if watch.compactRevision != 0 || current.revision < watch.StartRevision || current.isDelete && watch.NoDelete || !current.isDelete && watch.NoPut {
 		return
 	}
 	if watch.pendingBytes += current.estimateSize(); watch.pendingBytes > history.maxBytes {
@@ -150,7 +142,7 @@ func (history *History) appendEvents(events []event, revision int64) {
 	size := 0
 	for _, current := range events {
 		size += current.estimateSize()
-		for _, watch := range history.matching[history.findInterval(current.getRecord().key)] {
+		for _, watch := range history.matching[history.findInterval(current.subject.key)] {
 			history.queueEvent(watch, current)
 		}
 	}
@@ -184,7 +176,7 @@ func (history *History) AddWatch(watch *Watch) int64 {
 			continue
 		}
 		for _, current := range chunk.events {
-			if watch.containsKey(current.getRecord().key) {
+			if watch.containsKey(current.subject.key) {
 				history.queueEvent(watch, current)
 			}
 		}
@@ -217,11 +209,11 @@ func (history *History) TakeEvents(watch *Watch) (events []*mvccpb.Event, revisi
 	history.mutex.Unlock()
 	for _, current := range pending {
 		converted := &mvccpb.Event{}
-		if current.written != nil {
-			converted.Kv = convertRecord(current.written)
+		if !current.isDelete {
+			converted.Kv = convertRecord(current.subject)
 		} else {
 			converted.Type = mvccpb.Event_DELETE
-			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.previous.key), ModRevision: current.revision}
+			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.subject.key), ModRevision: current.revision}
 		}
 		if watch.PrevKV && current.previous != nil {
 			converted.PrevKv = convertRecord(current.previous)

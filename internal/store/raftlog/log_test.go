@@ -1,0 +1,84 @@
+package raftlog
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func buildEntry(index, term uint64, size int) *raftpb.Entry {
+	return &raftpb.Entry{Index: &index, Term: &term, Type: raftpb.EntryNormal.Enum(), Data: bytes.Repeat([]byte{byte(index + term)}, size)}
+}
+
+func openLog(t *testing.T, directory string, firstIndex uint64, expected ...*raftpb.Entry) (*Log, HardState) {
+	log, contents, err := Open(directory, firstIndex)
+	require.NoError(t, err)
+	require.Equal(t, expected, contents.Entries)
+	return log, contents.HardState
+}
+
+func TestLaterEntryReplacesTheSuffix(t *testing.T) {
+	directory := t.TempDir()
+	log, _ := openLog(t, directory, 0)
+	require.NoError(t, log.Append(HardState{Term: 1}, []*raftpb.Entry{buildEntry(1, 1, 10), buildEntry(2, 1, 5000), buildEntry(3, 1, 10)}))
+	require.NoError(t, log.Append(HardState{Term: 2}, []*raftpb.Entry{buildEntry(2, 2, 10)}))
+	require.NoError(t, log.Append(HardState{Term: 3, Vote: 7, Commit: 2}, nil))
+	require.NoError(t, log.Close())
+	log, hardState := openLog(t, directory, 0, buildEntry(1, 1, 10), buildEntry(2, 2, 10))
+	require.Equal(t, HardState{Term: 3, Vote: 7, Commit: 2}, hardState)
+	require.NoError(t, log.Close())
+}
+
+// writeDamagedLog writes three frames of two blocks each and zeroes one block.
+func writeDamagedLog(t *testing.T, blockIndex int) (directory string) {
+	directory = t.TempDir()
+	log, _ := openLog(t, directory, 0)
+	for index := range uint64(3) {
+		require.NoError(t, log.Append(HardState{Term: 1}, []*raftpb.Entry{buildEntry(index+1, 1, 5000)}))
+	}
+	require.NoError(t, log.Close())
+	file, err := os.OpenFile(log.formatPath(1), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, blockSize), int64(blockIndex*blockSize))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	return directory
+}
+
+func TestTornLastWriteIsDiscarded(t *testing.T) {
+	for _, blockIndex := range []int{4, 5} {
+		directory := writeDamagedLog(t, blockIndex)
+		log, _ := openLog(t, directory, 2, buildEntry(2, 1, 5000))
+		require.NoError(t, log.Append(HardState{Term: 2}, []*raftpb.Entry{buildEntry(3, 2, 10)}))
+		require.NoError(t, log.Close())
+		log, _ = openLog(t, directory, 2, buildEntry(2, 1, 5000), buildEntry(3, 2, 10))
+		require.NoError(t, log.Close())
+	}
+}
+
+func TestCorruptionBeforeTheLastWriteIsReported(t *testing.T) {
+	for blockIndex := range 4 {
+		_, _, err := Open(writeDamagedLog(t, blockIndex), 0)
+		require.ErrorContains(t, err, "is corrupt")
+	}
+}
+
+func TestReleasedSegmentsAreReusedWithoutTheirFrames(t *testing.T) {
+	const entrySize = 3 << 20
+	directory := t.TempDir()
+	log, _ := openLog(t, directory, 0)
+	for index := uint64(1); index <= 21; index++ {
+		require.NoError(t, log.Append(HardState{Term: 1}, []*raftpb.Entry{buildEntry(index, 1, entrySize)}))
+		if log.Release(index - 1); index%7 == 0 {
+			require.NoError(t, log.Close())
+			log, _ = openLog(t, directory, index-1, buildEntry(index-1, 1, entrySize), buildEntry(index, 1, entrySize))
+		}
+	}
+	require.NoError(t, log.Close())
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(files), 4)
+}

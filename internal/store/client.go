@@ -15,6 +15,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 )
 
+// flowControlWindow is fixed, which also turns off gRPC's bandwidth-estimation pings.
+const flowControlWindow = 16 << 20
+
 // Dial returns a connection to the client address of a replica. tlsConfig may be nil.
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()

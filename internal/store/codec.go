@@ -26,9 +26,6 @@ func (current codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !isRaw {
 		return current.CodecV2.Unmarshal(data, message)
 	}
-	raw.data = raw.data[:0]
-	for _, buffer := range data {
-		raw.data = append(raw.data, buffer.ReadOnlyData()...)
-	}
+	raw.data = data.Materialize()
 	return nil
 }

@@ -2,7 +2,8 @@ package store
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"path"
 	"sync"
 	"time"
 
@@ -10,104 +11,144 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/leasefs/leasefs/internal/store/replica"
+	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
-// maxPooledBytes keeps the buffers of rare large requests out of the pool.
-const maxPooledBytes = 1 << 20
+// maxPooledBytes keeps the buffers of rare large requests out of the pools.
+const maxPooledBytes = 256 << 10
 
-// kvCall is the reusable memory of one key-value request.
-type kvCall struct {
-	request  rawMessage
-	parser   wire.Parser
-	proposal replica.Proposal
-	response wire.Encoder
-}
+var (
+	parsers         = sync.Pool{New: func() any { return &wire.Parser{} }}
+	responseBuffers = sync.Pool{New: func() any { return &wire.Encoder{Buffer: make([]byte, rpc.PrefixSize, 1024)} }}
+)
 
-var kvCalls = sync.Pool{New: func() any { return &kvCall{} }}
-
-// describeKVService returns etcd's KV service with handlers that work on encoded messages.
-func (current *server) describeKVService() *grpc.ServiceDesc {
-	service := &grpc.ServiceDesc{ServiceName: pb.KV_ServiceDesc.ServiceName}
-	for name, kind := range map[string]wire.Kind{"Range": wire.KindRange, "Put": wire.KindPut, "DeleteRange": wire.KindDeleteRange, "Txn": wire.KindTxn} {
-		service.Methods = append(service.Methods, grpc.MethodDesc{
-			MethodName: name,
+// registerKVService adds etcd's KV service, with handlers that work on encoded messages.
+func (current *server) registerKVService(rpcServer *rpc.Server) {
+	for method, kind := range map[string]wire.Kind{
+		pb.KV_Range_FullMethodName: wire.KindRange, pb.KV_Put_FullMethodName: wire.KindPut,
+		pb.KV_DeleteRange_FullMethodName: wire.KindDeleteRange, pb.KV_Txn_FullMethodName: wire.KindTxn,
+	} {
+		rpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: pb.KV_ServiceDesc.ServiceName, Methods: []grpc.MethodDesc{{
+			MethodName: path.Base(method),
 			Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-				call := kvCalls.Get().(*kvCall)
-				if err := decode(&call.request); err != nil {
+				var request rawMessage
+				if err := decode(&request); err != nil {
 					return nil, err
 				}
-				if err := current.serveKV(ctx, kind, call); err != nil {
-					return nil, err // call is not reused: an abandoned proposal may still refer to it
-				}
-				response := &rawMessage{call.response.Buffer}
-				if cap(response.data)+cap(call.request.data) <= maxPooledBytes {
-					response.data = slices.Clone(response.data)
-					kvCalls.Put(call)
-				}
-				return response, nil
+				return current.serveKV(ctx, method, state.Command{Kind: kind, Payload: request.data})
 			},
+		}}}, nil)
+		rpcServer.SetFastPath(method, func(call *rpc.Call, request []byte) bool {
+			return current.tryServeKV(call, state.Command{Kind: kind, Payload: request})
 		})
 	}
-	// The handler of unknown services also gets the other methods of this one.
-	return service
 }
 
-func (current *server) serveKV(ctx context.Context, kind wire.Kind, call *kvCall) error {
-	operation, err := call.parser.Parse(kind, call.request.data)
-	if err == nil && call.parser.HasWrites && kind == wire.KindTxn {
-		err = call.parser.CheckDuplicateKeys(operation)
+func parseCommand(parser *wire.Parser, command state.Command) (*wire.Operation, error) {
+	operation, err := parser.Parse(command.Kind, command.Payload)
+	if err == nil && parser.HasWrites {
+		err = parser.CheckDuplicateKeys(operation)
 	}
+	return operation, err
+}
+
+// appendIdentity completes the header of an encoded response.
+func (current *server) appendIdentity(response []byte) []byte {
+	replicaStatus, encoder := current.replica.GetStatus(), wire.Encoder{Buffer: response}
+	encoder.AppendHeader(wire.Header{ClusterID: replicaStatus.ClusterID, MemberID: replicaStatus.ID, Term: replicaStatus.Term})
+	return encoder.Buffer
+}
+
+func recycleResponse(response *wire.Encoder) {
+	if cap(response.Buffer) <= maxPooledBytes {
+		response.Buffer = response.Buffer[:rpc.PrefixSize]
+		responseBuffers.Put(response)
+	}
+}
+
+// tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
+// or submits a write. It leaves all other cases, including errors, to serveKV.
+func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
+	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
+		return false
+	}
+	parser := parsers.Get().(*wire.Parser)
+	defer parsers.Put(parser)
+	operation, err := parseCommand(parser, command)
+	if err != nil || parser.HasWrites && current.limiter != nil && !current.limiter.Allow() {
+		return false
+	}
+	response := responseBuffers.Get().(*wire.Encoder)
+	if !parser.HasWrites {
+		defer recycleResponse(response)
+		if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err == nil {
+			inlineReads.Inc()
+			response.Buffer = current.appendIdentity(response.Buffer)
+			call.Respond(response.Buffer, nil)
+		}
+		return err == nil
+	}
+	start, proposal := time.Now(), &replica.Proposal{Command: command, Result: state.Result{Response: response.Buffer}}
+	proposal.Finish = func() {
+		defer recycleResponse(response)
+		if errors.Is(proposal.Err, replica.ErrNotLeader) {
+			call.RunHandler()
+			return
+		}
+		response.Buffer = current.appendIdentity(proposal.Response)
+		call.RespondAsync(response.Buffer, proposal.Err)
+		writeSeconds.Observe(time.Since(start).Seconds())
+	}
+	return current.replica.Submit(proposal) == nil
+}
+
+func (current *server) serveKV(ctx context.Context, method string, command state.Command) (*rawMessage, error) {
+	parser := &wire.Parser{}
+	if len(command.Payload) <= maxPooledBytes {
+		parser = parsers.Get().(*wire.Parser)
+		defer parsers.Put(parser)
+	}
+	operation, err := parseCommand(parser, command)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	response := &rawMessage{}
 	readLocally := func() (err error) {
-		readRequests.Inc()
-		call.response.Buffer, err = current.replica.Engine.Read(operation, call.response.Buffer[:0])
+		handlerReads.Inc()
+		response.data, err = current.replica.Engine.Read(operation, nil)
 		return err
 	}
 	if operation.Serializable && current.checkRecovered() == nil {
 		err = readLocally()
 	} else {
-		err = current.routeRequest(ctx, func() error {
-			if call.parser.HasWrites {
-				return current.proposeWrite(ctx, kind, call)
+		err = current.routeRequest(ctx, func() (err error) {
+			if parser.HasWrites {
+				response.data, err = current.proposeWrite(ctx, command)
+			} else if err = current.replica.ConfirmLeadership(ctx); err == nil {
+				err = readLocally()
 			}
-			if err := current.replica.ConfirmLeadership(ctx); err != nil {
-				return err
-			}
-			return readLocally()
-		}, func(ctx context.Context, leader *grpc.ClientConn) error {
-			method, _ := grpc.Method(ctx)
-			var response rawMessage
-			err := leader.Invoke(ctx, method, &rawMessage{slices.Clone(call.request.data)}, &response, grpc.ForceCodecV2(newCodec()))
-			call.response.Buffer = response.data
 			return err
+		}, func(ctx context.Context, leader *grpc.ClientConn) error {
+			return leader.Invoke(ctx, method, &rawMessage{command.Payload}, response, grpc.ForceCodecV2(newCodec()))
 		})
 	}
-	if err == nil {
-		replicaStatus := current.replica.GetStatus()
-		call.response.AppendHeader(wire.Header{ClusterID: replicaStatus.ClusterID, MemberID: replicaStatus.ID, Term: replicaStatus.Term})
-	}
-	return err
+	response.data = current.appendIdentity(response.data)
+	return response, err
 }
 
-func (current *server) proposeWrite(ctx context.Context, kind wire.Kind, call *kvCall) error {
+func (current *server) proposeWrite(ctx context.Context, command state.Command) ([]byte, error) {
 	start := time.Now()
 	if current.limiter != nil {
 		if err := current.limiter.Wait(ctx); err != nil {
-			return context.DeadlineExceeded
+			return nil, err
 		}
 	}
-	call.proposal = replica.Proposal{
-		Command: state.Command{Kind: kind, Payload: call.request.data},
-		Result:  state.Result{Response: call.response.Buffer[:0]},
+	proposal := &replica.Proposal{Command: command}
+	if err := current.replica.Propose(ctx, proposal); err != nil {
+		return nil, err
 	}
-	if err := current.replica.Propose(ctx, &call.proposal); err != nil {
-		return err
-	}
-	call.response.Buffer = call.proposal.Response
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return nil
+	return proposal.Response, nil
 }

@@ -12,10 +12,14 @@ import (
 var activeServer atomic.Pointer[server]
 
 var (
-	readRequests      = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_reads_total", Help: "Read-only requests answered from the local state."})
+	readRequests = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "leasefs_store_reads_total", Help: "Read-only requests answered from the local state: inline if short and cached, otherwise by a handler.",
+	}, []string{"path"})
+	inlineReads       = readRequests.WithLabelValues("inline")
+	handlerReads      = readRequests.WithLabelValues("handler")
 	forwardedRequests = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
 	writeSeconds      = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "leasefs_store_write_seconds", Help: "Duration of successful write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
+		Name: "leasefs_store_write_seconds", Help: "Duration of write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
 	})
 )
 

@@ -14,28 +14,18 @@ import (
 	"net"
 	"os"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/store/replica"
+	"github.com/leasefs/leasefs/internal/store/rpc"
 )
 
-const (
-	maxRequestBytes = 10 << 20
-	// flowControlWindow is fixed, which also turns off gRPC's bandwidth-estimation pings.
-	flowControlWindow = 16 << 20
-	// streamWorkerCount goroutines keep their grown stacks. Each waiting write and each open
-	// stream occupies one; beyond that, gRPC starts a goroutine per request.
-	streamWorkerCount = 256
-)
+const maxRequestBytes = 10 << 20
 
 // Config describes one replica and its listeners.
 type Config struct {
@@ -120,7 +110,9 @@ func serveReplica(ctx context.Context, config Config) error {
 	}
 	defer peerListener.Close()
 	if config.ServerTLS != nil {
-		peerListener = tls.NewListener(peerListener, config.ServerTLS)
+		clientTLS := config.ServerTLS.Clone()
+		clientTLS.NextProtos = []string{"h2"}
+		clientListener, peerListener = tls.NewListener(clientListener, clientTLS), tls.NewListener(peerListener, config.ServerTLS)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -133,48 +125,19 @@ func serveReplica(ctx context.Context, config Config) error {
 		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
 	}
 	activeServer.Store(current)
-	grpcServer := current.buildGRPCServer()
+	rpcServer := rpc.NewServer(newCodec(), maxRequestBytes)
+	current.registerKVService(rpcServer)
+	pb.RegisterClusterServer(rpcServer, current)
+	pb.RegisterLeaseServer(rpcServer, current)
+	pb.RegisterMaintenanceServer(rpcServer, current)
+	pb.RegisterWatchServer(rpcServer, current)
 	var workers sync.WaitGroup
-	var serveErr error
-	workers.Go(func() {
-		defer cancel()
-		serveErr = grpcServer.Serve(clientListener)
-	})
+	workers.Go(func() { rpcServer.Serve(ctx, clientListener) })
 	workers.Go(func() { current.expireLeases(ctx) })
 	err = member.Run(peerListener)
 	cancel()
-	grpcServer.Stop()
 	workers.Wait()
-	if errors.Is(serveErr, grpc.ErrServerStopped) {
-		serveErr = nil
-	}
-	return errors.Join(err, serveErr, current.leader.close())
-}
-
-func (current *server) buildGRPCServer() *grpc.Server {
-	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(newCodec()),
-		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.StaticStreamWindowSize(flowControlWindow),
-		grpc.StaticConnWindowSize(flowControlWindow),
-		grpc.MaxRecvMsgSize(maxRequestBytes),
-		grpc.WaitForHandlers(true),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			method, _ := grpc.MethodFromServerStream(stream)
-			return status.Errorf(codes.Unimplemented, "leasefs store: %s is not supported", method)
-		}),
-	}
-	if current.config.ServerTLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(current.config.ServerTLS)))
-	}
-	grpcServer := grpc.NewServer(options...)
-	grpcServer.RegisterService(current.describeKVService(), nil)
-	pb.RegisterClusterServer(grpcServer, current)
-	pb.RegisterLeaseServer(grpcServer, current)
-	pb.RegisterMaintenanceServer(grpcServer, current)
-	pb.RegisterWatchServer(grpcServer, current)
-	return grpcServer
+	return errors.Join(err, current.leader.close())
 }
 
 func (current *server) buildHeader() *pb.ResponseHeader {

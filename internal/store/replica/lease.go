@@ -81,6 +81,9 @@ func (replica *Replica) resignLeadership() {
 	replica.failProposals()
 }
 
+// HasLease reports whether ConfirmLeadership would succeed without waiting.
+func (replica *Replica) HasLease() bool { return readBootTime() < replica.leaseExpiry.Load() }
+
 // ConfirmLeadership returns nil if this replica was the only leader at some instant of the call.
 // A read of Engine afterwards is linearizable: a write becomes visible anywhere only after the
 // leader has applied it, so the read need not wait for entries that are merely committed.

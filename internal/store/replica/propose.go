@@ -28,7 +28,8 @@ type Proposal struct {
 	state.Result
 	// Term, if not 0, is the only term in which the command may be proposed.
 	Term uint64
-	done chan struct{}
+	// Finish is called once Result is set. It must not block or call the Replica, except GetStatus.
+	Finish func()
 }
 
 // proposalState groups proposals into batches. A batch is one log entry: a random ID, then commands.
@@ -40,10 +41,23 @@ type proposalState struct {
 }
 
 // Propose replicates and applies proposal. Unless the error is ErrNotLeader or
-// ErrGRPCRequestTooManyRequests, the command may still take effect after an error. If ctx has ended,
-// the caller must not reuse the proposal's buffers.
+// ErrGRPCRequestTooManyRequests, the command may still take effect after an error.
 func (replica *Replica) Propose(ctx context.Context, proposal *Proposal) error {
-	proposal.done = make(chan struct{})
+	done := make(chan struct{})
+	proposal.Finish = func() { close(done) }
+	if err := replica.Submit(proposal); err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return proposal.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Submit is Propose without waiting. If it returns nil, proposal.Finish will be called.
+func (replica *Replica) Submit(proposal *Proposal) error {
 	err := ErrNotLeader
 	replica.driveRaft(func() {
 		switch {
@@ -55,15 +69,7 @@ func (replica *Replica) Propose(ctx context.Context, proposal *Proposal) error {
 			replica.outstandingBytes += len(proposal.Payload)
 		}
 	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-proposal.done:
-		return proposal.Err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return err
 }
 
 // flushProposals proposes one batch if the pipeline has room. The caller holds mutex.
@@ -110,7 +116,7 @@ func finishProposals(proposals []*Proposal, err error) {
 		if err != nil {
 			proposal.Err = err
 		}
-		close(proposal.done)
+		proposal.Finish()
 	}
 }
 

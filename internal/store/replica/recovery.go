@@ -65,7 +65,7 @@ func (replica *Replica) buildProbeReply(hello peer.Hello) probeReply {
 	defer replica.mutex.Unlock()
 	reply := probeReply{
 		ClusterID: replica.clusterID, Term: replica.hardState.Term, LastEntry: replica.lastEntry, Applied: replica.applied,
-		Members: replica.members, Trusted: replica.trusted, HasLease: readBootTime() < replica.leaseExpiry.Load(),
+		Members: replica.members, Trusted: replica.trusted, HasLease: replica.HasLease(),
 	}
 	if index := findOwnMember(replica.members, hello.Name, hello.PeerAddress); index >= 0 && replica.isLeader() {
 		reply.Acknowledged = replica.getMatchIndex(replica.members[index].ID) > 0

@@ -162,17 +162,27 @@ func (engine *Engine) acquireView() (*view, error) {
 
 // Read runs a request without writes on the applied state and appends its response to buffer.
 func (engine *Engine) Read(operation *wire.Operation, buffer []byte) ([]byte, error) {
+	return engine.readView(operation, buffer, false)
+}
+
+// TryRead is Read for a caller that must not block. It fails if the request needs Pebble or visits
+// more than maxInlineVisits keys of ranges.
+func (engine *Engine) TryRead(operation *wire.Operation, buffer []byte) ([]byte, error) {
+	return engine.readView(operation, buffer, true)
+}
+
+func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInline bool) ([]byte, error) {
 	current, err := engine.acquireView()
 	if err != nil {
 		return buffer, err
 	}
 	defer current.disk.release()
-	disk := diskReader{snapshot: current.disk}
+	disk := diskReader{snapshot: current.disk, isInline: isInline}
 	reader := executor{Encoder: wire.Encoder{Buffer: buffer}, root: current.root, disk: &disk, revision: current.revision}
 	err = reader.executeRequest(operation)
 	disk.closeIterator()
 	if disk.err != nil {
-		err = fmt.Errorf("read from Pebble: %w", disk.err)
+		err = disk.err
 	}
 	return reader.Buffer, err
 }

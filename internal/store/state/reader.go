@@ -12,6 +12,21 @@ type diskReader struct {
 	iterator     *pebble.Iterator
 	lower, upper []byte
 	err          error
+	// isInline makes a disk access, or a visitCount above maxInlineVisits, fail with errWouldBlock.
+	isInline   bool
+	visitCount int
+}
+
+const maxInlineVisits = 1024
+
+var errWouldBlock = errors.New("the read needs Pebble or visits many keys")
+
+// rejectInline fails the read and returns true if it is inline.
+func (reader *diskReader) rejectInline() bool {
+	if reader.isInline {
+		reader.recordError(errWouldBlock)
+	}
+	return reader.isInline
 }
 
 func (reader *diskReader) recordError(err error) {
@@ -29,6 +44,9 @@ func (reader *diskReader) closeIterator() {
 
 // getRecord returns the stored record of key, or nil.
 func (reader *diskReader) getRecord(key string) *record {
+	if reader.rejectInline() {
+		return nil
+	}
 	reader.lower = appendDiskKey(reader.lower[:0], key)
 	value, closer, err := reader.snapshot.data.Get(reader.lower)
 	if err != nil {
@@ -47,6 +65,9 @@ func (reader *diskReader) getRecord(key string) *record {
 func (reader *diskReader) scanRecords(start, end string, visit func(*record) bool) bool {
 	if end != "" && start >= end {
 		return true
+	}
+	if reader.rejectInline() {
+		return false
 	}
 	reader.lower, reader.upper = appendDiskKey(reader.lower[:0], start), appendDiskKey(reader.upper[:0], end)
 	if end == "" {
@@ -85,7 +106,7 @@ func (reader *diskReader) scanMerged(root *node, start, end string, visit func(*
 	}
 	stopped := false
 	root.ascendFromFloor(start, func(cached *record) bool {
-		if end != "" && cached.key >= end {
+		if reader.visitCount++; end != "" && cached.key >= end || reader.visitCount > maxInlineVisits && reader.rejectInline() {
 			return false
 		}
 		stopped = beforeGap != nil && !scanGap(cached.key) || cached.exists() && cached.key >= start && !visit(cached)

@@ -175,7 +175,7 @@ func parseRange(operation *Operation, message string) error {
 			selection.MaxCreate = field.integer
 		}
 	}
-	if uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE) {
+	if operation.Key != "" && (uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE)) {
 		return rpctypes.ErrGRPCInvalidSortOption
 	}
 	if selection != (Selection{}) && selection != (Selection{Order: pb.RangeRequest_ASCEND}) {

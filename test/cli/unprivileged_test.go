@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+func TestUpAsUnprivilegedUser(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("every other test already runs as an unprivileged user")
+	}
+	const nobodyID = 65534
+	binary := filepath.Join(harness.CreateDirectory(t), "leasefs")
+	harness.RunProgram(t, nil, "install", harness.GetBinary(t), binary).RequireSuccess(t)
+	cluster := harness.NewCluster(t)
+	require.NoError(t, os.Chown(cluster.Directory, nobodyID, nobodyID))
+	runAsNobody := func(arguments ...string) harness.Result {
+		return harness.RunProgram(t, nil, "setpriv", append([]string{"--reuid=65534", "--regid=65534", "--clear-groups"}, arguments...)...)
+	}
+
+	result := runAsNobody(binary, "up", "--detach", "--dir", cluster.Directory, "--nodes", "2", "--replicas", "1")
+	if runAsNobody("test", "-w", "/dev/fuse").ExitCode != 0 {
+		result.RequireFailure(t, "access to /dev/fuse")
+		t.Skip("only root can open /dev/fuse on this machine")
+	}
+	result.RequireSuccess(t)
+	runAsNobody("sh", "-c", `echo content > "$0"`, cluster.GetMount(0, "file")).RequireSuccess(t)
+	cluster.GetNode(1).Kill()
+	runAsNobody(binary, "up", "--detach", "--dir", cluster.Directory).RequireSuccess(t)
+	require.Equal(t, "content\n", runAsNobody("cat", cluster.GetMount(1, "file")).RequireSuccess(t))
+	runAsNobody(binary, "down", "--dir", cluster.Directory).RequireSuccess(t)
+	requireNoMounts(t, cluster.Directory)
+}

@@ -1,0 +1,3 @@
+// Package applications runs unmodified programs with their steps spread over several mounts.
+// A test is skipped if its programs are not installed.
+package applications

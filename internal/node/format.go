@@ -46,6 +46,9 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 			return err
 		}
 	}
+	if err := checkDiskUnused(ctx, config.Store, client, device); err != nil {
+		return err
+	}
 	if err := eraseVolume(ctx, client); err != nil {
 		return err
 	}

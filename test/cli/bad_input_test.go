@@ -37,6 +37,12 @@ func TestFormatProtectsAnExistingVolume(t *testing.T) {
 	cluster.Run("format").RequireFailure(t)
 	cluster.Run("format", "--force").RequireFailure(t, "alive")
 	otherStore.Run("format", "--disk", cluster.GetState().Disk).RequireFailure(t, "--force")
+	otherStore.Run("format", "--force", "--disk", cluster.GetState().Disk).RequireFailure(t, "alive")
+	// A killed node holds no lock on the disk file, like a node on another machine.
+	cluster.GetNode(0).Kill()
+	cluster.Run("format", "--force", "--volume", "other").RequireFailure(t, `volume "default"`, "alive")
+	cluster.Up()
+	harness.WaitUntil(t, "the fence of the killed node", func() bool { return strings.Contains(cluster.Run("format").Stderr, " 1 members") })
 	cluster.GetNode(0).Terminate()
 	cluster.Run("format").RequireFailure(t, "--force")
 	cluster.Run("format", "--disk", createDiskFile(t)).RequireFailure(t, "--force")

@@ -17,7 +17,7 @@ import (
 const inodeCapacity = 1 << 40
 
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	attributes, err := o.fs.GetAttributes(interruption(cancel), in.NodeId)
+	attributes, err := o.fs.GetAttributes(interruption(cancel), o.getInode(in.NodeId))
 	if err != nil {
 		return toStatus(err)
 	}
@@ -37,7 +37,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
 	}
-	attributes, err := o.fs.SetAttributes(interruption(cancel), in.NodeId, change)
+	attributes, err := o.fs.SetAttributes(interruption(cancel), o.getInode(in.NodeId), change)
 	out.Attr = convertAttributes(&attributes)
 	return toStatus(err)
 }
@@ -69,7 +69,7 @@ func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.
 }
 
 func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
-	xattrs, err := o.fs.ListXattrs(interruption(cancel), header.NodeId)
+	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
 	if err != nil {
 		return 0, toStatus(err)
 	}
@@ -81,7 +81,7 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 }
 
 func (o *operations) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
-	xattrs, err := o.fs.ListXattrs(interruption(cancel), header.NodeId)
+	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
 	if err != nil {
 		return 0, toStatus(err)
 	}
@@ -102,12 +102,12 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return toStatus(o.fs.SetXattr(interruption(cancel), in.NodeId, vfs.XattrChange{
+	return toStatus(o.fs.SetXattr(interruption(cancel), o.getInode(in.NodeId), vfs.XattrChange{
 		Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
 		ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
 	}))
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return toStatus(o.fs.RemoveXattr(interruption(cancel), header.NodeId, name))
+	return toStatus(o.fs.RemoveXattr(interruption(cancel), o.getInode(header.NodeId), name))
 }

@@ -27,7 +27,7 @@ type entryName struct {
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
 // create is synchronous.
 func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	request, key := describeNewInode(&in.InHeader, name, in.Mode, in.Umask), entryName{in.NodeId, name}
+	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), entryName{o.getInode(in.NodeId), name}
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
@@ -44,7 +44,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	if err == nil {
 		out.OpenOut = o.registerFile(handle)
 	}
-	return o.fillEntry(&in.InHeader, attributes, err, &out.EntryOut)
+	return o.fillEntry(&in.InHeader, name, attributes, err, &out.EntryOut)
 }
 
 // createOrOpen opens the file that another node created since the kernel's lookup, unless flags has

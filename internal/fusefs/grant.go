@@ -189,7 +189,9 @@ func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
 func (s *Server) InvalidateDirectory(inode uint64) {
 	s.grants.waitForExpiry(inode)
 	// The kernel also discards the attributes in replies to requests from before this notification.
-	s.invalidateInode(inode, -1)
+	for _, id := range append(s.directories.listAliases(inode), inode) {
+		s.invalidateInode(id, -1)
+	}
 }
 
 // InvalidatePages implements vfs.Kernel.

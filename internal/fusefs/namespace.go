@@ -10,49 +10,49 @@ import (
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	attributes, err := o.fs.Lookup(interruption(cancel), header.NodeId, name)
-	return o.fillEntry(header, attributes, err, out)
+	attributes, err := o.fs.Lookup(interruption(cancel), o.getInode(header.NodeId), name)
+	return o.fillEntry(header, name, attributes, err, out)
 }
 
-func describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {
-	return vfs.NewInode{Parent: header.NodeId, Name: name, Caller: getCaller(header), Mode: mode, Umask: umask}
+func (o *operations) describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {
+	return vfs.NewInode{Parent: o.getInode(header.NodeId), Name: name, Caller: getCaller(header), Mode: mode, Umask: umask}
 }
 
 func (o *operations) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	attributes, err := o.fs.Make(interruption(cancel), describeNewInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, in.Umask))
-	return o.fillEntry(&in.InHeader, attributes, err, out)
+	attributes, err := o.fs.Make(interruption(cancel), o.describeNewInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, in.Umask))
+	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
 
 func (o *operations) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	request := describeNewInode(&in.InHeader, name, in.Mode, in.Umask)
+	request := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask)
 	request.Device = in.Rdev
 	attributes, err := o.fs.Make(interruption(cancel), request)
-	return o.fillEntry(&in.InHeader, attributes, err, out)
+	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
 
 func (o *operations) Symlink(cancel <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	request := describeNewInode(header, name, syscall.S_IFLNK|0o777, 0)
+	request := o.describeNewInode(header, name, syscall.S_IFLNK|0o777, 0)
 	request.Target = target
 	attributes, err := o.fs.Make(interruption(cancel), request)
-	return o.fillEntry(header, attributes, err, out)
+	return o.fillEntry(header, name, attributes, err, out)
 }
 
 func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
-	target, err := o.fs.ReadLink(interruption(cancel), header.NodeId)
+	target, err := o.fs.ReadLink(interruption(cancel), o.getInode(header.NodeId))
 	return []byte(target), toStatus(err)
 }
 
 func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	attributes, err := o.fs.Link(interruption(cancel), in.Oldnodeid, in.NodeId, name)
-	return o.fillEntry(&in.InHeader, attributes, err, out)
+	attributes, err := o.fs.Link(interruption(cancel), in.Oldnodeid, o.getInode(in.NodeId), name)
+	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
 
 func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return toStatus(o.fs.Remove(interruption(cancel), header.NodeId, name, false))
+	return toStatus(o.fs.Remove(interruption(cancel), o.getInode(header.NodeId), name, false))
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return toStatus(o.fs.Remove(interruption(cancel), header.NodeId, name, true))
+	return toStatus(o.fs.Remove(interruption(cancel), o.getInode(header.NodeId), name, true))
 }
 
 var renameModes = map[uint32]vfs.RenameMode{
@@ -64,11 +64,15 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	if !isSupported {
 		return fuse.EINVAL
 	}
-	return toStatus(o.fs.Rename(interruption(cancel), in.NodeId, oldName, in.Newdir, newName, mode))
+	err := o.fs.Rename(interruption(cancel), o.getInode(in.NodeId), oldName, o.getInode(in.Newdir), newName, mode)
+	if err == nil {
+		o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange)
+	}
+	return toStatus(err)
 }
 
 func (o *operations) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = o.listings.add(o.fs.OpenListing(in.NodeId))
+	out.Fh = o.listings.add(o.fs.OpenListing(o.getInode(in.NodeId)))
 	return fuse.OK
 }
 

@@ -101,6 +101,8 @@ func toStatus(err error) fuse.Status {
 	return fuse.EIO
 }
 
+func (o *operations) getInode(nodeID uint64) uint64 { return o.server.directories.getInode(nodeID) }
+
 func getCaller(header *fuse.InHeader) vfs.Caller {
 	return vfs.Caller{UID: header.Uid, GID: header.Gid, PID: header.Pid}
 }
@@ -122,11 +124,14 @@ func convertAttributes(a *vfs.Attributes) fuse.Attr {
 }
 
 // fillEntry completes the reply to a request that returns a name's inode.
-func (o *operations) fillEntry(header *fuse.InHeader, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
+func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
 	if err != nil {
 		return toStatus(err)
 	}
 	out.NodeId, out.Attr = attributes.Inode, convertAttributes(&attributes)
+	if out.IsDir() {
+		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
+	}
 	timeout := o.server.grants.start(header, &attributes, true)
 	out.SetEntryTimeout(timeout)
 	out.SetAttrTimeout(timeout)

@@ -2,7 +2,7 @@
 //
 // Regular files use direct I/O and zero timeouts, so every call on them reaches this process.
 // Only locked directories are cached by the kernel, for a time that ends within the node's validity.
-// FUSE node ids are inode numbers, which are never reused, so lookups need no reference counts.
+// FUSE node ids are inode numbers, which are never reused, except as directoryNodes describes.
 package fusefs
 
 import (
@@ -45,11 +45,12 @@ const (
 // caching need a deadline around the write, and one reader on the runtime's poller costs much less
 // CPU than a blocked thread for each request.
 type Server struct {
-	device     *os.File
-	connection syscall.RawConn
-	mountPoint string
-	protocol   *fuse.ProtocolServer
-	grants     grantTracker
+	device      *os.File
+	connection  syscall.RawConn
+	mountPoint  string
+	protocol    *fuse.ProtocolServer
+	grants      grantTracker
+	directories directoryNodes
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers     chan request
 	idleWorkerSlots chan struct{}
@@ -149,6 +150,7 @@ func (s *Server) dispatch(r request) {
 	header := r.getHeader()
 	switch header.Opcode {
 	case opForget, opBatchForget:
+		s.directories.applyForget(r)
 		chunkio.PutBuffer(r)
 		return
 	case opInterrupt:

@@ -59,10 +59,10 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 		return err
 	}
 	record := records[0]
-	if change.ModifyTime != nil && record.SharedAppend {
+	change.apply(record, t.now)
+	if record.SharedAppend && (change.ModifyTime != nil || hasPrivileges(record)) {
 		return t.requestEndOfSharedAppend(n)
 	}
-	change.apply(record, t.now)
 	if change.ModifyTime != nil && record.IsDirectory() {
 		meta.PutDirectoryTime(&t.Operation, record)
 	}

@@ -91,6 +91,9 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, change fu
 			return err
 		}
 		records[0].ChangeTime = t.now
-		return change(records[0])
+		if err = change(records[0]); err == nil && records[0].SharedAppend && hasPrivileges(records[0]) {
+			return t.requestEndOfSharedAppend(n)
+		}
+		return err
 	})
 }

@@ -1,0 +1,140 @@
+package rawio
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	queueDepth = 64
+
+	commandRead     = 0
+	commandWrite    = 1
+	flagUsesEventFD = 1
+)
+
+// controlBlock and completion are struct iocb and struct io_event of linux/aio_abi.h, little-endian.
+type controlBlock struct {
+	data                     uint64
+	key, transferFlags       uint32
+	command, priority        uint16
+	descriptor               uint32
+	buffer, length           uint64
+	offset                   int64
+	_                        uint64
+	flags, eventfdDescriptor uint32
+}
+
+type completion struct {
+	data, controlBlock uint64
+	result, _          int64
+}
+
+type slot struct {
+	block controlBlock
+	// buffer keeps the memory of the transfer on the heap and alive.
+	buffer []byte
+	result chan int64
+}
+
+// Queue runs direct I/O through Linux AIO. Completions arrive through the runtime's poller, so a
+// goroutine that waits for the disk holds no thread. It is safe for concurrent use.
+type Queue struct {
+	context uintptr
+	events  *os.File
+	slots   [queueDepth]slot
+	free    chan *slot
+}
+
+// NewQueue returns an empty queue.
+func NewQueue() (*Queue, error) {
+	q := &Queue{free: make(chan *slot, queueDepth)}
+	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	q.events = os.NewFile(uintptr(eventfd), "eventfd")
+	raw, err := q.events.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, q.events.Close())
+	}
+	if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		return nil, errors.Join(fmt.Errorf("io_setup (see sysctl fs.aio-max-nr): %w", errno), q.events.Close())
+	}
+	for index := range q.slots {
+		q.slots[index] = slot{
+			block:  controlBlock{data: uint64(index), flags: flagUsesEventFD, eventfdDescriptor: uint32(eventfd)},
+			result: make(chan int64, 1),
+		}
+		q.free <- &q.slots[index]
+	}
+	go func() {
+		// The poller is edge-triggered and every completion signals, so the counter is never read.
+		_ = raw.Read(func(uintptr) (isDone bool) {
+			q.deliverCompletions()
+			return false
+		})
+	}()
+	return q, nil
+}
+
+func (q *Queue) deliverCompletions() {
+	var completions [queueDepth]completion
+	var noWait unix.Timespec
+	count, _, errno := syscall.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, queueDepth,
+		uintptr(unsafe.Pointer(&completions)), uintptr(unsafe.Pointer(&noWait)), 0)
+	switch errno { //nolint:exhaustive // Other errors mean that the queue is closed.
+	case 0:
+		for _, completed := range completions[:count] {
+			q.slots[completed.data].result <- completed.result
+		}
+	case syscall.EINTR:
+		q.deliverCompletions()
+	}
+}
+
+// ReadAt is one pread(2) on a descriptor that was opened with O_DIRECT.
+func (q *Queue) ReadAt(descriptor int, buffer []byte, offset int64) (int, error) {
+	return q.transfer(commandRead, descriptor, buffer, offset)
+}
+
+// WriteAt is one pwrite(2) on a descriptor that was opened with O_DIRECT. It honors O_DSYNC.
+func (q *Queue) WriteAt(descriptor int, buffer []byte, offset int64) (int, error) {
+	return q.transfer(commandWrite, descriptor, buffer, offset)
+}
+
+func (q *Queue) transfer(command uint16, descriptor int, buffer []byte, offset int64) (int, error) {
+	s := <-q.free
+	defer func() {
+		s.buffer = nil
+		q.free <- s
+	}()
+	s.buffer = buffer
+	s.block.command, s.block.descriptor, s.block.offset = command, uint32(descriptor), offset
+	s.block.buffer, s.block.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), uint64(len(buffer))
+	blocks := [1]*controlBlock{&s.block}
+	_, _, errno := syscall.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
+	if runtime.KeepAlive(blocks); errno != 0 {
+		return 0, errno
+	}
+	result := <-s.result
+	if result < 0 {
+		return 0, syscall.Errno(-result)
+	}
+	return int(result), nil
+}
+
+// Close waits for the transfers in flight, and blocks later ones.
+func (q *Queue) Close() error {
+	for range queueDepth {
+		<-q.free
+	}
+	_, _, _ = syscall.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // Fails only for an unknown context.
+	return q.events.Close()
+}

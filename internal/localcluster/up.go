@@ -149,6 +149,11 @@ func (l *launcher) startCluster(ctx context.Context) error {
 			return err
 		}
 	}
+	if l.state.FormatPending {
+		if err := l.createDisk(); err != nil {
+			return err
+		}
+	}
 	if err := l.startDaemons(ctx, l.listReplicaDaemons()); err != nil {
 		return err
 	}
@@ -160,7 +165,8 @@ func (l *launcher) startCluster(ctx context.Context) error {
 	return l.startDaemons(ctx, l.listNodeDaemons())
 }
 
-func (l *launcher) formatVolume() error {
+// createDisk also opens the disk, to report a file system without direct I/O before a replica fails on it.
+func (l *launcher) createDisk() error {
 	if err := os.RemoveAll(l.state.Disk); err != nil {
 		return err
 	}
@@ -171,6 +177,14 @@ func (l *launcher) formatVolume() error {
 	if err := disk.CreateFile(l.state.Disk, settings.DiskSize-settings.DiskSize%disk.BlockSize, settings.Preallocate); err != nil {
 		return err
 	}
+	device, err := disk.Open(l.state.Disk)
+	if err != nil {
+		return err
+	}
+	return device.Close()
+}
+
+func (l *launcher) formatVolume() error {
 	// --force replaces the volume record of an earlier, interrupted attempt.
 	if output, err := l.buildCommand(append([]string{"format", "--force"}, l.listVolumeArguments()...)).CombinedOutput(); err != nil {
 		return fmt.Errorf("format the volume: %w: %s", err, bytes.TrimSpace(output))

@@ -24,6 +24,7 @@ func newEtcdCommand() *cobra.Command {
 	flags.StringSliceVar(&config.InitialCluster, "initial-cluster", nil, "all `members`, as name=address,...")
 	addSizeFlag(flags, &config.QuotaBytes, "etcd-quota", 8<<30, "maximum size of the database")
 	flags.UintVar(&config.MaxTxnOperations, "etcd-max-txn-ops", 16384, "maximum number of operations in a transaction")
+	flags.BoolVar(&config.Join, "etcd-join", false, "start a member that was added to a running cluster")
 	markFlagsRequired(command, "name", "data-dir", "listen-client", "listen-peer", "initial-cluster")
 	tls := addTLSFlags(command)
 	monitoringConfig := addMonitoringFlags(command)

@@ -29,6 +29,8 @@ type Config struct {
 	InitialCluster   []string
 	QuotaBytes       int64
 	MaxTxnOperations uint
+	// Join starts a member that was added to a running cluster.
+	Join bool
 	// TLS, unless empty, is required of both clients and peers.
 	TLS        transport.TLSInfo
 	Monitoring monitoring.Config
@@ -90,6 +92,9 @@ func buildEtcdConfig(config Config) *embed.Config {
 		}
 	}
 	etcd.InitialCluster = strings.ReplaceAll(strings.Join(config.InitialCluster, ","), "=", "="+scheme+"://")
+	if config.Join {
+		etcd.ClusterState = embed.ClusterStateFlagExisting
+	}
 
 	// An election must end well within the 2 s for which a node's caches are valid.
 	etcd.TickMs = 50

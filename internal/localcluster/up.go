@@ -154,7 +154,7 @@ func (l *launcher) startCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := l.startDaemons(ctx, l.listReplicaDaemons()); err != nil {
+	if err := l.startReplicas(ctx); err != nil {
 		return err
 	}
 	if l.state.FormatPending {

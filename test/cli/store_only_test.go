@@ -64,3 +64,28 @@ func TestReusedPIDIsNeitherSignaledNorTakenForAReplica(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(status), "State:\tS")
 }
+
+func TestUpRecoversAReplicaThatLostItsData(t *testing.T) {
+	t.Parallel()
+	for _, store := range []string{"etcd", "builtin"} {
+		t.Run(store, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{StoreOnly: true, Store: store})
+			state := cluster.GetState()
+			ctx, client := connectToStore(t, nil, state.Endpoints...)
+			_, err := client.Put(ctx, "key", "value")
+			require.NoError(t, err)
+			cluster.Down()
+			require.NoError(t, os.RemoveAll(state.Replicas[0].DataDirectory))
+
+			cluster.Up()
+			// The quorum now needs the recovered replica.
+			cluster.GetReplica(1).Kill()
+			_, client = connectToStore(t, nil, state.Endpoints[0])
+			harness.WaitUntil(t, "a read through the recovered replica", func() bool {
+				response, err := client.Get(ctx, "key")
+				return err == nil && len(response.Kvs) == 1 && string(response.Kvs[0].Value) == "value"
+			})
+		})
+	}
+}

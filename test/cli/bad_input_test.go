@@ -172,6 +172,7 @@ func TestFullVolume(t *testing.T) {
 	for _, name := range names[:len(names)*3/4] {
 		harness.WaitUntil(t, "space for "+name, func() bool { return os.WriteFile(cluster.GetMount(1, name), []byte(content), 0o644) == nil })
 	}
+	cluster.Fsck("--checksums")
 }
 
 func TestFullStore(t *testing.T) {
@@ -194,4 +195,5 @@ func TestFullStore(t *testing.T) {
 	for _, name := range names {
 		require.Equal(t, "content", readFile(t, cluster.GetMount(1, name)))
 	}
+	cluster.Fsck("--checksums")
 }

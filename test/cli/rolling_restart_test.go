@@ -92,4 +92,5 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 		}
 	}
 	require.NoError(t, verification.Wait())
+	cluster.Fsck("--checksums")
 }

@@ -94,3 +94,21 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	require.NoError(t, verification.Wait())
 	cluster.Fsck("--checksums")
 }
+
+func TestTerminatedNodePublishesItsWritesAndLeavesAtOnce(t *testing.T) {
+	// Not parallel: a child that another test forks would close the descriptor, and so publish the write.
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	file, err := os.Create(cluster.GetMount(0, "file"))
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteString("buffered")
+	require.NoError(t, err)
+
+	cluster.GetNode(0).Terminate()
+	require.Equal(t, "buffered", readFile(t, cluster.GetMount(1, "file")))
+	// A member that had not left would be listed until its lease expired and it was fenced.
+	status := cluster.Run("status", "--json").RequireSuccess(t)
+	require.NotContains(t, status, `"node0"`)
+	require.Contains(t, status, `"node1"`)
+	writeFile(t, cluster.GetMount(1, "file"), "replaced")
+}

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -67,6 +66,7 @@ func newStoreServeCommand() *cobra.Command {
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 64<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
+	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -85,6 +85,9 @@ func newStoreServeCommand() *cobra.Command {
 		}
 		if config.DialTLS, err = tls.buildClientConfig(); err != nil {
 			return err
+		}
+		if err := setNiceness(*niceness); err != nil {
+			slog.Info("cannot set the scheduling priority", "nice", *niceness, "error", err)
 		}
 		store.RegisterGauges()
 		stopMonitoring, err := monitoring.Start(*monitoringConfig, store.CheckHealth)
@@ -106,16 +109,4 @@ func replaceWildcardHost(listenAddress, peerAddress string) string {
 	}
 	peerHost, _, _ := net.SplitHostPort(peerAddress)
 	return net.JoinHostPort(peerHost, port)
-}
-
-// tuneStoreRuntime sets defaults that the environment can override; journal/store-request-path.md
-// has their effect. The result is untouched memory that keeps a small heap from being collected often.
-func tuneStoreRuntime() []byte {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 8))
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(150)
-	}
-	return make([]byte, 64<<20)
 }

@@ -30,6 +30,7 @@ func newStockClient(t *testing.T, tlsConfig *tls.Config, endpoints ...string) *c
 }
 
 func TestLeaseSurvivesElectionAndExpiresWithoutRenewal(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	leader, followers := cluster.findRoles()
 	client := newStockClient(t, nil, followers[0].clientAddress)
@@ -55,6 +56,7 @@ func TestLeaseSurvivesElectionAndExpiresWithoutRenewal(t *testing.T) {
 }
 
 func TestWatchReportsProgressAndCompaction(t *testing.T) {
+	t.Parallel()
 	replica := startCluster(t, 1, "LEASEFS_WATCH_HISTORY=16KiB").replicas[0]
 	client := newStockClient(t, nil, replica.clientAddress)
 	events := client.Watch(t.Context(), "watched/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
@@ -73,6 +75,7 @@ func TestWatchReportsProgressAndCompaction(t *testing.T) {
 }
 
 func TestRequestsOutsideTheSubsetAreUnimplemented(t *testing.T) {
+	t.Parallel()
 	connection := startCluster(t, 1).replicas[0].connection
 	kv := pb.NewKVClient(connection)
 	_, revisionErr := kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("key"), Revision: 1})
@@ -86,6 +89,7 @@ func TestRequestsOutsideTheSubsetAreUnimplemented(t *testing.T) {
 }
 
 func TestLargeRequestsAndResponses(t *testing.T) {
+	t.Parallel()
 	_, followers := startCluster(t, 3).findRoles()
 	value := strings.Repeat("0123456789", 900_000)
 	for range 3 { // more than one flow control window
@@ -98,6 +102,7 @@ func TestLargeRequestsAndResponses(t *testing.T) {
 }
 
 func TestMutualTLS(t *testing.T) {
+	t.Parallel()
 	issueCertificate := func(directory string) transport.TLSInfo {
 		require.NoError(t, certificates.Issue(directory, certificates.Request{Hosts: []string{"localhost", "127.0.0.1"}, Validity: time.Hour}))
 		var info transport.TLSInfo
@@ -130,6 +135,7 @@ func TestMutualTLS(t *testing.T) {
 }
 
 func TestServeRejectsBadOptions(t *testing.T) {
+	t.Parallel()
 	running := startCluster(t, 1).replicas[0]
 	for expected, arguments := range map[string][]string{
 		"is not loopback":              {"--listen-client", "0.0.0.0:0"},
@@ -146,6 +152,7 @@ func TestServeRejectsBadOptions(t *testing.T) {
 }
 
 func TestBenchRespectsTransactionRateLimit(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3, append([]string{"LEASEFS_MAX_TXN_RATE=200"}, stressEnvironment...)...)
 	var report loadgen.Report
 	output := cluster.runCommand("bench", "--json", "--clients", "4", "--duration", "2s", "--retention", "200ms").RequireSuccess(t)

@@ -197,6 +197,7 @@ func collectEvents(t *testing.T, connection *grpc.ClientConn, request *pb.WatchC
 }
 
 func TestResponsesAndEventsEqualEtcd(t *testing.T) {
+	t.Parallel()
 	for seed, environment := range [][]string{nil, {"LEASEFS_CHECKPOINT_INTERVAL=5ms", "LEASEFS_STORE_CACHE=0"}, stressEnvironment} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

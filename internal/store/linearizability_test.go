@@ -56,9 +56,38 @@ var registerModel = porcupine.Model{
 
 // registerLoad records the history of clients that use all replicas.
 type registerLoad struct {
-	writeCount atomic.Int64
-	mutex      sync.Mutex
-	operations []porcupine.Operation
+	cluster     *testCluster
+	stopClients func()
+	writeCount  atomic.Int64
+	mutex       sync.Mutex
+	operations  []porcupine.Operation
+}
+
+func startRegisterLoad(cluster *testCluster) *registerLoad {
+	ctx, cancel := context.WithCancel(cluster.t.Context())
+	var clients sync.WaitGroup
+	load, start := &registerLoad{cluster: cluster}, time.Now()
+	load.stopClients = func() {
+		cancel()
+		clients.Wait()
+	}
+	cluster.t.Cleanup(load.stopClients)
+	for clientID := range 2 * len(cluster.replicas) {
+		clients.Go(func() { load.runClient(ctx, cluster.replicas[clientID/2], clientID, start) })
+	}
+	return load
+}
+
+func (load *registerLoad) waitForWrites() {
+	target := load.writeCount.Load() + 100
+	harness.WaitUntil(load.cluster.t, "100 more writes succeed", func() bool { return load.writeCount.Load() >= target })
+}
+
+func (load *registerLoad) stopAndCheck() {
+	load.waitForWrites()
+	load.stopClients()
+	load.checkHistory(load.cluster.t)
+	load.cluster.requireEqualStates()
 }
 
 func (load *registerLoad) runClient(ctx context.Context, replica *testReplica, clientID int, start time.Time) {
@@ -134,37 +163,28 @@ func copyDirectory(t *testing.T, source, target string) {
 }
 
 func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
-			cluster, load, start := startCluster(t, replicaCount, stressEnvironment...), &registerLoad{}, time.Now()
-			ctx, cancel := context.WithCancel(t.Context())
-			var clients sync.WaitGroup
-			defer clients.Wait()
-			defer cancel()
-			for clientID := range 2 * replicaCount {
-				clients.Go(func() { load.runClient(ctx, cluster.replicas[clientID/2], clientID, start) })
-			}
-			waitForWrites := func() {
-				target := load.writeCount.Load() + 100
-				harness.WaitUntil(t, "100 more writes succeed", func() bool { return load.writeCount.Load() >= target })
-			}
+			cluster := startCluster(t, replicaCount, stressEnvironment...)
+			load := startRegisterLoad(cluster)
 			faults := []func(victim *testReplica){
 				func(victim *testReplica) {
 					victim.process.Kill()
-					waitForWrites()
+					load.waitForWrites()
 					cluster.startReplica(victim)
 				},
 				func(victim *testReplica) {
 					victim.process.Pause()
-					waitForWrites()
+					load.waitForWrites()
 					cluster.isolateReplica(victim) // it resumes without learning of a new leader
 					victim.process.Resume()
-					waitForWrites()
+					load.waitForWrites()
 					cluster.isolateReplica(nil)
 				},
 				func(victim *testReplica) {
 					cluster.isolateReplica(victim)
-					waitForWrites()
+					load.waitForWrites()
 					cluster.isolateReplica(nil)
 				},
 				func(victim *testReplica) {
@@ -176,7 +196,7 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 					victim.process.Pause()
 					copyDirectory(t, victim.directory, victim.directory+".old")
 					victim.process.Resume()
-					waitForWrites()
+					load.waitForWrites()
 					victim.process.Kill()
 					copyDirectory(t, victim.directory+".old", victim.directory)
 					cluster.startReplica(victim)
@@ -189,7 +209,7 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 				},
 			}
 			for index := range 2 * len(faults) {
-				waitForWrites()
+				load.waitForWrites()
 				victim, others := cluster.findRoles()
 				if index%2 == 1 {
 					victim = others[0]
@@ -197,11 +217,7 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 				faults[index/2](victim)
 				cluster.waitUntilHealthy()
 			}
-			waitForWrites()
-			cancel()
-			clients.Wait()
-			load.checkHistory(t)
-			cluster.requireEqualStates()
+			load.stopAndCheck()
 		})
 	}
 }

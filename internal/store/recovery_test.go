@@ -33,7 +33,8 @@ func (replica *testReplica) requireNoAnswer(t *testing.T) {
 // The last write is on the leader and on one follower, which then loses it. Together with the other
 // follower, it must not form a majority without that write.
 func TestReplicaWithLostWritesWaitsForAllVoters(t *testing.T) {
-	for _, loss := range []string{"empty", "copy", "block-level rollback"} {
+	t.Parallel()
+	for _, loss := range []string{"empty", "copy", "rename", "block-level rollback"} {
 		t.Run(loss, func(t *testing.T) {
 			cluster := startCluster(t, 3)
 			leader, followers := cluster.findRoles()
@@ -54,6 +55,11 @@ func TestReplicaWithLostWritesWaitsForAllVoters(t *testing.T) {
 			case "copy":
 				copyDirectory(t, victim.directory+".old", victim.directory)
 				cluster.startReplica(victim)
+			case "rename": // the stamp's files are the original ones
+				copyDirectory(t, filepath.Join(victim.directory+".old", "log"), filepath.Join(victim.directory, "log"))
+				require.NoError(t, os.Rename(victim.directory, victim.directory+".moved"))
+				require.NoError(t, os.Rename(victim.directory+".moved", victim.directory))
+				cluster.startReplica(victim)
 			default:
 				copyDirectory(t, filepath.Join(victim.directory+".old", "log"), filepath.Join(victim.directory, "log"))
 				cluster.startReplica(victim, "--distrust-data")
@@ -69,6 +75,7 @@ func TestReplicaWithLostWritesWaitsForAllVoters(t *testing.T) {
 }
 
 func TestLeaderDetectsUnannouncedRollback(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3, "LEASEFS_CHECKPOINT_INTERVAL=1h")
 	leader, followers := cluster.findRoles()
 	victim := followers[0]
@@ -86,6 +93,7 @@ func TestLeaderDetectsUnannouncedRollback(t *testing.T) {
 }
 
 func TestMajorityRestartsWithoutTheThirdReplica(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	leader, followers := cluster.findRoles()
 	leader.putKey(t, "key", "value")
@@ -98,6 +106,7 @@ func TestMajorityRestartsWithoutTheThirdReplica(t *testing.T) {
 }
 
 func TestLossOfMostDisksNeedsAnOperator(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	survivor, others := cluster.findRoles()
 	survivor.putKey(t, "key", "value")
@@ -118,6 +127,7 @@ func TestLossOfMostDisksNeedsAnOperator(t *testing.T) {
 }
 
 func TestCrashesDuringSnapshotTransfer(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3, stressEnvironment...)
 	leader, followers := cluster.findRoles()
 	receiver := followers[0]
@@ -146,6 +156,7 @@ func TestCrashesDuringSnapshotTransfer(t *testing.T) {
 }
 
 func TestReplaceMembersOnline(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 3)
 	leader, followers := cluster.findRoles()
 	leader.putKey(t, "key", "value")
@@ -175,6 +186,7 @@ func TestReplaceMembersOnline(t *testing.T) {
 }
 
 func TestBackupRestoresKeysAndRevokesLeases(t *testing.T) {
+	t.Parallel()
 	source := startCluster(t, 3)
 	leader, _ := source.findRoles()
 	leader.putKey(t, "key", "saved")

@@ -127,6 +127,12 @@ func (id entryID) isBefore(other entryID) bool {
 
 // Open loads the data directory, which must exist. The caller must call Run, which closes it.
 func Open(ctx context.Context, config Config) (*Replica, error) {
+	isStamped := !config.DistrustData && hasValidStamp(config.State.Directory)
+	if !isStamped {
+		if err := removeStamp(config.State.Directory); err != nil {
+			return nil, err
+		}
+	}
 	if err := os.RemoveAll(filepath.Join(config.State.Directory, transferDirectory)); err != nil {
 		return nil, err
 	}
@@ -144,8 +150,8 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	replica.log, replica.hardState = log, contents.HardState
-	replica.trusted = !config.DistrustData && contents.HardState.Term > 0 && engine.GetMetadata().Index > 0 && hasValidStamp(config.State.Directory)
-	if !replica.trusted {
+	replica.trusted = isStamped && contents.HardState.Term > 0 && engine.GetMetadata().Index > 0
+	if isStamped && !replica.trusted {
 		err = removeStamp(config.State.Directory)
 	}
 	if err := errors.Join(err, replica.loadStorage(contents.Entries)); err != nil {

@@ -21,7 +21,10 @@ import (
 const (
 	// transferDirectory holds exports and incoming snapshots. It is emptied at startup.
 	transferDirectory = "transfer"
-	transferTimeout   = 30 * time.Second
+	// transferTimeout allows for the export before a transfer and the installation after it.
+	transferTimeout = 30 * time.Second
+	// stallTimeout ends a transfer from a paused leader, which would block that of its successor.
+	stallTimeout = 5 * time.Second
 )
 
 type snapshotState struct {
@@ -111,6 +114,7 @@ func (replica *Replica) receiveSnapshot(connection *peer.Connection) error {
 	if message.GetType() != raftpb.MsgSnap || message.Snapshot == nil {
 		return fmt.Errorf("snapshot connection starts with %s, expected MsgSnap", message.GetType())
 	}
+	connection.Timeout = stallTimeout
 	replica.receiveMutex.Lock()
 	defer replica.receiveMutex.Unlock()
 	return replica.withTransferDirectory(func(directory string) error {

@@ -26,7 +26,13 @@ func computeStamp(directory string) (string, error) {
 	return fmt.Sprintf("%d %d\n", status.Ino, status.Ctim.Nano()), err
 }
 
+// hasValidStamp also rejects a directory that was renamed since its entries last changed, which
+// leaves its change time after its modification time: it may have been set aside and moved back.
 func hasValidStamp(directory string) bool {
+	var status unix.Stat_t
+	if unix.Stat(directory, &status) != nil || status.Ctim != status.Mtim {
+		return false
+	}
 	expected, err := computeStamp(directory)
 	stored, readErr := os.ReadFile(filepath.Join(directory, stampName))
 	return err == nil && readErr == nil && string(stored) == expected

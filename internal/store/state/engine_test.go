@@ -70,13 +70,13 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 			options := Options{Directory: t.TempDir(), RecordCacheBytes: cacheBytes, BlockCacheBytes: 1 << 20}
 			random, model := rand.New(rand.NewPCG(uint64(cacheBytes), 0)), map[string]string{}
 			var log []Entry
-			for round := range 4 {
+			for round := range 5 {
 				engine, err := Open(options)
 				require.NoError(t, err)
 				require.NoError(t, engine.Apply(log))
 				var checkpoints sync.WaitGroup
-				for step := range 4000 {
-					if step%400 == 0 {
+				for step := range 2000 {
+					if step%300 == 0 {
 						checkpoints.Wait()
 						checkpoints.Go(func() {
 							_, err := engine.WriteCheckpoint()

@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/rawio"
 )
 
 // BlockSize is the required alignment, in bytes, of every offset, length and buffer address.
@@ -48,6 +50,9 @@ type Device struct {
 	file          *os.File
 	path          string
 	isBlockDevice bool
+	descriptor    int
+	queue         *rawio.Queue
+	closeQueue    func() error
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
 	// with those that were reopened from it.
 	ioMutex *sync.RWMutex
@@ -99,6 +104,10 @@ func (d *Device) openFile(path string, extraFlags int) error {
 	}
 	// The file's name appears in I/O errors, so it is quoted.
 	d.file = os.NewFile(uintptr(descriptor), fmt.Sprintf("%q", d.path))
+	if d.queue, err = rawio.NewQueue(); err != nil {
+		return errors.Join(fmt.Errorf("open disk %q: %w", d.path, err), d.file.Close())
+	}
+	d.descriptor, d.closeQueue = descriptor, sync.OnceValue(d.queue.Close)
 	return nil
 }
 
@@ -124,6 +133,9 @@ func (d *Device) ReadAt(buffer []byte, offset int64) error {
 	}
 	d.ioMutex.RLock()
 	defer d.ioMutex.RUnlock()
+	if d.queue.TryRead(d.descriptor, buffer, offset) {
+		return nil
+	}
 	_, err := d.file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -141,6 +153,9 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	}
 	d.ioMutex.RLock()
 	defer d.ioMutex.RUnlock()
+	if d.queue.TryWrite(d.descriptor, buffer, offset) {
+		return nil
+	}
 	_, err := d.file.WriteAt(buffer, offset)
 	if errors.Is(err, unix.EBADE) {
 		err = fmt.Errorf("%w: %w", ErrReservationConflict, err)
@@ -189,4 +204,4 @@ func (d *Device) IsBlockDevice() bool { return d.isBlockDevice }
 func (d *Device) Descriptor() int { return int(d.file.Fd()) }
 
 // Close closes the disk.
-func (d *Device) Close() error { return d.file.Close() }
+func (d *Device) Close() error { return errors.Join(d.closeQueue(), d.file.Close()) }

@@ -208,5 +208,5 @@ func (s *Server) invalidateInode(inode uint64, offset int64) {
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
 		fuse.NotifyInvalInodeOut{Ino: inode, Off: offset},
 	}
-	s.writeReply(message)
+	_, _ = s.device.Write(message) // It can block on pages, and fails if the kernel has forgotten the inode.
 }

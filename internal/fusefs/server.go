@@ -20,6 +20,7 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -122,16 +123,16 @@ func (s *Server) Serve() error {
 	var readErr error
 	err := s.connection.Read(func(descriptor uintptr) (isDone bool) {
 		for {
-			length, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+			length, errno := rawio.Transfer(syscall.SYS_READ, descriptor, buffer)
 			switch {
 			case errno == syscall.EAGAIN:
 				return false
-			case errno == syscall.EINTR || errno == syscall.ENOENT:
+			case errno == syscall.ENOENT:
 			case errno != 0:
 				readErr = errno
 				return true
 			case length <= copyLimitBytes:
-				s.dispatch(append(chunkio.GetBuffer(int(length))[:0], buffer[:length]...))
+				s.dispatch(append(chunkio.GetBuffer(length)[:0], buffer[:length]...))
 			default:
 				s.dispatch(buffer[:length])
 				buffer = chunkio.GetBuffer(len(buffer))
@@ -241,5 +242,5 @@ func getPayloadLimit(r request) int {
 
 // writeReply ignores errors, which mean that the request or the connection no longer exists.
 func (s *Server) writeReply(reply []byte) {
-	_ = s.connection.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), reply) })
+	_ = s.connection.Control(func(descriptor uintptr) { _, _ = rawio.Transfer(syscall.SYS_WRITE, descriptor, reply) })
 }

@@ -17,7 +17,9 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/leasefs/leasefs/internal/kv/unary"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -47,8 +49,10 @@ type route struct {
 // sending to a paused replica.
 type grpcBackend struct {
 	connections []*grpc.ClientConn
-	route       atomic.Pointer[route]
-	rerouting   wait.Mutex
+	// transactions has the client that carries Txn calls to the endpoint of each connection.
+	transactions map[*grpc.ClientConn]*unary.Client
+	route        atomic.Pointer[route]
+	rerouting    wait.Mutex
 }
 
 // DialEndpoint returns a connection, established on first use, to one endpoint of config.
@@ -59,8 +63,7 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	} else if strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("store endpoint %q needs TLS, but no certificates are configured", endpoint)
 	}
-	address := strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://")
-	return grpc.NewClient("passthrough:///"+address,
+	return grpc.NewClient("passthrough:///"+getAddress(endpoint),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
@@ -75,11 +78,15 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	)
 }
 
+func getAddress(endpoint string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://")
+}
+
 func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no store endpoints are configured")
 	}
-	backend := &grpcBackend{rerouting: wait.NewMutex()}
+	backend := &grpcBackend{rerouting: wait.NewMutex(), transactions: map[*grpc.ClientConn]*unary.Client{}}
 	for _, endpoint := range config.Endpoints {
 		connection, err := DialEndpoint(config, endpoint)
 		if err != nil {
@@ -87,6 +94,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 			return nil, err
 		}
 		backend.connections = append(backend.connections, connection)
+		backend.transactions[connection] = unary.NewClient(getAddress(endpoint), pb.KV_Txn_FullMethodName, config.TLS)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -176,7 +184,12 @@ func (b *grpcBackend) Reroute(ctx context.Context) {
 
 func (b *grpcBackend) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	current := b.route.Load()
-	response, err := pb.NewKVClient(current.connection).Txn(ctx, request)
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.TxnResponse{}
+	err = b.transactions[current.connection].Call(ctx, encoded, func(data []byte) error { return proto.Unmarshal(data, response) })
 	if response.GetHeader().GetRaftTerm() > current.term && b.rerouting.TryLock() {
 		go func() {
 			defer b.rerouting.Unlock()
@@ -243,5 +256,6 @@ func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision
 func (b *grpcBackend) Close() {
 	for _, connection := range b.connections {
 		_ = connection.Close()
+		b.transactions[connection].Close()
 	}
 }

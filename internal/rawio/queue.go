@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -69,7 +68,7 @@ func NewQueue() (*Queue, error) {
 	}
 	for index := range q.slots {
 		q.slots[index] = slot{
-			block:  controlBlock{data: uint64(index), flags: flagUsesEventFD, eventfdDescriptor: uint32(eventfd)},
+			block:  controlBlock{data: uint64(index), transferFlags: unix.RWF_NOWAIT, flags: flagUsesEventFD, eventfdDescriptor: uint32(eventfd)},
 			result: make(chan int64, 1),
 		}
 		q.free <- &q.slots[index]
@@ -99,18 +98,23 @@ func (q *Queue) deliverCompletions() {
 	}
 }
 
-// ReadAt is one pread(2) on a descriptor that was opened with O_DIRECT.
-func (q *Queue) ReadAt(descriptor int, buffer []byte, offset int64) (int, error) {
-	return q.transfer(commandRead, descriptor, buffer, offset)
+// TryRead fills buffer from a descriptor that was opened with O_DIRECT, and reports whether it did.
+// It gives up where the kernel would have to block before it starts the transfer, so after false
+// the caller uses pread(2), which also tells whether there is an error.
+func (q *Queue) TryRead(descriptor int, buffer []byte, offset int64) bool {
+	return q.tryTransfer(commandRead, descriptor, buffer, offset)
 }
 
-// WriteAt is one pwrite(2) on a descriptor that was opened with O_DIRECT. It honors O_DSYNC.
-func (q *Queue) WriteAt(descriptor int, buffer []byte, offset int64) (int, error) {
-	return q.transfer(commandWrite, descriptor, buffer, offset)
+// TryWrite is TryRead for pwrite(2). It honors O_DSYNC.
+func (q *Queue) TryWrite(descriptor int, buffer []byte, offset int64) bool {
+	return q.tryTransfer(commandWrite, descriptor, buffer, offset)
 }
 
-func (q *Queue) transfer(command uint16, descriptor int, buffer []byte, offset int64) (int, error) {
-	s := <-q.free
+func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offset int64) bool {
+	s, isOpen := <-q.free
+	if !isOpen {
+		return false
+	}
 	defer func() {
 		s.buffer = nil
 		q.free <- s
@@ -120,21 +124,17 @@ func (q *Queue) transfer(command uint16, descriptor int, buffer []byte, offset i
 	s.block.buffer, s.block.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), uint64(len(buffer))
 	blocks := [1]*controlBlock{&s.block}
 	_, _, errno := syscall.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
-	if runtime.KeepAlive(blocks); errno != 0 {
-		return 0, errno
-	}
-	result := <-s.result
-	if result < 0 {
-		return 0, syscall.Errno(-result)
-	}
-	return int(result), nil
+	return errno == 0 && <-s.result == int64(len(buffer))
 }
 
-// Close waits for the transfers in flight, and blocks later ones.
+// Close waits for the transfers in flight. Later ones report false. It must be called only once.
 func (q *Queue) Close() error {
 	for range queueDepth {
 		<-q.free
 	}
-	_, _, _ = syscall.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // Fails only for an unknown context.
-	return q.events.Close()
+	close(q.free)
+	err := q.events.Close()
+	// This waits for an RCU grace period, and fails only for an unknown context.
+	go syscall.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) //nolint:errcheck // See above.
+	return err
 }

@@ -1,0 +1,116 @@
+// Package unary calls one unary gRPC method over HTTP/2.
+//
+// Each call has a connection to itself, and writes and reads it on the caller's goroutine. That
+// takes one write, one wake-up and a short code path, where grpc-go passes every call through a
+// writer and a reader goroutine; see journal/wake-ups.md. It suits a few calls in flight.
+package unary
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/rawio"
+)
+
+const maxIdleConnections = 8
+
+// Client calls a method of one server. It is safe for concurrent use.
+type Client struct {
+	address, method string
+	tls             *tls.Config
+
+	mutex    sync.Mutex
+	idle     []*connection
+	isClosed bool
+}
+
+// NewClient returns a client that connects when it is used. tlsConfig is nil for plaintext.
+func NewClient(address, method string, tlsConfig *tls.Config) *Client {
+	client := &Client{address: address, method: method}
+	if tlsConfig != nil {
+		client.tls = tlsConfig.Clone()
+		if client.tls.NextProtos = []string{"h2"}; client.tls.ServerName == "" {
+			client.tls.ServerName, _, _ = net.SplitHostPort(address)
+		}
+	}
+	return client
+}
+
+// Call sends an encoded request and passes the encoded response to decode, which must not retain
+// it. A failure that the server reports is a gRPC status error; any other leaves the outcome unknown.
+func (c *Client) Call(ctx context.Context, request []byte, decode func(response []byte) error) error {
+	connection, err := c.takeConnection(ctx)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = connection.socket.SetDeadline(time.Unix(1, 0)) })
+	response, callErr, err := connection.call(request)
+	isInterrupted := !stop()
+	if err != nil {
+		c.closeIdle() // They lead to the same server, and would each fail one more call.
+		return errors.Join(err, ctx.Err(), connection.socket.Close())
+	}
+	defer c.putConnection(connection, isInterrupted)
+	if callErr != nil {
+		return callErr
+	}
+	return decode(response)
+}
+
+func (c *Client) takeConnection(ctx context.Context) (*connection, error) {
+	c.mutex.Lock()
+	if last := len(c.idle) - 1; last >= 0 {
+		defer c.mutex.Unlock()
+		taken := c.idle[last]
+		c.idle = slices.Delete(c.idle, last, last+1)
+		return taken, nil
+	}
+	isClosed := c.isClosed
+	if c.mutex.Unlock(); isClosed {
+		return nil, net.ErrClosed
+	}
+	dialed, err := (&net.Dialer{}).DialContext(ctx, "tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := rawio.WrapSocket(dialed.(*net.TCPConn)) //nolint:forcetypeassert // The network is TCP.
+	if err != nil {
+		return nil, errors.Join(err, dialed.Close())
+	}
+	if c.tls == nil {
+		return newConnection(socket, "http", c.address, c.method), nil
+	}
+	return newConnection(tls.Client(socket, c.tls), "https", c.address, c.method), nil
+}
+
+func (c *Client) putConnection(connection *connection, isInterrupted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isInterrupted || c.isClosed || len(c.idle) >= maxIdleConnections || !connection.isReusable() {
+		_ = connection.socket.Close()
+	} else {
+		c.idle = append(c.idle, connection)
+	}
+}
+
+func (c *Client) closeIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.idle {
+		_ = connection.socket.Close()
+	}
+	c.idle = nil
+}
+
+// Close closes the idle connections, and the others when their calls end.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.isClosed = true
+	c.mutex.Unlock()
+	c.closeIdle()
+}

@@ -88,6 +88,9 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 			return errGone
 		case record.Links >= maxLinks:
 			return syscall.EMLINK
+		case nameKey{parent, name}.isNameOf(record):
+			// The name exists. The store would reject the whole batch for writing its entry twice.
+			return kv.ErrConflict
 		case record.Name != "":
 			meta.PutLink(&t.Operation, record.Parent, record.Name, record)
 			record.Parent, record.Name = 0, ""
@@ -173,7 +176,12 @@ func (t *transaction) requireValidMove(source, target binding, mode RenameMode) 
 	if target.inode == nil || mode == RenameExchange {
 		return nil
 	}
-	return t.requireRemovable(target, source.fileType == syscall.S_IFDIR)
+	err := t.requireRemovable(target, source.fileType == syscall.S_IFDIR)
+	if err == nil && target.inode.number == source.parent {
+		// The target holds the source. The store would reject a batch that touches and deletes it.
+		return kv.ErrConflict
+	}
+	return err
 }
 
 type directoryMove struct {

@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+)
+
+var keyPrefix = kv.GetVolumePrefix("")
+
+// monitor checks the invariants that are visible at the store and the disk, at the instant of each
+// commit and write.
+type monitor struct {
+	mutex      sync.Mutex
+	isMember   map[uint64]bool
+	isAlive    map[uint64]bool
+	areaOwners map[uint64]meta.AreaOwner
+	// inodesByUID finds the inode of a create with an unknown outcome. Each create has its own UID.
+	inodesByUID map[uint32]uint64
+	heldLocks   []*heldLock
+}
+
+func (s *simulation) startMonitor() {
+	s.isMember, s.isAlive = map[uint64]bool{}, map[uint64]bool{}
+	s.areaOwners, s.inodesByUID = map[uint64]meta.AreaOwner{}, map[uint32]uint64{}
+	s.store.OnCommit, s.disk.OnWrite = s.checkCommit, s.checkDiskWrite
+	s.store.OnInvalidRequest = func(err error) { s.failf("etcd would reject a transaction: %v", err) }
+}
+
+func decodePair(stored *mvccpb.KeyValue) kv.Pair {
+	return kv.Pair{Key: string(stored.Key[len(keyPrefix):]), Value: stored.Value, ModRevision: stored.ModRevision}
+}
+
+func (s *simulation) listKeys(class meta.Class) []*mvccpb.KeyValue {
+	return s.store.List(keyPrefix + class.Key())
+}
+
+func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
+	s.logf("  revision %d:%s", revision, changeList(changes))
+	s.monitor.mutex.Lock()
+	defer s.monitor.mutex.Unlock()
+	for _, change := range changes {
+		pair := decodePair(change.KeyValue)
+		switch number := meta.GetKeyNumber(pair.Key, 0); meta.Class(pair.Key[:1]) {
+		case meta.ClassMember:
+			s.isMember[number] = !change.IsDelete
+		case meta.ClassAlive:
+			s.isAlive[number] = !change.IsDelete
+		case meta.ClassSequence:
+			if !change.IsDelete && !s.isAlive[number] {
+				s.failf("invariant 4: incarnation %d committed revision %d without its lease", number, revision)
+			}
+		case meta.ClassAreaOwner:
+			owner, err := meta.DecodeAreaOwner(pair)
+			s.requireNoError(err, "area owner")
+			if s.areaOwners[number] = owner; change.IsDelete {
+				delete(s.areaOwners, number)
+			}
+		case meta.ClassInode:
+			record, err := meta.DecodeInode(pair)
+			s.requireNoError(err, "inode")
+			s.inodesByUID[record.UID] = number
+		}
+	}
+}
+
+func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) {
+	s.logf("  incarnation %d writes blocks %d+%d", incarnation, firstBlock, blockCount)
+	s.monitor.mutex.Lock()
+	defer s.monitor.mutex.Unlock()
+	if !s.isMember[incarnation] {
+		s.failf("P4: incarnation %d wrote block %d after its locks became void", incarnation, firstBlock)
+	}
+	for area := s.volume.GetArea(firstBlock); area <= s.volume.GetArea(firstBlock+blockCount-1); area++ {
+		if owner := s.areaOwners[area]; owner != (meta.AreaOwner{Incarnation: incarnation}) {
+			s.failf("invariant 2: incarnation %d wrote to area %d, whose owner is %+v", incarnation, area, owner)
+		}
+	}
+}
+
+func (m *monitor) hasDeparted(incarnation uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isMember[incarnation]
+}
+
+func (m *monitor) findCreatedInode(uid uint32) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.inodesByUID[uid]
+}
+
+func (m *monitor) listMembers() []uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.isMember)), func(id uint64) bool { return !m.isMember[id] })
+}
+
+// changeList formats the changes of a revision for the trace.
+type changeList []memstore.Change
+
+func (changes changeList) String() string {
+	var text strings.Builder
+	for _, change := range changes {
+		if pair := decodePair(change.KeyValue); change.IsDelete {
+			fmt.Fprintf(&text, " -%s", describeKey(pair.Key))
+		} else {
+			fmt.Fprintf(&text, " %s%s", describeKey(pair.Key), describeValue(pair))
+		}
+	}
+	return text.String()
+}
+
+func describeKey(key string) string {
+	description, numberCount := key[:1], (len(key)-1)/8
+	for index := range numberCount {
+		description += fmt.Sprintf("/%x", meta.GetKeyNumber(key, index))
+	}
+	if suffix := key[1+8*numberCount:]; suffix != "" {
+		description += fmt.Sprintf("/%q", suffix)
+	}
+	return description
+}
+
+func describeValue(pair kv.Pair) string {
+	switch meta.Class(pair.Key[:1]) {
+	case meta.ClassInode:
+		i, _ := meta.DecodeInode(pair)
+		return fmt.Sprintf("(size=%d links=%d writer=%d append=%t pages=%d)", i.Size, i.Links, i.Writer, i.SharedAppend, i.PageLimit)
+	case meta.ClassHorizon:
+		horizon, _ := meta.DecodeNumber(pair.Value)
+		return fmt.Sprintf("(%d)", horizon)
+	case meta.ClassAllocationLog, meta.ClassFreeLog:
+		runs, _ := meta.Volume{AreaBlocks: 1 << 40}.DecodeRuns(pair)
+		return fmt.Sprint(runs)
+	}
+	return ""
+}

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/model"
+	"github.com/leasefs/leasefs/test/simulation/random"
+)
+
+// newVerifier returns a client on a random node of a recovered cluster.
+func (s *simulation) newVerifier() *client {
+	return &client{simulation: s, index: s.clientCount, current: random.Choose(s.random, s.nodes...).process.Load(), isVerifier: true}
+}
+
+// walkTree calls visit for every entry below directory, children first.
+func (c *client) walkTree(directory uint64, visit func(model.Path, vfs.Attributes)) {
+	for _, entry := range c.listDirectory(directory) {
+		attributes, _ := c.lookUp(entry.Path)
+		if isDirectory(attributes) {
+			c.walkTree(entry.Inode, visit)
+		}
+		visit(entry.Path, attributes)
+	}
+}
+
+// readTree adds every name, attribute and byte of data to the history.
+func (c *client) readTree() {
+	c.walkTree(meta.RootInode, func(_ model.Path, attributes vfs.Attributes) {
+		if c.readXattr(attributes.Inode); attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+			return
+		}
+		if f := c.openInode(attributes.Inode, vfs.OpenOptions{}); f != nil {
+			c.readAllData(f)
+			c.closeFile(f)
+		}
+	})
+}
+
+func (c *client) readAllData(f *openFile) {
+	const length = 4 * meta.ChunkSize
+	for offset := uint64(0); ; offset += length {
+		if offset = c.findBoundary(f, model.SeekData, offset); offset == model.NoOffset {
+			return
+		}
+		c.readRange(f, offset, length, f.handle.Read)
+	}
+}
+
+func (c *client) removeTree() {
+	c.walkTree(meta.RootInode, func(path model.Path, attributes vfs.Attributes) { c.removeEntry(path, isDirectory(attributes)) })
+	c.endRound()
+}
+
+// describeLeftoverKeys names a key that an idle cluster without open files must eventually delete.
+func (s *simulation) describeLeftoverKeys() string {
+	for _, class := range []meta.Class{
+		meta.ClassDeparture, meta.ClassAppend, meta.ClassAppendGate, meta.ClassFolder, meta.ClassOrphan, meta.ClassLock,
+		meta.ClassPin, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
+		meta.ClassAllocationLog, meta.ClassFreeLog,
+	} {
+		if pairs := s.listKeys(class); len(pairs) > 0 {
+			return fmt.Sprintf("key %s still exists", describeKey(decodePair(pairs[0]).Key))
+		}
+	}
+	for _, pair := range s.listKeys(meta.ClassSequence) {
+		if key := decodePair(pair).Key; s.hasDeparted(meta.GetKeyNumber(key, 0)) {
+			return fmt.Sprintf("key %s of a departed member still exists", describeKey(key))
+		}
+	}
+	return ""
+}
+
+// checkVolume runs fsck. If isIdle, the used blocks must be exactly those that files refer to.
+func (s *simulation) checkVolume(client *kv.Client, isIdle bool) {
+	report, err := fsck.Check(context.Background(), client, &s.disk, fsck.Options{Checksums: true})
+	s.requireNoError(err, "fsck")
+	if len(report.Violations) > 0 {
+		s.failf("fsck: %v", report.Violations)
+	}
+	if !isIdle {
+		return
+	}
+	usage, err := s.nodes[0].process.Load().fs.GetUsage(context.Background())
+	s.requireNoError(err, "statfs")
+	if usage.UsedBlocks != report.ReferencedBlocks || report.UndecidedBlocks > 0 {
+		s.failf("%d blocks are used, but files refer to %d", usage.UsedBlocks, report.ReferencedBlocks)
+	}
+}

@@ -1,0 +1,52 @@
+//go:build testhooks
+
+package scenario_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/simulation/model"
+	"github.com/leasefs/leasefs/test/simulation/scenario"
+)
+
+var (
+	firstSeed        = flag.Uint64("first-seed", 1, "the first seed to run")
+	seedCount        = flag.Uint64("seeds", 1, "the number of seeds to run")
+	printsTrace      = flag.Bool("trace", false, "print every event")
+	removedMechanism = flag.String("remove", "", "a hook switch that removes a safety mechanism")
+)
+
+type hookSource struct{}
+
+func (hookSource) Pause(point hook.Name)   { scenario.EnterHook(string(point)) }
+func (hookSource) Trace(hook.Name, uint64) {}
+
+func (hookSource) GetValue(name hook.Name) (string, bool) {
+	return "", string(name) == *removedMechanism
+}
+
+// TestWorker is the process that the tests of the parent directory start for each batch of seeds.
+func TestWorker(t *testing.T) {
+	hook.Install(hookSource{})
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	model.GetData(0, 0)
+	var traceOutput io.Writer
+	if *printsTrace {
+		traceOutput = os.Stdout
+	}
+	// A collection reorders the run queue, so it happens only between seeds.
+	debug.SetGCPercent(-1)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runtime.GC()
+		result := scenario.Run(t, seed, traceOutput)
+		fmt.Printf("passed %d %x %d %d\n", seed, result.Digest, result.OperationCount, result.IncarnationCount)
+	}
+}

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/hook"
+)
+
+const seedsPerCore = 150
+
+var (
+	coreCount       = flag.Int("cores", runtime.GOMAXPROCS(0), "the number of cores to use")
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", 0, "the number of seeds of TestSeeds; the default grows with -cores")
+	maxFailureCount = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
+	printsTrace     = flag.Bool("trace", false, "print every event of each seed")
+)
+
+func reportResults(t *testing.T, results *seedResults) {
+	operationCount, incarnationCount := 0, 0
+	for _, result := range results.passed {
+		operationCount, incarnationCount = operationCount+result.OperationCount, incarnationCount+result.IncarnationCount
+	}
+	t.Logf("%d seeds passed, with %d checked operations and %d incarnations", len(results.passed), operationCount, incarnationCount)
+	for _, seed := range slices.Sorted(maps.Keys(results.failures)) {
+		t.Errorf("seed %d failed: %.6000s", seed, results.failures[seed])
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	count := *seedCount
+	if count == 0 {
+		count = seedsPerCore * uint64(*coreCount)
+	}
+	reportResults(t, getDeterministicWorker(t, fmt.Sprint("-trace=", *printsTrace)).runSeeds(*firstSeed, count, *maxFailureCount))
+}
+
+// The second run has other batch boundaries, so a seed must not depend on its predecessors either.
+func TestSeedsReplayExactly(t *testing.T) {
+	w, count := getDeterministicWorker(t), 8*uint64(*coreCount)
+	first, second := w.runSeeds(1, count+3, 1), w.runSeeds(4, count, 1)
+	require.Len(t, second.passed, int(count))
+	for seed, result := range second.passed {
+		require.Equal(t, first.passed[seed], result, "seed %d", seed)
+	}
+}
+
+// This build has the stock runtime and real parallelism, so its seeds do not replay.
+func TestSeedsWithRaceDetector(t *testing.T) {
+	binary, err := compileWorker("race", "-race")
+	require.NoError(t, err)
+	reportResults(t, worker{binary: binary, threadCount: 2}.runSeeds(1, 4*uint64(*coreCount), *maxFailureCount))
+}
+
+// hook.SkipReplyDeadline acts in fusefs, which the simulation does not include.
+func TestRemovedMechanismIsDetected(t *testing.T) {
+	const maxSeedCount = 20_000
+	for _, name := range []hook.Name{
+		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync,
+		hook.SkipOutcomeResolution, hook.SkipSync,
+	} {
+		t.Run(string(name), func(t *testing.T) {
+			results := getDeterministicWorker(t, "-remove="+string(name)).runSeeds(1, maxSeedCount, 1)
+			require.NotEmpty(t, results.failures)
+			seed := slices.Min(slices.Collect(maps.Keys(results.failures)))
+			require.Contains(t, results.failures[seed], "violation in seed")
+			require.Empty(t, getDeterministicWorker(t).runSeeds(seed, 1, 1).failures, "seed %d also fails with the mechanism", seed)
+			t.Logf("%.200s", results.failures[seed])
+		})
+	}
+}

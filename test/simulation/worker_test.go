@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/test/simulation/scenario"
+)
+
+const (
+	seedsPerBatch = 20
+	// batchTimeout is real time. It ends a worker that spins without advancing the simulated clock.
+	batchTimeout = 5 * time.Minute
+)
+
+var buildDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "leasefs-simulation-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+func compileWorker(name string, buildFlags ...string) (string, error) {
+	binary := filepath.Join(buildDirectory, name)
+	arguments := slices.Concat([]string{"test", "-c", "-vet=off", "-tags=testhooks", "-o", binary}, buildFlags, []string{"./scenario"})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the worker: %w\n%s", err, output)
+	}
+	return binary, nil
+}
+
+var compileDeterministicWorker = sync.OnceValues(func() (string, error) {
+	overlay, err := writeOverlay(buildDirectory)
+	if err != nil {
+		return "", err
+	}
+	return compileWorker("deterministic", "-overlay", overlay)
+})
+
+// worker is a command line for scenario's TestWorker, without the seeds.
+type worker struct {
+	binary      string
+	threadCount int
+	arguments   []string
+}
+
+func getDeterministicWorker(t *testing.T, arguments ...string) worker {
+	binary, err := compileDeterministicWorker()
+	require.NoError(t, err)
+	return worker{binary, 1, arguments}
+}
+
+// seedResults has the result of each seed that passed, and the output of each that failed.
+type seedResults struct {
+	mutex    sync.Mutex
+	passed   map[uint64]scenario.Result
+	failures map[uint64]string
+}
+
+func (r *seedResults) countFailures() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.failures)
+}
+
+// runSeeds starts no further seed after maxFailureCount failures.
+func (w worker) runSeeds(first, count uint64, maxFailureCount int) *seedResults {
+	results := &seedResults{passed: map[uint64]scenario.Result{}, failures: map[uint64]string{}}
+	var processes errgroup.Group
+	processes.SetLimit(max(*coreCount/w.threadCount, 1))
+	batchSize := min(seedsPerBatch, count/uint64(*coreCount)+1)
+	for start := first; start < first+count; start += batchSize {
+		processes.Go(func() error {
+			for next, end := start, min(start+batchSize, first+count); next < end && results.countFailures() < maxFailureCount; {
+				next = w.runBatch(next, end, results)
+			}
+			return nil
+		})
+	}
+	_ = processes.Wait()
+	return results
+}
+
+// runBatch returns the seed that follows the first failure, or end.
+func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
+	ctx, cancel := context.WithTimeout(context.Background(), batchTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, w.binary, append([]string{fmt.Sprint("-first-seed=", next), fmt.Sprint("-seeds=", end-next)}, w.arguments...)...)
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", w.threadCount), "GORACE=halt_on_error=1")
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	output, err := command.CombinedOutput()
+	results.mutex.Lock()
+	defer results.mutex.Unlock()
+	var otherOutput strings.Builder
+	for line := range strings.Lines(string(output)) {
+		var seed uint64
+		var result scenario.Result
+		if _, err := fmt.Sscanf(line, "passed %d %x %d %d", &seed, &result.Digest, &result.OperationCount, &result.IncarnationCount); err == nil {
+			results.passed[seed], next = result, seed+1
+		} else if *printsTrace {
+			fmt.Print(line)
+		} else {
+			otherOutput.WriteString(line)
+		}
+	}
+	if err != nil || next < end {
+		results.failures[next] = fmt.Sprintf("%s%v", otherOutput.String(), err)
+	}
+	return next + 1
+}

@@ -79,7 +79,6 @@ func (s *simulation) run() {
 	s.logf("profile %+v", s.profile)
 	s.startMonitor()
 	administrator := s.connect()
-	defer administrator.Close()
 	_, err := administrator.Apply(context.Background(), meta.PlanFormat(s.volume, 0, 0, time.Now().UnixNano()))
 	s.requireNoError(err, "format")
 	for index := range s.nodeCount {
@@ -101,6 +100,7 @@ func (s *simulation) run() {
 	for _, n := range s.nodes {
 		s.runUntilDone("leaving the volume", func() { s.requireNoError(n.leave(), "leave") })
 	}
+	administrator.Close()
 	time.Sleep(time.Hour) // Timers and late requests end, and the bubble reports any goroutine that does not.
 }
 

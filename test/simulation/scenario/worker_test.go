@@ -42,9 +42,10 @@ func TestWorker(t *testing.T) {
 	if *printsTrace {
 		traceOutput = os.Stdout
 	}
-	// A collection reorders the run queue, so it happens only between seeds.
+	// A collection reorders the run queue, so it happens only between seeds. Two empty every sync.Pool.
 	debug.SetGCPercent(-1)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runtime.GC()
 		runtime.GC()
 		result := scenario.Run(t, seed, traceOutput)
 		fmt.Printf("passed %d %x %d %d\n", seed, result.Digest, result.OperationCount, result.IncarnationCount)

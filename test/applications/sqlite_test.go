@@ -16,9 +16,9 @@ func TestSQLiteWriters(t *testing.T) {
 	const mountCount, transactionCount = 3, 40
 	suite := testfs.NewSuite(t, mountCount)
 	const runSQL = `sqlite3 -bail -cmd '.timeout 120000' test.db <<< "$1"`
-	for _, journalMode := range []string{"DELETE", "TRUNCATE", "PERSIST"} {
+	for _, journalMode := range []string{"DELETE", "TRUNCATE", "PERSIST", "WAL"} {
 		suite.RunOnAllMounts(journalMode, func(t *testing.T, directories []string) {
-			testfs.RunScript(t, directories[0], runSQL, `CREATE TABLE counter (value); INSERT INTO counter VALUES (0);
+			testfs.RunScript(t, directories[0], runSQL, "PRAGMA journal_mode = "+journalMode+`; CREATE TABLE counter (value); INSERT INTO counter VALUES (0);
 				CREATE TABLE records (sequence INTEGER PRIMARY KEY, writer, payload); CREATE INDEX by_payload ON records (payload);`)
 			start := time.Now()
 			testfs.RunConcurrently(t, mountCount, func(writer int) error {

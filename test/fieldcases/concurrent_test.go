@@ -6,8 +6,10 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -101,6 +104,18 @@ func TestConcurrentPublication(t *testing.T) {
 		})
 	}
 
+	suite.Run("a moved directory is readable while its old parent is busy", func(t *testing.T, a, b string) {
+		testfs.RunScript(t, a, "mkdir work done")
+		testfs.RepeatDuring(t, func() error { return errors.Join(unix.Mkdir(b+"/work/busy", 0o755), unix.Rmdir(b+"/work/busy")) }, func() (err error) {
+			for task := 0; task < 10 && err == nil; task++ {
+				work, done := fmt.Sprint("/work/", task), fmt.Sprint("/done/", task)
+				err = errors.Join(os.MkdirAll(a+work+"/d", 0o755), testfs.TryOpen(b+work+"/d/f", unix.O_CREAT),
+					unix.Rename(a+work, a+done), testfs.TryOpen(b+done+"/d/f", unix.O_RDONLY))
+			}
+			return err
+		})
+	})
+
 	suite.Run("O_CREAT never fails while another mount removes and creates the name", func(t *testing.T, a, b string) {
 		testfs.RepeatDuring(t, func() error { return testfs.TryOpen(b+"/f", unix.O_CREAT|unix.O_RDWR) }, func() (err error) {
 			for round := 0; round < 200 && err == nil; round++ {
@@ -167,4 +182,40 @@ func TestConcurrentAppends(t *testing.T) {
 			require.Equal(t, map[string]int{"0": lineCount, "1": lineCount, "2": lineCount, "3": lineCount}, counts)
 		})
 	}
+}
+
+func TestRandomLinksAndRenamesLeaveNothing(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	initialFreeBytes := testfs.GetFreeBytes(t, cluster.GetMount(0))
+	roots := testfs.JoinEach(cluster.ListMounts(), "tree")
+	testfs.MakeDirectory(t, roots[0])
+	expectedErrors := []error{unix.ENOENT, unix.EEXIST, unix.ENOTEMPTY, unix.EINVAL}
+	testfs.RunConcurrently(t, 8, func(worker int) error {
+		random := rand.New(rand.NewPCG(uint64(worker), 0))
+		generateDirectory := func() string { return roots[worker%2] + []string{"/p", "/q", "/p/q", "/q/p"}[random.IntN(4)] }
+		generateFile := func() string { return fmt.Sprint(generateDirectory(), "/", random.IntN(3)) }
+		operations := []func() error{
+			func() error { return os.WriteFile(generateFile(), testfs.GenerateBytes(worker, 20000), 0o644) },
+			func() error { return unix.Link(generateFile(), generateFile()) },
+			func() error { return unix.Rename(generateFile(), generateFile()) },
+			func() error { return unix.Unlink(generateFile()) },
+			func() error { return unix.Mkdir(generateDirectory(), 0o755) },
+			func() error { return unix.Rename(generateDirectory(), generateDirectory()) },
+			func() error { return unix.Rmdir(generateDirectory()) },
+		}
+		for range 300 {
+			index := random.IntN(len(operations))
+			err := operations[index]()
+			if err != nil && !slices.ContainsFunc(expectedErrors, func(expected error) bool { return errors.Is(err, expected) }) {
+				return errors.Join(fmt.Errorf("operation %d", index), err)
+			}
+		}
+		return nil
+	})
+	cluster.Fsck()
+	testfs.RunScript(t, cluster.GetMount(1), "rm -r tree")
+	require.Empty(t, testfs.ListNames(t, cluster.GetMount(0)))
+	testfs.WaitForFreeBytes(t, cluster.GetMount(0), initialFreeBytes)
+	cluster.Fsck()
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -102,6 +104,23 @@ func TestMappings(t *testing.T) {
 			require.NoError(t, unix.Msync(mappings[index%2], unix.MS_SYNC))
 		}
 		testfs.RequireContent(t, a+"/f", content)
+	})
+
+	suite.Run("concurrent stores to one page are never lost", func(t *testing.T, a, b string) {
+		const storeCount = 200
+		testfs.WriteFile(t, a+"/f", make([]byte, 2*storeCount))
+		var mappings [][]byte
+		for _, directory := range []string{a, b} {
+			mappings = append(mappings, testfs.MapFile(t, testfs.OpenFile(t, directory+"/f", unix.O_RDWR), 2*storeCount, unix.MAP_SHARED))
+		}
+		testfs.RunConcurrently(t, 2, func(side int) error {
+			for index := range storeCount {
+				mappings[side][2*index+side] = "ab"[side]
+				time.Sleep(time.Millisecond)
+			}
+			return unix.Msync(mappings[side], unix.MS_SYNC)
+		})
+		testfs.RequireContent(t, a+"/f", strings.Repeat("ab", storeCount))
 	})
 
 	suite.Run("a mapping outlives close and a remote unlink", func(t *testing.T, a, b string) {

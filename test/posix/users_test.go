@@ -110,6 +110,16 @@ func TestUsers(t *testing.T) {
 		})
 	}
 
+	suite.Run("an append through an open descriptor clears a setuid bit that another mount set", func(t *testing.T, a, b string) {
+		files := openSharedAppenders(t, a, b)
+		require.NoError(t, unix.Chmod(a+"/f", 0o4777))
+		require.NoError(t, outsider.runCall(func() error {
+			_, err := files[1].WriteString("x")
+			return errors.Join(err, files[1].Close())
+		}))
+		requireMode(t, a+"/f", 0o777)
+	})
+
 	suite.Run("a write by root keeps setuid", func(t *testing.T, a, b string) {
 		testfs.WriteFile(t, a+"/f", "data")
 		require.NoError(t, unix.Chmod(a+"/f", 0o4755))

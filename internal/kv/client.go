@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -58,7 +57,8 @@ type Config struct {
 
 // Backend sends one attempt of each request to the store, with absolute keys.
 type Backend interface {
-	Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error)
+	// Txn takes an encoded TxnRequest, which it does not retain, and returns an encoded TxnResponse.
+	Txn(ctx context.Context, request []byte) ([]byte, error)
 	GrantLease(ctx context.Context, ttl time.Duration) (int64, error)
 	// RenewLease and RevokeLease succeed if the lease no longer exists.
 	RenewLease(ctx context.Context, lease int64) error
@@ -73,7 +73,7 @@ type Backend interface {
 // Client accesses the keys of one volume. It is safe for concurrent use.
 type Client struct {
 	backend    Backend
-	keys       keyspace
+	prefix     string
 	lifetime   context.Context
 	stop       context.CancelFunc
 	revision   atomic.Int64
@@ -95,7 +95,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 
 // NewClient returns a client for the named volume in backend.
 func NewClient(backend Backend, volume string) *Client {
-	client := &Client{backend: backend, keys: keyspace(GetVolumePrefix(volume))}
+	client := &Client{backend: backend, prefix: GetVolumePrefix(volume)}
 	client.lifetime, client.stop = context.WithCancel(context.Background())
 	client.reads.wakeup = make(chan struct{}, 1)
 	for range readConcurrency {
@@ -124,14 +124,16 @@ func (c *Client) GetRevision() int64 { return c.revision.Load() }
 // Apply runs one operation outside any incarnation and returns its revision. A retry after a
 // timeout may report ErrConflict for an operation that took effect, so it must be idempotent.
 func (c *Client) Apply(ctx context.Context, operation *Operation) (int64, error) {
-	response, err := c.transact(ctx, c.keys.encodeOperation(operation))
+	request := txnEncoder{prefix: c.prefix}
+	request.appendOperation(operation)
+	response, err := c.transact(ctx, &request)
 	if err != nil {
 		return 0, err
 	}
-	if !response.GetSucceeded() {
+	if !response.succeeded {
 		return 0, ErrConflict
 	}
-	return response.GetHeader().GetRevision(), nil
+	return response.revision, nil
 }
 
 // GrantLease creates a lease.
@@ -154,7 +156,7 @@ func (c *Client) RevokeLease(ctx context.Context, lease int64) error {
 }
 
 // transact retries request, which must be idempotent, until the store answers.
-func (c *Client) transact(ctx context.Context, request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+func (c *Client) transact(ctx context.Context, request *txnEncoder) (response txnResponse, err error) {
 	err = c.retry(ctx, func(ctx context.Context) error {
 		response, err = c.attemptTransaction(ctx, request)
 		return err
@@ -162,23 +164,26 @@ func (c *Client) transact(ctx context.Context, request *pb.TxnRequest) (response
 	return response, err
 }
 
-func (c *Client) attemptTransaction(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder) (txnResponse, error) {
 	knownRevision := c.revision.Load()
 	if c.rolledBack.Load() {
-		return nil, ErrStoreRolledBack
+		return txnResponse{}, ErrStoreRolledBack
 	}
-	response, err := c.backend.Txn(ctx, request)
+	encoded, err := c.backend.Txn(ctx, request.Buffer)
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
-		return nil, ErrStoreFull
+		return txnResponse{}, ErrStoreFull
 	} else if err != nil {
-		return nil, err
+		return txnResponse{}, err
 	}
-	revision := response.GetHeader().GetRevision()
-	if revision < knownRevision {
+	decoder := txnDecoder{prefixLength: len(request.prefix)}
+	response := decoder.readResponse(encoded)
+	if decoder.err != nil {
+		return txnResponse{}, fmt.Errorf("decode the store's response: %w", decoder.err)
+	} else if response.revision < knownRevision {
 		c.rolledBack.Store(true)
-		return nil, fmt.Errorf("%w (revision %d after %d)", ErrStoreRolledBack, revision, knownRevision)
+		return txnResponse{}, fmt.Errorf("%w (revision %d after %d)", ErrStoreRolledBack, response.revision, knownRevision)
 	}
-	for knownRevision < revision && !c.revision.CompareAndSwap(knownRevision, revision) {
+	for knownRevision < response.revision && !c.revision.CompareAndSwap(knownRevision, response.revision) {
 		knownRevision = c.revision.Load()
 	}
 	return response, nil

@@ -52,13 +52,13 @@ func (c *Client) startWatch(ctx context.Context, prefix string, revision int64, 
 	w := &watch{}
 	w.lifetime, w.stop = context.WithCancel(ctx)
 	w.revision.Store(revision)
-	start, end := c.keys.encodeSpan(Prefix(prefix))
+	span := Prefix(c.prefix + prefix)
 	go func() {
 		defer w.stop()
-		_ = c.backend.WatchPuts(w.lifetime, start, end, revision+1, func(stored *mvccpb.KeyValue) {
+		_ = c.backend.WatchPuts(w.lifetime, []byte(span.Start), []byte(span.End), revision+1, func(stored *mvccpb.KeyValue) {
 			metrics.WatchEvents.Inc()
 			w.revision.Store(stored.GetModRevision())
-			report(c.keys.decodePair(stored))
+			report(Pair{string(stored.GetKey()[len(c.prefix):]), stored.GetValue(), stored.GetCreateRevision(), stored.GetModRevision()})
 		})
 	}()
 	return w

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/kv/unary"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -182,15 +181,10 @@ func (b *grpcBackend) Reroute(ctx context.Context) {
 	}
 }
 
-func (b *grpcBackend) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (b *grpcBackend) Txn(ctx context.Context, request []byte) ([]byte, error) {
 	current := b.route.Load()
-	encoded, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.TxnResponse{}
-	err = b.transactions[current.connection].Call(ctx, encoded, func(data []byte) error { return proto.Unmarshal(data, response) })
-	if response.GetHeader().GetRaftTerm() > current.term && b.rerouting.TryLock() {
+	response, err := b.transactions[current.connection].Call(ctx, request)
+	if uint64((&txnDecoder{}).readHeaderField(response, headerTerm)) > current.term && b.rerouting.TryLock() {
 		go func() {
 			defer b.rerouting.Unlock()
 			_ = b.chooseRoute(current.superseded, statusTimeout)

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
 )
@@ -28,6 +26,7 @@ type lane struct {
 
 	sequence         uint64
 	sequenceRevision int64
+	encoder          txnEncoder
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
@@ -57,35 +56,34 @@ func (l *lane) commit(ctx context.Context, b *batch) {
 	}
 }
 
-func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *pb.TxnRequest {
-	keys := l.client.keys
-	var guard Operation
-	guard.RequireRevision(l.sequenceKey, l.sequenceRevision)
+func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
+	e := &l.encoder
+	e.Buffer, e.prefix = e.Buffer[:0], l.client.prefix
+	e.appendCondition(newRevisionCondition(l.sequenceKey, l.sequenceRevision))
 	if !hook.IsSet(hook.SkipIncarnationGuard) {
-		guard.RequirePresent(l.aliveKey)
+		e.appendCondition(newPresenceCondition(l.aliveKey))
 	}
-	request := keys.encodeOperation(&guard)
-	request.Success = make([]*pb.RequestOp, 0, len(b.submissions)+len(b.touches)+1)
 	for index, s := range b.submissions {
-		nested := keys.encodeOperation(s.operation)
-		if len(nested.Compare) > 0 {
-			nested.Failure = []*pb.RequestOp{keys.encodeWrite(write{span: Key(l.getMarkerKey(index)), value: sequenceValue})}
-		}
-		request.Success = append(request.Success, nestTransaction(nested))
+		e.appendRequest(txnSuccess, operationTxn, func() {
+			if e.appendOperation(s.operation); len(s.operation.conditions) > 0 {
+				e.appendWrite(txnFailure, write{span: Key(l.getMarkerKey(index)), value: sequenceValue})
+			}
+		})
 	}
 	for _, touch := range b.touches {
-		update := Operation{writes: []write{touch}}
-		update.RequirePresent(touch.span.Start)
-		request.Success = append(request.Success, nestTransaction(keys.encodeOperation(&update)))
+		e.appendRequest(txnSuccess, operationTxn, func() {
+			e.appendCondition(newPresenceCondition(touch.span.Start))
+			e.appendWrite(txnSuccess, touch)
+		})
 	}
-	request.Success = append(request.Success, keys.encodeWrite(write{span: Key(l.sequenceKey), value: sequenceValue}))
-	request.Failure = []*pb.RequestOp{keys.encodeQuery(List(l.sequenceKey))}
-	return request
+	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: sequenceValue})
+	e.appendQuery(txnFailure, List(l.sequenceKey))
+	return e
 }
 
 // settle sends request until its outcome is known, and returns the indexes of failed operations.
-func (l *lane) settle(ctx context.Context, request *pb.TxnRequest, sequenceValue []byte) (map[int]bool, error) {
-	var response *pb.TxnResponse
+func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []byte) (map[int]bool, error) {
+	var response txnResponse
 	hasUnansweredAttempt := false
 	err := l.client.retry(ctx, func(ctx context.Context) (err error) {
 		response, err = l.client.attemptTransaction(ctx, request)
@@ -93,15 +91,15 @@ func (l *lane) settle(ctx context.Context, request *pb.TxnRequest, sequenceValue
 		return err
 	})
 	switch {
-	case err == nil && response.GetSucceeded():
-		l.sequenceRevision = response.GetHeader().GetRevision()
-		return findConflicts(response), nil
-	case err == nil:
-		return l.recoverOutcome(l.client.keys.decodeResult(response.GetResponses()[0].GetResponseRange()), sequenceValue, ErrFenced)
-	case ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
+	case err == nil && response.succeeded:
+		l.sequenceRevision = response.revision
+		return response.failed, nil
+	case err == nil && len(response.results) == 1:
+		return l.recoverOutcome(response.results[0], sequenceValue, ErrFenced)
+	case err == nil || ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
 		// The outcome cannot be settled. Ending the incarnation keeps its space and locks until
 		// its alive key is gone, after which no attempt can commit.
-		return nil, fmt.Errorf("%w: %s", ErrFenced, err.Error())
+		return nil, fmt.Errorf("%w: %v", ErrFenced, err) //nolint:errorlint // The cause must not match.
 	}
 	// etcd applies the transaction that exceeds its quota and still reports an error. No attempt is
 	// outstanding here, so a read settles the outcome.
@@ -110,18 +108,6 @@ func (l *lane) settle(ctx context.Context, request *pb.TxnRequest, sequenceValue
 		return nil, fmt.Errorf("%w: %s", ErrFenced, readErr.Error())
 	}
 	return l.recoverOutcome(snapshot.Results[0], sequenceValue, err)
-}
-
-func findConflicts(response *pb.TxnResponse) (conflicts map[int]bool) {
-	for index, answer := range response.GetResponses() {
-		if nested := answer.GetResponseTxn(); nested != nil && !nested.GetSucceeded() {
-			if conflicts == nil {
-				conflicts = map[int]bool{}
-			}
-			conflicts[index] = true
-		}
-	}
-	return conflicts
 }
 
 // recoverOutcome interprets the sequence key and its markers. It returns notCommitted if no

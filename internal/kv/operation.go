@@ -38,6 +38,12 @@ type condition struct {
 	revision int64
 }
 
+func newRevisionCondition(key string, revision int64) condition {
+	return condition{Key(key), pb.Compare_EQUAL, revision}
+}
+
+func newPresenceCondition(key string) condition { return condition{Key(key), pb.Compare_GREATER, 0} }
+
 type write struct {
 	span     Span
 	value    []byte
@@ -55,12 +61,12 @@ type Operation struct {
 
 // RequireRevision adds the condition that key was last modified at revision; 0 means absent.
 func (o *Operation) RequireRevision(key string, revision int64) {
-	o.conditions = append(o.conditions, condition{Key(key), pb.Compare_EQUAL, revision})
+	o.conditions = append(o.conditions, newRevisionCondition(key, revision))
 }
 
 // RequirePresent adds the condition that key exists.
 func (o *Operation) RequirePresent(key string) {
-	o.conditions = append(o.conditions, condition{Key(key), pb.Compare_GREATER, 0})
+	o.conditions = append(o.conditions, newPresenceCondition(key))
 }
 
 // RequireEmpty adds the condition that span holds no key.
@@ -115,63 +121,4 @@ func (o *Operation) countBytes() int {
 		byteCount += overheadPerKey + len(w.span.Start) + len(w.span.End) + len(w.value)
 	}
 	return byteCount
-}
-
-// keyspace translates between volume-relative keys and store requests. Its value is the prefix.
-type keyspace string
-
-func (k keyspace) encodeKey(key string) []byte {
-	return append(append(make([]byte, 0, len(k)+len(key)), k...), key...)
-}
-
-func (k keyspace) encodeSpan(span Span) (start, end []byte) {
-	if span.End == "" {
-		return k.encodeKey(span.Start), nil
-	}
-	return k.encodeKey(span.Start), k.encodeKey(span.End)
-}
-
-func (k keyspace) encodeCondition(c condition) *pb.Compare {
-	start, end := k.encodeSpan(c.span)
-	return &pb.Compare{
-		Key: start, RangeEnd: end, Target: pb.Compare_MOD, Result: c.result,
-		TargetUnion: &pb.Compare_ModRevision{ModRevision: c.revision},
-	}
-}
-
-func (k keyspace) encodeWrite(w write) *pb.RequestOp {
-	start, end := k.encodeSpan(w.span)
-	if w.isDelete {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
-			RequestDeleteRange: &pb.DeleteRangeRequest{Key: start, RangeEnd: end},
-		}}
-	}
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{
-		RequestPut: &pb.PutRequest{Key: start, Value: w.value, Lease: w.lease},
-	}}
-}
-
-func (k keyspace) encodeOperation(o *Operation) *pb.TxnRequest {
-	request := &pb.TxnRequest{
-		Compare: make([]*pb.Compare, len(o.conditions)),
-		Success: make([]*pb.RequestOp, len(o.writes)),
-	}
-	for index, c := range o.conditions {
-		request.Compare[index] = k.encodeCondition(c)
-	}
-	for index, w := range o.writes {
-		request.Success[index] = k.encodeWrite(w)
-	}
-	return request
-}
-
-func (k keyspace) encodeQuery(query Query) *pb.RequestOp {
-	start, end := k.encodeSpan(query.Span)
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
-		Key: start, RangeEnd: end, Limit: int64(query.Limit), KeysOnly: query.KeysOnly, CountOnly: query.CountOnly,
-	}}}
-}
-
-func nestTransaction(request *pb.TxnRequest) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}}
 }

@@ -8,10 +8,8 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -113,7 +111,7 @@ func (c *Client) ReadKey(ctx context.Context, key string) (Pair, error) {
 // ReadAlone is Read in a request of its own, for large results and for reads that must not queue.
 func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, error) {
 	read := &pendingRead{queries: queries}
-	c.sendReads(ctx, []*pendingRead{read})
+	c.sendReads(ctx, []*pendingRead{read}, nil)
 	return read.snapshot, read.err
 }
 
@@ -141,6 +139,7 @@ func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 }
 
 func (c *Client) serveReads() {
+	var buffer []byte
 	for {
 		select {
 		case <-c.reads.wakeup:
@@ -148,7 +147,7 @@ func (c *Client) serveReads() {
 			return
 		}
 		for batch := c.reads.takeBatch(); len(batch) > 0; batch = c.reads.takeBatch() {
-			c.sendReads(c.lifetime, batch)
+			buffer = c.sendReads(c.lifetime, batch, buffer)
 			for _, read := range batch {
 				close(read.done)
 			}
@@ -171,40 +170,28 @@ func (q *readQueue) takeBatch() []*pendingRead {
 	return batch
 }
 
-func (c *Client) sendReads(ctx context.Context, batch []*pendingRead) {
-	request := &pb.TxnRequest{}
+// sendReads encodes the request in buffer, and returns that for reuse.
+func (c *Client) sendReads(ctx context.Context, batch []*pendingRead, buffer []byte) []byte {
+	request := txnEncoder{wire.Encoder{Buffer: buffer[:0]}, c.prefix}
+	queryCount := 0
 	for _, read := range batch {
 		for _, query := range read.queries {
-			request.Success = append(request.Success, c.keys.encodeQuery(query))
+			request.appendQuery(txnSuccess, query)
 		}
+		queryCount += len(read.queries)
 	}
 	start := time.Now()
-	response, err := c.transact(ctx, request)
+	response, err := c.transact(ctx, &request)
 	metrics.StoreReadDuration.Observe(time.Since(start).Seconds())
-	metrics.StoreQueries.Add(float64(len(request.Success)))
-	results := make([]Result, len(response.GetResponses()))
-	for index, answer := range response.GetResponses() {
-		results[index] = c.keys.decodeResult(answer.GetResponseRange())
+	metrics.StoreQueries.Add(float64(queryCount))
+	if err == nil && len(response.results) != queryCount {
+		err = fmt.Errorf("the store answered %d of %d queries", len(response.results), queryCount)
 	}
 	for _, read := range batch {
 		if read.err = err; err == nil {
-			read.snapshot = Snapshot{Results: results[:len(read.queries)], Revision: response.GetHeader().GetRevision()}
-			results = results[len(read.queries):]
+			read.snapshot = Snapshot{Results: response.results[:len(read.queries)], Revision: response.revision}
+			response.results = response.results[len(read.queries):]
 		}
 	}
-}
-
-func (k keyspace) decodeResult(response *pb.RangeResponse) Result {
-	result := Result{Pairs: make([]Pair, len(response.GetKvs())), Count: response.GetCount(), More: response.GetMore()}
-	for index, stored := range response.GetKvs() {
-		result.Pairs[index] = k.decodePair(stored)
-	}
-	return result
-}
-
-func (k keyspace) decodePair(stored *mvccpb.KeyValue) Pair {
-	return Pair{
-		Key: string(stored.GetKey()[len(k):]), Value: stored.GetValue(),
-		CreateRevision: stored.GetCreateRevision(), ModRevision: stored.GetModRevision(),
-	}
+	return request.Buffer
 }

@@ -3,8 +3,6 @@ package kv
 import (
 	"context"
 	"strings"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // ListVolumes returns the name of every volume that has a key in the store.
@@ -12,19 +10,17 @@ func (c *Client) ListVolumes(ctx context.Context) ([]string, error) {
 	rootPrefix := strings.TrimSuffix(GetVolumePrefix(DefaultVolume), DefaultVolume+"/")
 	var names []string
 	for span := Prefix(rootPrefix); ; {
-		firstKey := &pb.RangeRequest{Key: []byte(span.Start), RangeEnd: []byte(span.End), Limit: 1, KeysOnly: true}
-		response, err := c.transact(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: firstKey}}}})
-		if err != nil {
-			return nil, err
+		var request txnEncoder
+		request.appendQuery(txnSuccess, Query{Span: span, Limit: 1, KeysOnly: true})
+		response, err := c.transact(ctx, &request)
+		if err != nil || len(response.results) == 0 || len(response.results[0].Pairs) == 0 {
+			return names, err
 		}
-		pairs := response.GetResponses()[0].GetResponseRange().GetKvs()
-		if len(pairs) == 0 {
-			return names, nil
-		}
-		name, _, _ := strings.Cut(strings.TrimPrefix(string(pairs[0].Key), rootPrefix), "/")
+		key := response.results[0].GetFirst().Key
+		name, _, _ := strings.Cut(strings.TrimPrefix(key, rootPrefix), "/")
 		if volumeNamePattern.MatchString(name) {
 			names = append(names, name)
 		}
-		span.Start = max(Prefix(rootPrefix+name+"/").End, string(pairs[0].Key)+"\x00")
+		span.Start = max(Prefix(rootPrefix+name+"/").End, key+"\x00")
 	}
 }

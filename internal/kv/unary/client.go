@@ -41,25 +41,22 @@ func NewClient(address, method string, tlsConfig *tls.Config) *Client {
 	return client
 }
 
-// Call sends an encoded request and passes the encoded response to decode, which must not retain
-// it. A failure that the server reports is a gRPC status error; any other leaves the outcome unknown.
-func (c *Client) Call(ctx context.Context, request []byte, decode func(response []byte) error) error {
+// Call sends an encoded request and returns the encoded response. A failure that the server reports
+// is a gRPC status error; any other leaves the outcome unknown.
+func (c *Client) Call(ctx context.Context, request []byte) ([]byte, error) {
 	connection, err := c.takeConnection(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = connection.socket.SetDeadline(time.Unix(1, 0)) })
 	response, callErr, err := connection.call(request)
 	isInterrupted := !stop()
 	if err != nil {
 		c.closeIdle() // They lead to the same server, and would each fail one more call.
-		return errors.Join(err, ctx.Err(), connection.socket.Close())
+		return nil, errors.Join(err, ctx.Err(), connection.socket.Close())
 	}
-	defer c.putConnection(connection, isInterrupted)
-	if callErr != nil {
-		return callErr
-	}
-	return decode(response)
+	c.putConnection(connection, isInterrupted)
+	return response, callErr
 }
 
 func (c *Client) takeConnection(ctx context.Context) (*connection, error) {

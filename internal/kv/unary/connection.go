@@ -38,6 +38,7 @@ type connection struct {
 	encoder        *hpack.Encoder
 	requestHeaders []hpack.HeaderField
 	headerBlock    bytes.Buffer
+	message        []byte
 
 	sendWindow, initialStreamWindow int
 	unacknowledgedBytes             int
@@ -79,13 +80,12 @@ func newConnection(socket net.Conn, scheme, authority, method string) *connectio
 }
 
 func (c *connection) isReusable() bool {
-	return !c.isDraining && c.stream.id < math.MaxInt32-2 && max(cap(c.stream.response), c.output.Cap()) <= maxRetainedBytes
+	return !c.isDraining && c.stream.id < math.MaxInt32-2 && max(cap(c.message), c.output.Cap()) <= maxRetainedBytes
 }
 
-// call returns the response, which is valid until the next call, or the status that the server
-// reported, or the failure of the connection.
+// call returns the response, or the status that the server reported, or the failure of the connection.
 func (c *connection) call(request []byte) (response []byte, callErr, err error) {
-	c.stream = stream{id: c.stream.id + 1 + c.stream.id%2, response: c.stream.response[:0]}
+	c.stream = stream{id: c.stream.id + 1 + c.stream.id%2}
 	// From the second call on, every field is an index into the table, and the block stays the same.
 	if c.stream.id <= 3 {
 		c.headerBlock.Reset()
@@ -94,7 +94,8 @@ func (c *connection) call(request []byte) (response []byte, callErr, err error) 
 		}
 	}
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: c.stream.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
-	unsent := append(binary.BigEndian.AppendUint32(make([]byte, 1, messagePrefixBytes+len(request)), uint32(len(request))), request...)
+	c.message = append(binary.BigEndian.AppendUint32(append(c.message[:0], 0), uint32(len(request))), request...)
+	unsent := c.message
 	for !c.stream.isEnded {
 		unsent = c.queueData(unsent)
 		if _, err := c.output.WriteTo(c.socket); err != nil {

@@ -2,57 +2,57 @@ package wire
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// fieldReader iterates over the fields of one protobuf message.
-type fieldReader struct {
-	remaining string
-	number    uint64
-	integer   int64  // value of a varint field, otherwise 0
-	bytes     string // value of a length-delimited field, otherwise empty
-	err       error
+// FieldReader iterates over the fields of one protobuf message.
+type FieldReader struct {
+	Remaining string
+	Number    uint64
+	Integer   int64  // value of a varint field, otherwise 0
+	Bytes     string // value of a length-delimited field, otherwise empty
+	Err       error
 }
 
-// readNext advances to the next field. It returns false at the end of the message or on an error.
-func (reader *fieldReader) readNext() bool {
-	if reader.remaining == "" {
+// ReadNext advances to the next field. It returns false at the end of the message or on an error.
+func (reader *FieldReader) ReadNext() bool {
+	if reader.Remaining == "" {
 		return false
 	}
 	tag := reader.readVarint()
-	reader.number, reader.integer, reader.bytes = tag>>3, 0, ""
+	reader.Number, reader.Integer, reader.Bytes = tag>>3, 0, ""
 	switch protowire.Type(tag & 7) {
 	case protowire.VarintType:
-		reader.integer = int64(reader.readVarint())
+		reader.Integer = int64(reader.readVarint())
 	case protowire.BytesType:
-		reader.bytes = reader.readBytes(reader.readVarint())
+		reader.Bytes = reader.readBytes(reader.readVarint())
 	case protowire.Fixed32Type:
 		reader.readBytes(4)
 	case protowire.Fixed64Type:
 		reader.readBytes(8)
 	default:
-		reader.err = errMalformed
+		reader.Err = errMalformed
 	}
-	return reader.err == nil
+	return reader.Err == nil
 }
 
-func (reader *fieldReader) readVarint() uint64 {
+func (reader *FieldReader) readVarint() uint64 {
 	var value uint64
-	for index := range min(len(reader.remaining), 10) {
-		octet := reader.remaining[index]
+	for index := range min(len(reader.Remaining), 10) {
+		octet := reader.Remaining[index]
 		value |= uint64(octet&0x7f) << (7 * uint(index))
 		if octet < 0x80 {
-			reader.remaining = reader.remaining[index+1:]
+			reader.Remaining = reader.Remaining[index+1:]
 			return value
 		}
 	}
-	reader.err = errMalformed
+	reader.Err = errMalformed
 	return 0
 }
 
-func (reader *fieldReader) readBytes(length uint64) string {
-	if length > uint64(len(reader.remaining)) {
-		reader.err = errMalformed
+func (reader *FieldReader) readBytes(length uint64) string {
+	if length > uint64(len(reader.Remaining)) {
+		reader.Err = errMalformed
 		return ""
 	}
-	value := reader.remaining[:length]
-	reader.remaining = reader.remaining[length:]
+	value := reader.Remaining[:length]
+	reader.Remaining = reader.Remaining[length:]
 	return value
 }

@@ -142,37 +142,37 @@ func (parser *Parser) parseOperation(operation *Operation, kind Kind, message st
 
 func parseRange(operation *Operation, message string) error {
 	var selection Selection
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		switch field.number {
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		switch field.Number {
 		case 1:
-			operation.Key = field.bytes
+			operation.Key = field.Bytes
 		case 2:
-			operation.End = field.bytes
+			operation.End = field.Bytes
 		case 3:
-			operation.Limit = field.integer
+			operation.Limit = field.Integer
 		case 4:
-			if field.integer > 0 {
+			if field.Integer > 0 {
 				return errPastRevision
 			}
 		case 5:
-			selection.Order = pb.RangeRequest_SortOrder(field.integer)
+			selection.Order = pb.RangeRequest_SortOrder(field.Integer)
 		case 6:
-			selection.Target = pb.RangeRequest_SortTarget(field.integer)
+			selection.Target = pb.RangeRequest_SortTarget(field.Integer)
 		case 7:
-			operation.Serializable = field.integer != 0
+			operation.Serializable = field.Integer != 0
 		case 8:
-			operation.KeysOnly = field.integer != 0
+			operation.KeysOnly = field.Integer != 0
 		case 9:
-			operation.CountOnly = field.integer != 0
+			operation.CountOnly = field.Integer != 0
 		case 10:
-			selection.MinMod = field.integer
+			selection.MinMod = field.Integer
 		case 11:
-			selection.MaxMod = field.integer
+			selection.MaxMod = field.Integer
 		case 12:
-			selection.MinCreate = field.integer
+			selection.MinCreate = field.Integer
 		case 13:
-			selection.MaxCreate = field.integer
+			selection.MaxCreate = field.Integer
 		}
 	}
 	if operation.Key != "" && (uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE)) {
@@ -181,70 +181,70 @@ func parseRange(operation *Operation, message string) error {
 	if selection != (Selection{}) && selection != (Selection{Order: pb.RangeRequest_ASCEND}) {
 		operation.Selection = new(selection)
 	}
-	return field.err
+	return field.Err
 }
 
 func parsePut(operation *Operation, message string) error {
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		switch field.number {
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		switch field.Number {
 		case 1:
-			operation.Key = field.bytes
+			operation.Key = field.Bytes
 		case 2:
-			operation.Value = field.bytes
+			operation.Value = field.Bytes
 		case 3:
-			operation.Lease = field.integer
+			operation.Lease = field.Integer
 		case 4:
-			operation.PrevKV = field.integer != 0
+			operation.PrevKV = field.Integer != 0
 		case 5, 6:
-			if field.integer != 0 {
+			if field.Integer != 0 {
 				return errIgnoreOption
 			}
 		}
 	}
-	return field.err
+	return field.Err
 }
 
 func parseDeleteRange(operation *Operation, message string) error {
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		switch field.number {
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		switch field.Number {
 		case 1:
-			operation.Key = field.bytes
+			operation.Key = field.Bytes
 		case 2:
-			operation.End = field.bytes
+			operation.End = field.Bytes
 		case 3:
-			operation.PrevKV = field.integer != 0
+			operation.PrevKV = field.Integer != 0
 		}
 	}
-	return field.err
+	return field.Err
 }
 
 func parseCompare(compare *Compare, message string) error {
 	var operandField uint64
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		switch field.number {
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		switch field.Number {
 		case 1:
-			compare.Result = pb.Compare_CompareResult(field.integer)
+			compare.Result = pb.Compare_CompareResult(field.Integer)
 		case 2:
-			compare.Target = pb.Compare_CompareTarget(field.integer)
+			compare.Target = pb.Compare_CompareTarget(field.Integer)
 		case 3:
-			compare.Key = field.bytes
+			compare.Key = field.Bytes
 		case 4, 5, 6, 7, 8:
-			operandField, compare.Number, compare.Value = field.number, field.integer, field.bytes
+			operandField, compare.Number, compare.Value = field.Number, field.Integer, field.Bytes
 		case 64:
-			compare.End = field.bytes
+			compare.End = field.Bytes
 		}
 	}
 	// The operand fields are numbered in target order from 4. An operand for another target is zero.
 	if operandField != uint64(compare.Target)+4 {
 		compare.Number, compare.Value = 0, ""
 	}
-	if field.err == nil && compare.Key == "" {
+	if field.Err == nil && compare.Key == "" {
 		return rpctypes.ErrGRPCEmptyKey
 	}
-	return field.err
+	return field.Err
 }
 
 func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error {
@@ -252,25 +252,25 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 		return errTooDeep
 	}
 	var counts [4]int
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		if field.number < uint64(len(counts)) {
-			counts[field.number]++
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		if field.Number < uint64(len(counts)) {
+			counts[field.Number]++
 		}
 	}
 	txn.Compares = reserveElements(&parser.compares, counts[1])
 	txn.Success = reserveElements(&parser.operations, counts[2])
 	txn.Failure = reserveElements(&parser.operations, counts[3])
 	compares, success, failure := txn.Compares, txn.Success, txn.Failure
-	err := field.err
-	for field = (fieldReader{remaining: message}); err == nil && field.readNext(); {
-		switch field.number {
+	err := field.Err
+	for field = (FieldReader{Remaining: message}); err == nil && field.ReadNext(); {
+		switch field.Number {
 		case 1:
-			err, compares = parseCompare(&compares[0], field.bytes), compares[1:]
+			err, compares = parseCompare(&compares[0], field.Bytes), compares[1:]
 		case 2:
-			err, success = parser.parseRequestOp(&success[0], field.bytes, depth), success[1:]
+			err, success = parser.parseRequestOp(&success[0], field.Bytes, depth), success[1:]
 		case 3:
-			err, failure = parser.parseRequestOp(&failure[0], field.bytes, depth), failure[1:]
+			err, failure = parser.parseRequestOp(&failure[0], field.Bytes, depth), failure[1:]
 		}
 	}
 	return err
@@ -279,14 +279,14 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 func (parser *Parser) parseRequestOp(operation *Operation, message string, depth int) error {
 	var kind Kind
 	var body string
-	field := fieldReader{remaining: message}
-	for field.readNext() {
-		if field.number <= uint64(KindTxn) {
-			kind, body = Kind(field.number), field.bytes
+	field := FieldReader{Remaining: message}
+	for field.ReadNext() {
+		if field.Number <= uint64(KindTxn) {
+			kind, body = Kind(field.Number), field.Bytes
 		}
 	}
-	if field.err != nil {
-		return field.err
+	if field.Err != nil {
+		return field.Err
 	}
 	return parser.parseOperation(operation, kind, body, depth+1)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -73,13 +74,20 @@ func (c *Connection) send(ctx context.Context, apply func()) error {
 }
 
 // Txn implements kv.Backend.
-func (c *Connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (c *Connection) Txn(ctx context.Context, encoded []byte) ([]byte, error) {
+	request := &pb.TxnRequest{}
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return nil, err
+	}
 	var response *pb.TxnResponse
 	var storeErr error
 	if err := c.send(ctx, func() { response, storeErr = c.Store.Txn(request) }); err != nil {
 		return nil, err
 	}
-	return response, storeErr
+	if storeErr != nil {
+		return nil, storeErr
+	}
+	return proto.Marshal(response)
 }
 
 // GrantLease implements kv.Backend.

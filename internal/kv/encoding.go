@@ -1,0 +1,202 @@
+package kv
+
+import (
+	"fmt"
+	"strings"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+// Transactions are encoded and decoded without the generated message types, which allocate several
+// objects for each key. These are the field numbers of etcd's rpc.proto and kv.proto.
+const (
+	txnCompare, txnSuccess, txnFailure                          = 1, 2, 3
+	compareResult, compareTarget, compareKey, compareRevision   = 1, 2, 3, 6
+	compareRangeEnd, compareTargetMod                           = 64, 2
+	operationRange, operationPut, operationDelete, operationTxn = 1, 2, 3, 4
+	spanStart, spanEnd                                          = 1, 2
+	rangeLimit, rangeKeysOnly, rangeCountOnly                   = 3, 8, 9
+	putValue, putLease                                          = 2, 3
+
+	responseHeader, responseSucceeded, responseOperations   = 1, 2, 3
+	headerRevision, headerTerm                              = 3, 4
+	resultPairs, resultMore, resultCount                    = 2, 3, 4
+	pairKey, pairCreateRevision, pairModRevision, pairValue = 1, 2, 3, 5
+)
+
+// txnEncoder builds a TxnRequest from keys that are relative to prefix.
+type txnEncoder struct {
+	wire.Encoder
+	prefix string
+}
+
+func (e *txnEncoder) appendKey(field protowire.Number, key string) {
+	if key != "" {
+		e.Buffer = protowire.AppendVarint(protowire.AppendTag(e.Buffer, field, protowire.BytesType), uint64(len(e.prefix)+len(key)))
+		e.Buffer = append(append(e.Buffer, e.prefix...), key...)
+	}
+}
+
+func (e *txnEncoder) appendCondition(c condition) {
+	message := e.BeginMessage(txnCompare)
+	e.AppendInteger(compareResult, int64(c.result))
+	e.AppendInteger(compareTarget, compareTargetMod)
+	e.appendKey(compareKey, c.span.Start)
+	// The revision is part of a oneof, so it is present even if it is 0.
+	e.Buffer = protowire.AppendVarint(protowire.AppendTag(e.Buffer, compareRevision, protowire.VarintType), uint64(c.revision))
+	e.appendKey(compareRangeEnd, c.span.End)
+	e.EndMessage(message)
+}
+
+// appendRequest appends an operation of a branch, whose fields appendFields writes.
+func (e *txnEncoder) appendRequest(branch, kind byte, appendFields func()) {
+	operation := e.BeginMessage(branch)
+	request := e.BeginMessage(kind)
+	appendFields()
+	e.EndMessage(request)
+	e.EndMessage(operation)
+}
+
+func (e *txnEncoder) appendWrite(branch byte, w write) {
+	kind := byte(operationPut)
+	if w.isDelete {
+		kind = operationDelete
+	}
+	e.appendRequest(branch, kind, func() {
+		e.appendKey(spanStart, w.span.Start)
+		e.appendKey(spanEnd, w.span.End)
+		e.AppendBytes(putValue, viewAsString(w.value))
+		e.AppendInteger(putLease, w.lease)
+	})
+}
+
+func (e *txnEncoder) appendQuery(branch byte, query Query) {
+	e.appendRequest(branch, operationRange, func() {
+		e.appendKey(spanStart, query.Span.Start)
+		e.appendKey(spanEnd, query.Span.End)
+		e.AppendInteger(rangeLimit, int64(query.Limit))
+		e.AppendInteger(rangeKeysOnly, int64(protowire.EncodeBool(query.KeysOnly)))
+		e.AppendInteger(rangeCountOnly, int64(protowire.EncodeBool(query.CountOnly)))
+	})
+}
+
+func (e *txnEncoder) appendOperation(o *Operation) {
+	for _, c := range o.conditions {
+		e.appendCondition(c)
+	}
+	for _, w := range o.writes {
+		e.appendWrite(txnSuccess, w)
+	}
+}
+
+func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// txnResponse is the part of a TxnResponse that the client uses.
+type txnResponse struct {
+	revision  int64
+	succeeded bool
+	// results has the result of each query, and failed the index of each nested transaction whose
+	// conditions did not hold.
+	results []Result
+	failed  map[int]bool
+}
+
+// txnDecoder keeps the first error. Decoded values refer to the response's memory.
+type txnDecoder struct {
+	prefixLength int
+	err          error
+}
+
+// readFields calls visit for each field of a message.
+func (d *txnDecoder) readFields(message string, visit func(field wire.FieldReader)) {
+	field := wire.FieldReader{Remaining: message}
+	for field.ReadNext() {
+		visit(field)
+	}
+	if d.err == nil {
+		d.err = field.Err
+	}
+}
+
+// readInteger returns the last value of an integer field in message, or otherwise value.
+func (d *txnDecoder) readInteger(message string, number uint64, value int64) int64 {
+	d.readFields(message, func(field wire.FieldReader) {
+		if field.Number == number {
+			value = field.Integer
+		}
+	})
+	return value
+}
+
+// readHeaderField returns a field of the response's header, which may arrive in several parts.
+func (d *txnDecoder) readHeaderField(response []byte, number uint64) (value int64) {
+	d.readFields(viewAsString(response), func(field wire.FieldReader) {
+		if field.Number == responseHeader {
+			value = d.readInteger(field.Bytes, number, value)
+		}
+	})
+	return value
+}
+
+func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
+	response.revision = d.readHeaderField(data, headerRevision)
+	operationIndex := 0
+	d.readFields(viewAsString(data), func(field wire.FieldReader) {
+		switch field.Number {
+		case responseSucceeded:
+			response.succeeded = field.Integer != 0
+		case responseOperations:
+			d.readFields(field.Bytes, func(operation wire.FieldReader) {
+				if operation.Number == operationRange {
+					response.results = append(response.results, d.readResult(operation.Bytes))
+				} else if operation.Number == operationTxn && d.readInteger(operation.Bytes, responseSucceeded, 0) == 0 {
+					if response.failed == nil {
+						response.failed = map[int]bool{}
+					}
+					response.failed[operationIndex] = true
+				}
+			})
+			operationIndex++
+		}
+	})
+	return response
+}
+
+func (d *txnDecoder) readResult(message string) (result Result) {
+	d.readFields(message, func(field wire.FieldReader) {
+		switch field.Number {
+		case resultPairs:
+			result.Pairs = append(result.Pairs, d.readPair(field.Bytes))
+		case resultMore:
+			result.More = field.Integer != 0
+		case resultCount:
+			result.Count = field.Integer
+		}
+	})
+	return result
+}
+
+func (d *txnDecoder) readPair(message string) (pair Pair) {
+	d.readFields(message, func(field wire.FieldReader) {
+		switch field.Number {
+		case pairKey:
+			pair.Key = field.Bytes
+		case pairCreateRevision:
+			pair.CreateRevision = field.Integer
+		case pairModRevision:
+			pair.ModRevision = field.Integer
+		case pairValue:
+			pair.Value = unsafe.Slice(unsafe.StringData(field.Bytes), len(field.Bytes))
+		}
+	})
+	if len(pair.Key) <= d.prefixLength {
+		d.err = fmt.Errorf("the store returned key %q, which is outside the volume", pair.Key)
+		return Pair{}
+	}
+	// The key is copied, because names outlive responses.
+	pair.Key = strings.Clone(pair.Key[d.prefixLength:])
+	return pair
+}

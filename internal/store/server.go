@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
 )
@@ -95,7 +96,19 @@ func openListener(config Config, address string) (net.Listener, error) {
 	if !resolved.IP.IsLoopback() && config.ServerTLS == nil && !config.AllowInsecure {
 		return nil, fmt.Errorf("listen address %q is not loopback: pass --tls-ca, --tls-cert and --tls-key, or --allow-insecure", address)
 	}
-	return net.ListenTCP("tcp", resolved)
+	listener, err := net.ListenTCP("tcp", resolved)
+	return rawListener{listener}, err
+}
+
+// rawListener accepts sockets whose system calls do not wake the Go runtime's monitor thread.
+type rawListener struct{ *net.TCPListener }
+
+func (listener rawListener) Accept() (net.Conn, error) {
+	socket, err := listener.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return rawio.WrapSocket(socket)
 }
 
 func serveReplica(ctx context.Context, config Config) error {

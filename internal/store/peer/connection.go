@@ -19,6 +19,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/leasefs/leasefs/internal/rawio"
 )
 
 const (
@@ -92,13 +94,20 @@ func newConnection(ctx context.Context, socket net.Conn) *Connection {
 // Dial connects to address and sends hello. The connection is closed when ctx ends.
 func Dial(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello) (*Connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Control: setUserTimeout}
-	dial := dialer.DialContext
-	if tlsConfig != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: tlsConfig}).DialContext
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err == nil {
+		socket, err = rawio.WrapSocket(socket.(*net.TCPConn))
 	}
-	socket, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	if tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // the dial has checked address
+		if err := socket.SetDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+		socket = tls.Client(socket, tlsConfig) // the first write does the handshake
 	}
 	connection := newConnection(ctx, socket)
 	hello.Version = protocolVersion

@@ -223,7 +223,9 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 
 func writeZeroSegment(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT, 0o600)
-	if err != nil {
+	if errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("the data directory's file system does not support O_DIRECT: %w", err)
+	} else if err != nil {
 		return err
 	}
 	zeros := allocateAligned(zeroFillSize)

@@ -15,7 +15,7 @@ import (
 // has their effect. The result is untouched memory that keeps a small heap from being collected often.
 func tuneStoreRuntime() []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 8))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)

@@ -65,7 +65,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
-	if err := s.waitForAppends(ctx, n); err != nil {
+	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return Attributes{}, err
 	}
 	err = s.transact(ctx, func(t *transaction) error {
@@ -129,7 +129,7 @@ func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName stri
 		if err := t.requireValidMove(source, target, mode); err != nil {
 			return err
 		}
-		if err := s.waitForAppends(ctx, source.inode); err != nil {
+		if err := s.publishBeforeChange(ctx, source.inode); err != nil {
 			return err
 		}
 		records, err := t.editBound(source, target)

@@ -19,6 +19,8 @@ type AttributeChange struct {
 	AccessTime, ModifyTime *int64
 	// ClearsPrivileges clears the setuid and setgid bits, as a write by another user does.
 	ClearsPrivileges bool
+	// Handle is set for ftruncate, which fails like a write once the handle has failed.
+	Handle *Handle
 }
 
 // SetAttributes changes attributes, and returns the result.

@@ -70,7 +70,7 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		switch {
 		case errors.Is(err, errNeedsTurn):
 			err = t.waitForTurns(contended)
-		case errors.Is(err, kv.ErrConflict) || (!t.isFresh && errors.As(err, &errno)):
+		case !errors.Is(err, errLostWrites) && (errors.Is(err, kv.ErrConflict) || (!t.isFresh && errors.As(err, &errno))):
 			err = wait.Backoff(ctx, t.attempt)
 		default:
 			t.releaseReferences()

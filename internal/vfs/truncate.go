@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -15,9 +16,10 @@ const (
 )
 
 // modify runs change on a file that is locked exclusively and has no unpublished writes, then
-// publishes the result.
+// publishes the result. If it cannot publish the earlier writes, it fails with errLostWrites: applied
+// to the older version, change would give a state that the file never had.
 func (s *session) modify(ctx context.Context, n *inode, change func() error) error {
-	if err := s.waitForAppends(ctx, n); err != nil {
+	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return err
 	}
 	if err := s.lockExclusive(ctx, n, false); err != nil {
@@ -25,7 +27,9 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 	}
 	defer n.mutex.Unlock()
 	if n.buffer != nil {
-		_ = s.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
+		if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
+			return fmt.Errorf("%w: %w", errLostWrites, err)
+		}
 	}
 	if n.getMode() != exclusive {
 		return errGone
@@ -50,7 +54,10 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 	if size > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
-	return s.modify(ctx, n, func() error {
+	setSize := func() error {
+		if change.Handle != nil && change.Handle.getFailure() != nil {
+			return change.Handle.getFailure()
+		}
 		b := s.getBuffer(n)
 		oldSize := b.record.Size
 		b.record.Size = size
@@ -63,7 +70,13 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		s.markModified(b.record, false)
 		change.apply(b.record, b.record.ChangeTime)
 		return nil
-	})
+	}
+	err := s.modify(ctx, n, setSize)
+	if size == 0 && errors.Is(err, errLostWrites) {
+		// An empty file does not depend on the lost writes, and this must free space on a full volume.
+		return s.modify(ctx, n, setSize)
+	}
+	return err
 }
 
 // freeExcessPages requires the inode's mutex and the exclusive lock. The orphan key that publish

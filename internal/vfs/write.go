@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"syscall"
@@ -120,6 +121,17 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 		return nil
 	}
 	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil), &kv.Operation{})
+}
+
+// errLostWrites fails a call that builds on buffered writes which could not be published.
+var errLostWrites = errors.New("the file's buffered writes were lost")
+
+// publishBeforeChange publishes a file's buffered writes for a call that must not go on without them.
+func (s *session) publishBeforeChange(ctx context.Context, n *inode) error {
+	if err := s.sync(ctx, n, keepLock); err != nil {
+		return fmt.Errorf("%w: %w", errLostWrites, err)
+	}
+	return nil
 }
 
 // publish makes the buffer durable, and commits it together with operation. It requires the

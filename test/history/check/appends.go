@@ -19,7 +19,7 @@ type appendLog struct {
 // record once and whole, in an order that agrees with real time, and each reader saw a prefix of
 // it that includes all records acknowledged before its call.
 func checkAppends(operations []operation) *Violation {
-	reads := selectSuccesses(operations, history.Read, history.Stat)
+	reads := selectReads(operations)
 	auditIndex := slices.IndexFunc(reads, func(o operation) bool { return o.IsAudit })
 	if auditIndex < 0 {
 		return newViolation("no audit has read the log")

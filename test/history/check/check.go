@@ -125,6 +125,17 @@ func selectSuccesses(operations []operation, actions ...history.Action) []operat
 	return slices.DeleteFunc(selectOperations(operations, actions...), operation.HasFailed)
 }
 
+// selectReads returns the successful reads of a file's data or size, except each lseek that overlaps
+// another call of its node on the file. The kernel answers SEEK_END from its own copy of the size,
+// and discards the daemon's fresh value if another reply arrived meanwhile. P2 does not cover lseek.
+func selectReads(operations []operation) []operation {
+	return slices.DeleteFunc(selectSuccesses(operations, history.Read, history.Stat), func(read operation) bool {
+		return read.Name == "lseek" && slices.ContainsFunc(operations, func(o operation) bool {
+			return o.Node == read.Node && o.ID != read.ID && o.Call <= read.Return && read.Call <= o.Return
+		})
+	})
+}
+
 // indexWrites returns the Write operations by stamp.
 func indexWrites(operations []operation) map[uint64]operation {
 	writes := map[uint64]operation{}

@@ -142,7 +142,10 @@ func TestCheckVersions(t *testing.T) {
 	base, overwrite, commit := newWrite(2, 0, 24), newWrite(3, 8, 8), operation{Action: history.Commit}
 	older, newer := newRead(64, 2, 24), newRead(64, 2, 8, 3, 8, 2, 8)
 	shrink, extend := operation{Action: history.Truncate, Size: 8}, operation{Action: history.Truncate, Size: 24}
+	staleSeek := operation{ID: 1, Node: 1, Action: history.Stat, Name: "lseek"}
 	runScenarios(t, checkVersions, map[string]scenario{
+		"stale lseek":                {[]operation{base, commit, staleSeek}, "stale"},
+		"stale lseek beside a stat":  {[]operation{withLateReturn(newSize(0)), base, commit, staleSeek}, ""},
 		"unpublished data":           {[]operation{base, commit, overwrite, withNode(newer, 0), older}, ""},
 		"failed commit":              {[]operation{base, commit, overwrite, withFailure(commit), older}, ""},
 		"hole":                       {[]operation{base, shrink, extend, commit, newRead(64, 2, 8, history.HoleStamp, 16)}, ""},

@@ -37,7 +37,7 @@ func checkVersions(operations []operation) *Violation {
 	}
 
 	var lowest lowerBound
-	for _, read := range selectSuccesses(operations, history.Read, history.Stat) {
+	for _, read := range selectReads(operations) {
 		// Reads are in call order, so a bound that applies to this one applies to all later ones.
 		bounds = slices.DeleteFunc(bounds, func(bound lowerBound) bool {
 			if bound.proof.Return < read.Call && bound.index > lowest.index {

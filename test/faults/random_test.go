@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/history"
+)
+
+var (
+	durationFlag  = flag.Duration("faults.duration", time.Minute, "time in which TestRandomFaults starts faults, for each store")
+	roundFlag     = flag.Duration("faults.round", time.Minute, "time between two checks of the history")
+	mountsFlag    = flag.Int("faults.mounts", 4, "number of mounts")
+	seedFlag      = flag.Uint64("faults.seed", 1, "seed of the faults and the workloads")
+	storesFlag    = flag.String("faults.stores", "etcd,builtin", "key stores to run on")
+	rateFlag      = flag.Float64("faults.rate", 4, "steps per second of each of the 16 clients on a mount")
+	kindsFlag     = flag.String("faults.kinds", "", "regular expression that selects the kinds of faults")
+	minFaultsFlag = flag.Int("faults.min-count", 1, "number of faults below which the run fails")
+	diskSizeFlag  = flag.Int64("faults.disk-mib", 256, "size of the disk in MiB")
+)
+
+// TestRandomFaults checks the histories of all workloads under seeded, overlapping faults.
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	require.GreaterOrEqual(t, *mountsFlag, 3, "-faults.mounts")
+	kindPattern, err := regexp.Compile(*kindsFlag)
+	require.NoError(t, err, "-faults.kinds")
+	for index, store := range strings.Split(*storesFlag, ",") {
+		t.Run(store, func(t *testing.T) {
+			if runInOwnProcess(t) {
+				return
+			}
+			seed := *seedFlag + uint64(index)
+			t.Logf("-faults.stores %s -faults.seed %d", store, seed)
+			c := startCluster(t, clusterOptions{nodeCount: *mountsFlag, store: store, diskSize: *diskSizeFlag << 20})
+			runRounds(c, newSchedule(c, seed, func(kind faultKind) bool { return kindPattern.MatchString(string(kind.name)) }), seed)
+		})
+	}
+}
+
+func runRounds(c *cluster, s *schedule, seed uint64) {
+	command, initialFreeBytes := c.buildHistoryCommand(), getFreeBytes(c.t, c.nodes[0])
+	operationCount := 0
+	for index := 0; time.Duration(index)**roundFlag < *durationFlag; index++ {
+		r := c.startRound(command, fmt.Sprint("round", index), seed<<20+uint64(index))
+		s.injectFaults(r.injector, time.Now().Add(min(*roundFlag, *durationFlag)))
+		if index%2 == 0 {
+			r.restartEverything(func() error { return nil })
+			s.counts[killEverything]++
+		}
+		r.requireCleanEnd(c.nodes[index%len(c.nodes)])
+		operationCount += r.operationCount
+	}
+
+	var freeBytes int64
+	err := waitUntil("return of all space", waitTimeout, func() bool {
+		time.Sleep(200 * time.Millisecond)
+		freeBytes = getFreeBytes(c.t, c.nodes[0])
+		return freeBytes == initialFreeBytes
+	})
+	require.NoError(c.t, err, "%d bytes are free, expected %d", freeBytes, initialFreeBytes)
+	c.runFsck()
+	c.t.Logf("%d operations and %d faults: %v", operationCount, s.countFaults(), s.counts)
+	require.GreaterOrEqual(c.t, s.countFaults(), *minFaultsFlag, "number of faults")
+}
+
+const killEverything history.Action = "kill_everything"
+
+// restartEverything kills all replicas and nodes under load, calls whileDown, and starts them again.
+func (r *round) restartEverything(whileDown func() error) {
+	require.NoError(r.t, r.injector.recordFault(killEverything, history.AllNodes, func() error {
+		return errors.Join(r.killAll(), whileDown(), r.recoverAll())
+	}))
+}
+
+func getFreeBytes(t *testing.T, n *node) int64 {
+	var stat unix.Statfs_t
+	require.NoError(t, unix.Statfs(n.mount, &stat))
+	return int64(stat.Bfree) * stat.Frsize
+}

@@ -37,6 +37,9 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
 	}
+	if in.Valid&fuse.FATTR_FH != 0 {
+		change.Handle = o.files.get(in.Fh)
+	}
 	attributes, err := o.fs.SetAttributes(interruption(cancel), o.getInode(in.NodeId), change)
 	out.Attr = convertAttributes(&attributes)
 	return toStatus(err)

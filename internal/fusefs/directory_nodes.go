@@ -11,7 +11,7 @@ import (
 // aliasBit marks a node id that is not an inode number.
 const aliasBit = 1 << 63
 
-// directoryNode is a directory that the kernel knows under one parent.
+// directoryNode is a directory that the kernel knows under one name.
 type directoryNode struct {
 	id, inode uint64
 	// entry has the node id of the parent.
@@ -19,12 +19,13 @@ type directoryNode struct {
 	lookupCount uint64
 }
 
-// directoryNodes gives a directory a new node id when another node has moved it to a different parent.
+// directoryNodes gives a directory a new node id when another node has renamed it.
 //
 // The kernel keeps one dentry for each directory node. If a lookup finds the node under another
 // parent, it moves the dentry, but fails with ESTALE if the old parent or the mount's rename mutex is
 // locked at that instant. Under a new id nothing has to move. The old id stays valid for processes
-// that are inside the directory.
+// that are inside the directory. The new id also keeps rename(2) from taking its source and target
+// for the same directory; see lastLookups.
 type directoryNodes struct {
 	mutex      sync.Mutex
 	aliasCount uint64
@@ -40,7 +41,7 @@ func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
 	if d.byID == nil {
 		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[entryName]*directoryNode{}, map[uint64][]*directoryNode{}
 	}
-	index := slices.IndexFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry.parent == entry.parent })
+	index := slices.IndexFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry == entry })
 	if index < 0 {
 		node := &directoryNode{id: inode, inode: inode}
 		if d.byID[inode] != nil {
@@ -82,7 +83,7 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
 // getInode returns the inode number of any node id.
 func (d *directoryNodes) getInode(id uint64) uint64 {
 	if id&aliasBit == 0 {
-		return id
+		return id &^ movedBit
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

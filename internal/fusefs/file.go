@@ -22,6 +22,10 @@ func (o *operations) registerFile(handle *vfs.Handle) fuse.OpenOut {
 }
 
 func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if in.NodeId&movedBit != 0 {
+		// A second node would have its own page cache. The kernel walks the path again.
+		return fuse.Status(syscall.ESTALE)
+	}
 	handle, err := o.fs.Open(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
 	if err == nil {
 		*out = o.registerFile(handle)

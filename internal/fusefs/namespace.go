@@ -10,8 +10,13 @@ import (
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	previous := o.server.lookups.take(header.Pid)
 	attributes, err := o.fs.Lookup(interruption(cancel), o.getInode(header.NodeId), name)
-	return o.fillEntry(header, name, attributes, err, out)
+	status := o.fillEntry(header, name, attributes, err, out)
+	if status.Ok() && !out.IsDir() {
+		out.NodeId = o.chooseFileNode(interruption(cancel), header, name, &attributes, previous)
+	}
+	return status
 }
 
 func (o *operations) describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {
@@ -43,7 +48,7 @@ func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]
 }
 
 func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	attributes, err := o.fs.Link(interruption(cancel), in.Oldnodeid, o.getInode(in.NodeId), name)
+	attributes, err := o.fs.Link(interruption(cancel), o.getInode(in.Oldnodeid), o.getInode(in.NodeId), name)
 	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
 

@@ -51,6 +51,7 @@ type Server struct {
 	mountPoint  string
 	protocol    *fuse.ProtocolServer
 	grants      grantTracker
+	lookups     lastLookups
 	directories directoryNodes
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers     chan request
@@ -159,6 +160,9 @@ func (s *Server) dispatch(r request) {
 		return
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
+	}
+	if header.Opcode != opLookup {
+		s.lookups.take(header.Pid)
 	}
 	s.grants.noteRequest(header.Pid)
 	select {

@@ -54,6 +54,8 @@ type inode struct {
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch atomic.Int64
+	// scan is set once the directory has been listed.
+	scan atomic.Pointer[directoryScan]
 	// cachedChunks is guarded by dataCache.mutex.
 	cachedChunks map[uint64]cachedChunk
 

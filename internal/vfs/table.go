@@ -39,6 +39,13 @@ func (t *table) acquire(number uint64) *inode {
 	return n
 }
 
+// find returns an inode without a reference, or nil. It does not count as a use.
+func (t *table) find(number uint64) *inode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.inodes[number]
+}
+
 // acquireByName is acquire for the inode that a name last led to, or nil.
 func (t *table) acquireByName(key nameKey) *inode {
 	t.mutex.Lock()

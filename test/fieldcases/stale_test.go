@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,6 +78,22 @@ func TestStaleCaches(t *testing.T) {
 			testfs.RequireDescriptorContent(t, testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDWR), expected)
 		})
 	}
+
+	suite.Run("changes ahead of a running scan are visible", func(t *testing.T, a, b string) {
+		testfs.CreateEmptyFiles(t, a, 200)
+		names := testfs.ListNames(t, b)
+		for _, name := range names[:110] { // This makes b lock the names that follow.
+			testfs.GetStat(t, b+"/"+name)
+		}
+		for group := range slices.Chunk(names[110:], 3) {
+			testfs.WriteFile(t, a+"/"+group[0], "new")
+			require.NoError(t, os.Rename(a+"/"+group[0], a+"/"+group[1]))
+			testfs.Append(t, a+"/"+group[2], "appended")
+			testfs.RequireMissing(t, b+"/"+group[0])
+			testfs.RequireContent(t, b+"/"+group[1], "new")
+			testfs.RequireContent(t, b+"/"+group[2], "appended")
+		}
+	})
 
 	suite.Run("each version is visible at once under concurrent stat", func(t *testing.T, a, b string) {
 		testfs.WriteFile(t, a+"/f", "")

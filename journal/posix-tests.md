@@ -1,0 +1,37 @@
+# What the black-box suites found
+
+Every case was first run on ext4, so that a failure on leasefs meant a real difference. On the first mount,
+four kinds of case failed for a reason in the product or the kernel.
+
+## ESTALE after a remote directory move (fixed)
+
+Random renames on two mounts returned ESTALE. The smallest case is an ordinary pipeline: A moves `work/t` to
+`done/t`, and B opens `done/t/f` while anything on B changes `work`. The kernel moves the old dentry with a
+trylock of the old parent, and retries only once.
+
+| Option | Outcome |
+|---|---|
+| Invalidate the old entry before the reply | Rejected: it waits for the old parent's lock while the lookup holds the new one's, which can deadlock with a rename |
+| Same node id with a new generation | Rejected: the kernel marks the old inode bad, so processes inside the directory get EIO |
+| A new node id under each new parent | Chosen. The case failed at once before, and passes since. The cost is that getcwd does not follow a remote move |
+
+## setuid survived a shared append (fixed)
+
+An append record cannot change the mode, and the appender checked a stale copy of it. Gaining a privilege bit now
+ends shared append mode.
+
+## The kernel's own file size (open)
+
+sendfile, splice and copy_file_range on a descriptor that was opened before another node extended the file stop
+at the old size, also on Linux 7.3. They send no request that the daemon could answer. SEEK_END does send a
+GETATTR, but the kernel discards the reply if an older concurrent one is applied first; with a stat loop beside
+it, that happened by the 8th version. An fstat first corrects both, so the tests make one and
+`docs/posix.md` says so. Without that fstat, both tests still fail.
+
+FUSE_NOTIFY_STORE can raise the kernel's size, but it needs a byte of page cache and cannot lower it, and for
+sendfile the node would have to hear of every remote write to every open file. It was not built.
+
+## Wrong guesses in the tests
+
+The first stale-cache and compacted-watch tests read a file two or three times, which takes no lock, so they
+tested no cache. The compacted-watch test showed it, because it asserts that the writer blocks on the recall.

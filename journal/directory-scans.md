@@ -19,7 +19,8 @@ The batch grows with the run, up to 512 names. Only a directory that was just li
 single files pays nothing but one table lookup. A change to the directory by the same node ends the run, so
 `rm -r` takes no locks.
 
-Three alternating runs, after a restart each, with one replica and a load average of 23 to 37 on 32 cores:
+Three alternating runs, after a restart each, with one replica and a load average of 23 to 37 on 32 cores. Another
+process was dropping the machine's page cache meanwhile, so only the ratio is meaningful:
 
 | Seconds | Before | After |
 |---|---|---|

@@ -35,3 +35,7 @@ sendfile the node would have to hear of every remote write to every open file. I
 
 The first stale-cache and compacted-watch tests read a file two or three times, which takes no lock, so they
 tested no cache. The compacted-watch test showed it, because it asserts that the writer blocks on the recall.
+
+fsx with `-c` drops the whole machine's page cache at each reopen. A 19-minute run with it disturbed every other
+measurement on the machine, and its four processes failed when all nodes lost their leases at the same moment,
+for a reason that the logs do not show. The option is no longer used.

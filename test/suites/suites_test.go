@@ -70,8 +70,8 @@ func TestFsx(t *testing.T) {
 	suite := testfs.NewSuite(t, 4)
 	for index := range *fsxProcessCount {
 		suite.RunOnAllMounts(fmt.Sprint("seed ", index+1), func(t *testing.T, directories []string) {
-			// Odd indexes also close and reopen the file, and use a larger one.
-			options := []string{"", "-c 50 -l 4194304"}[index%2]
+			// Odd indexes use a file with several extent pages. The option -c would drop the machine's page cache.
+			options := []string{"", "-l 12582912"}[index%2]
 			logDirectory := t.TempDir()
 			output := testfs.RunScript(t, directories[index%4], `"$1" -q -N "$2" -S "$3" -P "$4" $5 file`,
 				*fsxProgram, fmt.Sprint(*fsxOperationCount), fmt.Sprint(index+1), logDirectory, options)

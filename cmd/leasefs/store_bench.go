@@ -26,6 +26,7 @@ func newStoreBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.Retention, "retention", 5*time.Second, "`time` until a file is deleted; 0 only creates files")
 	flags.IntVar(&options.ReadsPerWrite, "reads", 3, "`count` of read transactions per write transaction")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "`time` to run")
+	flags.DurationVar(&options.Timeout, "timeout", 2*time.Minute, "`time` after which a request is sent again")
 	volume, asJSON := addVolumeFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		target, err := volume.resolve()

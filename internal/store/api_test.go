@@ -104,7 +104,7 @@ func TestLargeRequestsAndResponses(t *testing.T) {
 func TestMutualTLS(t *testing.T) {
 	t.Parallel()
 	issueCertificate := func(directory string) transport.TLSInfo {
-		require.NoError(t, certificates.Issue(directory, certificates.Request{Hosts: []string{"localhost", "127.0.0.1"}, Validity: time.Hour}))
+		require.NoError(t, certificates.Issue(directory, certificates.Request{Hosts: []string{"localhost", testHost}, Validity: time.Hour}))
 		var info transport.TLSInfo
 		info.TrustedCAFile, _ = certificates.GetPaths(directory, certificates.AuthorityName)
 		info.CertFile, info.KeyFile = certificates.GetPaths(directory, "localhost")

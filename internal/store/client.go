@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -36,19 +37,29 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 
 // FindLeader returns the endpoint that reports itself as the leader. It waits for an election.
 func FindLeader(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (string, error) {
-	for deadline := time.Now().Add(leaderWaitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		var failures []error
-		for _, endpoint := range endpoints {
-			err := checkIsLeader(ctx, endpoint, tlsConfig)
-			if err == nil {
-				return endpoint, nil
+	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
+	defer cancel()
+	failures, leaders := make([]error, len(endpoints)), make(chan string, len(endpoints))
+	var probes sync.WaitGroup
+	for index, endpoint := range endpoints {
+		probes.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				err := checkIsLeader(ctx, endpoint, tlsConfig)
+				if err == nil {
+					leaders <- endpoint
+					cancel()
+					return
+				}
+				if ctx.Err() == nil {
+					failures[index] = fmt.Errorf("%s: %w", endpoint, err)
+				}
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", endpoint, err))
-		}
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return "", fmt.Errorf("no endpoint is the store's leader:\n%w", errors.Join(failures...))
-		}
+		})
 	}
+	if probes.Wait(); len(leaders) == 0 {
+		return "", errors.Join(errors.New("no endpoint is the store's leader"), errors.Join(failures...))
+	}
+	return <-leaders, nil
 }
 
 func checkIsLeader(ctx context.Context, endpoint string, tlsConfig *tls.Config) error {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +23,15 @@ import (
 
 // stressEnvironment makes checkpoints, evictions and snapshots frequent.
 var stressEnvironment = []string{"LEASEFS_CHECKPOINT_INTERVAL=100ms", "LEASEFS_RETAINED_LOG=0", "LEASEFS_STORE_CACHE=6KiB"}
+
+// testHost is a loopback address of this process alone, so that no other test takes the port of a
+// replica while it is down.
+var (
+	testHost  = fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>16, os.Getpid()>>8&0xff, os.Getpid()&0xff)
+	portCount atomic.Int32
+)
+
+func allocateAddress() string { return fmt.Sprint(testHost, ":", 5000+portCount.Add(1)) }
 
 // testReplica is one process of `leasefs store serve`, reached by its peers through proxy.
 type testReplica struct {
@@ -61,7 +72,7 @@ func (cluster *testCluster) defineReplica() *testReplica {
 	t := cluster.t
 	replica := &testReplica{
 		name: fmt.Sprint("replica", len(cluster.replicas)), directory: filepath.Join(t.TempDir(), "data"),
-		clientAddress: harness.AllocateAddress(t), listenPeer: harness.AllocateAddress(t),
+		clientAddress: allocateAddress(), listenPeer: allocateAddress(),
 	}
 	replica.proxy, replica.connection = startPeerProxy(t, replica.listenPeer), dialStore(t, replica.clientAddress)
 	cluster.replicas = append(cluster.replicas, replica)
@@ -168,7 +179,7 @@ type peerProxy struct {
 }
 
 func startPeerProxy(t *testing.T, target string) *peerProxy {
-	listener, err := net.Listen("tcp", harness.AllocateAddress(t))
+	listener, err := net.Listen("tcp", allocateAddress())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	proxy := &peerProxy{address: listener.Addr().String()}

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	requestTimeout = 2 * time.Minute
-	maxAttempts    = 20
-	queueInterval  = 500 * time.Millisecond
+	maxAttempts   = 20
+	queueInterval = 500 * time.Millisecond
 )
 
 // client plays one file system node. It sends a write, then its reads, one request at a time.
@@ -80,7 +79,7 @@ func (current *client) runLoad(ctx context.Context, start time.Time) error {
 // sendTxn retries request on the current leader.
 func (current *client) sendTxn(ctx context.Context, request *pb.TxnRequest) (response *pb.TxnResponse, retried bool, err error) {
 	for attempt := range maxAttempts {
-		attemptContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, current.options.Timeout)
 		response, err = current.kv.Txn(attemptContext, request)
 		cancel()
 		if err == nil {

@@ -36,6 +36,8 @@ type Options struct {
 	// ReadsPerWrite is the number of read transactions per write transaction.
 	ReadsPerWrite int
 	Duration      time.Duration
+	// Timeout is the time after which a request is sent again.
+	Timeout time.Duration
 }
 
 // Latency summarizes a distribution, in milliseconds.
@@ -65,9 +67,9 @@ func summarizeLatency(histogram *hdrhistogram.Histogram) Latency {
 
 // Run generates load under a new random key prefix, and leaves the keys of the remaining files.
 func Run(ctx context.Context, options Options) (Report, error) {
-	if options.Clients < 1 || options.BatchFiles < 1 || options.Directories < 1 || options.Duration <= 0 ||
+	if options.Clients < 1 || options.BatchFiles < 1 || options.Directories < 1 || min(options.Duration, options.Timeout) <= 0 ||
 		min(options.FileRate, options.DirectoryFiles, options.ReadsPerWrite) < 0 || options.Retention < 0 {
-		return Report{}, errors.New("clients, batch, directories and duration must be positive, and no option may be negative")
+		return Report{}, errors.New("clients, batch, directories, duration and timeout must be positive, and no option may be negative")
 	}
 	prefix := fmt.Sprintf("bench%06x/", rand.Uint32()>>8)
 	clients := make([]*client, options.Clients)

@@ -11,10 +11,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 const (
 	senderQueueLength = 1024
+	warningInterval   = 30 * time.Second
 	redialDelay       = 50 * time.Millisecond
 	// userTimeout ends a connection whose data stays unacknowledged. After a partition a new
 	// connection recovers at once, while TCP's retransmission backoff may take minutes.
@@ -45,7 +47,8 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 	ctx, cancel := context.WithCancel(ctx)
 	sender := &Sender{Address: address, Stop: cancel, queue: make(chan *raftpb.Message, senderQueueLength)}
 	return sender, func() {
-		for lastError := ""; ctx.Err() == nil; {
+		warnings := rate.Sometimes{Interval: warningInterval}
+		for ctx.Err() == nil {
 			connection, err := Dial(ctx, address, tlsConfig, hello)
 			if err == nil {
 				err = sender.writeQueued(ctx, connection)
@@ -54,10 +57,7 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 			if ctx.Err() != nil {
 				return
 			}
-			if err.Error() != lastError {
-				lastError = err.Error()
-				slog.Warn("replica is unreachable", "address", address, "error", err)
-			}
+			warnings.Do(func() { slog.Warn("replica is unreachable", "address", address, "error", err) })
 			time.Sleep(redialDelay)
 			for len(sender.queue) > 0 {
 				<-sender.queue

@@ -28,7 +28,7 @@ type Proposal struct {
 	state.Result
 	// Term, if not 0, is the only term in which the command may be proposed.
 	Term uint64
-	// Finish is called once Result is set. It must not block or call the Replica, except GetStatus.
+	// Finish is called once Result is set. It must not block or call the Replica.
 	Finish func()
 }
 

@@ -164,7 +164,7 @@ func (call *Call) finishAndFlush(err error) {
 	call.connection.flushAndUnlock()
 }
 
-// Respond ends the call from within its FastPath, with err or with the message that follows the
+// Respond ends the call from within its FastPath or Defer, with err or with the message that follows the
 // first PrefixSize bytes of buffer. It does not block, and does not keep buffer.
 func (call *Call) Respond(buffer []byte, err error) {
 	current := call.connection
@@ -182,11 +182,15 @@ func (call *Call) Respond(buffer []byte, err error) {
 	call.finishLocked(err)
 }
 
-// RespondAsync is Respond for any other goroutine.
-func (call *Call) RespondAsync(buffer []byte, err error) {
-	call.Respond(buffer, err)
+// Defer runs finish on the connection's flusher, which then flushes. It does not block. finish may
+// call Respond or RunHandler, and is dropped if the connection has ended.
+func (call *Call) Defer(finish func()) {
+	current := call.connection
+	current.mutex.Lock()
+	current.deferred = append(current.deferred, finish)
+	current.mutex.Unlock()
 	select {
-	case call.connection.flushRequests <- struct{}{}:
+	case current.flushRequests <- struct{}{}:
 	default:
 	}
 }

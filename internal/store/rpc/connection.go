@@ -54,6 +54,7 @@ type connection struct {
 	framer        *http2.Framer // its write methods need mutex, and cannot fail on a bytes.Buffer
 	output, spare bytes.Buffer
 	flushing      bool
+	deferred      []func()
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
 	calls         map[uint32]*Call
@@ -125,11 +126,19 @@ func (current *connection) exchangePrefaces(input io.Reader) error {
 }
 
 func (current *connection) runFlusher() {
+	var deferred []func()
 	for {
 		select {
 		case <-current.ctx.Done():
 			return
 		case <-current.flushRequests:
+			current.mutex.Lock()
+			deferred, current.deferred = current.deferred, deferred[:0]
+			current.mutex.Unlock()
+			for _, finish := range deferred {
+				finish()
+			}
+			clear(deferred)
 			current.mutex.Lock()
 			current.flushAndUnlock()
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 // FastPath tries to serve a unary call on its connection's reader, so it must not block. It either
-// returns false, or arranges exactly one call of Respond, RespondAsync or RunHandler. It may keep
+// returns false, or arranges exactly one call of Respond or RunHandler. It may keep
 // request.
 type FastPath func(call *Call, request []byte) bool
 

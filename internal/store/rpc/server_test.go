@@ -56,7 +56,7 @@ func startEchoServer(t *testing.T) (*grpc.ClientConn, <-chan error) {
 		case 0:
 			call.Respond(response, nil)
 		case 1:
-			go call.RespondAsync(response, nil)
+			go call.Defer(func() { call.Respond(response, nil) })
 		default:
 			go call.RunHandler()
 		}

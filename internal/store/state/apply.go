@@ -81,7 +81,7 @@ func (engine *Engine) Apply(entries []Entry) error {
 		engine.eagerPublishes--
 		engine.publishView()
 	} else {
-		engine.published.Store(nil)
+		engine.replaceView(nil)
 	}
 	engine.revision.Store(engine.metadata.Revision)
 	engine.History.appendEvents(engine.events, engine.metadata.Revision)

@@ -45,7 +45,7 @@ func (engine *Engine) writeCheckpointLocked() error {
 	root, epoch, cleanRevision := engine.cache.takeSnapshot(), engine.cache.epoch, engine.cache.frozenRevision
 	index, revision := engine.metadata.Index, engine.metadata.Revision
 	metadata, err := engine.metadata.encode()
-	engine.cache.frozenRevision = revision
+	engine.cache.frozenRevision, engine.checkpointGeneration = revision, engine.cache.generation
 	engine.cache.epoch++
 	engine.mutex.Unlock()
 

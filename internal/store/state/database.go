@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -123,29 +122,20 @@ func (db *database) closeAfterReaders() error {
 
 // diskSnapshot is a reference-counted Pebble snapshot.
 type diskSnapshot struct {
-	data       *pebble.Snapshot
-	owner      *database
-	references atomic.Int64
+	data  *pebble.Snapshot
+	owner *database
+	referenceCount
 }
 
 func (db *database) takeSnapshot() *diskSnapshot {
 	db.snapshots.Add(1)
 	snapshot := &diskSnapshot{data: db.NewSnapshot(), owner: db}
-	snapshot.references.Store(1)
+	snapshot.Store(1)
 	return snapshot
 }
 
-func (snapshot *diskSnapshot) tryAcquire() bool {
-	for {
-		count := snapshot.references.Load()
-		if count == 0 || snapshot.references.CompareAndSwap(count, count+1) {
-			return count != 0
-		}
-	}
-}
-
 func (snapshot *diskSnapshot) release() {
-	if snapshot.references.Add(-1) == 0 {
+	if snapshot.Add(-1) == 0 {
 		_ = snapshot.data.Close() // always returns nil
 		snapshot.owner.snapshots.Done()
 	}

@@ -32,13 +32,6 @@ type Options struct {
 	HistoryBytes int
 }
 
-// view is an immutable state: a tree, and the disk snapshot that its unknown gaps refer to.
-type view struct {
-	root     *node
-	disk     *diskSnapshot
-	revision int64
-}
-
 // Engine is the state machine.
 //
 // One goroutine calls Apply, which holds mutex. Readers take no lock: they load the published view,
@@ -61,9 +54,12 @@ type Engine struct {
 	cache          cache
 	metadata       Metadata
 	eagerPublishes int
-	parser         wire.Parser
-	writer         executor
-	events         []event
+	// replacedViews may still have readers. Checkpoints use only generations below checkpointGeneration.
+	replacedViews        []*view
+	checkpointGeneration uint64
+	parser               wire.Parser
+	writer               executor
+	events               []event
 }
 
 const databasePattern = "state-????????????????"
@@ -108,7 +104,8 @@ func (engine *Engine) switchDatabase(directory string) error {
 	defer engine.mutex.Unlock()
 	engine.replaceDiskSnapshot(db.takeSnapshot())
 	engine.db, engine.metadata, engine.checkpointIndex = db, metadata, metadata.Index
-	engine.cache.tree, engine.cache.frozenRevision = newTree(&record{}), metadata.Revision
+	engine.cache.resetTo(&record{})
+	engine.cache.frozenRevision = metadata.Revision
 	engine.cache.loadRange("\x00", "\x00")
 	engine.revision.Store(metadata.Revision)
 	engine.History.resetTo(metadata.Revision)
@@ -117,7 +114,7 @@ func (engine *Engine) switchDatabase(directory string) error {
 
 // replaceDiskSnapshot makes the cache read from snapshot. The caller holds mutex.
 func (engine *Engine) replaceDiskSnapshot(snapshot *diskSnapshot) {
-	engine.published.Store(nil)
+	engine.replaceView(nil)
 	disk := &engine.cache.disk
 	disk.closeIterator()
 	if disk.snapshot != nil {
@@ -138,28 +135,6 @@ func (engine *Engine) Close() error {
 	return db.closeAfterReaders()
 }
 
-func (engine *Engine) publishView() {
-	engine.published.Store(&view{engine.cache.takeSnapshot(), engine.cache.disk.snapshot, engine.metadata.Revision})
-}
-
-func (engine *Engine) acquireView() (*view, error) {
-	for {
-		if current := engine.published.Load(); current != nil && current.disk.tryAcquire() {
-			return current, nil
-		}
-		engine.mutex.Lock()
-		failure := engine.failure
-		if failure == nil && engine.published.Load() == nil {
-			engine.eagerPublishes = eagerPublishCount
-			engine.publishView()
-		}
-		engine.mutex.Unlock()
-		if failure != nil {
-			return nil, failure
-		}
-	}
-}
-
 // Read runs a request without writes on the applied state and appends its response to buffer.
 func (engine *Engine) Read(operation *wire.Operation, buffer []byte) ([]byte, error) {
 	return engine.readView(operation, buffer, false)
@@ -176,7 +151,7 @@ func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInlin
 	if err != nil {
 		return buffer, err
 	}
-	defer current.disk.release()
+	defer current.release()
 	disk := diskReader{snapshot: current.disk, isInline: isInline}
 	reader := executor{Encoder: wire.Encoder{Buffer: buffer}, root: current.root, disk: &disk, revision: current.revision}
 	err = reader.executeRequest(operation)

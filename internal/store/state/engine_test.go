@@ -151,6 +151,36 @@ func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 	require.NoError(t, engine.Close())
 }
 
+func TestHeldViewIsNotChangedByNodeReuse(t *testing.T) {
+	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30})
+	require.NoError(t, err)
+	listRecords := func(held *view) (records []*record) {
+		held.root.ascendFromFloor("", func(item *record) bool {
+			records = append(records, item)
+			return true
+		})
+		return records
+	}
+	random, expected := rand.New(rand.NewPCG(1, 0)), map[*view][]*record{}
+	for index := range uint64(3000) {
+		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Commands: encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, random.IntN(500))})}}))
+		for held, records := range expected {
+			require.True(t, slices.Equal(records, listRecords(held)), "view of revision %d at index %d", held.revision, index)
+			if int64(index) >= held.revision+held.revision%9 {
+				held.release()
+				delete(expected, held)
+			}
+		}
+		if index%5 == 0 && index < 2980 {
+			held, err := engine.acquireView()
+			require.NoError(t, err)
+			expected[held] = listRecords(held)
+		}
+	}
+	require.NotEmpty(t, engine.cache.recycler.freeLeaves)
+	require.NoError(t, engine.Close())
+}
+
 func TestWatchThatFallsBehindIsCancelled(t *testing.T) {
 	engine, err := Open(Options{Directory: t.TempDir(), HistoryBytes: 4096})
 	require.NoError(t, err)

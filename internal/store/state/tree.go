@@ -23,8 +23,9 @@ type tree struct {
 	root       *node
 	generation uint64
 	// path has the slot at each level that the last seekFloor chose, and leaf is its last node.
-	path []int
-	leaf *node
+	path     []int
+	leaf     *node
+	recycler recycler
 }
 
 // node holds up to maxNodeWidth slots. In a leaf, records are the items. In an inner node,
@@ -42,10 +43,10 @@ type node struct {
 
 func (current *node) getPrefix() string { return aliasString(current.prefix[:current.prefixLength]) }
 
-func newTree(sentinel *record) tree {
-	root := &node{width: 1}
-	root.records[0] = sentinel
-	return tree{root: root}
+// resetTo replaces all records with the one of the empty key.
+func (current *tree) resetTo(sentinel *record) {
+	current.root = &node{generation: current.generation, width: 1}
+	current.root.records[0] = sentinel
 }
 
 // takeSnapshot returns a root that later writes do not modify.
@@ -193,11 +194,8 @@ func (current *node) appendSlots(source *node, start int) {
 // makeWritable replaces *link with a copy if a snapshot may share it.
 func (current *tree) makeWritable(link **node) *node {
 	if (*link).generation != current.generation {
-		clone := new(**link)
+		clone := current.recycler.copyNode(*link)
 		clone.generation = current.generation
-		if clone.children != nil {
-			clone.children = new(*clone.children)
-		}
 		*link = clone
 	}
 	return *link

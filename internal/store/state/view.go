@@ -1,0 +1,75 @@
+package state
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// referenceCount stays 0 once it has reached 0.
+type referenceCount struct{ atomic.Int64 }
+
+func (references *referenceCount) tryAcquire() bool {
+	for {
+		count := references.Load()
+		if count == 0 || references.CompareAndSwap(count, count+1) {
+			return count != 0
+		}
+	}
+}
+
+// view is an immutable state: a tree, and the disk snapshot that its unknown gaps refer to.
+type view struct {
+	root       *node
+	generation uint64
+	disk       *diskSnapshot
+	revision   int64
+	referenceCount
+}
+
+func (current *view) release() {
+	if current.Add(-1) == 0 {
+		current.disk.release()
+	}
+}
+
+// replaceView publishes next, which may be nil. The caller holds mutex.
+func (engine *Engine) replaceView(next *view) {
+	if previous := engine.published.Swap(next); previous != nil {
+		if previous.release(); previous.Load() > 0 {
+			engine.replacedViews = append(engine.replacedViews, previous)
+		}
+	}
+}
+
+// publishView publishes the current state. The caller holds mutex.
+func (engine *Engine) publishView() {
+	engine.replacedViews = slices.DeleteFunc(engine.replacedViews, func(replaced *view) bool { return replaced.Load() == 0 })
+	firstFreeGeneration := engine.checkpointGeneration
+	for _, replaced := range engine.replacedViews {
+		firstFreeGeneration = max(firstFreeGeneration, replaced.generation+1)
+	}
+	engine.cache.recycler.advanceView(firstFreeGeneration)
+	next := &view{generation: engine.cache.generation, disk: engine.cache.disk.snapshot, revision: engine.metadata.Revision}
+	next.root = engine.cache.takeSnapshot()
+	next.disk.Add(1)
+	next.Store(1)
+	engine.replaceView(next)
+}
+
+func (engine *Engine) acquireView() (*view, error) {
+	for {
+		if current := engine.published.Load(); current != nil && current.tryAcquire() {
+			return current, nil
+		}
+		engine.mutex.Lock()
+		failure := engine.failure
+		if failure == nil && engine.published.Load() == nil {
+			engine.eagerPublishes = eagerPublishCount
+			engine.publishView()
+		}
+		engine.mutex.Unlock()
+		if failure != nil {
+			return nil, failure
+		}
+	}
+}

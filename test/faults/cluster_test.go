@@ -48,6 +48,7 @@ type node struct {
 // cluster is a volume whose every network link passes through a proxy.
 type cluster struct {
 	t             *testing.T
+	store         string
 	directory     string
 	diskPath      string
 	hookDirectory string
@@ -85,7 +86,8 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		port++
 		return fmt.Sprintf("%s:%d", host, port)
 	}
-	c.createReplicas(cmp.Or(options.store, os.Getenv("LEASEFS_TEST_STORE"), localcluster.DefaultStore), dataDirectory, allocateAddress)
+	c.store = cmp.Or(options.store, os.Getenv("LEASEFS_TEST_STORE"), localcluster.DefaultStore)
+	c.createReplicas(dataDirectory, allocateAddress)
 	require.NoError(t, c.recoverStore())
 	require.NoError(t, disk.CreateFile(c.diskPath, cmp.Or(options.diskSize, 1<<30), false))
 	c.runCommand("format").RequireSuccess(t)
@@ -103,7 +105,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	return c
 }
 
-func (c *cluster) createReplicas(store, dataDirectory string, allocateAddress func() string) {
+func (c *cluster) createReplicas(dataDirectory string, allocateAddress func() string) {
 	var peerAddresses, members []string
 	for range replicaCount {
 		c.endpoints, peerAddresses = append(c.endpoints, allocateAddress()), append(peerAddresses, allocateAddress())
@@ -122,8 +124,8 @@ func (c *cluster) createReplicas(store, dataDirectory string, allocateAddress fu
 	for index, replica := range c.replicas {
 		members = append(members, replica.name+"="+c.peers.Addresses[index])
 	}
-	command, isKnown := map[string][]string{"etcd": {"etcd"}, localcluster.StoreBuiltin: {"store", "serve"}}[store]
-	require.True(c.t, isKnown, "unknown store %q", store)
+	command, isKnown := map[string][]string{"etcd": {"etcd"}, localcluster.StoreBuiltin: {"store", "serve"}}[c.store]
+	require.True(c.t, isKnown, "unknown store %q", c.store)
 	for index, replica := range c.replicas {
 		replica.arguments = slices.Concat([]string{harness.GetBinary(c.t)}, command, []string{
 			"--name", replica.name, "--data-dir", filepath.Join(dataDirectory, replica.name), "--listen-client", c.endpoints[index],

@@ -44,11 +44,13 @@ func readFile(path string) ([]byte, error) { return runDD(nil, "if="+path, "bs=1
 
 // fillVolume writes to path until the first error, and returns nil if that is ENOSPC.
 func fillVolume(path string) error {
-	_, err := runDD(nil, "if=/dev/urandom", "of="+path, "bs=1M", "oflag=sync")
-	if errors.Is(err, unix.ENOSPC) {
-		return nil
+	// The buffered writes are fast, but the last of them are lost. The synchronous ones fill their space.
+	for _, flags := range []string{"oflag=append", "oflag=append,sync"} {
+		if _, err := runDD(nil, "if=/dev/urandom", "of="+path, "bs=1M", "conv=notrunc", flags); !errors.Is(err, unix.ENOSPC) {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // startBufferedWriter returns when another process has written data to the new file at path. That

@@ -14,7 +14,8 @@ import (
 type faultKind struct {
 	name   history.Action
 	inject func(*injector) error
-	// affectsAllNodes is set if calls may fail on nodes other than the target.
+	// affectsAllNodes is set if calls may fail on nodes other than the target. The loss of a minority
+	// of the store has no target, so it explains no failure at all.
 	affectsAllNodes bool
 }
 

@@ -97,12 +97,13 @@ func (l *lane) drawFault(in *injector) faultKind {
 }
 
 func (s *schedule) injectFault(in *injector, kind faultKind) {
-	nodeIndex, recoverTarget := history.AllNodes, in.recoverStore
+	nodeIndex, recoverTarget := history.NoNode, in.recoverStore
 	if in.target != nil {
-		recoverTarget = in.target.recoverMount
-		if !kind.affectsAllNodes {
-			nodeIndex = in.target.index
-		}
+		nodeIndex, recoverTarget = in.target.index, in.target.recoverMount
+	}
+	// After an etcd leader resumes from a stop that outlasted the lease time, all leases can be gone.
+	if kind.affectsAllNodes || in.store == "etcd" && kind.name == "stop_leader" {
+		nodeIndex = history.AllNodes
 	}
 	startedAt := time.Now()
 	err := in.recordFault(kind.name, nodeIndex, func() error {

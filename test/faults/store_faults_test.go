@@ -23,7 +23,7 @@ var storeFaults = slices.Concat(
 func newStoreFaults(verb string, fail replicaFailure) []faultKind {
 	var kinds []faultKind
 	for _, role := range []string{"leader", "follower", "quorum"} {
-		kinds = append(kinds, faultKind{name: history.Action(verb + "_" + role), affectsAllNodes: true, inject: func(in *injector) error {
+		kinds = append(kinds, faultKind{name: history.Action(verb + "_" + role), affectsAllNodes: role == "quorum", inject: func(in *injector) error {
 			leader, err := in.findLeader()
 			if err != nil {
 				return err

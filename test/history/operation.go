@@ -63,6 +63,8 @@ const (
 const (
 	// AllNodes is the Node of a fault that can affect every node.
 	AllNodes = -1
+	// NoNode is the Node of a fault that must not make any call fail.
+	NoNode = -2
 	// Never is the Return of a call that did not return.
 	Never = int64(math.MaxInt64 / 2)
 	// NoReturn is the Error of a call that did not return.

@@ -1,0 +1,59 @@
+# The history checker and the fault suite
+
+## Problem
+
+A wrong answer is silent, so the promises need a check that sees only calls and replies. It was
+written from the promises, before the file system could mount, by a model that had not written the
+file system.
+
+## Decisions
+
+**Unknown outcomes.** A failed call may take effect at any later time. Given to Porcupine as an
+unbounded interval, each one can double the search. The checker tries windows of 0 s, 15 s and
+unbounded, in that order, with a model in which the call may also never happen. An order found under
+a narrow window is valid under the wide one, so this loses nothing. The unbounded search did time
+out (60 s) on the one illegal history of 8 mounts; the report then says so.
+
+**Path resolution is not atomic,** even on a local file system. One operation per path would reject
+legal histories. The `tree` workload gives each directory a permanent name, so a path decomposes into
+one step per component. `link` goes through a descriptor for the same reason.
+
+**File versions are not a plain register.** A node sees its own unpublished writes, which others do
+not and which may be lost. One writer per file makes the sequence of states known exactly, and that
+is the check that found the truncate bug below. Porcupine covers the multi-writer ranges, without
+reads of a node's own unpublished data.
+
+**Rounds.** Porcupine's memory is quadratic in the history, so a long run is rounds of one minute on
+one volume, each in a new directory.
+
+**Partitions without root.** Network namespaces or a packet filter need privileges. Loopback proxies
+do not; the peer proxy finds the dialing replica from the socket's owner in `/proc`.
+
+**P4 at the disk.** The nodes' own traces cannot tell a write that landed late from a node that was
+stopped between its `pwrite` and its trace line. The probe therefore searches the disk file for the
+stopped node's data. With the fence switched off it finds the four blocks.
+
+**Loss of unsynced writes.** kill -9 loses nothing that the kernel has. Stopping an ext4 image with
+`EXT4_IOC_SHUTDOWN` does, for the disk file and the replicas alike.
+
+## What it found
+
+| Finding | First seen | Outcome |
+|---|---|---|
+| ESTALE, for good, from a rename of a directory that another node had moved | 23 times in 12 s without faults | Moved directories get a new FUSE node id |
+| ftruncate after a failed publication published a file of zeros; rename would have published an empty one | Full volume, 8 mounts, seed 11 | These calls now fail |
+| Two equal renames on two nodes both succeeded; an exchange succeeded without effect. The kernel saw one inode under both names and sent no request | Same run; then at try 143 of a directed race | The second lookup gets another node id |
+| lseek(SEEK_END) returned an old size beside a concurrent call on the same node | Seed 21 | The kernel's own size, outside P2. Exempt only when it overlaps such a call |
+| All nodes lost their leases when a stopped etcd leader resumed | Stop of 8.8 s, seed 1 | Not fixed. Safe, and not seen on the bundled store |
+
+## Wrong guesses
+
+- The directed tests first ran in parallel in one process and took 70 s each, against 13 s now. A
+  fork closes its copy of every descriptor, each close is a FLUSH, and a FLUSH to a stopped node
+  blocks the fork. The same thing deadlocked a replica's restart behind a file that waited for the
+  quorum. Each test now has its own process, and faults open files only in child processes.
+- The read-horizon scenario passed with the horizon switched off. Its file was four blocks long, and
+  filling the volume did not reach that fragment. With 192 KiB it fails as it should.
+- At first any store fault excused any EIO for 15 s, which covered nearly the whole run. Requiring no
+  error at all for a minority fault found the etcd behavior above.
+- Free ports from a shared range collided between clusters. Each cluster now has its own loopback address.

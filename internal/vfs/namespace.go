@@ -129,8 +129,12 @@ func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName stri
 		if err := t.requireValidMove(source, target, mode); err != nil {
 			return err
 		}
-		if err := s.publishBeforeChange(ctx, source.inode); err != nil {
-			return err
+		// Appends may queue behind a turn. The attempt that led to a turn has published the earlier ones.
+		if t.turns[source.inode] == nil {
+			t.releaseTurns()
+			if err := s.publishBeforeChange(ctx, source.inode); err != nil {
+				return err
+			}
 		}
 		records, err := t.editBound(source, target)
 		if err != nil {

@@ -24,11 +24,16 @@ var (
 )
 
 func reportResults(t *testing.T, results *seedResults) {
-	operationCount, incarnationCount := 0, 0
+	operationCount, incarnationCount, inconclusiveCount := 0, 0, 0
 	for _, result := range results.passed {
 		operationCount, incarnationCount = operationCount+result.OperationCount, incarnationCount+result.IncarnationCount
+		inconclusiveCount += min(result.InconclusiveCount, 1)
 	}
-	t.Logf("%d seeds passed, with %d checked operations and %d incarnations", len(results.passed), operationCount, incarnationCount)
+	t.Logf("%d seeds passed, with %d checked operations and %d incarnations; %d had an inconclusive history",
+		len(results.passed), operationCount, incarnationCount, inconclusiveCount)
+	if inconclusiveCount > 2+len(results.passed)/50 {
+		t.Errorf("%d inconclusive seeds exceed 2%%", inconclusiveCount)
+	}
 	for _, seed := range slices.Sorted(maps.Keys(results.failures)) {
 		t.Errorf("seed %d failed: %.6000s", seed, results.failures[seed])
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	seedsPerBatch = 20
 	// batchTimeout is real time. It ends a worker that spins without advancing the simulated clock.
-	batchTimeout = 5 * time.Minute
+	batchTimeout = 2 * time.Minute
 )
 
 var buildDirectory string
@@ -111,7 +111,8 @@ func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
 	for line := range strings.Lines(string(output)) {
 		var seed uint64
 		var result scenario.Result
-		if _, err := fmt.Sscanf(line, "passed %d %x %d %d", &seed, &result.Digest, &result.OperationCount, &result.IncarnationCount); err == nil {
+		if _, err := fmt.Sscanf(line, "passed %d %x %d %d %d",
+			&seed, &result.Digest, &result.OperationCount, &result.IncarnationCount, &result.InconclusiveCount); err == nil {
 			results.passed[seed], next = result, seed+1
 		} else if *printsTrace {
 			fmt.Print(line)

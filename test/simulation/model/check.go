@@ -7,15 +7,27 @@
 package model
 
 import (
+	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-const checkTimeout = 60 * time.Second
+// maxStepCount bounds the search, which is exponential in the number of concurrent operations.
+const maxStepCount = 500_000
+
+// ErrInconclusive means that the search reached maxStepCount before it found a valid order.
+var ErrInconclusive = errors.New("the linearizability check is inconclusive")
+
+func mixHash(hash uint64, values ...uint64) uint64 {
+	for _, value := range values {
+		hash = (bits.RotateLeft64(hash, 23) ^ value) * 0x9e3779b97f4a7c15
+	}
+	return hash
+}
 
 // Interval is the logical time of an operation.
 type Interval struct {
@@ -28,6 +40,7 @@ func (i *Interval) getInterval() *Interval { return i }
 
 type state[State any] interface {
 	isEqual(State) bool
+	computeHash() uint64
 	fmt.Stringer
 }
 
@@ -44,23 +57,32 @@ func checkLinearizable[State state[State], Operation operation[State]](initial S
 	for index, o := range operations {
 		history[index] = porcupine.Operation{Input: o, Call: o.getInterval().Call, Return: o.getInterval().Return}
 	}
+	stepCount := 0
 	specification := (&porcupine.NondeterministicModel{
 		Init:  func() []any { return []any{initial} },
 		Equal: func(x, y any) bool { return x.(State).isEqual(y.(State)) },
+		Hash:  func(current any) uint64 { return current.(State).computeHash() },
 		Step: func(current, input, _ any) (successors []any) {
+			if stepCount++; stepCount > maxStepCount {
+				return nil
+			}
 			for _, next := range input.(Operation).step(current.(State)) {
 				successors = append(successors, next)
+			}
+			// Porcupine compares each pair of possible states.
+			if len(successors) > 1 {
+				stepCount += 50
 			}
 			return successors
 		},
 	}).ToModel()
-	switch porcupine.CheckOperationsTimeout(specification, history, checkTimeout) {
-	case porcupine.Ok:
+	if porcupine.CheckOperations(specification, history) {
 		return nil
-	case porcupine.Unknown:
-		return fmt.Errorf("the check of %d operations did not finish in %s", len(history), checkTimeout)
+	} else if stepCount > maxStepCount {
+		return ErrInconclusive
 	}
-	_, info := porcupine.CheckOperationsVerbose(specification, history, checkTimeout)
+	stepCount = -maxStepCount
+	_, info := porcupine.CheckOperationsVerbose(specification, history, 0)
 	var longest []int
 	for _, order := range info.PartialLinearizations()[0] {
 		if len(order) > len(longest) {

@@ -84,6 +84,14 @@ func (f file) isEqual(other file) bool {
 	return f.size == other.size && slices.Equal(f.extents, other.extents) && slices.Equal(f.applied, other.applied)
 }
 
+func (f file) computeHash() uint64 {
+	hash := f.size
+	for _, e := range f.extents {
+		hash = mixHash(hash, e.start, e.end, e.source)
+	}
+	return hash
+}
+
 func (o *FileOperation) step(f file) (successors []file) {
 	if !o.IsMutation() {
 		if o.isExplainedBy(f) {

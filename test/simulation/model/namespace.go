@@ -95,6 +95,13 @@ func (n namespace) isEqual(other namespace) bool {
 	return slices.Equal(n.entries, other.entries) && slices.Equal(n.inodes, other.inodes)
 }
 
+func (n namespace) computeHash() (hash uint64) {
+	for _, entry := range n.entries {
+		hash = mixHash(hash, entry.Parent, entry.Inode)
+	}
+	return hash
+}
+
 func (n namespace) findEntry(path Path) (int, bool) {
 	return slices.BinarySearchFunc(n.entries, path, func(entry Entry, path Path) int {
 		return cmp.Or(cmp.Compare(entry.Parent, path.Parent), cmp.Compare(entry.Name, path.Name))

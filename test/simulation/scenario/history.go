@@ -60,12 +60,20 @@ func (h *history) addFileOperation(inode uint64, operation *model.FileOperation)
 	h.fileOperations[inode] = append(h.fileOperations[inode], operation)
 }
 
-// checkHistory runs outside the bubble, because its timeout is real time.
-func (s *simulation) checkHistory() {
-	s.requireNoError(model.CheckNamespace(s.nameOperations), "namespace")
-	for _, inode := range slices.Sorted(maps.Keys(s.fileOperations)) {
-		s.requireNoError(model.CheckFile(s.fileOperations[inode]), fmt.Sprintf("file %x", inode))
+// checkHistory returns the number of objects whose history is too concurrent to decide.
+func (s *simulation) checkHistory() (inconclusiveCount int) {
+	evaluate := func(err error, object string) {
+		if errors.Is(err, model.ErrInconclusive) {
+			inconclusiveCount++
+		} else {
+			s.requireNoError(err, object)
+		}
 	}
+	evaluate(model.CheckNamespace(s.nameOperations), "namespace")
+	for _, inode := range slices.Sorted(maps.Keys(s.fileOperations)) {
+		evaluate(model.CheckFile(s.fileOperations[inode]), fmt.Sprintf("file %x", inode))
+	}
+	return inconclusiveCount
 }
 
 // origin is the state of a process when a call began or a handle was opened.

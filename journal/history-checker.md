@@ -43,6 +43,7 @@ stopped node's data. With the fence switched off it finds the four blocks.
 | ESTALE, for good, from a rename of a directory that another node had moved | 23 times in 12 s without faults | Moved directories get a new FUSE node id |
 | ftruncate after a failed publication published a file of zeros; rename would have published an empty one | Full volume, 8 mounts, seed 11 | These calls now fail |
 | Two equal renames on two nodes both succeeded; an exchange succeeded without effect. The kernel saw one inode under both names and sent no request | Same run; then at try 143 of a directed race | The second lookup gets another node id |
+| open(O_CREAT\|O_EXCL) returned EINTR after it had created the file, so the caller's retry got EEXIST | Suspected from the code; 3 of 3 directed runs | The GETATTR that completes a create ignores interrupts |
 | lseek(SEEK_END) returned an old size beside a concurrent call on the same node | Seed 21 | The kernel's own size, outside P2. Exempt only when it overlaps such a call |
 | All nodes lost their leases when a stopped etcd leader resumed | Stop of 8.8 s, seed 1 | Not fixed. Safe, and not seen on the bundled store |
 

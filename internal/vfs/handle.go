@@ -56,6 +56,7 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 // openNew returns a handle for an inode that is about to be created.
 func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 	h := &Handle{fs: s.fs, inode: n, options: options}
+	n.isBeingOpened.Store(true)
 	raiseTo(&n.linkedRevision, s.Client.GetRevision())
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()

@@ -72,6 +72,8 @@ type inode struct {
 
 	// creation is set while a deferred create is in flight, and stays set if it fails.
 	creation atomic.Pointer[creation]
+	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
+	isBeingOpened atomic.Bool
 
 	open    openState
 	appends appendBuffer

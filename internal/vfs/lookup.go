@@ -102,13 +102,32 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 }
 
 // GetAttributes returns the attributes of an inode.
+//
+// The first call after a create ignores the end of ctx. It completes the open(2), which has already
+// had its effect, and which the caller would repeat after EINTR.
 func (fs *FileSystem) GetAttributes(ctx context.Context, number uint64) (Attributes, error) {
+	attributes, err := fs.tryGetAttributes(ctx, number)
+	if err == nil || ctx.Err() == nil {
+		return attributes, err
+	}
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	if n.isBeingOpened.Load() {
+		return fs.tryGetAttributes(context.WithoutCancel(ctx), number)
+	}
+	return attributes, err
+}
+
+func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64) (Attributes, error) {
 	s, n, err := fs.enter(ctx, number)
 	if err != nil {
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
 	attributes, err := s.getAttributes(ctx, n)
+	if err == nil {
+		n.isBeingOpened.Store(false)
+	}
 	if record := n.record.Load(); isGone(err) && record != nil && record.IsDirectory() {
 		// A removed directory can still be open, or be a working directory.
 		attributes = getAttributesOf(record)

@@ -1,19 +1,25 @@
 package faults
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
-// These tests reproduce, without a random search, violations that TestRandomFaults has found.
+// These tests reproduce, without a random search, violations that this suite has found.
 
 func TestRenameOfDirectoryThatAnotherNodeMoved(t *testing.T) {
 	if runInOwnProcess(t) {
@@ -73,4 +79,52 @@ func TestChangeAfterFailedPublication(t *testing.T) {
 	defer c.openWithBufferedData(a, "temporary").Close()
 	require.ErrorIs(t, unix.Rename(a.getPath("temporary"), a.getPath("final")), unix.EIO)
 	require.NoFileExists(t, b.getPath("final"))
+}
+
+// Callers repeat a call after EINTR, so it must have had no effect. Each call gets a signal while
+// its commit is delayed for longer than a node ignores one.
+func TestInterruptedChangeHasNoEffect(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b := c.nodes[0], c.nodes[1]
+	require.NoError(t, os.WriteFile(a.getPath("source"), nil, 0o644))
+	for name, create := range map[string]func(path string) error{
+		"by-mkdir": func(path string) error { return unix.Mkdir(path, 0o755) },
+		"by-link":  func(path string) error { return unix.Link(a.getPath("source"), path) },
+		"by-open": func(path string) error {
+			fd, err := unix.Open(path, unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY|unix.O_CLOEXEC, 0o644)
+			if err != nil {
+				return err
+			}
+			return unix.Close(fd)
+		},
+	} {
+		threads := make(chan int, 1)
+		var delayCommit sync.Once
+		remove := interceptName(a, name, func(_ context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
+			delayCommit.Do(func() {
+				if err := unix.Tgkill(os.Getpid(), <-threads, unix.SIGURG); err != nil {
+					t.Error(err)
+				}
+				// The heartbeats wait too, so the node's validity ends, but not its lease.
+				defer a.proxy.Replies.Block()()
+				time.Sleep(3300 * time.Millisecond)
+			})
+			return send(t.Context())
+		})
+		err := startCall(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threads <- unix.Gettid()
+			return create(a.getPath(name))
+		}).wait()
+		remove()
+		if _, statErr := os.Stat(b.getPath(name)); errors.Is(err, unix.EINTR) {
+			require.ErrorIs(t, statErr, fs.ErrNotExist, "%q exists after EINTR", name)
+		} else {
+			require.NoError(t, errors.Join(err, statErr))
+		}
+	}
 }

@@ -29,12 +29,18 @@ func newFsckCommand() *cobra.Command {
 	}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	var progress phaseProgress
-	options := fsck.Options{Progress: progress.add}
-	command.Flags().BoolVar(&options.Checksums, "checksums", false, "also read all file data and verify its checksums")
+	options := addCheckFlags(command, &progress)
+	repairs := command.Flags().Bool("repair", false, "repair a volume that has no members; what cannot be put back goes to /lost+found")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {
-			report, err := fsck.Check(command.Context(), client, device, options)
+			var report fsck.Report
+			var err error
+			if *repairs {
+				report, err = fsck.Repair(command.Context(), client, device, *options)
+			} else {
+				report, err = fsck.Check(command.Context(), client, device, *options)
+			}
 			if progress.finish(); err != nil {
 				return err
 			}
@@ -42,6 +48,12 @@ func newFsckCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func addCheckFlags(command *cobra.Command, progress *phaseProgress) *fsck.Options {
+	options := &fsck.Options{Progress: progress.add}
+	command.Flags().BoolVar(&options.Checksums, "checksums", false, "also read all file data and verify its checksums")
+	return options
 }
 
 func printFindings(output io.Writer, findings fsck.Findings) {
@@ -58,6 +70,9 @@ func describePendingWork(work fsck.PendingWork) string {
 }
 
 func printFsckReport(output io.Writer, report fsck.Report) error {
+	for _, violation := range report.Repaired {
+		fmt.Fprintln(output, "repaired", violation)
+	}
 	printFindings(output, report.Findings)
 	if report.UndecidedBlocks > 0 {
 		fmt.Fprintf(output, "%d blocks were not checked for leaks, because their areas kept changing.\n", report.UndecidedBlocks)

@@ -40,6 +40,12 @@ func (s blockSet) countInRun(run meta.Run) (blockCount uint64) {
 	return blockCount
 }
 
+// isValidRun reports whether a run lies within one area of the volume.
+func isValidRun(volume meta.Volume, run meta.Run) bool {
+	area := volume.GetArea(run.Block)
+	return area < volume.AreaCount && area == volume.GetArea(run.GetEnd()-1)
+}
+
 func (s blockSet) countBlocks() (blockCount uint64) {
 	for _, bitmap := range s.bitmaps {
 		blockCount += bitmap.CountUsed()

@@ -89,7 +89,7 @@ func (c *checker) checkMetadata(ctx context.Context, report *Report) error {
 			return err
 		}
 		if number == 1 {
-			report.FileCount, report.DirectoryCount, report.ReferencedBlocks = c.fileCount.Load(), c.directoryCount.Load(), space.referencedBlocks.Load()
+			report.Totals = Totals{c.fileCount.Load(), c.directoryCount.Load(), space.referencedBlocks.Load()}
 		}
 		report.UndecidedBlocks = space.undecided.countBlocks()
 		switch {

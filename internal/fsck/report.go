@@ -29,6 +29,7 @@ const (
 	KindLinkCount          Kind = "link-count"
 	KindUnreachable        Kind = "unreachable"
 	KindCycle              Kind = "cycle"
+	KindMissingDirectory   Kind = "missing-directory"
 	KindDirectoryTime      Kind = "directory-time"
 	KindStrayKey           Kind = "stray-key"
 	KindExtentMap          Kind = "extent-map"
@@ -74,15 +75,21 @@ type Findings struct {
 	IsTruncated bool `json:"truncated"`
 }
 
-// Report is the result of a check. On a volume that is changing, its counts are approximate.
-type Report struct {
-	Findings
-	PendingWork
-
+// Totals count the content of a volume.
+type Totals struct {
 	// FileCount counts the linked inodes that are not directories.
 	FileCount        uint64 `json:"file_count"`
 	DirectoryCount   uint64 `json:"directory_count"`
 	ReferencedBlocks uint64 `json:"referenced_blocks"`
+}
+
+// Report is the result of a check. On a volume that is changing, its counts are approximate.
+type Report struct {
+	Findings
+	Totals
+	PendingWork
+	// Repaired lists the violations that Repair has removed.
+	Repaired []Violation `json:"repaired,omitempty"`
 	// VerifiedBytes counts the data that was read and compared with its checksums.
 	VerifiedBytes uint64 `json:"verified_bytes"`
 	// UndecidedBlocks counts used blocks without a reference in areas that kept changing. They were
@@ -103,6 +110,8 @@ type violationID struct {
 	key   string
 	inode uint64
 }
+
+func (v Violation) getID() violationID { return violationID{v.Kind, v.Key, v.Inode} }
 
 // collector holds the first violation of each kind for each key and inode. It is safe for concurrent use.
 type collector struct {

@@ -86,7 +86,7 @@ func (s *spacePass) addReferences(pair kv.Pair, chunks []meta.Chunk) {
 	for _, chunk := range chunks {
 		s.referencedBlocks.Add(chunk.CountBlocks())
 		for _, run := range chunk.Runs {
-			if area := s.volume.GetArea(run.Block); area >= s.volume.AreaCount || area != s.volume.GetArea(run.GetEnd()-1) {
+			if !isValidRun(s.volume, run) {
 				if isStable { // A newer pair may lie in space that the volume has grown by.
 					s.findings.addForKey(KindUnallocated, pair.Key, fmt.Sprintf("the %d blocks from %d are not within one area of the volume", run.Count, run.Block))
 				}

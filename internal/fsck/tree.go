@@ -46,9 +46,9 @@ func (n *namespace) confirmMissingDirectory(ctx context.Context, number uint64) 
 	switch inode, err := meta.DecodeInode(snapshot.Results[0].GetFirst()); {
 	case err != nil || (inode != nil && inode.IsDirectory()):
 	case number == meta.RootInode:
-		n.findings.addForKey(KindUnreachable, key, "the root directory does not exist")
+		n.findings.addForKey(KindMissingDirectory, key, "the root directory does not exist")
 	case len(snapshot.Results[1].Pairs) > 0:
-		n.findings.addForKey(KindUnreachable, key,
+		n.findings.addForKey(KindMissingDirectory, key,
 			fmt.Sprintf("the inode is missing or not a directory, but has entries such as %q", meta.GetEntryName(snapshot.Results[1].Pairs[0].Key)))
 	}
 	return nil

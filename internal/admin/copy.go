@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const maxCopyBytes = 256 << 10
+
+var allKeys = kv.Span{Start: "\x00", End: "\xff"}
+
+// copier writes the records of a volume to a store that assigns other revisions. It preserves the
+// three things that depend on revisions: an entry has the revision of the inode that it has a copy
+// of, appends keep their order, and each free stays on its side of MergeState.FreeBound.
+type copier struct {
+	target *kv.Client
+	// volumeRevision is that of the target's volume record. The record changes before a node can
+	// mount, so a delayed duplicate of a write cannot undo that node's changes.
+	volumeRevision int64
+
+	mutex sync.Mutex
+	// ordered has the pairs that are written last, in an order that matters.
+	ordered map[meta.Class][]kv.Pair
+}
+
+func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision int64, progress func(string, int)) error {
+	c := &copier{target: target, volumeRevision: volumeRevision, ordered: map[meta.Class][]kv.Pair{}}
+	// Entries come first, because the write of an inode also writes its entry.
+	inodes := meta.ClassInode.Key()
+	for _, span := range []kv.Span{{Start: allKeys.Start, End: inodes}, {Start: inodes, End: allKeys.End}} {
+		err := records.Scan(ctx, source, kv.Query{Span: span}, func(pairs []kv.Pair) error {
+			progress("copy: keys", len(pairs))
+			return c.writePairs(ctx, slices.DeleteFunc(pairs, c.withholdPair))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	appends := c.ordered[meta.ClassAppend]
+	slices.SortFunc(appends, func(x, y kv.Pair) int { return cmp.Compare(x.ModRevision, y.ModRevision) })
+	for _, pair := range appends {
+		if err := c.writePairs(ctx, []kv.Pair{pair}); err != nil {
+			return err
+		}
+	}
+	return c.writeFrees(ctx)
+}
+
+// withholdPair reports whether pair must not be written in the order of the scan.
+func (c *copier) withholdPair(pair kv.Pair) bool {
+	switch class := records.GetClass(pair.Key); class {
+	case meta.ClassVolume:
+		return true
+	case meta.ClassEntry:
+		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.
+		return entry.Inode != nil          // It is written together with its inode.
+	case meta.ClassAppend, meta.ClassFreeLog, meta.ClassAllocationLog, meta.ClassMergeState:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.ordered[class] = append(c.ordered[class], pair)
+		return true
+	}
+	return false
+}
+
+// writeFrees writes the frees up to the bound, the new bound, and then all later log records.
+func (c *copier) writeFrees(ctx context.Context) error {
+	state, err := meta.DecodeMergeState(kv.Result{Pairs: c.ordered[meta.ClassMergeState]}.GetFirst())
+	if err != nil {
+		return err
+	}
+	var early []kv.Pair
+	late := c.ordered[meta.ClassAllocationLog]
+	for _, pair := range c.ordered[meta.ClassFreeLog] {
+		if pair.ModRevision <= state.FreeBound {
+			early = append(early, pair)
+		} else {
+			late = append(late, pair)
+		}
+	}
+	if err := c.writePairs(ctx, early); err != nil {
+		return err
+	}
+	state.FreeBound = c.target.GetRevision()
+	return c.writePairs(ctx, append(late, kv.Pair{Key: meta.ClassMergeState.Key(), Value: state.Encode()}))
+}
+
+// writePairs takes pairs that the target lacks. A conflict means that an earlier attempt took effect.
+func (c *copier) writePairs(ctx context.Context, pairs []kv.Pair) error {
+	for len(pairs) > 0 {
+		var operation kv.Operation
+		operation.RequireRevision(meta.ClassVolume.Key(), c.volumeRevision)
+		operation.RequireRevision(pairs[0].Key, 0)
+		for byteCount := 0; len(pairs) > 0 && operation.GetWidth() < kv.MaxWidth-1 && byteCount < maxCopyBytes; pairs = pairs[1:] {
+			byteCount += len(pairs[0].Value)
+			if err := planCopy(&operation, pairs[0]); err != nil {
+				return err
+			}
+		}
+		if _, err := c.target.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+func planCopy(operation *kv.Operation, pair kv.Pair) error {
+	if records.GetClass(pair.Key) != meta.ClassInode {
+		operation.Put(pair.Key, pair.Value)
+		return nil
+	}
+	inode, err := meta.DecodeInode(pair)
+	if err == nil {
+		meta.PutInode(operation, inode)
+	}
+	return err
+}

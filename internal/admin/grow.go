@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// Growth is the capacity of a volume before and after Grow.
+type Growth struct {
+	OldBytes uint64 `json:"old_bytes"`
+	NewBytes uint64 `json:"new_bytes"`
+}
+
+// Grow extends the volume to diskSize bytes of its disk, or to all of it if diskSize is 0. It first
+// extends a disk file that is smaller. Members find the new areas at their next search for space.
+func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize int64) (Growth, error) {
+	diskSize, err := prepareDisk(device, diskSize)
+	if err != nil {
+		return Growth{}, err
+	}
+	var growth Growth
+	for {
+		volume, revision, err := readVolume(ctx, client)
+		if err != nil {
+			return Growth{}, err
+		}
+		growth.NewBytes = volume.CountBlocks() * disk.BlockSize
+		if growth.OldBytes == 0 {
+			growth.OldBytes = growth.NewBytes
+		}
+		if areaCount := volume.CountAreas(diskSize); areaCount == volume.AreaCount {
+			return growth, nil
+		} else if areaCount < volume.AreaCount {
+			return Growth{}, fmt.Errorf("the volume already spans %d bytes of its disk, and cannot shrink to %d", volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize, diskSize)
+		}
+		volume.AreaCount = volume.CountAreas(diskSize)
+		var operation kv.Operation
+		operation.RequireRevision(meta.ClassVolume.Key(), revision)
+		operation.Put(meta.ClassVolume.Key(), volume.Encode())
+		if _, err := client.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
+			return Growth{}, err
+		}
+	}
+}
+
+// prepareDisk returns the number of bytes for the volume to span, once the disk durably has them.
+func prepareDisk(device *disk.Device, requestedSize int64) (int64, error) {
+	currentSize, err := device.Size()
+	switch {
+	case err != nil:
+		return 0, err
+	case requestedSize == 0:
+		requestedSize = currentSize
+	case requestedSize > currentSize && device.IsBlockDevice():
+		return 0, fmt.Errorf("block device %q has %d bytes, fewer than the requested %d; enlarge it and rescan it on every host", device.Path(), currentSize, requestedSize)
+	case requestedSize > currentSize:
+		// Unlike a truncation, this cannot shrink a file that a concurrent Grow has extended further.
+		err = syscall.Fallocate(device.Descriptor(), 0, requestedSize-1, 1)
+	}
+	if err := errors.Join(err, syscall.Fsync(device.Descriptor())); err != nil {
+		return 0, fmt.Errorf("extend disk %q to %d bytes: %w", device.Path(), requestedSize, err)
+	}
+	return requestedSize, nil
+}

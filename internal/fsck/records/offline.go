@@ -1,0 +1,56 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// ErrVolumeInUse reports that an offline change lost its exclusive access.
+var ErrVolumeInUse = errors.New("a node joined the volume, another command changed it, or the store failed over; run the command again")
+
+// Offline changes a volume that has no members. It is not safe for concurrent use.
+//
+// A node rewrites the incarnation counter before it joins. Every commit requires the counter's
+// revision and rewrites it too, so none takes effect after a join, after a commit of another Offline,
+// or twice.
+type Offline struct {
+	// LastIncarnation is the value that each commit stores in the counter. It must never be lowered.
+	LastIncarnation uint64
+
+	client   *kv.Client
+	revision int64
+}
+
+// StartOffline fails if the volume has a member, alive or not yet fenced. A counter that does not
+// decode counts as 0.
+func StartOffline(ctx context.Context, client *kv.Client) (*Offline, error) {
+	snapshot, err := client.ReadAlone(ctx, kv.Get(meta.ClassIncarnation.Key()), kv.List(meta.ClassMember.Key()))
+	if err != nil {
+		return nil, err
+	}
+	if members := snapshot.Results[1].Pairs; len(members) > 0 {
+		member, _ := meta.DecodeMember(members[0]) // The name only improves the message.
+		return nil, fmt.Errorf("the volume has %d members, such as node %q; unmount all nodes, and run 'leasefs fence' for those that are dead", len(members), member.NodeName)
+	}
+	counter := snapshot.Results[0].GetFirst()
+	lastIncarnation, _ := meta.DecodeNumber(counter.Value)
+	return &Offline{LastIncarnation: lastIncarnation, client: client, revision: counter.ModRevision}, nil
+}
+
+// Commit applies operation, which must leave room for two conditions and one write.
+func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) (err error) {
+	operation.RequireRevision(meta.ClassIncarnation.Key(), o.revision)
+	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+	operation.Put(meta.ClassIncarnation.Key(), meta.EncodeNumber(o.LastIncarnation))
+	revision, err := o.client.Apply(ctx, operation)
+	if errors.Is(err, kv.ErrConflict) {
+		return ErrVolumeInUse
+	} else if err == nil {
+		o.revision = revision
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// WritableDisk reads and durably writes whole blocks.
+type WritableDisk interface {
+	chunkio.Disk
+	WriteAt(buffer []byte, offset int64) error
+}
+
+// repairStage removes violations of some kinds. It may assume that those of earlier stages are gone,
+// and may cause those of later ones.
+type repairStage struct {
+	kinds  []Kind
+	repair func(*repairer, context.Context, []Violation) error
+}
+
+var repairStages = []repairStage{
+	{[]Kind{KindCorruptRecord}, (*repairer).quarantineKeys},
+	{[]Kind{KindDanglingEntry}, (*repairer).repairDanglingEntries},
+	{[]Kind{KindMissingDirectory}, (*repairer).repairMissingDirectories},
+	{[]Kind{KindStrayKey}, (*repairer).repairStrayKeys},
+	{[]Kind{
+		KindInvalidInode, KindEntryMismatch, KindLinkCount, KindUnreachable, KindCycle, KindDirectoryTime, KindExtentMap,
+		KindAppendState, KindBlockCount, KindMissingOrphanKey,
+	}, (*repairer).repairInodes},
+	{[]Kind{KindOverlap, KindUnallocated, KindLeak, KindUsage}, (*repairer).repairSpace},
+}
+
+// repairer is the state of one Repair. It acts as an incarnation that has already departed, so the
+// next member adopts the deferred work that it assigns to itself.
+type repairer struct {
+	client      *kv.Client
+	device      WritableDisk
+	offline     *records.Offline
+	incarnation uint64
+	// inodeSequence counts the inodes that were created.
+	inodeSequence uint64
+	// lostAndFound is 0 until that directory is needed.
+	lostAndFound uint64
+	// isAttempted has each set of violations that a stage was given, so that Repair ends even if some remain.
+	isAttempted map[string]bool
+}
+
+// Repair removes the violations of a volume that has no members, and returns a check of the result.
+//
+// It discards no data. Files without a name, blocks without a file, and records that it has to remove
+// go to /lost+found. It writes only to free blocks. It can be interrupted and run again.
+func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options Options) (Report, error) {
+	offline, err := records.StartOffline(ctx, client)
+	if err != nil {
+		return Report{}, err
+	}
+	r := &repairer{client: client, device: device, offline: offline, isAttempted: map[string]bool{}}
+	var repaired []Violation
+	for {
+		report, err := Check(ctx, client, device, Options{Progress: options.Progress})
+		if err != nil {
+			return Report{}, err
+		}
+		if len(report.Violations) > 0 && r.incarnation == 0 {
+			if err := r.issueIncarnation(ctx); err != nil {
+				return Report{}, err
+			}
+			repaired = selectViolations(report.Violations, KindIncarnationCounter)
+		}
+		attempted, err := r.runNextStage(ctx, report.Violations)
+		if err != nil {
+			return Report{}, err
+		} else if repaired = append(repaired, attempted...); len(attempted) > 0 {
+			continue
+		}
+		if options.Checksums || r.incarnation != 0 {
+			report, err = Check(ctx, client, device, options)
+		}
+		remains := collectIDs(report.Violations)
+		report.Repaired = slices.DeleteFunc(repaired, func(violation Violation) bool { return remains[violation.getID()] })
+		return report, err
+	}
+}
+
+func collectIDs(violations []Violation) map[violationID]bool {
+	ids := map[violationID]bool{}
+	for _, violation := range violations {
+		ids[violation.getID()] = true
+	}
+	return ids
+}
+
+func selectViolations(violations []Violation, kinds ...Kind) []Violation {
+	return slices.DeleteFunc(slices.Clone(violations), func(violation Violation) bool { return !slices.Contains(kinds, violation.Kind) })
+}
+
+// runNextStage returns the violations that it tried to remove.
+func (r *repairer) runNextStage(ctx context.Context, violations []Violation) ([]Violation, error) {
+	for _, stage := range repairStages {
+		selected := selectViolations(violations, stage.kinds...)
+		if input := fmt.Sprint(collectIDs(selected)); len(selected) > 0 && !r.isAttempted[input] {
+			r.isAttempted[input] = true
+			return selected, stage.repair(r, ctx, selected)
+		}
+	}
+	return nil, nil
+}
+
+// issueIncarnation takes an id above the counter and above the creator of every inode.
+func (r *repairer) issueIncarnation(ctx context.Context) error {
+	var mutex sync.Mutex
+	err := records.ScanEach(ctx, r.client, kv.Query{Span: kv.Prefix(meta.ClassInode.Key()), KeysOnly: true}, func(pair kv.Pair) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.offline.LastIncarnation = max(r.offline.LastIncarnation, meta.GetKeyNumber(pair.Key, 0)>>meta.InodeSequenceBits)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.offline.LastIncarnation++
+	r.incarnation = r.offline.LastIncarnation
+	var operation kv.Operation
+	operation.Put(meta.ClassDeparture.Key(r.incarnation), nil)
+	return r.offline.Commit(ctx, &operation)
+}
+
+func (r *repairer) quarantineKeys(ctx context.Context, violations []Violation) error {
+	for _, violation := range violations {
+		if violation.Key == meta.ClassIncarnation.Key() {
+			continue // issueIncarnation has rewritten it.
+		}
+		if err := r.quarantineKey(ctx, violation.Key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairDanglingEntries restores each missing inode from the copy in its entry, if there is one.
+func (r *repairer) repairDanglingEntries(ctx context.Context, violations []Violation) error {
+	for _, violation := range violations {
+		pair, err := r.client.ReadKey(ctx, violation.Key)
+		if err != nil {
+			return err
+		}
+		entry, err := meta.DecodeEntry(pair)
+		if err != nil {
+			return err
+		}
+		if inode := entry.Inode; inode != nil {
+			inode.Parent, inode.Name = meta.GetKeyNumber(pair.Key, 0), entry.Name
+			err = r.commitInode(ctx, &kv.Operation{}, inode)
+		} else {
+			err = r.quarantineKey(ctx, pair.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *repairer) commitInode(ctx context.Context, operation *kv.Operation, inode *meta.Inode) error {
+	meta.PutInode(operation, inode)
+	return r.offline.Commit(ctx, operation)
+}

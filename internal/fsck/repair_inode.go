@@ -1,0 +1,224 @@
+package fsck
+
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// repairMissingDirectories creates each missing directory. The entries below an inode of another
+// type are removed instead, which leaves their inodes to repairInodes.
+func (r *repairer) repairMissingDirectories(ctx context.Context, violations []Violation) error {
+	for _, violation := range violations {
+		pair, err := r.client.ReadKey(ctx, violation.Key)
+		if err != nil {
+			return err
+		}
+		inode, _ := meta.DecodeInode(pair)
+		switch {
+		case inode == nil:
+			err = r.commitInode(ctx, &kv.Operation{}, newPrivateInode(violation.Inode, syscall.S_IFDIR))
+		case inode.Number == meta.RootInode || !slices.Contains(fileTypes, inode.GetType()):
+			inode.Mode = syscall.S_IFDIR | inode.Mode&0o7777
+			err = r.commitInode(ctx, &kv.Operation{}, inode)
+		default:
+			err = r.quarantineSpan(ctx, kv.Prefix(meta.ClassEntry.Key(inode.Number)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *repairer) quarantineSpan(ctx context.Context, span kv.Span) error {
+	for pair, err := range r.client.Scan(ctx, span) {
+		if err == nil {
+			err = r.quarantineKey(ctx, pair.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairStrayKeys gives pages and appends an inode, and deletes the keys that refer to no data.
+func (r *repairer) repairStrayKeys(ctx context.Context, violations []Violation) error {
+	isCreated := map[uint64]bool{}
+	for _, violation := range violations {
+		var operation kv.Operation
+		if class := records.GetClass(violation.Key); class != meta.ClassPage && class != meta.ClassAppend {
+			operation.Delete(violation.Key)
+		} else if !isCreated[violation.Inode] {
+			isCreated[violation.Inode] = true
+			meta.PutInode(&operation, newPrivateInode(violation.Inode, syscall.S_IFREG))
+		} else {
+			continue
+		}
+		if err := r.offline.Commit(ctx, &operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *repairer) repairInodes(ctx context.Context, violations []Violation) error {
+	isSelected, isInCycle := map[uint64]bool{}, map[uint64]bool{}
+	for _, violation := range violations {
+		isSelected[violation.Inode] = true
+		isInCycle[violation.Inode] = isInCycle[violation.Inode] || violation.Kind == KindCycle
+	}
+	entryKeys, err := records.FindEntryKeys(ctx, r.client, isSelected)
+	for _, violation := range violations {
+		if number := violation.Inode; err == nil && isSelected[number] {
+			isSelected[number] = false
+			err = r.repairInode(ctx, number, entryKeys[number], isInCycle[number])
+		}
+	}
+	return err
+}
+
+// repairInode derives the fields of an inode from the keys around it. entryKeys lead to the inode.
+func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []string, isInCycle bool) error {
+	file, err := records.ReadFile(ctx, r.client, number)
+	if err != nil {
+		return err
+	}
+	inode, err := meta.DecodeInode(file.Inode)
+	if err != nil || inode == nil {
+		return err
+	}
+	isOrphan := len(entryKeys) == 0 && inode.Links == 0 && !inode.IsDirectory() && (file.Orphan.Exists() || inode.IsReclaimed())
+	if !slices.Contains(fileTypes, inode.GetType()) && (!inode.IsReclaimed() || !isOrphan) {
+		inode.Mode = syscall.S_IFREG | inode.Mode&0o777
+	}
+	var operation kv.Operation
+	if inode.GetType() == syscall.S_IFREG || inode.IsReclaimed() {
+		err = r.repairExtents(ctx, &operation, inode, file)
+	} else {
+		err = r.removeExtents(ctx, &operation, inode, file)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := meta.DecodeDirectoryTime(file.DirectoryTime); err != nil && inode.IsDirectory() {
+		meta.PutDirectoryTime(&operation, inode)
+	}
+	if isOrphan {
+		inode.Parent, inode.Name = 0, ""
+		operation.Put(meta.ClassOrphan.Key(number), meta.EncodeNumber(r.incarnation))
+	} else if err := r.repairNames(ctx, inode, entryKeys, isInCycle); err != nil {
+		return err
+	}
+	return r.commitInode(ctx, &operation, inode)
+}
+
+// repairExtents raises the size to cover all stored data, unless an orphan key shows that the data
+// was truncated away.
+func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
+	isTruncated, firstExcessPage := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessPage()
+	inode.Blocks, inode.PageLimit = 0, 0
+	addPage := func(index uint64, page meta.Page) {
+		for position, chunk := range page {
+			if inode.Blocks += chunk.CountBlocks(); !inode.IsReclaimed() && (!isTruncated || index < firstExcessPage) {
+				inode.Size = max(inode.Size, getChunkEnd(index, position, chunk))
+			}
+		}
+	}
+	addPage(0, inode.FirstPage)
+	err := file.VisitPages(ctx, func(pair kv.Pair) error {
+		index := meta.GetKeyNumber(pair.Key, 1)
+		page, err := meta.DecodePage(pair)
+		if err != nil || index == 0 || index >= meta.CountPages(meta.MaxFileSize) {
+			return r.quarantineKey(ctx, pair.Key)
+		}
+		addPage(index, page)
+		inode.PageLimit = index + 1
+		return nil
+	})
+	if inode.HasExcessPages() && !isTruncated {
+		inode.Size = (inode.PageLimit-1)*meta.PageSize + 1 // The last page has no valid data.
+	}
+	planAppendState(operation, inode, len(file.Appends) > 0, r.incarnation)
+	return err
+}
+
+func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, folder uint64) {
+	operation.Delete(meta.ClassAppendGate.Key(inode.Number))
+	if inode.SharedAppend, inode.Writer = hasAppends, 0; hasAppends {
+		operation.Put(meta.ClassFolder.Key(inode.Number), meta.EncodeNumber(folder))
+	} else {
+		operation.Delete(meta.ClassFolder.Key(inode.Number))
+	}
+}
+
+// removeExtents takes an inode that is not a regular file. Its blocks are left to repairSpace.
+func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
+	if len(inode.FirstPage) > 0 {
+		if err := r.saveRecord(ctx, &kv.Operation{}, file.Inode); err != nil {
+			return err
+		}
+	}
+	inode.FirstPage, inode.Blocks, inode.PageLimit, inode.Size = nil, 0, 0, uint64(len(inode.Target))
+	planAppendState(operation, inode, false, 0)
+	if err := r.quarantineSpan(ctx, kv.Prefix(meta.ClassPage.Key(inode.Number))); err != nil {
+		return err
+	}
+	return r.quarantineSpan(ctx, kv.Prefix(meta.ClassAppend.Key(inode.Number)))
+}
+
+// repairNames makes the inode's Links, Parent and Name agree with its entries.
+func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys []string, isInCycle bool) error {
+	slices.Sort(entryKeys)
+	if index := slices.Index(entryKeys, meta.EntryKey(inode.Parent, inode.Name)); index > 0 {
+		entryKeys[0], entryKeys[index] = entryKeys[index], entryKeys[0]
+	}
+	keptCount := len(entryKeys)
+	if inode.Number == meta.RootInode || isInCycle {
+		keptCount = 0
+	} else if inode.IsDirectory() {
+		keptCount = min(keptCount, 1)
+	}
+	for _, key := range entryKeys[keptCount:] {
+		if err := r.quarantineKey(ctx, key); err != nil {
+			return err
+		}
+	}
+	inode.Links = uint32(max(keptCount, 1))
+	switch {
+	case keptCount == 1:
+		inode.Parent, inode.Name = meta.GetKeyNumber(entryKeys[0], 0), meta.GetEntryName(entryKeys[0])
+		return nil
+	case keptCount == 0 && inode.Number != meta.RootInode:
+		return r.reattachInode(ctx, inode, isInCycle)
+	}
+	inode.Parent, inode.Name = 0, ""
+	for keys := range slices.Chunk(entryKeys[:keptCount], kv.MaxWidth-1) {
+		var operation kv.Operation
+		for _, key := range keys {
+			meta.PutLink(&operation, meta.GetKeyNumber(key, 0), meta.GetEntryName(key), inode)
+		}
+		if err := r.offline.Commit(ctx, &operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reattachInode keeps the name that the inode records if that name is free, and otherwise picks one
+// in lost+found.
+func (r *repairer) reattachInode(ctx context.Context, inode *meta.Inode, isInCycle bool) error {
+	pairs, err := records.ReadKeys(ctx, r.client, meta.ClassInode.Key(inode.Parent), meta.EntryKey(inode.Parent, inode.Name))
+	if err != nil {
+		return err
+	}
+	if parent, _ := meta.DecodeInode(pairs[0]); !isInCycle && isValidName(inode.Name) && parent != nil && parent.IsDirectory() && !pairs[1].Exists() {
+		return nil
+	}
+	return r.nameInLostAndFound(ctx, inode, "inode")
+}

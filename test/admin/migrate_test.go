@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/admin/headless"
+	"github.com/leasefs/leasefs/internal/admin/populate"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/admin/testvolume"
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+func runMigrate(t *testing.T, source, target *testvolume.Volume) harness.Result {
+	return harness.Run(t, "migrate", "--disk", source.Device.Path(),
+		"--endpoints", strings.Join(source.Config.Endpoints, ","), "--volume", source.Config.Volume,
+		"--to-endpoints", strings.Join(target.Config.Endpoints, ","), "--to-volume", target.Config.Volume)
+}
+
+func requireUnmountable(t *testing.T, v *testvolume.Volume) {
+	_, err := headless.Join(t.Context(), v.Config, v.Device, fence.Config{NodeName: "test"})
+	require.ErrorContains(t, err, "a different volume")
+}
+
+func TestMigrate(t *testing.T) {
+	t.Parallel()
+	etcd, builtin := testvolume.StartStore(t, localcluster.StoreEtcd), testvolume.StartStore(t, localcluster.StoreBuiltin)
+	sample := testvolume.CreateSample(t, etcd)
+	image := sample.SaveImage()
+	expectedTree := sample.ReadTree()
+	runWithVolumes := func(name string, test func(t *testing.T, source, target *testvolume.Volume)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := testvolume.LoadImage(t, etcd, image)
+			test(t, source, testvolume.Connect(t, builtin, source.Device.Path()))
+		})
+	}
+
+	runWithVolumes("pending appends and logs", func(t *testing.T, source, target *testvolume.Volume) {
+		runMigrate(t, source, target).RequireSuccess(t)
+		requireUnmountable(t, source)
+		require.Equal(t, expectedTree, target.ReadTree())
+		target.Use(func(member *headless.Node) {
+			require.NoError(t, member.Rename(t.Context(), meta.RootInode, "small", meta.RootInode, "medium", 0))
+			target.WaitUntilSettled()
+		})
+		require.Empty(t, target.Check().Violations)
+		require.Equal(t, testvolume.Digest([]byte(testvolume.AppendedContent)), target.ReadTree()["/appended"].Content)
+		runMigrate(t, source, target).RequireFailure(t, "a different volume")
+	})
+	runWithVolumes("many files", func(t *testing.T, source, target *testvolume.Volume) {
+		source.Use(func(member *headless.Node) {
+			options := populate.Options{Name: "many", FileCount: 3000, WorkersPerNode: 100, Progress: func(int) {}}
+			require.NoError(t, populate.Run(t.Context(), []*headless.Node{member}, options))
+		})
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.EqualValues(t, 3013, target.Check().FileCount)
+	})
+	runWithVolumes("refusals leave the source usable", func(t *testing.T, source, target *testvolume.Volume) {
+		source.Use(func(*headless.Node) { runMigrate(t, source, target).RequireFailure(t, "unmount") })
+		runMigrate(t, source, source).RequireFailure(t, "already has keys")
+		runMigrate(t, source, testvolume.Format(t, builtin, meta.MinDiskSize)).RequireFailure(t, "already has keys")
+		require.Equal(t, expectedTree, source.ReadTree())
+		source.Delete(source.GetEntryKey("/small"))
+		runMigrate(t, source, target).RequireFailure(t, "check the source", "/small")
+	})
+	runWithVolumes("a join during the copy", func(t *testing.T, source, target *testvolume.Volume) {
+		err := admin.Migrate(t.Context(), source.Client, target.Client, source.Device, func(phase string, _ int) {
+			if strings.HasPrefix(phase, "copy") {
+				source.Use(func(*headless.Node) {})
+			}
+		})
+		require.Error(t, err)
+		requireUnmountable(t, target)
+		require.Equal(t, expectedTree, source.ReadTree())
+	})
+	runWithVolumes("an interruption before the last step", func(t *testing.T, source, target *testvolume.Volume) {
+		runMigrate(t, source, target).RequireSuccess(t)
+		retired := source.Get(meta.ClassVolume.Key())
+		target.Put(retired.Key, retired.Value)
+		requireUnmountable(t, target)
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.Equal(t, expectedTree, target.ReadTree())
+	})
+}

@@ -13,6 +13,8 @@ const (
 	evictionGroupSize = 64
 	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
 	maxTrackedAge = 255
+	// batchOverheadBytes covers a record's revisions and its framing in a Pebble batch.
+	batchOverheadBytes = 32
 )
 
 // Bootstrap makes the state of a new cluster durable as log entry 1 of term 1.
@@ -68,20 +70,26 @@ func (engine *Engine) writeCheckpointLocked() error {
 
 // writeRecords durably writes metadata and the records modified after cleanRevision, atomically.
 func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte) error {
-	batch := db.NewBatch()
+	// A growing batch is copied without preemption, which delays every pause of the garbage collector.
+	var modified []*record
+	size := len(metadata) + 1024
+	root.ascendFromFloor("", func(item *record) bool {
+		if item.modRevision > cleanRevision {
+			modified, size = append(modified, item), size+len(item.key)+len(item.value)+batchOverheadBytes
+		}
+		return true
+	})
+	batch := db.NewBatchWithSize(size)
 	err := batch.Set([]byte(metadataKey), metadata, nil)
 	var key, value []byte
-	root.ascendFromFloor("", func(item *record) bool {
-		if item.modRevision > cleanRevision && err == nil {
-			if key = appendDiskKey(key[:0], item.key); item.exists() {
-				value = appendDiskValue(value[:0], item)
-				err = batch.Set(key, value, nil)
-			} else {
-				err = batch.Delete(key, nil)
-			}
+	for _, item := range modified {
+		if key = appendDiskKey(key[:0], item.key); item.exists() {
+			value = appendDiskValue(value[:0], item)
+			err = errors.Join(err, batch.Set(key, value, nil))
+		} else {
+			err = errors.Join(err, batch.Delete(key, nil))
 		}
-		return err == nil
-	})
+	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

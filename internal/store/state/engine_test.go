@@ -74,6 +74,15 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 				engine, err := Open(options)
 				require.NoError(t, err)
 				require.NoError(t, engine.Apply(log))
+				// An entry that only compares has its keys preloaded, and must change nothing.
+				preloadKeys := func() {
+					txn := &pb.TxnRequest{}
+					for range 100 {
+						txn.Compare = append(txn.Compare, &pb.Compare{Key: []byte(generateSpan(random, false).Key)})
+					}
+					log, engine.isCold = append(log, Entry{Index: uint64(len(log) + 1), Term: 1, Commands: encodeCommand(t, wire.KindTxn, txn)}), true
+					require.NoError(t, engine.Apply(log[len(log)-1:]))
+				}
 				var checkpoints sync.WaitGroup
 				for step := range 2000 {
 					if step%300 == 0 {
@@ -82,6 +91,9 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 							_, err := engine.WriteCheckpoint()
 							assert.NoError(t, err)
 						})
+					}
+					if step%200 == 50 {
+						preloadKeys()
 					}
 					entry := Entry{Index: uint64(len(log) + 1), Term: 1}
 					if span := generateSpan(random, random.IntN(20) == 0); span.End == "" && random.IntN(4) > round%2*2 {

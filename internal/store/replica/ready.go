@@ -82,6 +82,9 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
 		fallthrough
 	case raftpb.MsgApp:
+		if replica.stalledTicks > maxStalledTicks {
+			return
+		}
 		// No follower may apply an entry before the leader does. See ConfirmLeadership.
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	default:

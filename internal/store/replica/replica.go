@@ -30,6 +30,9 @@ const (
 	// electionTicks makes a follower campaign 300 to 600 ms after the last heartbeat.
 	electionTicks   = 15
 	maxMessageBytes = 1 << 20
+	// A leader applies only what it has stored. If its log write takes maxStalledTicks longer than a
+	// majority's, it stops sending, so that a replica with a working disk is elected.
+	maxStalledTicks = 25
 )
 
 var (
@@ -109,6 +112,10 @@ type Replica struct {
 	members   []state.Member
 	// memberChange is the last membership change that this replica proposed.
 	memberChange entryID
+	// stableIndex is the last index written to the log. stalledTicks counts the ticks since then
+	// at which it was below the commit index.
+	stableIndex  uint64
+	stalledTicks int
 	hellos       map[uint64]peer.Hello
 	senders      map[uint64]*peer.Sender
 	recoveryState
@@ -208,6 +215,7 @@ func (replica *Replica) startRaft() error {
 		return err
 	}
 	replica.raw, replica.voteEmbargo = raw, readBootTime()+voteEmbargoDuration
+	replica.stableIndex = replica.lastEntry.Index
 	replica.batches = map[uint64][]*Proposal{}
 	replica.setMembers(replica.members)
 	replica.publishStatus()
@@ -223,6 +231,9 @@ func (replica *Replica) startRaft() error {
 		defer ticker.Stop()
 		for ; replica.ctx.Err() == nil; <-ticker.C {
 			replica.driveRaft(func() {
+				if replica.stableIndex < replica.hardState.Commit {
+					replica.stalledTicks++
+				}
 				replica.raw.Tick()
 				replica.updateLease()
 				replica.reconcileMembers()

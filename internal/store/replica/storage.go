@@ -114,6 +114,8 @@ func (replica *Replica) runAppender(hardState raftlog.HardState) error {
 			return fmt.Errorf("append to the Raft log: %w", err)
 		}
 		replica.driveRaft(func() {
+			replica.stableIndex, _ = replica.storage.LastIndex() // never fails
+			replica.stalledTicks = 0
 			for _, message := range messages {
 				replica.deliverResponses(message)
 			}

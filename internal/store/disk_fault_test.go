@@ -17,17 +17,55 @@ const (
 	ext4NoLogFlush      = 2
 )
 
-// All replicas share one ext4 file system on a loop device, which loses power under load.
-func TestHistoryIsLinearizableAcrossPowerLoss(t *testing.T) {
-	t.Parallel()
+// FIFREEZE and FITHAW block and release all writes to a file system.
+const (
+	freezeRequest = 0xc0045877
+	thawRequest   = 0xc0045878
+)
+
+// mountLoopDisk mounts a new ext4 file system, and returns a function that mounts it again.
+func mountLoopDisk(t *testing.T) (mount string, mountImage func()) {
 	if unix.Access("/dev/loop-control", unix.W_OK) != nil || os.Geteuid() != 0 {
 		t.Skip("needs root and loop devices")
 	}
 	image, mount := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	harness.RunProgram(t, nil, "mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "512M").RequireSuccess(t)
-	mountImage := func() { harness.RunProgram(t, nil, "mount", "-o", "loop", image, mount).RequireSuccess(t) }
+	mountImage = func() { harness.RunProgram(t, nil, "mount", "-o", "loop", image, mount).RequireSuccess(t) }
 	mountImage()
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH)) })
+	return mount, mountImage
+}
+
+func controlFileSystem(t *testing.T, mount string, request uint, argument int) {
+	root, err := os.Open(mount)
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, unix.IoctlSetPointerInt(int(root.Fd()), request, argument))
+}
+
+func TestLeaderWithHungDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 3)
+	for _, replica := range cluster.replicas {
+		mount, _ := mountLoopDisk(t)
+		replica.directory = filepath.Join(mount, "data")
+	}
+	cluster.startAll()
+	load := startRegisterLoad(cluster)
+	load.waitForWrites()
+	leader, _ := cluster.findRoles()
+	func() {
+		controlFileSystem(t, leader.directory, freezeRequest, 0)
+		defer controlFileSystem(t, leader.directory, thawRequest, 0)
+		load.waitForWrites()
+	}()
+	load.stopAndCheck()
+}
+
+// All replicas share one file system, which loses power under load.
+func TestHistoryIsLinearizableAcrossPowerLoss(t *testing.T) {
+	t.Parallel()
+	mount, mountImage := mountLoopDisk(t)
 	cluster := newCluster(t, 3, stressEnvironment...)
 	for _, replica := range cluster.replicas {
 		replica.directory = filepath.Join(mount, replica.name)
@@ -41,10 +79,7 @@ func TestHistoryIsLinearizableAcrossPowerLoss(t *testing.T) {
 		}
 		unsynced := filepath.Join(mount, "unsynced")
 		require.NoError(t, os.WriteFile(unsynced, []byte("content"), 0o600))
-		root, err := os.Open(mount)
-		require.NoError(t, err)
-		require.NoError(t, unix.IoctlSetPointerInt(int(root.Fd()), ext4ShutdownRequest, ext4NoLogFlush))
-		require.NoError(t, root.Close())
+		controlFileSystem(t, mount, ext4ShutdownRequest, ext4NoLogFlush)
 		for _, replica := range cluster.replicas {
 			replica.process.Kill()
 		}

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	readConcurrency = 2
-	scanPageSize    = 1024
+	scanPageSize = 1024
 )
 
 // Query selects keys. A Limit of 0 means all of them.

@@ -50,7 +50,8 @@ type inode struct {
 	buffer        *writeBuffer
 	directoryTime cachedDirectoryTime
 	// isMapped means that the kernel may hold pages that were filled under the current lock.
-	isMapped bool
+	isMapped     bool
+	lockRevision int64
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch atomic.Int64

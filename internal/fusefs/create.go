@@ -8,14 +8,11 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // conflictMemory outlasts the kernel's retry of an open, even across a fence of another node.
 const conflictMemory = time.Minute
-
-var syncCreate = kv.Knob("SYNCCREATE", 0) == 1
 
 type entryName struct {
 	parent uint64
@@ -35,7 +32,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
-	if _, hasConflicted := o.conflictedNames.Load(key); hasConflicted || syncCreate {
+	if _, hasConflicted := o.conflictedNames.Load(key); hasConflicted {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() {

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	laneCount = 2
 	// deferredDelay is how long a deferred operation waits for a transaction to share.
 	deferredDelay = 20 * time.Millisecond
 	// maxRejections bounds the search of a long queue for operations that fit a batch.

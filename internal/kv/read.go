@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	scanPageSize = 1024
+	readConcurrency = 2
+	scanPageSize    = 1024
 )
 
 // Query selects keys. A Limit of 0 means all of them.

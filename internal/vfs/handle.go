@@ -5,9 +5,6 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
-
-	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/lock"
 )
 
 // OpenOptions describes how a file is opened.
@@ -45,8 +42,6 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 	}
 	if options.IsWritable {
 		err = s.dropReadOnlyPages(ctx, n)
-	} else if record := n.record.Load(); lockAtOpen && record != nil && n.getMode() == unlocked && s.isLockWorthTrying(n, record) {
-		s.tryLockShared(ctx, n)
 	}
 	if err == nil && options.Truncates {
 		err = s.truncate(ctx, n, AttributeChange{Size: new(uint64), ClearsPrivileges: options.ClearsPrivileges})
@@ -150,17 +145,5 @@ func (h *Handle) Close() {
 	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
 		_ = s.releaseLock(n, false)
 	}
-	if lockAtOpen && !h.options.IsWritable && n.mutex.TryLock() {
-		if n.getMode() == shared && !n.isMapped {
-			s.setMode(n, unlocked)
-			var operation kv.Operation
-			operation.RequireRevision(lock.GetSharedKey(n.number, s.ID), n.lockRevision)
-			operation.Delete(lock.GetSharedKey(n.number, s.ID))
-			s.Committer.Defer(&operation, nil)
-		}
-		n.mutex.Unlock()
-	}
 	h.fs.removeHandle(h)
 }
-
-var lockAtOpen = kv.Knob("LOCKOPEN", 0) == 1

@@ -50,8 +50,7 @@ type inode struct {
 	buffer        *writeBuffer
 	directoryTime cachedDirectoryTime
 	// isMapped means that the kernel may hold pages that were filled under the current lock.
-	isMapped     bool
-	lockRevision int64
+	isMapped bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch atomic.Int64

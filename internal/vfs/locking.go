@@ -24,8 +24,6 @@ const (
 	memoryPerLock = 16 << 10
 )
 
-var dirReads = kv.Knob("DIRREADS", 3)
-
 var errLockBusy = errors.New("the inode has a writer or a waiter")
 
 // setMode requires the inode's mutex. A change to unlocked drops everything cached.
@@ -66,7 +64,7 @@ func (s *session) isLockWorthTrying(n *inode, record *meta.Inode) bool {
 func (s *session) countFreshRead(n *inode, record *meta.Inode) {
 	threshold := int32(fileReadsBeforeLock)
 	if record.IsDirectory() {
-		threshold = int32(dirReads)
+		threshold = directoryReadsBeforeLock
 	}
 	if n.freshReadCount.Add(1) >= threshold && s.isLockWorthTrying(n, record) {
 		s.runInBackground(n, &n.isLocking, func() { s.tryLockShared(s.Lifetime, n) })
@@ -103,9 +101,8 @@ func (s *session) commitSharedLock(ctx context.Context, n *inode, turn *lock.Tur
 		turn.Consume(&operation)
 	}
 	operation.Put(lock.GetSharedKey(n.number, s.ID), nil)
-	revision, err := s.Committer.Commit(&operation)
+	_, err := s.Committer.Commit(&operation)
 	if err == nil {
-		n.lockRevision = revision
 		s.setMode(n, shared)
 	}
 	return err

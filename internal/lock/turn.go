@@ -64,10 +64,12 @@ func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode
 	return t, nil
 }
 
-// Consume adds the condition that no shared lock was granted since the wait began, and ends the
-// turn when the operation commits.
+// Consume adds the condition that no other node was granted a shared lock since the wait began, and
+// ends the turn when the operation commits. This node's own lock is exempt, because nobody recalls it.
 func (t *Turn) Consume(operation *kv.Operation) {
-	operation.RequireNoneNewer(kv.Prefix(meta.ClassLock.Key(t.inode, meta.LockShared)), t.revision)
+	all, ownKey := kv.Prefix(meta.ClassLock.Key(t.inode, meta.LockShared)), GetSharedKey(t.inode, t.incarnation.ID)
+	operation.RequireNoneNewer(kv.Span{Start: all.Start, End: ownKey}, t.revision)
+	operation.RequireNoneNewer(all.After(ownKey), t.revision)
 	operation.Delete(t.key)
 }
 

@@ -64,7 +64,7 @@ func mountWithHelper(mountPoint string, options []string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer unix.Close(sockets[0]) //nolint:errcheck // Nothing was written to it.
+	defer unix.Close(sockets[0])
 	helperSocket := os.NewFile(uintptr(sockets[1]), "fusermount3 socket")
 	helper := exec.Command("fusermount3", "-o", strings.Join(options, ","), "--", mountPoint) //nolint:noctx // It does not block.
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{helperSocket}

@@ -21,8 +21,8 @@ const (
 // controlBlock and completion are struct iocb and struct io_event of linux/aio_abi.h, little-endian.
 type controlBlock struct {
 	data                     uint64
-	key, transferFlags       uint32
-	command, priority        uint16
+	_, transferFlags         uint32
+	command, _               uint16
 	descriptor               uint32
 	buffer, length           uint64
 	offset                   int64
@@ -31,8 +31,8 @@ type controlBlock struct {
 }
 
 type completion struct {
-	data, controlBlock uint64
-	result, _          int64
+	data, _   uint64
+	result, _ int64
 }
 
 type slot struct {

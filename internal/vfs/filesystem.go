@@ -90,7 +90,7 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 // Close publishes buffered writes and leaves the volume, which hands over all locks and areas.
 func (fs *FileSystem) Close(ctx context.Context) error {
 	s := fs.session.Load()
-	defer context.AfterFunc(ctx, s.End)()
+	context.AfterFunc(ctx, s.End)
 	publishErr := s.publishAll(ctx)
 	fs.stop()
 	s.End()

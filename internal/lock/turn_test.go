@@ -1,0 +1,52 @@
+package lock_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+func putSharedLock(t *testing.T, holder *membership.Incarnation) {
+	var operation kv.Operation
+	operation.Put(lock.GetSharedKey(meta.RootInode, holder.ID), nil)
+	_, err := holder.Committer.Commit(&operation)
+	require.NoError(t, err)
+}
+
+func TestTurnConflictsOnlyWithLaterSharedLocksOfOtherNodes(t *testing.T) {
+	for holderIndex, expected := range []error{kv.ErrConflict, nil, kv.ErrConflict} {
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			members := []*membership.Incarnation{v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))}
+			turn, err := lock.WaitForTurn(t.Context(), members[1], meta.RootInode, true)
+			require.NoError(t, err)
+			putSharedLock(t, members[holderIndex])
+			var operation kv.Operation
+			turn.Consume(&operation)
+			_, err = members[1].Committer.Commit(&operation)
+			require.Equal(t, expected, err)
+		})
+	}
+}
+
+func TestHolderThatIgnoresARecallIsFencedBeforeTheTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		holder, waiter := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
+		putSharedLock(t, holder)
+		start := time.Now()
+		_, err := lock.WaitForTurn(t.Context(), waiter, meta.RootInode, true)
+		require.NoError(t, err)
+		require.Greater(t, time.Since(start), 30*time.Second)
+		require.ErrorIs(t, holder.WaitUntilValid(t.Context()), kv.ErrFenced)
+		require.Equal(t, 1, v.CountKeys(meta.ClassMember))
+	})
+}

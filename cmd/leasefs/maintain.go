@@ -35,7 +35,7 @@ func newGrowCommand() *cobra.Command {
 	}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	var diskSize int64
-	addSizeFlag(command.Flags(), &diskSize, "size", 0, "bytes of the disk to use; a smaller disk file is extended (default: the whole disk)")
+	addSizeFlag(command.Flags(), &diskSize, "new-size", 0, "bytes of the disk to use; a smaller disk file is extended (default: the whole disk)")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {

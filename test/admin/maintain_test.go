@@ -26,7 +26,7 @@ func TestGrow(t *testing.T) {
 	content := testvolume.BuildContent("grown", 24<<20)
 	require.ErrorIs(t, os.WriteFile(cluster.GetMount(0, "file"), content, 0o644), syscall.ENOSPC)
 
-	require.Equal(t, admin.Growth{OldBytes: 16 << 20, NewBytes: 64 << 20}, runJSON[admin.Growth](t, cluster, "grow", "--size", "65MiB"))
+	require.Equal(t, admin.Growth{OldBytes: 16 << 20, NewBytes: 64 << 20}, runJSON[admin.Growth](t, cluster, "grow", "--new-size", "65MiB"))
 	writeFile(t, cluster.GetMount(0, "file"), content)
 	requireContent(t, cluster.GetMount(1, "file"), content)
 
@@ -37,8 +37,8 @@ func TestGrow(t *testing.T) {
 	require.NoError(t, syscall.Statfs(cluster.GetMount(1), &usage))
 	require.EqualValues(t, 512<<20, usage.Blocks*uint64(usage.Bsize))
 
-	cluster.Run("grow", "--size", "100MiB").RequireFailure(t, "cannot shrink")
-	cluster.Run("grow", "--size", "1").RequireFailure(t, "cannot shrink")
+	cluster.Run("grow", "--new-size", "100MiB").RequireFailure(t, "cannot shrink")
+	cluster.Run("grow", "--new-size", "1").RequireFailure(t, "cannot shrink")
 	require.Equal(t, admin.Growth{OldBytes: 512 << 20, NewBytes: 512 << 20}, runJSON[admin.Growth](t, cluster, "grow"))
 	cluster.Fsck("--checksums")
 }

@@ -99,7 +99,7 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 	s.fs.dirtyBytes.Add(-int64(len(data)))
 	if err != nil {
 		reportLostWrites(n, err)
-		s.discardAppends(n) // Later records must not follow a gap.
+		s.discardAppends(n, err) // Later records must not follow a gap.
 		return err
 	}
 	a.mutex.Lock()
@@ -108,11 +108,15 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 	return nil
 }
 
-// discardAppends requires publishing.
-func (s *session) discardAppends(n *inode) {
+// discardAppends requires publishing. It fails the writers under mutex, so that no append can be
+// buffered between the report and the loss.
+func (s *session) discardAppends(n *inode, cause error) {
 	a := &n.appends
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if len(a.data) > 0 {
+		reportLostWrites(n, cause)
+	}
 	s.fs.dirtyBytes.Add(-int64(len(a.data)))
 	a.data = nil
 	a.isPending.Store(false)

@@ -172,10 +172,10 @@ func (s *session) dropInodeState(n *inode) {
 		s.discardBuffer(n, kv.ErrFenced)
 	}
 	hasPages := n.isMapped || n.open.hasMapping()
-	if n.appends.isPending.Load() || (hasPages && n.getMode() == exclusive) {
+	if hasPages && n.getMode() == exclusive {
 		reportLostWrites(n, kv.ErrFenced)
 	}
-	if s.discardAppends(n); hasPages {
+	if s.discardAppends(n, kv.ErrFenced); hasPages {
 		n.isMapped = false
 		n.stalePagePasses.Add(1)
 		// Page faults wait for the next session with their pages locked, so this cannot be awaited.

@@ -158,6 +158,9 @@ func (s *Server) dispatch(r request) {
 	case opInterrupt:
 		s.forwardInterrupt(r)
 		return
+	case opInit: // Every later request reads the settings that this one stores.
+		s.answer(r)
+		return
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
 	}

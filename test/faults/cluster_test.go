@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,10 +76,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		require.NoError(t, os.Mkdir(filepath.Join(c.directory, name), 0o755))
 	}
 	t.Cleanup(c.shutDown)
-	if deadline, isSet := t.Deadline(); isSet { // The timeout of go test runs no cleanup.
-		timer := time.AfterFunc(time.Until(deadline)-15*time.Second, func() { t.Error("timeout of go test"); c.shutDown() })
-		t.Cleanup(func() { timer.Stop() })
-	}
+	c.shutDownOnAbort()
 
 	// With its own loopback address, no other process takes the port of a daemon that is down.
 	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), 20000
@@ -144,6 +142,22 @@ func (c *cluster) newDaemon(name string, arguments ...string) *daemon {
 	defer c.mutex.Unlock()
 	c.daemons = append(c.daemons, d)
 	return d
+}
+
+// shutDownOnAbort shuts down on SIGINT or SIGTERM, and shortly before the timeout of go test. These
+// run no cleanup, and would leave the daemons and their mounts behind.
+func (c *cluster) shutDownOnAbort() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	c.t.Cleanup(stop)
+	if deadline, isSet := c.t.Deadline(); isSet {
+		ctx, stop = context.WithDeadline(ctx, deadline.Add(-15*time.Second))
+		c.t.Cleanup(stop)
+	}
+	cancelShutDown := context.AfterFunc(ctx, func() {
+		c.t.Errorf("the test is aborted: %v", context.Cause(ctx))
+		c.shutDown()
+	})
+	c.t.Cleanup(func() { cancelShutDown() })
 }
 
 // shutDown kills all processes, and keeps the logs and records of a failed test.

@@ -87,10 +87,15 @@ func (c *cluster) openWithBufferedData(n *node, name string) *os.File {
 	return file
 }
 
+func mentionsName(request *pb.TxnRequest, name string) bool {
+	encoded, err := proto.Marshal(request)
+	return err == nil && bytes.Contains(encoded, []byte(name))
+}
+
 // interceptName applies interceptor to each commit of n that mentions name.
 func interceptName(n *node, name string, interceptor func(context.Context, proxy.Sender) (*pb.TxnResponse, error)) (remove func()) {
-	return n.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
-		if encoded, _ := proto.Marshal(request); bytes.Contains(encoded, []byte(name)) {
+	return n.proxy.InterceptCommits(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if mentionsName(request, name) {
 			return interceptor(ctx, send)
 		}
 		return send(ctx)
@@ -118,7 +123,7 @@ func commitAfterFence(c *cluster, a, b *node) error {
 	require.NotNil(c.t, c.waitForPause(hook.BeforeFenceRecord, waitTimeout, b))
 
 	sendLate, isDelivered := <-delayed, atomic.Bool{}
-	defer b.proxy.Intercept(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+	defer b.proxy.InterceptCommits(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		response, err := send(ctx)
 		if _, lateErr := sendLate(c.t.Context()); lateErr == nil {
 			isDelivered.Store(true)

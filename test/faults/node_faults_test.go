@@ -134,7 +134,7 @@ var errInjected = status.Error(codes.Unavailable, "injected by the proxy")
 func (in *injector) interceptCommits(interceptor func(ctx context.Context, send proxy.Sender, draw float64)) error {
 	var mutex sync.Mutex
 	random, hitCount := newRandom(in.random.Uint64()), 0
-	remove := in.target.proxy.Intercept(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+	remove := in.target.proxy.InterceptCommits(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		mutex.Lock()
 		isHit, draw := random.IntN(2) == 0, random.Float64()
 		if isHit {

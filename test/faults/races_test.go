@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"runtime"
@@ -40,22 +39,21 @@ func TestOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
-	for index := range 1000 {
-		source, target := fmt.Sprint("source", index), fmt.Sprint("target", index)
-		if index%5 == 0 {
-			require.NoError(t, os.Mkdir(c.nodes[0].getPath(source), 0o755))
-		} else {
-			require.NoError(t, os.WriteFile(c.nodes[0].getPath(source), nil, 0o644))
-		}
-		first := startCall(func() error { return unix.Rename(c.nodes[0].getPath(source), c.nodes[0].getPath(target)) })
-		time.Sleep(time.Duration(index%41) * 50 * time.Microsecond)
-		secondErr := unix.Rename(c.nodes[1].getPath(source), c.nodes[1].getPath(target))
-		if firstErr := first.wait(); firstErr == nil {
-			require.ErrorIs(t, secondErr, fs.ErrNotExist, "both renames of %q succeeded", source)
-		} else {
-			require.ErrorIs(t, firstErr, fs.ErrNotExist)
-			require.NoError(t, secondErr)
-		}
+	a, b := c.nodes[0], c.nodes[1]
+	require.NoError(t, os.WriteFile(a.getPath("file"), nil, 0o644))
+	require.NoError(t, os.Mkdir(a.getPath("directory"), 0o755))
+	for _, source := range []string{"file", "directory"} {
+		target := newFileName()
+		renameOnA := sync.OnceValue(func() error { return unix.Rename(a.getPath(source), a.getPath(target)) })
+		remove := b.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+			if mentionsName(request, target) {
+				_ = renameOnA() // Its result is checked below.
+			}
+			return send(ctx)
+		})
+		require.ErrorIs(t, unix.Rename(b.getPath(source), b.getPath(target)), fs.ErrNotExist, "second rename of %q", source)
+		require.NoError(t, renameOnA())
+		remove()
 	}
 }
 

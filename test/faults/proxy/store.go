@@ -25,7 +25,7 @@ var errCompacted = errors.New("the watch is compacted")
 // Sender sends a transaction to the store.
 type Sender func(context.Context) (*pb.TxnResponse, error)
 
-// Interceptor handles a transaction that writes. It may call send late, or not at all.
+// Interceptor handles a transaction. It may call send late, or not at all.
 type Interceptor func(ctx context.Context, request *pb.TxnRequest, send Sender) (*pb.TxnResponse, error)
 
 // StoreProxy stands between one node and all replicas. It is safe for concurrent use.
@@ -82,6 +82,16 @@ func (l gatedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return newGatedConnection(connection, &l.proxy.Requests, &l.proxy.Replies), nil
+}
+
+// InterceptCommits is Intercept for only the transactions that write.
+func (p *StoreProxy) InterceptCommits(interceptor Interceptor) (remove func()) {
+	return p.Intercept(func(ctx context.Context, request *pb.TxnRequest, send Sender) (*pb.TxnResponse, error) {
+		if !hasWrite(request) {
+			return send(ctx)
+		}
+		return interceptor(ctx, request, send)
+	})
 }
 
 // Intercept installs interceptor until remove is called.
@@ -156,7 +166,7 @@ func (p *StoreProxy) forwardTransaction(downstream grpc.ServerStream, replica *g
 	send := func(ctx context.Context) (*pb.TxnResponse, error) { return pb.NewKVClient(replica).Txn(ctx, request) }
 	var response *pb.TxnResponse
 	var err error
-	if interceptor := p.interceptor.Load(); interceptor != nil && hasWrite(request) {
+	if interceptor := p.interceptor.Load(); interceptor != nil {
 		response, err = (*interceptor)(downstream.Context(), request, send)
 	} else {
 		response, err = send(downstream.Context())

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 
 // movedBit turns the inode number of a file into a second node id for it.
 const movedBit = 1 << 62
+
+const maxRememberedThreads = 1 << 14
 
 // fileLookup is a LOOKUP that found a file.
 type fileLookup struct {
@@ -27,23 +30,26 @@ type fileLookup struct {
 // success without a request, so both renames succeed. The second lookup therefore gets another node
 // id, and the kernel sends the RENAME, which is decided by name.
 type lastLookups struct {
-	mutex    sync.Mutex
-	byThread map[uint32]fileLookup
+	mutex sync.Mutex
+	// Threads exit without a request, so old entries move to older, and are dropped from there.
+	byThread, older map[uint32]fileLookup
 }
 
 func (l *lastLookups) take(thread uint32) fileLookup {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	defer delete(l.byThread, thread)
-	return l.byThread[thread]
+	lookup := cmp.Or(l.byThread[thread], l.older[thread])
+	delete(l.byThread, thread)
+	delete(l.older, thread)
+	return lookup
 }
 
 // store ignores thread 0, which stands for any caller outside this process's PID namespace.
 func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.byThread == nil {
-		l.byThread = map[uint32]fileLookup{}
+	if l.byThread == nil || len(l.byThread) >= maxRememberedThreads {
+		l.older, l.byThread = l.byThread, map[uint32]fileLookup{}
 	}
 	if thread != 0 {
 		l.byThread[thread] = lookup

@@ -132,7 +132,7 @@ func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if lastID+1 >= 1<<(63-meta.InodeSequenceBits) {
+		if lastID+1 >= 1<<(meta.InodeNumberBits-meta.InodeSequenceBits) {
 			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
 		}
 		var operation kv.Operation

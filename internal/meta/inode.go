@@ -19,6 +19,8 @@ const (
 	// InodeSequenceBits is the width of the counter in an inode number. The higher bits are the
 	// incarnation that created the inode, so numbers are never reused.
 	InodeSequenceBits = 36
+	// InodeNumberBits leaves two bits for the second node ids that a mount gives to moved inodes.
+	InodeNumberBits = 62
 )
 
 // Xattr is an extended attribute.

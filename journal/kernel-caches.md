@@ -1,0 +1,51 @@
+# What the kernel may cache
+
+## Problem
+
+With zero timeouts everywhere, a path of depth 5 costs 7 more requests for each call, so directories
+have to be cached. But a timeout counts from the reply. A node that is stopped between its check of the
+lease and its write to /dev/fuse grants a timeout after it has been fenced, and the kernel then
+resolves a renamed directory without asking.
+
+## Options for the pause
+
+| Option | Verdict |
+|---|---|
+| Serve no path for one timeout after a fence | Leaves `stat` of the directory itself, which sends no request |
+| A SIGKILL timer around the reply | Safe, but kills the mount. With 256 busy directories the window is open about 1% of the time (estimated), and a paused node is meant to rejoin |
+| The same timer in a helper process that writes such replies | Safe, and the mount survives. It needs a process for each mount, an acknowledgement protocol and one more wake-up |
+| An io_uring timeout linked to the write | The write runs on a worker thread that can be stopped too |
+| Permission checks in the node, so that attributes need no timeout | Needs supplementary groups from /proc, and loses the request that the deferred create waits in |
+| **A thread-directed timer whose handler zeroes the timeouts** | Chosen |
+
+The kernel delivers the signal before the thread runs another user instruction, so the write sends
+either timeouts that end within the validity, or zeros. Timeouts stay below 1 s so that both fit in one
+8-byte word. Go's handlers only wake a goroutine, so this one is five instructions of assembly for each
+architecture. It costs four system calls for each granting reply. The arm64 version is assembled but has
+not been run.
+
+What no user-space method can bound is the time between the write and the woken caller reading the
+jiffies. The code assumes 500 ms, and cuts that short as soon as the caller's thread sends its next
+request, which in a path walk is at once.
+
+## Options for a recall
+
+| Option | Verdict |
+|---|---|
+| FUSE_NOTIFY_INVAL_ENTRY | Lost if it overtakes a revalidation. It also blocks uninterruptibly behind the parent's lock, so a node killed at that moment never exits |
+| FUSE_NOTIFY_INC_EPOCH | Race-free, but it invalidates every dentry of the mount, which detaches mounts below it (read in `fuse_dentry_revalidate`, not run) |
+| **Wait for the name to expire; invalidate the attributes** | Chosen. The attribute version makes that notification race-free |
+
+So renaming a directory that another node is using takes up to 1 s. To keep that off short-lived
+directories, the timeout equals the age of the lock, from 20 ms up.
+
+## Regular files
+
+They use direct I/O. `sendfile` and page faults use cached pages without revalidating, so no timeout
+protects them from a pause.
+
+The kernel's own copy of the size remains a gap, for `SEEK_END` beside a concurrent `stat` and for
+`sendfile` and `copy_file_range` on an old descriptor. FUSE_NOTIFY_STORE can raise that size, but not
+lower it. It must store a real byte, which could land on a dirty mapped page, and the second case sends
+no request to attach it to. Reporting a huge size would break `SEEK_END` and mappings. Both cases are in
+docs/consistency.md.

@@ -57,4 +57,7 @@ stopped node's data. With the fence switched off it finds the four blocks.
   filling the volume did not reach that fragment. With 192 KiB it fails as it should.
 - At first any store fault excused any EIO for 15 s, which covered nearly the whole run. Requiring no
   error at all for a minority fault found the etcd behavior above.
+- The first list of errors that a fault may cause had no ESTALE. A fenced node loses its pins, so a
+  file that it has open can be reclaimed, and the consistency document allows ESTALE for that. The
+  checker now accepts it for removable open files on a faulted node, and nowhere else.
 - Free ports from a shared range collided between clusters. Each cluster now has its own loopback address.

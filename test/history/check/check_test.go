@@ -229,6 +229,7 @@ func TestCheckLocks(t *testing.T) {
 func TestCheckErrors(t *testing.T) {
 	fault := operation{Workload: history.Faults, Action: "kill_node", Return: 199 * second}
 	failure := operation{Workload: history.Names, Error: "EIO"}
+	staleRead := operation{Workload: history.Publish, Action: history.Read, Error: "ESTALE"}
 	retained := failure
 	retained.OpenedAt = 50 * second
 	runScenarios(t, func(operations []operation) *Violation {
@@ -244,6 +245,8 @@ func TestCheckErrors(t *testing.T) {
 		"ENOSPC with free space": {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
 		"ESTALE":                 {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
 		"EINTR without a wait":   {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
+		"ESTALE after a fence":   {[]operation{fault, staleRead}, ""},
+		"ESTALE without a fence": {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
 		"call never returns":     {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
 		"audit":                  {[]operation{fault, withAudit(failure)}, "audit"},
 	})

@@ -23,9 +23,16 @@ const (
 	interruptDelay = time.Second
 )
 
-// faultErrors are the errors that a fault may cause. The kernel returns ENOTCONN and ECONNABORTED
-// when the daemon is dead.
-var faultErrors = []string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}
+// isFaultError reports whether a fault may cause the error of failure, as docs/consistency.md lists
+// them. ESTALE needs an open file that another node removes while this one is fenced.
+func isFaultError(failure operation) bool {
+	if failure.Error == "ESTALE" {
+		isRead := failure.Action == history.Open || failure.Action == history.Read || failure.Action == history.ReadReplaced
+		usesDescriptor := failure.OpenedAt != 0 || slices.Contains([]history.Action{history.Open, history.Create, history.CreateExclusive}, failure.Action)
+		return failure.Workload == history.Publish && isRead || failure.Workload == history.Names && usesDescriptor
+	}
+	return slices.Contains([]string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}, failure.Error)
+}
 
 // checkErrors reports each kind of failure that no fault explains, with its first occurrences.
 func checkErrors(operations []operation, options Options) []Violation {
@@ -56,9 +63,9 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 		return "in the audit"
 	case failure.Error == interrupted && (failure.Workload == history.Locks || failure.Return-failure.Call > int64(interruptDelay)):
 		return ""
-	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || slices.Contains(faultErrors, failure.Error)):
+	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || isFaultError(failure)):
 		return ""
-	case !slices.Contains(faultErrors, failure.Error):
+	case !isFaultError(failure):
 		return "although no fault may cause that error"
 	case slices.ContainsFunc(faults, func(fault operation) bool {
 		return (fault.Node == history.AllNodes || fault.Node == failure.Node) &&

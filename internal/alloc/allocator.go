@@ -188,5 +188,5 @@ func (a *Allocator) releaseIfFinished(area *ownedArea) {
 	delete(a.areas, area.index)
 	var operation kv.Operation
 	operation.Put(meta.ClassAreaOwner.Key(area.index), meta.AreaOwner{Incarnation: a.incarnation.ID, Released: true}.Encode())
-	a.incarnation.Committer.Defer(&operation, nil)
+	a.incarnation.Committer.DeferRelease(&operation)
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 )
 
 const (
+	// StoreFullRetryDelay is the time between attempts to release something while the store is full.
+	StoreFullRetryDelay = time.Second
+
 	laneCount = 2
 	// deferredDelay is how long a deferred operation waits for a transaction to share.
 	deferredDelay = 20 * time.Millisecond
@@ -65,6 +69,16 @@ func (c *Committer) Defer(operation *Operation, complete func(revision int64, er
 		complete = func(int64, error) {}
 	}
 	c.enqueue(submission{operation, complete}, true)
+}
+
+// DeferRelease is Defer for an operation that gives up a lock, pin or area. It outlasts a full store,
+// because nothing else would release them while the incarnation lives.
+func (c *Committer) DeferRelease(operation *Operation) {
+	c.Defer(operation, func(_ int64, err error) {
+		if errors.Is(err, ErrStoreFull) {
+			time.AfterFunc(StoreFullRetryDelay, func() { c.DeferRelease(operation) })
+		}
+	})
 }
 
 // Wait returns once the context has ended and every operation has completed.

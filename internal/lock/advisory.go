@@ -134,7 +134,7 @@ func (a Advisory) Lock(ctx context.Context, request meta.AdvisoryLock) error {
 		return err
 	}
 	if err := a.waitInQueue(ctx, request, key, revision, &dequeue); err != nil {
-		a.Incarnation.Committer.Defer(&dequeue, nil)
+		a.Incarnation.Committer.DeferRelease(&dequeue)
 		return err
 	}
 	return nil
@@ -209,7 +209,9 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(meta.AdvisoryL
 		if slices.Equal(locks, state.own) {
 			return nil
 		}
-		if err := a.storeOwnLocks(state, locks, &kv.Operation{}); !errors.Is(err, kv.ErrConflict) {
+		if err := a.storeOwnLocks(state, locks, &kv.Operation{}); errors.Is(err, kv.ErrStoreFull) {
+			_ = wait.Sleep(ctx, kv.StoreFullRetryDelay) // A close cannot be repeated. The next read reports ctx.
+		} else if !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}

@@ -77,7 +77,11 @@ func (t *Turn) Consume(operation *kv.Operation) {
 func (t *Turn) Release() {
 	var operation kv.Operation
 	operation.Delete(t.key)
-	go func() { _, _ = t.incarnation.Committer.Commit(&operation) }()
+	go func() {
+		if _, err := t.incarnation.Committer.Commit(&operation); errors.Is(err, kv.ErrStoreFull) {
+			t.incarnation.Committer.DeferRelease(&operation)
+		}
+	}()
 }
 
 func (t *Turn) waitForBlockers(ctx context.Context) error {

@@ -160,7 +160,7 @@ func (o *openState) releaseIfClosed(number uint64) {
 		var operation kv.Operation
 		operation.RequireRevision(key, o.pinRevision) // A later open may have pinned it again.
 		operation.Delete(key)
-		o.session.Committer.Defer(&operation, nil)
+		o.session.Committer.DeferRelease(&operation)
 	}
 	o.pinRevision, o.isLongOpen, o.isMapped = 0, false, false
 }

@@ -26,14 +26,18 @@ type NewInode struct {
 
 // creation is the outcome of a deferred create. err is set before done is closed.
 type creation struct {
-	done chan struct{}
-	err  error
+	session *session
+	done    chan struct{}
+	err     error
 }
 
-func (n *inode) waitForCreation() error {
+// waitForCreation ignores a failure in an earlier session than s. That create may have committed,
+// and the store now has its final outcome.
+func (s *session) waitForCreation(n *inode) error {
 	if c := n.creation.Load(); c != nil {
-		<-c.done
-		return c.err
+		if <-c.done; c.session.ID >= s.ID {
+			return c.err
+		}
 	}
 	return nil
 }
@@ -77,7 +81,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	if err != nil {
 		return nil, Attributes{}, err
 	}
-	pending := &creation{done: make(chan struct{})}
+	pending := &creation{session: s, done: make(chan struct{})}
 	n.creation.Store(pending)
 	fs.table.setName(n, nameKey{request.Parent, request.Name})
 	handle := s.openNew(n, options)

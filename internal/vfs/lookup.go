@@ -46,7 +46,7 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 	if n := fs.table.acquireByName(key); n != nil {
 		defer fs.table.release(n)
 		// The kernel already has the name of a deferred create, and would drop it if it were absent.
-		_ = n.waitForCreation()
+		_ = s.waitForCreation(n)
 		if isCached, err := s.lockIfCached(ctx, n); err != nil {
 			return Attributes{}, err
 		} else if isCached && key.isNameOf(n.record.Load()) {
@@ -144,7 +144,7 @@ func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inod
 		return nil, nil, err
 	}
 	n := fs.table.acquire(number)
-	if err := n.waitForCreation(); err != nil {
+	if err := s.waitForCreation(n); err != nil {
 		fs.table.release(n)
 		return nil, nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -86,7 +87,8 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 // because the inode's revision admits one at a time.
 func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	hold := s.horizon.Acquire()
-	defer s.horizon.Release(hold)
+	releaseHold := sync.OnceFunc(func() { s.horizon.Release(hold) })
+	defer releaseHold()
 	v, err := s.fs.readView(ctx, n, 0, 0)
 	if err != nil || !v.record.SharedAppend || (v.isGateOpen && len(v.appends) == 0) {
 		return v, err
@@ -102,6 +104,7 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 			return nil, err
 		}
 	}
+	releaseHold() // Nothing more is read, and prepare may wait for freed space.
 	if _, err := b.prepare(ctx, &operation, chunks); err != nil {
 		return nil, err
 	}

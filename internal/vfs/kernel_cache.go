@@ -67,8 +67,6 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		case <-time.After(pageFillDelay):
 		}
 	}
-	hold := s.horizon.Acquire()
-	defer s.horizon.Release(hold)
 	for {
 		if n.open.countWriters() > 0 {
 			if err = s.waitForAppends(ctx, n); err == nil {
@@ -85,6 +83,9 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		}
 		n.mutex.Unlock()
 	}
+	// A hold during the wait would keep the lock's holder from finding space on a full volume.
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
 	n.isMapped = true
 	n.open.markMapped()
 	return s.readCachedAndUnlock(ctx, h, offset, destination)

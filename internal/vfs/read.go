@@ -25,11 +25,14 @@ func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (i
 		hint.Size > uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
 		s.tryLockShared(ctx, n)
 	}
+	isCached, err := s.lockIfCached(ctx, n)
+	if err != nil {
+		return 0, err
+	}
+	// The hold comes after that wait, which can be for a publication that waits for freed space.
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
-	if isCached, err := s.lockIfCached(ctx, n); err != nil {
-		return 0, err
-	} else if isCached {
+	if isCached {
 		return s.readCachedAndUnlock(ctx, h, offset, destination)
 	}
 	return s.readFresh(ctx, n, offset, destination)

@@ -22,6 +22,14 @@ const maxStepCount = 500_000
 // ErrInconclusive means that the search reached maxStepCount before it found a valid order.
 var ErrInconclusive = errors.New("the linearizability check is inconclusive")
 
+type budget struct{ stepCount int }
+
+// spend reports whether the search may continue.
+func (b *budget) spend(stepCount int) bool {
+	b.stepCount += stepCount
+	return b.stepCount <= maxStepCount
+}
+
 func mixHash(hash uint64, values ...uint64) uint64 {
 	for _, value := range values {
 		hash = (bits.RotateLeft64(hash, 23) ^ value) * 0x9e3779b97f4a7c15
@@ -52,18 +60,17 @@ type operation[State any] interface {
 }
 
 // checkLinearizable describes the end of the longest valid order if there is no complete one.
-func checkLinearizable[State state[State], Operation operation[State]](initial State, operations []Operation) error {
+func checkLinearizable[State state[State], Operation operation[State]](initial State, operations []Operation, budget *budget) error {
 	history := make([]porcupine.Operation, len(operations))
 	for index, o := range operations {
 		history[index] = porcupine.Operation{Input: o, Call: o.getInterval().Call, Return: o.getInterval().Return}
 	}
-	stepCount := 0
 	specification := (&porcupine.NondeterministicModel{
 		Init:  func() []any { return []any{initial} },
 		Equal: func(x, y any) bool { return x.(State).isEqual(y.(State)) },
 		Hash:  func(current any) uint64 { return current.(State).computeHash() },
 		Step: func(current, input, _ any) (successors []any) {
-			if stepCount++; stepCount > maxStepCount {
+			if !budget.spend(1) {
 				return nil
 			}
 			for _, next := range input.(Operation).step(current.(State)) {
@@ -71,17 +78,17 @@ func checkLinearizable[State state[State], Operation operation[State]](initial S
 			}
 			// Porcupine compares each pair of possible states.
 			if len(successors) > 1 {
-				stepCount += 50
+				budget.spend(50)
 			}
 			return successors
 		},
 	}).ToModel()
 	if porcupine.CheckOperations(specification, history) {
 		return nil
-	} else if stepCount > maxStepCount {
+	} else if !budget.spend(0) {
 		return ErrInconclusive
 	}
-	stepCount = -maxStepCount
+	budget.stepCount = -maxStepCount
 	_, info := porcupine.CheckOperationsVerbose(specification, history, 0)
 	var longest []int
 	for _, order := range info.PartialLinearizations()[0] {

@@ -42,7 +42,8 @@ type FileOperation struct {
 	Result uint64
 	Data   []byte
 
-	index int
+	index  int
+	budget *budget
 	// localWrites may be in the buffer of the node during this read.
 	localWrites []*FileOperation
 }
@@ -63,15 +64,16 @@ func (o *FileOperation) isBuffered() bool {
 
 // CheckFile returns an error unless operations are a possible history of a new, empty file.
 func CheckFile(operations []*FileOperation) error {
+	shared := &budget{}
 	for index, o := range operations {
-		o.index, o.localWrites = index, nil
+		o.index, o.budget, o.localWrites = index, shared, nil
 		for _, other := range operations {
 			if !o.IsMutation() && other.isBuffered() && other.Process == o.Process && other.Call < o.Return && o.Call < other.Return {
 				o.localWrites = append(o.localWrites, other)
 			}
 		}
 	}
-	return checkLinearizable(file{applied: make([]bool, len(operations))}, operations)
+	return checkLinearizable(file{applied: make([]bool, len(operations))}, operations, shared)
 }
 
 // file is the published content, and which operations have taken effect on it. It is immutable.
@@ -141,7 +143,7 @@ func (o *FileOperation) isExplainedBy(f file) bool {
 		return true
 	}
 	return slices.ContainsFunc(o.localWrites, func(write *FileOperation) bool {
-		return !f.applied[write.index] && write.isReady(f) && o.isExplainedBy(write.apply(f))
+		return !f.applied[write.index] && write.isReady(f) && o.budget.spend(1) && o.isExplainedBy(write.apply(f))
 	})
 }
 

@@ -74,7 +74,7 @@ func (o *NameOperation) IsMutation() bool {
 
 // CheckNamespace returns an error unless operations are a possible history of a new volume.
 func CheckNamespace(operations []*NameOperation) error {
-	return checkLinearizable(namespace{inodes: []inode{{number: RootInode, mode: syscall.S_IFDIR | 0o755}}}, operations)
+	return checkLinearizable(namespace{inodes: []inode{{number: RootInode, mode: syscall.S_IFDIR | 0o755}}}, operations, &budget{})
 }
 
 type inode struct {

@@ -68,10 +68,14 @@ var faults = []fault{
 	{"dropped replies", true, func(n *node, duration time.Duration) { n.repliesDropped.keepActive(duration) }},
 	{"process pause", true, func(n *node, duration time.Duration) { n.paused.keepActive(duration) }},
 	{"hung disk", true, func(n *node, duration time.Duration) { n.diskHung.keepActive(3 * duration) }},
-	{"statement pauses", true, func(n *node, duration time.Duration) { n.pauseStatements(duration) }},
-	{"statement pauses and lease revocation", true, func(n *node, duration time.Duration) {
-		time.AfterFunc(duration/4, n.revokeLease)
-		n.pauseStatements(duration)
+	{"statement pauses", true, func(n *node, duration time.Duration) { n.pauseStatements(duration, false) }},
+	{"brief statement pauses", true, func(n *node, duration time.Duration) { n.pauseStatements(duration/20, false) }},
+	{"statement pauses across a fence", true, func(n *node, duration time.Duration) { n.pauseStatements(duration, true) }},
+	{"statement pauses across a rejoin", true, func(n *node, _ time.Duration) { n.pauseStatements(2*time.Second, true) }},
+	{"store quota", true, func(n *node, duration time.Duration) {
+		n.store.SetFull(true)
+		time.Sleep(duration)
+		n.store.SetFull(false)
 	}},
 	{"hook pauses", true, func(n *node, duration time.Duration) { n.pauses.atHooks.keepActive(duration) }},
 	{"lease revocation", true, func(n *node, _ time.Duration) { n.revokeLease() }},

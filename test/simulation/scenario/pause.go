@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	statementsPerLongPause = 12
+	statementsPerLongPause = 24
 	maxShortPause          = 20 * time.Millisecond
 	// maxShortPauseCount keeps a pause in a loop from acting as a long one.
 	maxShortPauseCount = 24
@@ -20,6 +20,8 @@ type statementState struct {
 	remainingPauseCount int
 	// longPause delays the next goroutine that reaches the statement.
 	longPause time.Duration
+	// revokesLeases ends every incarnation, and so that of the paused goroutine, when the pause begins.
+	revokesLeases bool
 }
 
 // pauseSchedule delays single goroutines between two statements of the file system, also while
@@ -48,7 +50,11 @@ func (s *simulation) enterStatement(index int, location string) {
 		}
 	case state.longPause > 0:
 		duration := state.longPause
-		state.longPause = 0
+		if state.longPause = 0; state.revokesLeases {
+			for _, n := range s.nodes {
+				n.revokeLease()
+			}
+		}
 		s.pauseForLong(location, duration)
 	case state.remainingPauseCount > 0 && s.random.DrawBool(0.4):
 		state.remainingPauseCount--
@@ -72,13 +78,14 @@ func (s *simulation) pauseForLong(location string, duration time.Duration) {
 }
 
 // pauseStatements draws uniformly from the statements seen so far, which favours rare paths.
-func (s *simulation) pauseStatements(duration time.Duration) {
+func (s *simulation) pauseStatements(duration time.Duration, revokesLeases bool) {
 	p := &s.pauses
 	p.mutex.Lock()
 	var indexes []int
 	for range min(statementsPerLongPause, len(p.seenIndexes)) {
 		index := random.Choose(s.random, p.seenIndexes...)
-		indexes, p.statements[index].longPause = append(indexes, index), duration
+		indexes = append(indexes, index)
+		p.statements[index].longPause, p.statements[index].revokesLeases = duration, revokesLeases && s.random.DrawBool(0.3)
 	}
 	p.mutex.Unlock()
 	time.Sleep(duration)

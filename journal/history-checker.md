@@ -60,4 +60,7 @@ stopped node's data. With the fence switched off it finds the four blocks.
 - The first list of errors that a fault may cause had no ESTALE. A fenced node loses its pins, so a
   file that it has open can be reclaimed, and the consistency document allows ESTALE for that. The
   checker now accepts it for removable open files on a faulted node, and nowhere else.
+- The peer proxy first read `/proc/net/tcp` for each connection. With thousands of sockets, on two busy
+  cores and under the race detector, that outlasted the replicas' handshake timeout, and their retries
+  kept the store down. It now asks `sock_diag` for the one socket.
 - Free ports from a shared range collided between clusters. Each cluster now has its own loopback address.

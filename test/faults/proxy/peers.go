@@ -79,21 +79,15 @@ func (n *PeerNetwork) forwardConnection(ctx context.Context, connection net.Conn
 
 // findSource returns the replica that dialed connection, or -1.
 func (n *PeerNetwork) findSource(connection net.Conn) int {
-	proc, err := procfs.NewDefaultFS()
+	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
 	if err != nil {
 		return -1
 	}
-	sockets, _ := proc.NetTCP() //nolint:staticcheck // Its replacement needs a netlink library, and this runs once per connection.
-	for _, socket := range sockets {
-		if int(socket.LocalPort) != connection.RemoteAddr().(*net.TCPAddr).Port || int(socket.RemPort) != connection.LocalAddr().(*net.TCPAddr).Port {
-			continue
-		}
-		for replica := range n.Gates {
-			if process, err := proc.Proc(n.getPID(replica)); err == nil {
-				targets, _ := process.FileDescriptorTargets()
-				if slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
-					return replica
-				}
+	for replica := range n.Gates {
+		if process, err := procfs.NewProc(n.getPID(replica)); err == nil {
+			targets, _ := process.FileDescriptorTargets()
+			if slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
+				return replica
 			}
 		}
 	}

@@ -85,3 +85,15 @@ func TestSlowHeartbeatReplyDoesNotExtendValidity(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberSurvivesAStoreOutage(t *testing.T) {
+	for outage := time.Second; outage < time.Minute; outage += 3 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			member := v.Join(v.NewConfig(nil, nil))
+			v.Store.StartOutage(outage)
+			time.Sleep(outage + 30*time.Second)
+			require.NoError(t, member.WaitUntilValid(t.Context()), "outage of %s", outage)
+		})
+	}
+}

@@ -63,7 +63,7 @@ func (s *Store) List(prefix string) []*mvccpb.KeyValue {
 func (s *Store) StartOutage(duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.outageEnd = time.Now().Add(duration)
+	s.outageEnd = time.Now().Add(max(duration, time.Until(s.outageEnd)))
 	for _, l := range s.leases {
 		l.expiry = s.outageEnd.Add(l.ttl)
 	}

@@ -60,8 +60,8 @@ var faults = []fault{
 	{"failing disk", false, func(n *node, duration time.Duration) { n.diskFailing.keepActive(duration) }},
 	{"wall clock step", false, func(n *node, _ time.Duration) { n.wallClockOffset.Store(int64(time.Hour) * (n.random.Int64N(5) - 2)) }},
 	{"store outage", false, func(n *node, duration time.Duration) {
-		n.store.StartOutage(duration / 2)
-		time.Sleep(duration / 2)
+		n.store.StartOutage(duration)
+		time.Sleep(duration)
 	}},
 	{"frequent message loss", true, func(n *node, duration time.Duration) { n.frequentLoss.keepActive(duration) }},
 	{"dropped requests", true, func(n *node, duration time.Duration) { n.requestsDropped.keepActive(duration) }},

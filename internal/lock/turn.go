@@ -92,11 +92,14 @@ func (t *Turn) waitForBlockers(ctx context.Context) error {
 			return err
 		}
 		if len(waiters) == 0 {
+			if len(isRecalled) == 0 {
+				poller.restart() // Time behind a waiter that has become the holder is not a delayed recall.
+			}
 			if err := t.recall(ctx, holders, isRecalled); err != nil || hook.IsSet(hook.SkipRecallWait) {
 				return err
 			}
 			if poller.stalledFor > recallDeadline {
-				poller.stalledFor = 0
+				poller.restart()
 				if err := t.incarnation.Evict(ctx, holders[0]); err != nil {
 					return err
 				}
@@ -182,6 +185,8 @@ type queuePoller struct {
 	stalledFor  time.Duration
 	nextCheckAt time.Duration
 }
+
+func (p *queuePoller) restart() { *p = queuePoller{incarnation: p.incarnation} }
 
 func (p *queuePoller) sleep(ctx context.Context, position int, blockers []uint64) error {
 	if !slices.Equal(blockers, p.blockers) {

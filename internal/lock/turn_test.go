@@ -50,3 +50,27 @@ func TestHolderThatIgnoresARecallIsFencedBeforeTheTurn(t *testing.T) {
 		require.Equal(t, 1, v.CountKeys(meta.ClassMember))
 	})
 }
+
+func TestWaiterThatBecomesTheHolderGetsTheWholeRecallDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		first, second := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
+		turn, err := lock.WaitForTurn(t.Context(), first, meta.RootInode, false)
+		require.NoError(t, err)
+		outcome := make(chan error)
+		go func() {
+			_, err := lock.WaitForTurn(t.Context(), second, meta.RootInode, true)
+			outcome <- err
+		}()
+		time.Sleep(time.Minute)
+		putSharedLock(t, first)
+		turn.Release()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, first.WaitUntilValid(t.Context()))
+
+		// The evicted holder records its own departure, which the waiter learns only by asking.
+		<-first.Lifetime.Done()
+		require.NoError(t, first.Close(t.Context()))
+		require.NoError(t, <-outcome)
+	})
+}

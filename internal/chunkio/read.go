@@ -1,8 +1,10 @@
 package chunkio
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,8 +39,9 @@ func (c Contents) Release() { PutBuffer(c.buffer) }
 func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	var requests []meta.Run
 	var blockCount uint64
-	for _, chunk := range chunks {
-		for _, run := range chunk.Runs {
+	order := sortByBlock(chunks)
+	for _, index := range order {
+		for _, run := range chunks[index].Runs {
 			blockCount += run.Count
 			if last := len(requests) - 1; last >= 0 && requests[last].GetEnd() == run.Block {
 				requests[last].Count += run.Count
@@ -51,7 +54,8 @@ func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	hook.Pause(hook.BeforeDiskRead)
 	err := readRuns(device, requests, contents.buffer)
 	remaining := contents.buffer
-	for index := 0; index < len(chunks) && err == nil; index++ {
+	for position := 0; position < len(order) && err == nil; position++ {
+		index := order[position]
 		chunk := chunks[index]
 		if disk.Checksum(remaining[:chunk.Length]) != chunk.Checksum {
 			metrics.ChecksumErrors.Inc()
@@ -65,6 +69,19 @@ func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 		return Contents{}, err
 	}
 	return contents, nil
+}
+
+// sortByBlock returns the indexes of chunks in disk order. The appends of many nodes alternate in a
+// file, but those of each node are adjacent on the disk.
+func sortByBlock(chunks []meta.Chunk) []int {
+	order := make([]int, len(chunks))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(x, y int) int {
+		return slices.CompareFunc(chunks[x].Runs, chunks[y].Runs, func(x, y meta.Run) int { return cmp.Compare(x.Block, y.Block) })
+	})
+	return order
 }
 
 func readRuns(device Disk, runs []meta.Run, buffer []byte) error {

@@ -185,27 +185,31 @@ func (a Advisory) grant(state advisoryState, request meta.AdvisoryLock, operatio
 	return a.storeOwnLocks(state, locks, operation)
 }
 
-// Unlock removes the request's range from the locks of its owner.
-func (a Advisory) Unlock(ctx context.Context, request meta.AdvisoryLock) error {
-	return a.removeOwnLocks(ctx, func(own meta.AdvisoryLocks) meta.AdvisoryLocks { return removeRange(own, request) })
+// Unlock removes the request's range from the locks of its owner. It first calls prepare, at least
+// once, with whether another incarnation is waiting for a lock on the inode.
+func (a Advisory) Unlock(ctx context.Context, request meta.AdvisoryLock, prepare func(hasRemoteWaiter bool)) error {
+	return a.removeOwnLocks(ctx, func(state advisoryState) meta.AdvisoryLocks {
+		prepare(slices.ContainsFunc(state.queue, func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != a.Incarnation.ID }))
+		return removeRange(state.own, request)
+	})
 }
 
 // UnlockOtherType removes the locks of the request's owner that differ from it in type.
 func (a Advisory) UnlockOtherType(ctx context.Context, request meta.AdvisoryLock) error {
-	return a.removeOwnLocks(ctx, func(own meta.AdvisoryLocks) meta.AdvisoryLocks {
-		return slices.DeleteFunc(slices.Clone(own), func(lock meta.AdvisoryLock) bool {
+	return a.removeOwnLocks(ctx, func(state advisoryState) meta.AdvisoryLocks {
+		return slices.DeleteFunc(slices.Clone(state.own), func(lock meta.AdvisoryLock) bool {
 			return haveSameOwner(lock, request) && lock.IsExclusive != request.IsExclusive
 		})
 	})
 }
 
-func (a Advisory) removeOwnLocks(ctx context.Context, remove func(meta.AdvisoryLocks) meta.AdvisoryLocks) error {
+func (a Advisory) removeOwnLocks(ctx context.Context, remove func(advisoryState) meta.AdvisoryLocks) error {
 	for {
 		state, err := a.readState(ctx)
 		if err != nil {
 			return err
 		}
-		locks := remove(state.own)
+		locks := remove(state)
 		if slices.Equal(locks, state.own) {
 			return nil
 		}

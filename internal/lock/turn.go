@@ -18,6 +18,8 @@ import (
 const (
 	minPoll = 300 * time.Microsecond
 	maxPoll = 50 * time.Millisecond
+	// pollPerPosition is below the time of a hand-over, which takes at least two commits.
+	pollPerPosition = 1500 * time.Microsecond
 	// livenessCheckDelay is how long a queue may stand still before its head is checked for a fence.
 	livenessCheckDelay = 20 * time.Millisecond
 	// recallDeadline is how long a live member may ignore a recall. Only the time slept between
@@ -198,7 +200,7 @@ func (p *queuePoller) sleep(ctx context.Context, position int, blockers []uint64
 			return err
 		}
 	}
-	delay := min(minPoll*time.Duration(1+2*position)+p.stalledFor/8, maxPoll)
+	delay := min(minPoll+pollPerPosition*time.Duration(position)+p.stalledFor/8, maxPoll)
 	p.stalledFor += delay
 	if err := wait.Sleep(ctx, delay); err != nil {
 		return err

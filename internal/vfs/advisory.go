@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -82,8 +83,12 @@ func (h *Handle) Unlock(request meta.AdvisoryLock) error {
 		return h.getFailure()
 	}
 	s := h.fs.session.Load()
-	syncErr := h.Sync(s.Lifetime)
-	if err := s.getAdvisory(h.inode).Unlock(s.Lifetime, request); err != nil {
+	var syncErr error
+	// The next holder is likely to write, and then needs no recall.
+	publish := func(hasRemoteWaiter bool) {
+		syncErr = cmp.Or(syncErr, h.syncInterruptibly(s.Lifetime, h.inode.dropLockIf(hasRemoteWaiter)))
+	}
+	if err := s.getAdvisory(h.inode).Unlock(s.Lifetime, request, publish); err != nil {
 		return err
 	}
 	if request.Start == 0 && request.End == math.MaxInt64 {

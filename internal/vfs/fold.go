@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +19,8 @@ const (
 	maxFoldedChunks     = 768
 	// maxFoldedNodes bounds the spans that one fold deletes.
 	maxFoldedNodes = 96
-	foldReadChunks = 128
+	// foldReadBlocks bounds the memory of one disk read.
+	foldReadBlocks = 2048
 )
 
 // startFolding folds a file's appends in the background, and ends shared append mode once they stop.
@@ -99,10 +99,12 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	defer b.close()
 	var operation kv.Operation
 	folded, chunks := planAppendRemoval(&operation, v.appends)
-	for group := range slices.Chunk(chunks, foldReadChunks) {
-		if err := s.copyToEnd(ctx, b, group); err != nil {
+	for remaining := chunks; len(remaining) > 0; {
+		count := countChunksWithin(remaining, foldReadBlocks)
+		if err := s.copyToEnd(ctx, b, remaining[:count]); err != nil {
 			return nil, err
 		}
+		remaining = remaining[count:]
 	}
 	releaseHold() // Nothing more is read, and prepare may wait for freed space.
 	if _, err := b.prepare(ctx, &operation, chunks); err != nil {
@@ -134,6 +136,17 @@ func planAppendRemoval(operation *kv.Operation, appends []meta.Append) (removed 
 		operation.DeleteSpan(span)
 	}
 	return removed, chunks
+}
+
+// countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.
+func countChunksWithin(chunks []meta.Chunk, blockLimit uint64) int {
+	var blockCount uint64
+	for index, chunk := range chunks {
+		if blockCount += chunk.CountBlocks(); blockCount > blockLimit {
+			return index
+		}
+	}
+	return len(chunks)
 }
 
 func (s *session) copyToEnd(ctx context.Context, b *writeBuffer, chunks []meta.Chunk) error {

@@ -91,20 +91,16 @@ func (h *Handle) getSession(ctx context.Context) (*session, error) {
 	return s, h.getFailure()
 }
 
-// Sync publishes the file's buffered writes.
+// Sync publishes the file's buffered writes. A lock that nodes queue for ends in the same commit.
 func (h *Handle) Sync(ctx context.Context) error {
-	return h.syncInterruptibly(ctx, keepLock)
+	return h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
 }
 
 // Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
 // handle is writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
-		release := keepLock
-		if h.inode.open.countWriters() == 1 && !h.inode.open.hasMapping() {
-			release = dropLock
-		}
-		err = h.syncInterruptibly(ctx, release)
+		err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1))
 	}
 	return errors.Join(err, h.unlockAll(lockOwner{id: owner}))
 }

@@ -39,6 +39,9 @@ type inode struct {
 	freshReadCount atomic.Int32
 	lockRetryAt    atomic.Int64
 
+	// isContested means that the latest exclusive lock was taken after a wait for another node.
+	isContested atomic.Bool
+
 	mutex wait.Mutex
 	// These four are written under mutex.
 	mode           atomic.Uint32

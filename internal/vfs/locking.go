@@ -191,6 +191,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if n.getMode() == shared {
 			t.Delete(lock.GetSharedKey(n.number, s.ID))
 		}
+		n.isContested.Store(t.wasContested())
 		record.Writer, t.keepsMutex = s.ID, true
 		return nil
 	})

@@ -21,6 +21,11 @@ const (
 	dropLock lockRelease = true
 )
 
+// dropLockIf never drops the lock of a mapped file, whose pages can be dirtied at any time.
+func (n *inode) dropLockIf(isPreferred bool) lockRelease {
+	return lockRelease(isPreferred && !n.open.hasMapping())
+}
+
 // WriteOptions modify a Write.
 type WriteOptions struct {
 	// IsAppend writes at the end of the file, whatever the offset.

@@ -79,7 +79,7 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 	n := s.fs.table.acquire(entry.Number)
 	defer s.fs.table.release(n)
 	s.fs.table.setName(n, key)
-	s.lockAheadOfScan(key)
+	s.lockAheadOfScan(key, entry.Type)
 	raiseTo(&n.linkedRevision, snapshot.Revision)
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -11,6 +12,7 @@ import (
 
 const (
 	lookupsBeforeLockAhead = 8
+	minLockAheadEntries    = 32
 	maxLockAheadEntries    = 512
 )
 
@@ -19,6 +21,8 @@ const (
 // the program are locked in batches. It only decides when to take locks, so a wrong guess costs time.
 type directoryScan struct {
 	isLocking atomic.Bool
+	// nodeRunLength is FileSystem.scanRunLength, which lets a walk of small directories qualify.
+	nodeRunLength *atomic.Int64
 
 	mutex sync.Mutex
 	// lastName is the latest name that was looked up without a lock.
@@ -31,6 +35,11 @@ type directoryScan struct {
 	lastTouch int64
 }
 
+// startScan is called when a directory is listed from its start.
+func (fs *FileSystem) startScan(directory *inode) {
+	directory.scan.Store(&directoryScan{nodeRunLength: &fs.scanRunLength, lastTouch: directory.lastTouch.Load()})
+}
+
 // advance returns how many entries after name to lock.
 func (d *directoryScan) advance(name string, lastTouch int64) int {
 	d.mutex.Lock()
@@ -39,14 +48,16 @@ func (d *directoryScan) advance(name string, lastTouch int64) int {
 	d.lastName = name
 	if name < previous || lastTouch != d.lastTouch {
 		d.runLength, d.lockedUntil, d.lastTouch = 0, "", lastTouch
+		d.nodeRunLength.Store(0)
 	}
 	if name == previous || name <= d.lockedUntil {
 		return 0
 	}
-	if d.runLength++; d.runLength < lookupsBeforeLockAhead {
+	// One lookup shows no order, and does not tell a program that removes names from one that reads.
+	if d.runLength++; d.runLength == 1 || d.nodeRunLength.Add(1) < lookupsBeforeLockAhead {
 		return 0
 	}
-	return min(4*d.runLength, maxLockAheadEntries)
+	return min(max(4*d.runLength, minLockAheadEntries), maxLockAheadEntries)
 }
 
 func (d *directoryScan) addBatch(lastName string, entryCount int) {
@@ -55,10 +66,11 @@ func (d *directoryScan) addBatch(lastName string, entryCount int) {
 	d.lockedUntil, d.runLength = lastName, d.runLength+entryCount
 }
 
-// lockAheadOfScan is called for each name that a lookup has found in the store.
-func (s *session) lockAheadOfScan(key nameKey) {
+// lockAheadOfScan is called for each name that a lookup has found in the store. Directories do not
+// count, because find looks up only them.
+func (s *session) lockAheadOfScan(key nameKey, fileType uint32) {
 	directory := s.fs.table.find(key.parent)
-	if directory == nil || directory.scan.Load() == nil {
+	if fileType == syscall.S_IFDIR || directory == nil || directory.scan.Load() == nil {
 		return
 	}
 	scan := directory.scan.Load()

@@ -42,7 +42,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 		})
 	}
 	if err == nil {
-		out.OpenOut = o.registerFile(handle)
+		out.OpenOut = o.registerFile(handle, in.Flags)
 	}
 	return o.fillEntry(&in.InHeader, name, attributes, err, &out.EntryOut)
 }

@@ -17,8 +17,13 @@ func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOpti
 	}
 }
 
-func (o *operations) registerFile(handle *vfs.Handle) fuse.OpenOut {
-	return fuse.OpenOut{Fh: o.files.add(handle), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
+func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut {
+	out := fuse.OpenOut{Fh: o.files.add(handle), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
+	if flags&syscall.O_DIRECT != 0 {
+		// As on ext4 and XFS, O_DIRECT overwrites of one file run concurrently, and so can share a commit.
+		out.OpenFlags |= fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	}
+	return out
 }
 
 func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -28,7 +33,7 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	}
 	handle, err := o.fs.Open(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
 	if err == nil {
-		*out = o.registerFile(handle)
+		*out = o.registerFile(handle, in.Flags)
 	}
 	return toStatus(err)
 }

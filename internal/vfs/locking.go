@@ -36,7 +36,8 @@ func (s *session) setMode(n *inode, mode lockMode) {
 	case previous != unlocked && mode == unlocked:
 		s.lockCount.Add(-1)
 		n.lockGeneration.Add(1)
-		n.pages, n.directoryTime.expiresAt = nil, 0
+		s.dropPages(n)
+		n.directoryTime.expiresAt = 0
 		n.freshReadCount.Store(0)
 		s.fs.cache.dropInode(n)
 	}

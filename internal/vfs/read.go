@@ -25,6 +25,9 @@ func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (i
 		hint.Size > uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
 		s.tryLockShared(ctx, n)
 	}
+	if s.tryReadFolded(ctx, n, offset, destination) {
+		return len(destination), nil
+	}
 	isCached, err := s.lockIfCached(ctx, n)
 	if err != nil {
 		return 0, err
@@ -35,7 +38,30 @@ func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (i
 	if isCached {
 		return s.readCachedAndUnlock(ctx, h, offset, destination)
 	}
-	return s.readFresh(ctx, n, offset, destination)
+	v, err := h.fs.readView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
+	if err != nil {
+		return 0, err
+	}
+	s.countFreshRead(n, v.record)
+	return s.readFromView(ctx, v, offset, destination)
+}
+
+// tryReadFolded reports whether it filled destination from the folded part of a file in shared append
+// mode. No append changes that part, so it neither publishes nor lists any.
+func (s *session) tryReadFolded(ctx context.Context, n *inode, offset uint64, destination []byte) bool {
+	end := offset + uint64(len(destination))
+	isFolded := func(record *meta.Inode) bool { return record != nil && record.SharedAppend && end <= record.Size }
+	if !isFolded(n.record.Load()) {
+		return false
+	}
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	v, err := s.fs.readPartialView(ctx, n, offset/meta.PageSize, meta.CountPages(end), false)
+	if err != nil || !isFolded(v.record) {
+		return false
+	}
+	_, err = s.readFromView(ctx, v, offset, destination)
+	return err == nil
 }
 
 func clampToSize(destination []byte, offset, size uint64) []byte {
@@ -79,13 +105,9 @@ func (s *session) readChunks(ctx context.Context, chunks []meta.Chunk) (chunkio.
 	return contents, readErr
 }
 
-// readFresh reads the published version of a file without a lock, and caches nothing.
-func (s *session) readFresh(ctx context.Context, n *inode, offset uint64, destination []byte) (int, error) {
-	v, err := s.fs.readView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
-	if err != nil {
-		return 0, err
-	}
-	s.countFreshRead(n, v.record)
+// readFromView reads the published version of a file without a lock, and caches nothing. The caller
+// holds the horizon from before it read v.
+func (s *session) readFromView(ctx context.Context, v *view, offset uint64, destination []byte) (int, error) {
 	var chunks []meta.Chunk
 	var chunkOffsets []uint64
 	folded := clampToSize(destination, offset, v.record.Size)
@@ -141,9 +163,6 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 	err := r.planRange(ctx, offset, destination)
 	if err == nil {
 		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination)))
-	}
-	for _, load := range r.loads {
-		s.fs.cache.insert(load)
 	}
 	r.startLoads()
 	if err != nil {
@@ -232,6 +251,7 @@ func (r *cachedRead) addToLoad(index uint64, chunk meta.Chunk) cachedChunk {
 func (r *cachedRead) startLoads() {
 	s := r.session
 	for _, load := range r.loads {
+		s.fs.cache.insert(load)
 		hold := s.horizon.Acquire()
 		go func() {
 			defer s.horizon.Release(hold)

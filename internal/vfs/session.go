@@ -37,9 +37,10 @@ type session struct {
 	writer    *chunkio.Writer
 	orphans   orphanQueue
 
-	inodeSequence  atomic.Uint64
-	appendSequence atomic.Uint64
-	lockCount      atomic.Int64
+	inodeSequence   atomic.Uint64
+	appendSequence  atomic.Uint64
+	lockCount       atomic.Int64
+	cachedPageCount atomic.Int64
 
 	dropOnce         sync.Once
 	isAwaitingRejoin atomic.Bool

@@ -83,7 +83,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 // wrote has another node finish the work after a crash.
 func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 	for n.record.Load().HasExcessPages() {
-		n.pages = nil
+		s.dropPages(n)
 		s.fs.cache.dropInode(n)
 		record := n.record.Load().Clone()
 		var operation kv.Operation

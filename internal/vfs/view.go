@@ -12,12 +12,8 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-const (
-	// directoryTimeLifetime is how long a locked directory's mtime may lag in this node's memory.
-	directoryTimeLifetime = 250 * time.Millisecond
-	pagesPerRead          = 16
-	maxCachedPages        = 8192
-)
+// directoryTimeLifetime is how long a locked directory's mtime may lag in this node's memory.
+const directoryTimeLifetime = 250 * time.Millisecond
 
 // errGone reports that an inode no longer exists.
 const errGone = syscall.ESTALE
@@ -45,8 +41,13 @@ func (v *view) getPage(index uint64) meta.Page {
 // readView reads an inode and its pages from firstPage up to endPage, in one snapshot that begins
 // after the call.
 func (fs *FileSystem) readView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
+	return fs.readPartialView(ctx, n, firstPage, endPage, true)
+}
+
+// readPartialView is readView, without the appends and their gate unless includesAppends.
+func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstPage, endPage uint64, includesAppends bool) (*view, error) {
 	for hint := n.record.Load(); ; {
-		readsTime, readsAppends := hint == nil || hint.IsDirectory(), hint != nil && hint.SharedAppend
+		readsTime, readsAppends := hint == nil || hint.IsDirectory(), includesAppends && hint != nil && hint.SharedAppend
 		queries := []kv.Query{kv.Get(meta.ClassInode.Key(n.number))}
 		if readsTime {
 			queries = append(queries, kv.Get(meta.ClassDirectoryTime.Key(n.number)))
@@ -66,7 +67,7 @@ func (fs *FileSystem) readView(ctx context.Context, n *inode, firstPage, endPage
 			return nil, err
 		}
 		fs.observe(n, v.record, snapshot.Revision)
-		if hint = v.record; readsAppends || !v.record.SharedAppend {
+		if hint = v.record; readsAppends || !includesAppends || !v.record.SharedAppend {
 			return v, v.decodeRelatedKeys(snapshot.Results[1:])
 		}
 	}
@@ -148,31 +149,6 @@ func (s *session) getRecord(ctx context.Context, n *inode) (*meta.Inode, error) 
 	}
 	s.countFreshRead(n, v.record)
 	return v.record, nil
-}
-
-// getCachedPage returns a published page. It requires the inode's mutex and a lock.
-func (s *session) getCachedPage(ctx context.Context, n *inode, index uint64) (meta.Page, error) {
-	record := n.record.Load()
-	if index == 0 {
-		return record.FirstPage, nil
-	}
-	if page, isCached := n.pages[index]; isCached || index >= record.PageLimit {
-		return page, nil
-	}
-	firstPage := index - index%pagesPerRead
-	v, err := s.fs.readView(ctx, n, firstPage, firstPage+pagesPerRead)
-	if err != nil {
-		return nil, err
-	} else if v.record.Revision != record.Revision {
-		return nil, kv.ErrFenced // Only a fence lets a locked inode change.
-	}
-	if n.pages == nil || len(n.pages) > maxCachedPages {
-		n.pages = map[uint64]meta.Page{}
-	}
-	for pageIndex := firstPage; pageIndex < firstPage+pagesPerRead; pageIndex++ {
-		n.pages[pageIndex] = v.pages[pageIndex]
-	}
-	return n.pages[index], nil
 }
 
 type cachedDirectoryTime struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -43,6 +42,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	}
 	n := h.inode
 	if !options.IsAppend {
+		s.loadOverwrittenChunk(ctx, n, offset, len(data))
 		err = s.waitForAppends(ctx, n)
 	} else if n.prefersSharedAppend() {
 		err = errSharedAppend
@@ -79,6 +79,7 @@ func (s *session) getBuffer(n *inode) *writeBuffer {
 		n.buffer = s.newWriteBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.Page, error) {
 			return s.getCachedPage(ctx, n, index)
 		})
+		n.buffer.lockedInode = n
 		n.bufferedSince.Store(int64(max(s.Now(), 1)))
 	}
 	return n.buffer
@@ -163,7 +164,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		s.discardBuffer(n, err)
 	} else if b != nil {
 		if n.pages != nil {
-			maps.Copy(n.pages, pages)
+			s.cachePages(n, pages)
 		}
 		for index := range b.chunks {
 			s.fs.cache.dropChunk(n, index)

@@ -44,6 +44,8 @@ type writeBuffer struct {
 	record  *meta.Inode
 	// getPage returns a page of the published version.
 	getPage func(ctx context.Context, index uint64) (meta.Page, error)
+	// lockedInode is set if the data cache holds chunks of the published version.
+	lockedInode *inode
 
 	chunks     map[uint64]*dirtyChunk
 	dirtyPages map[uint64]struct{}
@@ -100,6 +102,10 @@ func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data
 	chunk := b.chunks[index]
 	if chunk.data != nil || chunk.stored.IsHole() {
 		use(chunk.data)
+		return nil
+	}
+	useValid := func(data []byte) { use(data[:chunk.stored.ValidLength]) }
+	if !chunk.isStaged && b.lockedInode != nil && b.session.fs.cache.useCachedChunk(b.lockedInode, index, useValid) {
 		return nil
 	}
 	contents, err := b.session.readChunks(ctx, []meta.Chunk{chunk.stored})

@@ -60,9 +60,7 @@ type FileSystem struct {
 	clock  hybridClock
 	// dirtyBytes is the memory in all write buffers.
 	dirtyBytes atomic.Int64
-	// scanRunLength counts lookups in name order after listings, across directories.
-	scanRunLength atomic.Int64
-	session       atomic.Pointer[session]
+	session    atomic.Pointer[session]
 
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -60,7 +60,7 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	defer l.mutex.Unlock()
 	if offset == 0 || l.previousNames == nil {
 		l.previousNames = map[uint64]string{}
-		l.fs.startScan(l.directory)
+		l.directory.scan.Store(new(directoryScan))
 		if err := l.readPage(ctx, dotEntryCount); err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 
 const (
 	lookupsBeforeLockAhead = 8
-	minLockAheadEntries    = 32
 	maxLockAheadEntries    = 512
 )
 
@@ -21,8 +20,6 @@ const (
 // the program are locked in batches. It only decides when to take locks, so a wrong guess costs time.
 type directoryScan struct {
 	isLocking atomic.Bool
-	// nodeRunLength is FileSystem.scanRunLength, which lets a walk of small directories qualify.
-	nodeRunLength *atomic.Int64
 
 	mutex sync.Mutex
 	// lastName is the latest name that was looked up without a lock.
@@ -35,11 +32,6 @@ type directoryScan struct {
 	lastTouch int64
 }
 
-// startScan is called when a directory is listed from its start.
-func (fs *FileSystem) startScan(directory *inode) {
-	directory.scan.Store(&directoryScan{nodeRunLength: &fs.scanRunLength, lastTouch: directory.lastTouch.Load()})
-}
-
 // advance returns how many entries after name to lock.
 func (d *directoryScan) advance(name string, lastTouch int64) int {
 	d.mutex.Lock()
@@ -48,16 +40,14 @@ func (d *directoryScan) advance(name string, lastTouch int64) int {
 	d.lastName = name
 	if name < previous || lastTouch != d.lastTouch {
 		d.runLength, d.lockedUntil, d.lastTouch = 0, "", lastTouch
-		d.nodeRunLength.Store(0)
 	}
 	if name == previous || name <= d.lockedUntil {
 		return 0
 	}
-	// One lookup shows no order, and does not tell a program that removes names from one that reads.
-	if d.runLength++; d.runLength == 1 || d.nodeRunLength.Add(1) < lookupsBeforeLockAhead {
+	if d.runLength++; d.runLength < lookupsBeforeLockAhead {
 		return 0
 	}
-	return min(max(4*d.runLength, minLockAheadEntries), maxLockAheadEntries)
+	return min(4*d.runLength, maxLockAheadEntries)
 }
 
 func (d *directoryScan) addBatch(lastName string, entryCount int) {

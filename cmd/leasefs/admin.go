@@ -76,10 +76,13 @@ func (p *phaseProgress) add(phase string, count int) {
 	defer p.mutex.Unlock()
 	if phase != p.phase {
 		p.finish()
+		unit := progressbar.OptionShowIts()
+		if phase == fsck.DataPhase {
+			unit = progressbar.OptionShowBytes(true)
+		}
 		p.phase, p.bar = phase, progressbar.NewOptions64(-1,
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-			progressbar.OptionSetDescription(phase), progressbar.OptionShowBytes(phase == fsck.DataPhase),
-			progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionShowTotalBytes(false),
+			progressbar.OptionSetDescription(phase), unit, progressbar.OptionShowCount(), progressbar.OptionShowTotalBytes(false),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
 	}
 	_ = p.bar.Add(count) // A progress bar that cannot be drawn must not fail the command.

@@ -273,6 +273,8 @@ func TestSampleVolume(t *testing.T) {
 	runWithSample("pending work is counted", testPendingWork)
 	runWithSample("leftovers of departed members are no violation", testLeftovers)
 	runWithSample("damaged data", testDamagedData)
+	runWithSample("blocks reused during a scrub", testReuseDuringScrub)
+	runWithSample("damage in a file that keeps changing", testDamageInChangingFile)
 	runWithSample("extent outside the volume", testExtentOutsideVolume)
 	runWithSample("repair keeps a corrupt record", testQuarantine)
 	runWithSample("repair needs exclusive access", testRepairIsOffline)
@@ -328,6 +330,37 @@ func testDamagedData(t *testing.T, v *volume) {
 	require.ElementsMatch(t, []string{"/linked,/outer/second-name", "/sparse", "/appended"}, slices.Collect(maps.Keys(messages)))
 	require.Contains(t, messages["/sparse"], "at offset 4325376")
 	require.Equal(t, scrubbed.Violations, repairVolume(t, v).Violations)
+}
+
+// interceptedDisk calls beforeRead before each read of one block.
+type interceptedDisk struct {
+	*disk.Device
+	block      uint64
+	beforeRead func()
+}
+
+func (d interceptedDisk) ReadAt(buffer []byte, offset int64) error {
+	if offset == int64(d.block)*disk.BlockSize {
+		d.beforeRead()
+	}
+	return d.Device.ReadAt(buffer, offset)
+}
+
+// scrubWithEdits damages /small, and edits its inode between the scan and each read of its data.
+func scrubWithEdits(t *testing.T, v *volume, edit func(*meta.Inode)) []fsck.Violation {
+	block := v.GetInode("/small").FirstPage[0].Runs[0].Block
+	v.OverwriteDisk(int64(block)*disk.BlockSize, garbage)
+	report, err := fsck.Scrub(t.Context(), v.Client, interceptedDisk{v.Device, block, func() { v.EditInode("/small", edit) }}, fsck.ScrubOptions{})
+	require.NoError(t, err)
+	return report.Violations
+}
+
+func testReuseDuringScrub(t *testing.T, v *volume) {
+	require.Empty(t, scrubWithEdits(t, v, func(inode *meta.Inode) { inode.FirstPage = nil }))
+}
+
+func testDamageInChangingFile(t *testing.T, v *volume) {
+	require.True(t, hasViolation(scrubWithEdits(t, v, func(inode *meta.Inode) { inode.ChangeTime++ }), fsck.KindDamagedData, "/small"))
 }
 
 func testExtentOutsideVolume(t *testing.T, v *volume) {

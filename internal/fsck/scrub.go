@@ -22,6 +22,9 @@ const (
 
 	scrubConcurrency = 32
 	chunksPerRead    = 16
+
+	maxVerifyAttempts  = 8
+	sightingsForDamage = 5
 )
 
 // ScrubOptions modify Scrub.
@@ -78,10 +81,11 @@ func verifyData(ctx context.Context, client *kv.Client, device chunkio.Disk, fin
 	return s.verifiedBytes.Load(), nil
 }
 
-// verifyPair reports damage only if the pair is unchanged after the read, because its blocks may
-// otherwise have been reused.
+// verifyPair reports damage if the pair is unchanged after the read, because its blocks may otherwise
+// have been reused. For a pair that keeps changing, it takes the same damage in several versions.
 func (s *scrubber) verifyPair(ctx context.Context, pair kv.Pair) error {
-	for pair.Exists() {
+	sightingCounts := map[string]int{}
+	for attempt := 0; attempt < maxVerifyAttempts && pair.Exists(); attempt++ {
 		chunks, err := records.DecodeChunks(pair)
 		if err != nil {
 			s.findings.addForKey(KindCorruptRecord, pair.Key, err.Error())
@@ -92,9 +96,9 @@ func (s *scrubber) verifyPair(ctx context.Context, pair kv.Pair) error {
 			return err
 		}
 		current, err := s.client.ReadKey(ctx, pair.Key)
-		if err != nil {
+		if sightingCounts[damage]++; err != nil {
 			return err
-		} else if current.ModRevision == pair.ModRevision {
+		} else if current.ModRevision == pair.ModRevision || sightingCounts[damage] == sightingsForDamage {
 			s.findings.addForKey(KindDamagedData, pair.Key, damage)
 			return nil
 		}

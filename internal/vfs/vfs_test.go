@@ -1,0 +1,185 @@
+package vfs_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+	"github.com/leasefs/leasefs/test/simulation/model"
+)
+
+var writable = vfs.OpenOptions{IsWritable: true}
+
+// cachelessKernel is a kernel that caches nothing.
+type cachelessKernel struct{}
+
+func (cachelessKernel) InvalidateDirectory(uint64) {}
+func (cachelessKernel) InvalidatePages(uint64)     {}
+
+func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
+	fs, err := vfs.Start(t.Context(), vfs.Config{
+		Membership: v.NewConfig(planDelivery, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, fs.Close(context.Background())) })
+	return fs
+}
+
+func describeFile(name string) vfs.NewInode {
+	return vfs.NewInode{Parent: meta.RootInode, Name: name, Mode: syscall.S_IFREG | 0o644}
+}
+
+func createFile(t *testing.T, fs *vfs.FileSystem, name string) (*vfs.Handle, uint64) {
+	handle, attributes, err := fs.Create(t.Context(), describeFile(name), writable)
+	require.NoError(t, err)
+	return handle, attributes.Inode
+}
+
+func revokeAllLeases(t *testing.T, v *memvolume.Volume) {
+	members, err := membership.ListMembers(t.Context(), v.Client)
+	require.NoError(t, err)
+	for _, member := range members {
+		v.Store.RevokeLease(member.Lease)
+	}
+}
+
+func TestChangesThatWouldWriteAKeyTwiceFailWithAnErrno(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, ctx := startNode(t, memvolume.Format(t, 4), nil), t.Context()
+		_, file := createFile(t, fs, "file")
+		_, err := fs.Link(ctx, file, meta.RootInode, "file")
+		require.Equal(t, syscall.EEXIST, err)
+
+		parent, err := fs.Make(ctx, vfs.NewInode{Parent: meta.RootInode, Name: "parent", Mode: syscall.S_IFDIR})
+		require.NoError(t, err)
+		_, err = fs.Make(ctx, vfs.NewInode{Parent: parent.Inode, Name: "child", Mode: syscall.S_IFDIR})
+		require.NoError(t, err)
+		require.Equal(t, syscall.ENOTEMPTY, fs.Rename(ctx, parent.Inode, "child", meta.RootInode, "parent", vfs.RenameReplace))
+	})
+}
+
+func TestDeferredCreateWithALostOutcomeIsUsableAfterTheRejoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		var dropsReplies atomic.Bool
+		fs := startNode(t, v, func() memstore.Delivery {
+			return memstore.Delivery{RequestDelay: time.Millisecond, DropsReply: dropsReplies.Load()}
+		})
+		createFile(t, fs, "first") // The node now remembers the root, so the next create needs no read.
+		dropsReplies.Store(true)
+		_, attributes, err := fs.StartCreate(t.Context(), describeFile("second"), writable, func() {})
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+		// The rejection of the retry leaves the outcome of the first attempt unknown.
+		v.Store.SetFull(true)
+		dropsReplies.Store(false)
+		_, err = fs.GetAttributes(t.Context(), attributes.Inode)
+		require.ErrorIs(t, err, kv.ErrFenced)
+		v.Store.SetFull(false)
+		time.Sleep(10 * time.Second)
+		_, err = fs.GetAttributes(t.Context(), attributes.Inode)
+		require.NoError(t, err)
+	})
+}
+
+func TestFenceFailsOnlyTheHandlesThatLostWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		fs := startNode(t, v, nil)
+		saved, _ := createFile(t, fs, "saved")
+		unsaved, _ := createFile(t, fs, "unsaved")
+		require.NoError(t, saved.Write(ctx, 0, []byte("a"), vfs.WriteOptions{IsSynchronous: true}))
+		require.NoError(t, unsaved.Write(ctx, 0, []byte("a"), vfs.WriteOptions{}))
+		revokeAllLeases(t, v)
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, unsaved.Sync(ctx), kv.ErrFenced)
+		require.ErrorIs(t, unsaved.Write(ctx, 1, []byte("b"), vfs.WriteOptions{}), kv.ErrFenced)
+		require.NoError(t, saved.Write(ctx, 1, []byte("b"), vfs.WriteOptions{IsSynchronous: true}))
+	})
+}
+
+// The simulation's files have few pages. This one needs several publications and trim steps.
+func TestFileWithManyPagesIsPublishedTruncatedAndFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount, keptPageCount, length = 700, 3, 100
+		v, ctx := memvolume.Format(t, 256), t.Context()
+		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
+		output, inode := createFile(t, writer, "sparse")
+		for index := range uint64(pageCount) {
+			require.NoError(t, output.Write(ctx, (index+1)*meta.PageSize-length/2, model.GetData(index, length), vfs.WriteOptions{}))
+		}
+		require.NoError(t, output.Sync(ctx))
+		input, err := reader.Open(ctx, inode, vfs.OpenOptions{})
+		require.NoError(t, err)
+		requireDataInPages := func(dataPageCount uint64) {
+			for index := range uint64(pageCount) {
+				expected, actual := make([]byte, length), make([]byte, length)
+				if index < dataPageCount {
+					expected = model.GetData(index, length)
+				}
+				byteCount, err := input.Read(ctx, (index+1)*meta.PageSize-length/2, actual)
+				require.NoError(t, err)
+				require.Equal(t, expected, actual[:byteCount], "page %d", index)
+			}
+		}
+		requireDataInPages(pageCount)
+		for _, size := range []uint64{keptPageCount*meta.PageSize + length, 2 * pageCount * meta.PageSize} {
+			_, err := reader.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &size})
+			require.NoError(t, err)
+		}
+		requireDataInPages(keptPageCount)
+		time.Sleep(10 * time.Second)
+		usage, err := writer.GetUsage(ctx)
+		require.NoError(t, err)
+		require.Equal(t, keptPageCount*(meta.CountBlocks(meta.ChunkSize)+1), usage.UsedBlocks)
+	})
+}
+
+func TestListingReturnsEachStableNameOnceWhileOthersAreRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nameCount, entriesPerCall = 2500, 100
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		lister, remover := startNode(t, v, nil), startNode(t, v, nil)
+		expected := []string{".", ".."}
+		var creators sync.WaitGroup
+		for index := range nameCount {
+			name := fmt.Sprintf("%05d", index)
+			expected = append(expected, name)
+			creators.Go(func() {
+				_, err := remover.Make(ctx, describeFile(name))
+				assert.NoError(t, err)
+			})
+		}
+		creators.Wait()
+		listing := lister.OpenListing(meta.RootInode)
+		defer listing.Close()
+		var actual []string
+		for offset := -1; offset < len(actual); {
+			if offset = len(actual); offset > 0 {
+				require.NoError(t, remover.Remove(ctx, meta.RootInode, actual[offset-1], false))
+			}
+			require.NoError(t, listing.Read(ctx, uint64(offset), func(entry vfs.DirectoryEntry) bool {
+				hasRoom := len(actual) < offset+entriesPerCall
+				if hasRoom {
+					actual = append(actual, entry.Name)
+				}
+				return hasRoom
+			}))
+		}
+		require.Equal(t, expected, actual)
+	})
+}

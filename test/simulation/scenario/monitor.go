@@ -47,6 +47,8 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 	s.logf("  revision %d:%s", revision, changeList(changes))
 	s.monitor.mutex.Lock()
 	defer s.monitor.mutex.Unlock()
+	s.pauses.isSuspended = true
+	defer func() { s.pauses.isSuspended = false }()
 	for _, change := range changes {
 		pair := decodePair(change.KeyValue)
 		switch number := meta.GetKeyNumber(pair.Key, 0); meta.Class(pair.Key[:1]) {

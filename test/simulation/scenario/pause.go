@@ -30,6 +30,8 @@ type statementState struct {
 type pauseSchedule struct {
 	atHooks        condition
 	longPauseCount atomic.Int32
+	// isSuspended is set while the store's own goroutine decodes records with the file system's code.
+	isSuspended bool
 
 	// mutex guards the fields below among faults.
 	mutex       sync.Mutex
@@ -43,6 +45,7 @@ func (s *simulation) enterStatement(index int, location string) {
 		p.statements = append(p.statements, make([]statementState, index+1-len(p.statements))...)
 	}
 	switch state := &p.statements[index]; {
+	case p.isSuspended:
 	case !state.isSeen:
 		if state.isSeen, p.seenIndexes = true, append(p.seenIndexes, index); s.random.DrawBool(s.shortPauseRate) {
 			state.remainingPauseCount = maxShortPauseCount

@@ -48,6 +48,7 @@ func Run(t *testing.T, seed uint64, traceOutput io.Writer) Result {
 		}
 	}
 	s.reportViolation = func(message string) {
+		running.Store(nil)
 		printTrace()
 		fmt.Printf("violation in seed %d: %s\n", seed, message)
 		os.Exit(1)

@@ -31,8 +31,8 @@ const (
 	RemoveXattr     NameKind = "removexattr"
 )
 
-// AnyErrno is the result of a deferred create, which does not tell why it failed.
-const AnyErrno = syscall.Errno(1 << 16)
+// ErrAnyErrno is the result of a deferred create, which does not tell why it failed.
+const ErrAnyErrno = syscall.Errno(1 << 16)
 
 // Path is a name in a directory.
 type Path struct {
@@ -193,7 +193,7 @@ func (o *NameOperation) step(n namespace) []namespace {
 	switch isPossible := len(errnos) == 0 && isMatch; {
 	case o.IsUnknown && isPossible:
 		return []namespace{n, next}
-	case o.IsUnknown, slices.Contains(errnos, o.Errno), o.Errno == AnyErrno && len(errnos) > 0, o.Errno == syscall.ESTALE && isReclaimable:
+	case o.IsUnknown, slices.Contains(errnos, o.Errno), o.Errno == ErrAnyErrno && len(errnos) > 0, o.Errno == syscall.ESTALE && isReclaimable:
 		return []namespace{n}
 	case o.Errno == 0 && isPossible:
 		return []namespace{next}

@@ -18,7 +18,7 @@ var (
 	directoryNames = []string{"d", "e"}
 	nameErrnos     = []syscall.Errno{
 		syscall.ENOENT, syscall.EEXIST, syscall.ENOTDIR, syscall.EISDIR, syscall.ENOTEMPTY, syscall.EINVAL, syscall.EPERM,
-		syscall.ENODATA, syscall.ESTALE, model.AnyErrno,
+		syscall.ENODATA, syscall.ESTALE, model.ErrAnyErrno,
 	}
 )
 
@@ -152,6 +152,19 @@ func (c *client) listDirectory(directory uint64) []model.Entry {
 	return operation.Entries
 }
 
+// scanDirectory looks up the listed names in order, which makes the node lock the files ahead. The
+// first scans create enough names for that, which sort before those that other actions use.
+func (c *client) scanDirectory() {
+	const scanNameCount = 9
+	entries := c.listDirectory(meta.RootInode)
+	for index := len(entries); index < scanNameCount; index++ {
+		c.makeInode(model.Path{Parent: meta.RootInode, Name: fmt.Sprint(c.advanceTime())}, syscall.S_IFIFO|0o644, "")
+	}
+	for _, entry := range entries {
+		c.lookUp(entry.Path)
+	}
+}
+
 // createInode also checks that the new inode is not older than any file that its node has seen.
 func (c *client) createInode(path model.Path, mode uint32, create func(context.Context, *vfs.FileSystem, vfs.NewInode) (vfs.Attributes, error)) (inode uint64, isCreated bool) {
 	uid, latestChangeTime := uint32(c.advanceTime()), c.current.latestChangeTime.Load()
@@ -169,18 +182,18 @@ func (c *client) createInode(path model.Path, mode uint32, create func(context.C
 	return operation.Inode, isCreated
 }
 
-func (c *client) makeDirectory() {
-	c.createInode(c.drawPath(true), syscall.S_IFDIR|0o755, func(ctx context.Context, fs *vfs.FileSystem, request vfs.NewInode) (vfs.Attributes, error) {
+func (c *client) makeInode(path model.Path, mode uint32, target string) (inode uint64, isCreated bool) {
+	return c.createInode(path, mode, func(ctx context.Context, fs *vfs.FileSystem, request vfs.NewInode) (vfs.Attributes, error) {
+		request.Target = target
 		return fs.Make(ctx, request)
 	})
 }
 
+func (c *client) makeDirectory() { c.makeInode(c.drawPath(true), syscall.S_IFDIR|0o755, "") }
+
 func (c *client) makeSymbolicLink() {
 	path, target := model.Path{Parent: c.drawDirectory(), Name: "l"}, fmt.Sprint(c.advanceTime())
-	inode, isCreated := c.createInode(path, syscall.S_IFLNK|0o777, func(ctx context.Context, fs *vfs.FileSystem, request vfs.NewInode) (vfs.Attributes, error) {
-		request.Target = target
-		return fs.Make(ctx, request)
-	})
+	inode, isCreated := c.makeInode(path, syscall.S_IFLNK|0o777, target)
 	if reader := random.Choose(c.random, c.nodes...).process.Load(); isCreated && reader != nil {
 		from := reader.getOrigin()
 		actual, err := from.fs.ReadLink(context.Background(), inode)

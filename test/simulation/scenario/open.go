@@ -96,7 +96,7 @@ func (c *client) createFile(path model.Path) *openFile {
 		}
 		if attributes, err = fs.GetAttributes(context.Background(), attributes.Inode); errors.Is(err, syscall.ESTALE) {
 			if err = errors.New("the new inode is gone"); isRejected.Load() {
-				err = model.AnyErrno
+				err = model.ErrAnyErrno
 			}
 		}
 		return attributes, err

@@ -75,7 +75,7 @@ func (s *simulation) connect() *kv.Client {
 }
 
 func (s *simulation) run() {
-	s.trace.start, s.store = time.Now(), memstore.New()
+	s.start, s.store = time.Now(), memstore.New()
 	s.logf("profile %+v", s.profile)
 	s.startMonitor()
 	administrator := s.connect()

@@ -24,6 +24,9 @@ var (
 	removedMechanism = flag.String("remove", "", "a hook switch that removes a safety mechanism")
 )
 
+// memoryLimit is far above what a seed allocates, unless it livelocks.
+const memoryLimit = 2 << 30
+
 type hookSource struct{}
 
 func (hookSource) Pause(point hook.Name)   { scenario.EnterHook(string(point)) }
@@ -44,6 +47,7 @@ func TestWorker(t *testing.T) {
 	}
 	// A collection reorders the run queue, so it happens only between seeds. Two empty every sync.Pool.
 	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(memoryLimit)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		runtime.GC()
 		runtime.GC()

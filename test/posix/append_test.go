@@ -1,8 +1,10 @@
 package posix
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +60,28 @@ func TestOperationsBetweenSharedAppends(t *testing.T) {
 			testfs.RequireBytes(t, expected, readByMapping(t, files[0]), "mapping")
 		})
 	}
+}
+
+// A FUSE request holds 256 pages, which is 1020 KiB from a buffer of any alignment.
+func TestLargeAppendsStayWhole(t *testing.T) {
+	const recordSize, recordCount = 1020 * kib, 8
+	testfs.NewSuite(t, 2).Run("two mounts", func(t *testing.T, a, b string) {
+		files := []*os.File{
+			testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND),
+			testfs.OpenFile(t, b+"/f", unix.O_WRONLY|unix.O_APPEND),
+		}
+		testfs.RunConcurrently(t, 2, func(side int) (err error) {
+			record := bytes.Repeat([]byte{"ab"[side]}, recordSize+1)[1:]
+			for index := 0; index < recordCount && err == nil; index++ {
+				_, err = files[side].Write(record)
+			}
+			return errors.Join(err, files[side].Close())
+		})
+		content, err := os.ReadFile(a + "/f")
+		require.NoError(t, err)
+		require.Equal(t, 2*recordCount*recordSize, len(content))
+		for record := range slices.Chunk(content, recordSize) {
+			require.Equal(t, recordSize, bytes.Count(record, record[:1]), "bytes of one writer in a record")
+		}
+	})
 }

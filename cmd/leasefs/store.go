@@ -95,7 +95,7 @@ func newStoreServeCommand() *cobra.Command {
 			return err
 		}
 		defer stopMonitoring()
-		defer runtime.KeepAlive(tuneStoreRuntime())
+		defer runtime.KeepAlive(tuneStoreRuntime(cacheBytes + historyBytes + retainedLogBytes))
 		return store.Serve(command.Context(), config)
 	}
 	return command

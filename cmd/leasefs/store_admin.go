@@ -114,7 +114,7 @@ func newStoreRestoreCommand() *cobra.Command {
 		}
 		revision, err := store.RestoreBackup(arguments[0], *directory, members)
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Restored revision %d. Start all replicas, then run 'leasefs fsck' before mounting.\n", revision)
+			fmt.Fprintf(command.OutOrStdout(), "Restored revision %d. Start all replicas, then run 'leasefs recover --checksums' before mounting.\n", revision)
 		}
 		return err
 	}

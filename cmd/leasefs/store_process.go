@@ -13,12 +13,15 @@ import (
 
 // tuneStoreRuntime sets defaults that the environment can override; journal/store-request-path.md
 // has their effect. The result is untouched memory that keeps a small heap from being collected often.
-func tuneStoreRuntime() []byte {
+func tuneStoreRuntime(configuredBytes int64) []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(2<<30 + configuredBytes)
 	}
 	return make([]byte, 64<<20)
 }

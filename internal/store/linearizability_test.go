@@ -176,8 +176,8 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 				},
 				func(victim *testReplica) {
 					victim.process.Pause()
-					load.waitForWrites()
 					cluster.isolateReplica(victim) // it resumes without learning of a new leader
+					load.waitForWrites()
 					victim.process.Resume()
 					load.waitForWrites()
 					cluster.isolateReplica(nil)

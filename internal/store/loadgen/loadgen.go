@@ -79,7 +79,8 @@ func Run(ctx context.Context, options Options) (Report, error) {
 		if err := clients[index].connect(ctx); err != nil {
 			return Report{}, err
 		}
-		if _, err := clients[index].kv.Put(ctx, &pb.PutRequest{Key: clients[index].buildKey(classAlive, uint64(index))}); err != nil {
+		aliveKey := clients[index].buildKey(classAlive, uint64(index))
+		if _, _, err := clients[index].sendTxn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{buildVersionCompare(aliveKey, 0)}, Success: []*pb.RequestOp{buildPut(aliveKey, nil)}}); err != nil {
 			return Report{}, err
 		}
 	}

@@ -20,7 +20,7 @@ func (replica *Replica) runApplier() error {
 			if err := replica.applyMessage(message); err != nil {
 				return err
 			}
-			for replica.uncheckpointedBytes.Load() > 2*checkpointBytes && replica.ctx.Err() == nil {
+			for replica.uncheckpointedBytes.Load() > maxUnsavedBytes && replica.ctx.Err() == nil {
 				signalChannel(replica.checkpointRequests)
 				time.Sleep(time.Millisecond)
 			}

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// checkpointBytes of applied entries trigger a checkpoint. At twice as many, apply waits for it.
+	// checkpointBytes of applied entries trigger a checkpoint. At maxUnsavedBytes, apply waits for it.
 	// This bounds the unsaved records in memory and the replay after a restart.
-	checkpointBytes = 96 << 20
+	checkpointBytes = 192 << 20
+	maxUnsavedBytes = 320 << 20
 	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
 	maxCatchUpBytes = 768 << 20
 )
@@ -138,11 +139,10 @@ func (replica *Replica) runCheckpointer() error {
 		if savedBytes == 0 {
 			continue
 		}
-		index, err := replica.Engine.WriteCheckpoint()
+		index, err := replica.Engine.WriteCheckpoint(func() { replica.uncheckpointedBytes.Add(-savedBytes) })
 		if err != nil {
 			return fmt.Errorf("write checkpoint: %w", err)
 		}
-		replica.uncheckpointedBytes.Add(-savedBytes)
 		checkpointSeconds.Observe(time.Since(start).Seconds())
 		// Requests that arrived meanwhile counted the bytes that are now saved.
 		select {

@@ -68,10 +68,6 @@ type Entry struct {
 func (engine *Engine) Apply(entries []Entry) error {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	missCount := engine.cache.missCount
-	if engine.isCold {
-		engine.preloadEntries(entries)
-	}
 	for _, entry := range entries {
 		if entry.Index <= engine.metadata.Index {
 			continue
@@ -81,7 +77,6 @@ func (engine *Engine) Apply(entries []Entry) error {
 			return engine.failure
 		}
 	}
-	engine.isCold = engine.cache.missCount-missCount >= 2*missesPerWorker
 	if engine.eagerPublishes > 0 {
 		engine.eagerPublishes--
 		engine.publishView()

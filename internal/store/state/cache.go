@@ -31,20 +31,15 @@ func (current *cache) resolveKey(key string) *record {
 // that is at least end, the next cached record, or maxLoadCount records.
 func (current *cache) loadRange(start, end string) {
 	current.missCount++
-	current.insertLoaded(readGap(current.root, &current.disk, start, end))
-}
-
-// readGap returns the records that loadRange caches. The first one has the key start.
-func readGap(root *node, disk *diskReader, start, end string) []*record {
 	gapEnd := ""
-	root.ascendFromFloor(start, func(cached *record) bool {
+	current.root.ascendFromFloor(start, func(cached *record) bool {
 		if cached.key > start {
 			gapEnd = cached.key
 		}
 		return gapEnd == ""
 	})
 	loaded := []*record{newRecord(start, "")}
-	reachedGapEnd := disk.scanRecords(start, gapEnd, func(stored *record) bool {
+	reachedGapEnd := current.disk.scanRecords(start, gapEnd, func(stored *record) bool {
 		if stored.key == start {
 			loaded[0] = stored
 		} else {
@@ -54,10 +49,6 @@ func readGap(root *node, disk *diskReader, start, end string) []*record {
 		return (end == "" || stored.key < end) && len(loaded) < maxLoadCount
 	})
 	loaded[len(loaded)-1].gapKnown = reachedGapEnd
-	return loaded
-}
-
-func (current *cache) insertLoaded(loaded []*record) {
 	for _, item := range loaded {
 		item.epoch = current.epoch
 		current.setRecord(item)

@@ -25,24 +25,27 @@ func (engine *Engine) Bootstrap(clusterID uint64, members []Member) error {
 	if err := engine.Apply([]Entry{{Index: 1, Term: 1, Members: members}}); err != nil {
 		return err
 	}
-	_, err := engine.WriteCheckpoint()
+	_, err := engine.WriteCheckpoint(func() {})
 	return err
 }
 
-// WriteCheckpoint makes the applied state durable, shrinks the cache to its budget, and returns the
-// index of the last durable entry. Apply and Read continue meanwhile.
-func (engine *Engine) WriteCheckpoint() (uint64, error) {
+// WriteCheckpoint makes the applied state durable, calls reportDurable, shrinks the cache to its
+// budget, and returns the index of the last durable entry. Apply and Read continue meanwhile.
+func (engine *Engine) WriteCheckpoint(reportDurable func()) (uint64, error) {
 	engine.checkpointMutex.Lock()
 	defer engine.checkpointMutex.Unlock()
-	err := engine.writeCheckpointLocked()
+	err := engine.writeCheckpointLocked(reportDurable)
 	return engine.checkpointIndex, err
 }
 
-func (engine *Engine) writeCheckpointLocked() error {
+func (engine *Engine) writeCheckpointLocked(reportDurable func()) error {
 	engine.mutex.Lock()
-	if engine.failure != nil || engine.metadata.Index == engine.checkpointIndex {
-		defer engine.mutex.Unlock()
-		return engine.failure
+	if failure := engine.failure; failure != nil || engine.metadata.Index == engine.checkpointIndex {
+		engine.mutex.Unlock()
+		if failure == nil {
+			reportDurable()
+		}
+		return failure
 	}
 	root, epoch, cleanRevision := engine.cache.takeSnapshot(), engine.cache.epoch, engine.cache.frozenRevision
 	index, revision := engine.metadata.Index, engine.metadata.Revision
@@ -63,6 +66,7 @@ func (engine *Engine) writeCheckpointLocked() error {
 	}
 	engine.mutex.Unlock()
 	if err == nil {
+		reportDurable()
 		engine.evictRecords(root, revision, selectMinimumEpoch(root, epoch, engine.options.RecordCacheBytes))
 	}
 	return err

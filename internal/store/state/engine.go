@@ -53,7 +53,6 @@ type Engine struct {
 	failure        error     // set once the state must no longer be read or saved
 	cache          cache
 	metadata       Metadata
-	isCold         bool // the last Apply had enough cache misses to justify preloading
 	eagerPublishes int
 	// replacedViews may still have readers. Checkpoints use only generations below checkpointGeneration.
 	replacedViews        []*view

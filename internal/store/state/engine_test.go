@@ -74,26 +74,14 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 				engine, err := Open(options)
 				require.NoError(t, err)
 				require.NoError(t, engine.Apply(log))
-				// An entry that only compares has its keys preloaded, and must change nothing.
-				preloadKeys := func() {
-					txn := &pb.TxnRequest{}
-					for range 100 {
-						txn.Compare = append(txn.Compare, &pb.Compare{Key: []byte(generateSpan(random, false).Key)})
-					}
-					log, engine.isCold = append(log, Entry{Index: uint64(len(log) + 1), Term: 1, Commands: encodeCommand(t, wire.KindTxn, txn)}), true
-					require.NoError(t, engine.Apply(log[len(log)-1:]))
-				}
 				var checkpoints sync.WaitGroup
 				for step := range 2000 {
 					if step%300 == 0 {
 						checkpoints.Wait()
 						checkpoints.Go(func() {
-							_, err := engine.WriteCheckpoint()
+							_, err := engine.WriteCheckpoint(func() {})
 							assert.NoError(t, err)
 						})
-					}
-					if step%200 == 50 {
-						preloadKeys()
 					}
 					entry := Entry{Index: uint64(len(log) + 1), Term: 1}
 					if span := generateSpan(random, random.IntN(20) == 0); span.End == "" && random.IntN(4) > round%2*2 {
@@ -147,7 +135,7 @@ func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 	})
 	var checkpointCount atomic.Int64
 	repeatUntilDone(func() bool {
-		_, err := engine.WriteCheckpoint()
+		_, err := engine.WriteCheckpoint(func() {})
 		checkpointCount.Add(1)
 		time.Sleep(time.Millisecond)
 		return assert.NoError(t, err)

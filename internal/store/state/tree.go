@@ -18,7 +18,7 @@ const (
 // floor. A node is modified in place only if it was created after the last takeSnapshot.
 //
 // A general-purpose B-tree dereferences a record and its key at each comparison. This one searches
-// an array of integers in each node; journal/store-state-machine.md has the measurements.
+// an array of integers in each node; see journal/store-state-machine.md.
 type tree struct {
 	root       *node
 	generation uint64

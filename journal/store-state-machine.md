@@ -1,0 +1,69 @@
+# The store's state machine
+
+**Problem.** Every replica applies every write on one goroutine. A file costs about 14 key writes and
+10 compares, so 30,000 files/s leave 1.4 µs per operation. A random Pebble get took 27 µs at 80 M
+keys, and a range compare needs an iterator seek over the tombstones of lock and queue keys. So
+applying straight to Pebble was ruled out by arithmetic and not built.
+
+## Design
+
+- An ordered write-back cache holds recent records. Each record has a flag that says that no key
+  exists between it and its successor. One Pebble seek thus proves the absence of a whole interval,
+  and new keys in that interval inherit the flag. An empty lock range, a new inode number or a new
+  name in a recent directory needs no seek. Loading 84 M keys took 1,256 seeks in all.
+- A key that is created and deleted between two checkpoints never reaches Pebble.
+- A checkpoint writes the modified records and the applied index in one batch. Pebble has no WAL.
+- The tree is copy-on-write, so a read takes no lock. A read-write lock was rejected on paper: the
+  apply loop would wait at each transaction for the woken readers to be scheduled. A replica without
+  readers takes no snapshots and writes in place.
+- Requests are decoded in place and responses are encoded directly (package `wire`).
+
+## Measurements
+
+`BenchmarkApply` in `internal/store/loadgen` gives µs per file. The VM was shared: the same binary
+varied by 2x between runs, and a dependent load cost 20 ns within 1 MB but 200 ns at 16 MB and 360 ns
+at 256 MB. Differences below 30% were visible only when the variants alternated within one process.
+
+| Change | Result | Kept |
+|---|---|---|
+| First version: 32 slots per node, binary search over 8-byte abbreviations | Follower 22 to 35, leader 33 to 50 | |
+| 16 slots, node prefix and record bytes inline, a write reuses its search path | Follower 15 to 34, leader 26 to 41: within the noise | Yes, for fewer allocations |
+| Count slots without branches, in place of a linear search | Follower 24.5 to 25.6, alternated | No |
+| Lockstep prefetch of all keys of a transaction (commit dc05636) | Follower 24.5 to 29.9, leader 32.6 to 35.2, alternated | No |
+| Touch the request's bytes first | 2 to 3% less | No |
+| Transparent huge pages for the Go heap | Apply time 4.33 s to 4.31 s; a first touch took up to 8 ms | No |
+| Reuse the nodes that copy-on-write replaces | Leader 36, 49, 50 to 25, 26, 35 side by side; 10.1 kB to 2.9 kB allocated per file | Yes |
+
+Wrong guesses:
+
+- The profile showed the time in loads, so overlapping the cache misses looked like a 2x gain. The
+  extra descent cost more than it saved.
+- A follower copied nodes like a leader. The metrics and Status handlers took a view, which switched
+  on snapshots for 4,096 batches. They no longer do.
+
+A general-purpose B-tree library was not measured. It would dereference a record at each comparison
+and could not reuse nodes.
+
+The loop costs about 1.1 µs per operation on a follower and 1.3 µs on the leader, so it saturates near
+30,000 files/s of the full mix on this machine. The next step would be to apply disjoint key classes in
+parallel, or to replicate the outcome of compares in place of the compares.
+
+## Cold keys
+
+A key whose interval is not cached costs a seek on each replica. Random names in directories larger
+than the cache (`--directory-files 0`, `--store-cache 150MiB`, one replica on tmpfs) ran at 45,000
+files/s, with a seek for every second file. Reading the misses of a group of entries on up to 8
+goroutines first (commit 85a9f8f) gave 39,000 side by side, and 20,600 against 21,700 in another run,
+so it was removed. It may still gain where the state is not in the page cache; that was not measured.
+
+## Checkpoints
+
+A checkpoint starts every 10 s or after 192 MiB of log. With 96 MiB, the full mix at 30,000 files/s
+had one every 2.5 s, so each file of a 5 s life reached Pebble and left tombstones, whose removal from
+the cache takes the apply loop's mutex. The larger interval showed no gain above the noise; it halves
+the number of checkpoints.
+
+Closed-loop creates stalled for 0.4 to 1.2 s at times. The first guess was the copying of a growing
+Pebble batch, which delays garbage collection pauses; sizing the batch once did not help. An execution
+trace showed the applier waiting on the limit of unsaved log bytes, which was released only after the
+eviction that follows a checkpoint. Releasing it after the write cut the maximum from 1,171 to 193 ms.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -19,8 +20,8 @@ import (
 // has no quorum would block the restart of a replica.
 
 // runDD runs dd, and returns its output. The error wraps EIO or ENOSPC if dd reports one.
-func runDD(input []byte, operands ...string) ([]byte, error) {
-	command := exec.Command("dd", append(operands, "status=none")...)
+func runDD(ctx context.Context, input []byte, operands ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, "dd", append(operands, "status=none")...)
 	var message strings.Builder
 	command.Env, command.Stdin, command.Stderr = []string{"LC_ALL=C"}, bytes.NewReader(input), &message
 	output, err := command.Output()
@@ -36,17 +37,19 @@ func runDD(input []byte, operands ...string) ([]byte, error) {
 }
 
 func writeFile(path string, data []byte) error {
-	_, err := runDD(data, "of="+path, "bs=1M")
+	_, err := runDD(context.Background(), data, "of="+path, "bs=1M")
 	return err
 }
 
-func readFile(path string) ([]byte, error) { return runDD(nil, "if="+path, "bs=1M") }
+func readFile(path string) ([]byte, error) {
+	return runDD(context.Background(), nil, "if="+path, "bs=1M")
+}
 
 // fillVolume writes to path until the first error, and returns nil if that is ENOSPC.
-func fillVolume(path string) error {
+func fillVolume(ctx context.Context, path string) error {
 	// The buffered writes are fast, but the last of them are lost. The synchronous ones fill their space.
 	for _, flags := range []string{"oflag=append", "oflag=append,sync"} {
-		if _, err := runDD(nil, "if=/dev/urandom", "of="+path, "bs=1M", "conv=notrunc", flags); !errors.Is(err, unix.ENOSPC) {
+		if _, err := runDD(ctx, nil, "if=/dev/urandom", "of="+path, "bs=1M", "conv=notrunc", flags); !errors.Is(err, unix.ENOSPC) {
 			return err
 		}
 	}

@@ -183,7 +183,7 @@ func reuseSpaceUnderReader(c *cluster, a, b *node) error {
 	require.NotNil(c.t, c.waitForPause(hook.BeforeDiskRead, waitTimeout, b))
 	require.NoError(c.t, writer.Close())
 	time.Sleep(3 * time.Second) // Without a reader, the space would be free by now.
-	require.NoError(c.t, fillVolume(filler))
+	require.NoError(c.t, fillVolume(c.t.Context(), filler))
 	unset()
 	err = read.wait()
 	require.NoError(c.t, os.Remove(filler))

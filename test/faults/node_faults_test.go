@@ -236,7 +236,14 @@ func tolerateOverlap(err error) error {
 
 func fillAndFreeVolume(in *injector) error {
 	name := in.chooseScratchName()
-	fillErr := fillVolume(in.target.getPath(name))
+	// The workloads keep freeing space, which can keep the writer from ENOSPC for minutes.
+	ctx, cancel := context.WithTimeout(context.Background(), 40*time.Second)
+	defer cancel()
+	fillErr := fillVolume(ctx, in.target.getPath(name))
+	var usage unix.Statfs_t // It counts up to 64 MiB that the writer has not published as free.
+	if ctx.Err() != nil && unix.Statfs(in.target.mount, &usage) == nil && int64(usage.Bfree)*usage.Frsize < 96<<20 {
+		fillErr = nil
+	}
 	in.sleepBetween(1, 3)
 	var removeErr error
 	err := waitUntil("removal of the file that fills the volume", waitTimeout, func() bool {

@@ -73,7 +73,7 @@ func TestStopBeforeDiskRead(t *testing.T) {
 	require.NoError(t, os.WriteFile(b.getPath("locked"), nil, 0o644)) // It returns after the fence.
 	require.NoError(t, os.WriteFile(b.getPath("file"), newData, 0o644))
 	require.NoError(t, waitUntil("reuse of the file's old space", waitTimeout, func() bool {
-		require.NoError(t, fillVolume(b.getPath("filler")))
+		require.NoError(t, fillVolume(t.Context(), b.getPath("filler")))
 		require.NoError(t, os.Remove(b.getPath("filler")))
 		offsets, err := c.findMarker(oldData)
 		require.NoError(t, err)

@@ -71,7 +71,7 @@ func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allo
 
 // Allocate returns blockCount blocks of one area, or syscall.ENOSPC. The caller must Settle them.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64) ([]meta.Run, error) {
-	for {
+	for start := time.Duration(0); ; {
 		runs, isLow := a.takeBlocks(blockCount)
 		if runs != nil {
 			if isLow && a.claiming.TryLock() {
@@ -82,12 +82,15 @@ func (a *Allocator) Allocate(ctx context.Context, blockCount uint64) ([]meta.Run
 			}
 			return runs, nil
 		}
+		if start == 0 {
+			start = a.incarnation.Now()
+		}
 		if err := a.claiming.Lock(ctx); err != nil {
 			return nil, err
 		}
 		var err error
 		if !a.hasActiveArea() {
-			err = a.claimOrWait(ctx, blockCount)
+			err = a.claimOrWait(ctx, blockCount, start)
 		}
 		a.claiming.Unlock()
 		if err != nil {

@@ -50,8 +50,9 @@ func (a *Allocator) claimAhead() {
 }
 
 // claimOrWait claims an area, and waits for one while deleted or unused space is on its way back.
-func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64) error {
-	for start := a.incarnation.Now(); ; {
+// The timeout counts from start, so queued callers do not each add one and exceed a recall's deadline.
+func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start time.Duration) error {
+	for {
 		if err := a.claimArea(ctx, blockCount); !errors.Is(err, errNoCandidate) {
 			return err
 		}

@@ -54,6 +54,8 @@ type inode struct {
 	directoryTime cachedDirectoryTime
 	// isMapped means that the kernel may hold pages that were filled under the current lock.
 	isMapped bool
+	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
+	refilledPages map[uint64]bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch atomic.Int64

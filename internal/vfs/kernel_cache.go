@@ -10,6 +10,8 @@ import (
 // page that the fault has locked.
 const pageFillDelay = 10 * time.Millisecond
 
+const minKernelPageSize = 4096
+
 var errStalePage = errors.New("a mapped page was filled under a lock that has been lost")
 
 // CacheLease may allow the kernel to cache the name and attributes of a locked directory. The zero
@@ -87,8 +89,32 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
 	n.isMapped = true
+	n.noteRefill(offset, len(destination))
 	n.open.markMapped()
 	return s.readCachedAndUnlock(ctx, h, offset, destination)
+}
+
+// noteRefill requires mutex and a lock. The kernel fills a page only after it has dropped the old one.
+func (n *inode) noteRefill(offset uint64, length int) {
+	if n.stalePagePasses.Load() == 0 {
+		return
+	}
+	if n.refilledPages == nil {
+		n.refilledPages = map[uint64]bool{}
+	}
+	for position := range uint64(length+minKernelPageSize-1) / minKernelPageSize {
+		n.refilledPages[offset/minKernelPageSize+position] = true
+	}
+}
+
+// mayHaveStalePage requires mutex.
+func (n *inode) mayHaveStalePage(offset uint64, length int) bool {
+	for position := offset; position < offset+uint64(length) && n.stalePagePasses.Load() > 0; position += minKernelPageSize {
+		if !n.refilledPages[position/minKernelPageSize] {
+			return true
+		}
+	}
+	return false
 }
 
 // WritePages is Write for the writeback of mapped pages.
@@ -102,7 +128,7 @@ func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) err
 		return err
 	}
 	defer n.mutex.Unlock()
-	if n.getMode() != exclusive || n.stalePagePasses.Load() > 0 {
+	if n.getMode() != exclusive || n.mayHaveStalePage(offset, len(data)) {
 		n.failWriters(errStalePage)
 		return errStalePage
 	}

@@ -36,6 +36,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 	case previous != unlocked && mode == unlocked:
 		s.lockCount.Add(-1)
 		n.lockGeneration.Add(1)
+		n.refilledPages = nil
 		s.dropPages(n)
 		n.directoryTime.expiresAt = 0
 		n.freshReadCount.Store(0)

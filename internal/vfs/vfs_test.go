@@ -31,8 +31,12 @@ func (cachelessKernel) InvalidateDirectory(uint64) {}
 func (cachelessKernel) InvalidatePages(uint64)     {}
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
+	return startNodeWithKernel(t, v, planDelivery, cachelessKernel{})
+}
+
+func startNodeWithKernel(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery, kernel vfs.Kernel) *vfs.FileSystem {
 	fs, err := vfs.Start(t.Context(), vfs.Config{
-		Membership: v.NewConfig(planDelivery, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now,
+		Membership: v.NewConfig(planDelivery, nil), Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, fs.Close(context.Background())) })
@@ -181,5 +185,34 @@ func TestListingReturnsEachStableNameOnceWhileOthersAreRemoved(t *testing.T) {
 			}))
 		}
 		require.Equal(t, expected, actual)
+	})
+}
+
+// stalledKernel does not finish an invalidation of pages until resume is closed.
+type stalledKernel struct {
+	cachelessKernel
+	resume chan struct{}
+}
+
+func (k stalledKernel) InvalidatePages(uint64) { <-k.resume }
+
+func TestWritebackAfterAFenceIsAcceptedOnlyForRefilledPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), stalledKernel{resume: make(chan struct{})}
+		defer close(kernel.resume)
+		fs, page := startNodeWithKernel(t, v, nil, kernel), make([]byte, 4096)
+		old, inode := createFile(t, fs, "mapped")
+		require.NoError(t, old.Write(ctx, 4096, page, vfs.WriteOptions{IsSynchronous: true}))
+		_, err := old.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		revokeAllLeases(t, v)
+		time.Sleep(10 * time.Second)
+
+		fresh, err := fs.Open(ctx, inode, writable)
+		require.NoError(t, err)
+		_, err = fresh.ReadPages(ctx, 4096, page)
+		require.NoError(t, err)
+		require.NoError(t, fresh.WritePages(ctx, 4096, page))
+		require.ErrorContains(t, fresh.WritePages(ctx, 0, page), "lock that has been lost")
 	})
 }

@@ -64,7 +64,7 @@ type FileSystem struct {
 
 	lifetime context.Context
 	stop     context.CancelFunc
-	stopped  chan error
+	stopped  chan struct{}
 }
 
 // Start joins the volume.
@@ -72,7 +72,7 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 	if config.MemoryLimit == 0 {
 		config.MemoryLimit = DefaultMemoryLimit
 	}
-	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan error, 1)}
+	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan struct{})}
 	fs.table.initialize()
 	fs.cache.limitBytes = config.MemoryLimit / 4
 	fs.clock.wallClock = config.WallClock

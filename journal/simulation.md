@@ -1,0 +1,93 @@
+# Deterministic simulation
+
+## The problem
+
+The core was written in one pass and had hardly run. Its promises must hold under a pause at any
+instruction, but fault tests on real mounts reach a few hundred faults an hour, pause only at named
+hooks, and cannot replay a failure.
+
+## The design
+
+`test/simulation/scenario` runs two to four real `vfs.FileSystem` nodes in a `testing/synctest`
+bubble, over `memstore` (etcd's rules and default limits), `memdisk` (with a fence) and a kernel
+that caches directories and mapped pages. Each seed omits a random part of its 24 actions and 22
+fault kinds, so the rest collide more often. One seed in five has a single client that moves between
+nodes, for which the model allows exactly one result.
+
+| Check | When |
+|---|---|
+| Names, attributes and file contents are linearizable (`model`, Porcupine). Only the writing node may see a write before its sync | End of the run |
+| No disk write by a void incarnation (P4), or outside its own areas | Every write |
+| No commit without the lease, and no transaction that etcd would reject | Every request |
+| Advisory locks exclude each other, and no write is saved after its lock was lost | Every grant and sync |
+| Each error has a cause among the injected faults, and a checksum error never has | Every call |
+| No incarnation ends in a round whose faults cannot end one | Every round |
+| No two simulated minutes without progress | Always |
+| `fsck` with checksums is clean | Every round |
+| No lock, pin, recall, orphan, area or log key is left, and used blocks equal referenced blocks | End of the run |
+
+## Replay
+
+| Option | Result |
+|---|---|
+| `synctest` and a seeded generator alone | Not tried: `select`, map order, simultaneous timers and `math/rand` all draw from the runtime's unseeded generator. This build remains for the race detector |
+| A build overlay that gives each bubble one random sequence, with one thread, no preemption and no collection during a seed | Seed 59 ran differently alone and after other seeds |
+| Also make map order and `math/rand` a function of simulated time, on the guess that lazy initializations consumed draws | Seed 59 still differed |
+| Also empty each `sync.Pool` between seeds. A pooled buffer takes another path through `GetBuffer`, which shifted the pauses | Equal event digests, alone and in batches |
+
+A seed therefore replays exactly for the same source, Go version and architecture. Any change to the
+core gives every seed another schedule, so a seed is no regression test. The overlay is eight text
+edits of package `runtime`, and fails with a clear message when a Go release moves one.
+
+The same overlay puts a pause point before every statement of `vfs`, `lock`, `alloc`, `chunkio`,
+`membership` and `kv`, and lets simulated time pass while a goroutine waits for a `sync.Mutex`. The
+one silent data loss below needed a pause between two adjacent statements under a mutex, where no
+hook was.
+
+## What it found
+
+| Defect | Needs |
+|---|---|
+| An append that was buffered while its incarnation ended was dropped, and the next fsync succeeded | A pause across a fence |
+| Link to the inode's own name, or rename onto the source's parent, wrote a key twice. The store rejected the whole batch | Stale lookups |
+| Rename held a turn while it waited for appends that were queued behind that turn: deadlock | No fault |
+| A turn never committed if its own node got a shared lock after it was queued: livelock | No fault |
+| Releases that met the store's quota were never repeated, leaving waiters, pins, areas and advisory locks | A full store |
+| A deferred create that committed but ended with an unknown outcome made the file fail with EIO after the rejoin | A lost reply |
+| Retry timeouts of the lease renewal grew past the lease, so all nodes were fenced after an outage | A long store outage |
+| The recall deadline counted time queued behind a waiter, which evicted it. The evicting node then hung | A hung disk |
+| Reads and folds held the horizon while they waited for space, and queued allocations each waited 15 s. Both evicted healthy nodes | A full volume |
+| A new mapping after a rejoin failed with EIO while the old pages were being invalidated | A slow invalidation |
+| A fold needs space, so a file with unfolded appends cannot be rewritten on a full volume | A full volume |
+
+The last is a limit of copying folds. Because of it, runs on a small volume remove all files before
+the check for leftover keys.
+
+## Removed mechanisms
+
+`TestRemovedMechanismIsDetected` runs seeds until one fails, and requires that it passes with the
+mechanism. The reply deadline acts in `fusefs`, whose unit test covers it with a real SIGSTOP.
+
+| Switch | A failing seed | Symptom |
+|---|---|---|
+| `skip-fence` | 61 | A disk write by a void incarnation |
+| `skip-incarnation-guard` | 1 | A commit without the lease |
+| `skip-recall-wait` | 4 | A publication conflicts under the exclusive lock |
+| `skip-read-horizon` | 225 | An open file is reclaimed |
+| `skip-watch-resync` | 1 | A recall is never served |
+| `skip-outcome-resolution` | 10 | A hang |
+| `skip-sync` | 1 | A checksum mismatch |
+
+## Failures of the simulator itself
+
+- Porcupine's search is exponential in concurrent writes with unknown outcomes, and its timeout never
+  fires without preemption. With the collector off, two workers grew to 32 and 12 GB and stalled
+  the machine. The search now has a step budget, and a worker a memory limit. A history that exceeds
+  the budget is counted as inconclusive, and the test fails above 2% of seeds.
+- The monitor decodes records with the product's code, so it could pause inside the store's mutex.
+
+## Not simulated
+
+FUSE and the real kernel, the gRPC client, Raft, real fences, clocks that run at different rates,
+corrupted blocks, store rollback, permissions and ACLs, and files or directories of more than a few
+pages, for which `internal/vfs` has unit tests.

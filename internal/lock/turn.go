@@ -46,7 +46,8 @@ type Turn struct {
 
 // WaitForTurn queues for the inode. The exclusive holder is recalled, and if isExclusive the
 // shared holders too. The caller must Release the turn, or commit an operation that Consumes it.
-func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode uint64, isExclusive bool) (*Turn, error) {
+// The wait ends with kv.ErrConflict once isObsolete, which may be nil, returns true.
+func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode uint64, isExclusive bool, isObsolete func() bool) (*Turn, error) {
 	start := time.Now()
 	t := &Turn{
 		incarnation: incarnation, inode: inode, isExclusive: isExclusive,
@@ -58,7 +59,7 @@ func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode
 	if t.revision, err = incarnation.Committer.Commit(&operation); err != nil {
 		return nil, err
 	}
-	if err := t.waitForBlockers(ctx); err != nil {
+	if err := t.waitForBlockers(ctx, isObsolete); err != nil {
 		t.Release()
 		return nil, err
 	}
@@ -86,12 +87,15 @@ func (t *Turn) Release() {
 	}()
 }
 
-func (t *Turn) waitForBlockers(ctx context.Context) error {
+func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func() bool) error {
 	isRecalled := map[uint64]bool{}
 	for poller := (queuePoller{incarnation: t.incarnation}); ; {
 		waiters, holders, err := t.readBlockers(ctx)
 		if err != nil || len(waiters)+len(holders) == 0 {
 			return err
+		}
+		if isObsolete != nil && isObsolete() {
+			return kv.ErrConflict
 		}
 		if len(waiters) == 0 {
 			if len(isRecalled) == 0 {

@@ -26,7 +26,7 @@ func TestTurnConflictsOnlyWithLaterSharedLocksOfOtherNodes(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			v := memvolume.Format(t, 4)
 			members := []*membership.Incarnation{v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))}
-			turn, err := lock.WaitForTurn(t.Context(), members[1], meta.RootInode, true)
+			turn, err := lock.WaitForTurn(t.Context(), members[1], meta.RootInode, true, nil)
 			require.NoError(t, err)
 			putSharedLock(t, members[holderIndex])
 			var operation kv.Operation
@@ -43,7 +43,7 @@ func TestHolderThatIgnoresARecallIsFencedBeforeTheTurn(t *testing.T) {
 		holder, waiter := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
 		putSharedLock(t, holder)
 		start := time.Now()
-		_, err := lock.WaitForTurn(t.Context(), waiter, meta.RootInode, true)
+		_, err := lock.WaitForTurn(t.Context(), waiter, meta.RootInode, true, nil)
 		require.NoError(t, err)
 		require.Greater(t, time.Since(start), 30*time.Second)
 		require.ErrorIs(t, holder.WaitUntilValid(t.Context()), kv.ErrFenced)
@@ -55,11 +55,11 @@ func TestWaiterThatBecomesTheHolderGetsTheWholeRecallDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		first, second := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
-		turn, err := lock.WaitForTurn(t.Context(), first, meta.RootInode, false)
+		turn, err := lock.WaitForTurn(t.Context(), first, meta.RootInode, false, nil)
 		require.NoError(t, err)
 		outcome := make(chan error)
 		go func() {
-			_, err := lock.WaitForTurn(t.Context(), second, meta.RootInode, true)
+			_, err := lock.WaitForTurn(t.Context(), second, meta.RootInode, true, nil)
 			outcome <- err
 		}()
 		time.Sleep(time.Minute)

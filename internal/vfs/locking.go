@@ -124,8 +124,13 @@ func (s *session) lockShared(ctx context.Context, n *inode) error {
 	}
 }
 
+// isMappedUnder reports whether a mapped file has gained a lock of at least mode. A request for that
+// lock must then stop queuing: a page fault may wait for it with a page locked, which would block the
+// recall that the queue ahead is waiting for.
+func (n *inode) isMappedUnder(mode lockMode) bool { return n.getMode() >= mode && n.open.hasMapping() }
+
 func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
-	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false)
+	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func() bool { return n.isMappedUnder(shared) })
 	if err != nil {
 		return err
 	}
@@ -168,6 +173,7 @@ func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool)
 func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bool) error {
 	startsSharedAppend := false
 	err := s.transact(ctx, func(t *transaction) error {
+		t.isTurnObsolete = func() bool { return n.isMappedUnder(exclusive) }
 		if isForAppend && t.isFresh {
 			if v, err := s.fs.readView(ctx, n, 0, 0); err != nil {
 				return err

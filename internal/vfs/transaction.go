@@ -47,6 +47,8 @@ type transaction struct {
 
 	attempt int
 	turns   map[*inode]*lock.Turn
+	// isTurnObsolete, if set, ends a wait for a turn and starts the next attempt.
+	isTurnObsolete func() bool
 	// foldTarget must leave shared append mode before the next attempt.
 	foldTarget *inode
 }
@@ -262,8 +264,10 @@ func (t *transaction) waitForTurns(inodes []*inode) error {
 		t.releaseTurns()
 		t.turns = map[*inode]*lock.Turn{}
 		for _, n := range inodes {
-			turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true)
-			if err != nil {
+			turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, t.isTurnObsolete)
+			if errors.Is(err, kv.ErrConflict) {
+				break
+			} else if err != nil {
 				return err
 			}
 			t.session.fs.table.retain(n)

@@ -70,7 +70,8 @@ func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allo
 }
 
 // Allocate returns blockCount blocks of one area, or syscall.ENOSPC. The caller must Settle them.
-func (a *Allocator) Allocate(ctx context.Context, blockCount uint64) ([]meta.Run, error) {
+// The allocations of a write, which began at boot time writeStart, share one limit on their waits.
+func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
 	for start := time.Duration(0); ; {
 		runs, isLow := a.takeBlocks(blockCount)
 		if runs != nil {
@@ -90,7 +91,7 @@ func (a *Allocator) Allocate(ctx context.Context, blockCount uint64) ([]meta.Run
 		}
 		var err error
 		if !a.hasActiveArea() {
-			err = a.claimOrWait(ctx, blockCount, start)
+			err = a.claimOrWait(ctx, blockCount, start, writeStart)
 		}
 		a.claiming.Unlock()
 		if err != nil {

@@ -51,7 +51,7 @@ func (a *Allocator) claimAhead() {
 
 // claimOrWait claims an area, and waits for one while deleted or unused space is on its way back.
 // The timeout counts from start, so queued callers do not each add one and exceed a recall's deadline.
-func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start time.Duration) error {
+func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start, writeStart time.Duration) error {
 	for {
 		if err := a.claimArea(ctx, blockCount); !errors.Is(err, errNoCandidate) {
 			return err
@@ -60,7 +60,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start ti
 		if err != nil {
 			return err
 		}
-		if a.incarnation.Now()-start >= timeout {
+		if now := a.incarnation.Now(); now-start >= timeout || now-writeStart >= freeTimeout {
 			// The last merge may have finished after the search above.
 			if err := a.claimArea(ctx, blockCount); !errors.Is(err, errNoCandidate) {
 				return err

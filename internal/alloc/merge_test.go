@@ -39,7 +39,7 @@ func (m member) commitLog(log func(*kv.Operation, []meta.Chunk), chunks []meta.C
 }
 
 func (m member) publishBlocks(blockCount uint64) []meta.Chunk {
-	runs, err := m.Allocate(m.t.Context(), blockCount)
+	runs, err := m.Allocate(m.t.Context(), blockCount, m.Now())
 	require.NoError(m.t, err)
 	chunks := []meta.Chunk{{Runs: runs}}
 	m.commitLog(m.LogAllocated, chunks)
@@ -66,7 +66,7 @@ func TestHoldDelaysTheReuseOfFreedBlocks(t *testing.T) {
 		hold := reader.Acquire()
 		writer.commitLog(writer.LogFreed, chunks)
 		require.EqualValues(t, memvolume.AreaBlocks, writer.mergeAndCountUsed())
-		_, err := writer.Allocate(t.Context(), 1)
+		_, err := writer.Allocate(t.Context(), 1, writer.Now())
 		require.ErrorIs(t, err, syscall.ENOSPC)
 
 		reader.Release(hold)
@@ -98,7 +98,7 @@ func TestUnpublishedBlocksOfADeadMemberAreFree(t *testing.T) {
 		v := memvolume.Format(t, 1)
 		survivor, victim := joinMember(t, v), joinMember(t, v)
 		victim.publishBlocks(4)
-		_, err := victim.Allocate(t.Context(), 16)
+		_, err := victim.Allocate(t.Context(), 16, victim.Now())
 		require.NoError(t, err)
 		victim.End()
 		time.Sleep(10 * time.Second)

@@ -63,9 +63,9 @@ func NewWriter(incarnation *membership.Incarnation, allocator *alloc.Allocator) 
 func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, error) {
 	chunks := make([]meta.Chunk, 0, len(contents))
 	pieces := make([]piece, 0, len(contents))
-	byteCount := 0
+	byteCount, start := 0, w.incarnation.Now()
 	for _, data := range contents {
-		runs, err := w.allocator.Allocate(ctx, meta.CountBlocks(len(data)))
+		runs, err := w.allocator.Allocate(ctx, meta.CountBlocks(len(data)), start)
 		if err != nil {
 			w.allocator.Settle(chunks)
 			return nil, err

@@ -56,7 +56,8 @@ hook was.
 | A deferred create that committed but ended with an unknown outcome made the file fail with EIO after the rejoin | A lost reply |
 | Retry timeouts of the lease renewal grew past the lease, so all nodes were fenced after an outage | A long store outage |
 | The recall deadline counted time queued behind a waiter, which evicted it. The evicting node then hung | A hung disk |
-| Reads and folds held the horizon while they waited for space, and queued allocations each waited 15 s. Both evicted healthy nodes | A full volume |
+| Reads and folds held the horizon while they waited for space, and queued allocations and the chunks of one write each waited 15 s. Both evicted healthy nodes | A full volume |
+| A page fault queued behind another node while that node's recall waited for the locked page. Only an eviction ended the deadlock | No fault |
 | A new mapping after a rejoin failed with EIO while the old pages were being invalidated | A slow invalidation |
 | A fold needs space, so a file with unfolded appends cannot be rewritten on a full volume | A full volume |
 

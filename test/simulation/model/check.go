@@ -67,7 +67,7 @@ func checkLinearizable[State state[State], Operation operation[State]](initial S
 	}
 	specification := (&porcupine.NondeterministicModel{
 		Init:  func() []any { return []any{initial} },
-		Equal: func(x, y any) bool { return x.(State).isEqual(y.(State)) },
+		Equal: func(x, y any) bool { return budget.spend(1) && x.(State).isEqual(y.(State)) },
 		Hash:  func(current any) uint64 { return current.(State).computeHash() },
 		Step: func(current, input, _ any) (successors []any) {
 			if !budget.spend(1) {

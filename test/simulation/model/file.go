@@ -88,6 +88,11 @@ func (f file) isEqual(other file) bool {
 
 func (f file) computeHash() uint64 {
 	hash := f.size
+	for index, isApplied := range f.applied {
+		if isApplied {
+			hash = mixHash(hash, uint64(index))
+		}
+	}
 	for _, e := range f.extents {
 		hash = mixHash(hash, e.start, e.end, e.source)
 	}

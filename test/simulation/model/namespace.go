@@ -99,6 +99,9 @@ func (n namespace) computeHash() (hash uint64) {
 	for _, entry := range n.entries {
 		hash = mixHash(hash, entry.Parent, entry.Inode)
 	}
+	for _, i := range n.inodes {
+		hash = mixHash(hash, i.number, uint64(i.mode), uint64(len(i.xattr)))
+	}
 	return hash
 }
 

@@ -42,9 +42,10 @@ func (c *client) readTree() {
 	})
 }
 
+// readAllData has a limit, because a sparse file with unfolded appends reports all of itself as data.
 func (c *client) readAllData(f *openFile) {
-	const length = 4 * meta.ChunkSize
-	for offset := uint64(0); ; offset += length {
+	const length, maxReadCount = 4 * meta.ChunkSize, 256
+	for offset, readCount := uint64(0), 0; readCount < maxReadCount; offset, readCount = offset+length, readCount+1 {
 		if offset = c.findBoundary(f, model.SeekData, offset); offset == model.NoOffset {
 			return
 		}

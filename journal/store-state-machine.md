@@ -67,3 +67,8 @@ Closed-loop creates stalled for 0.4 to 1.2 s at times. The first guess was the c
 Pebble batch, which delays garbage collection pauses; sizing the batch once did not help. An execution
 trace showed the applier waiting on the limit of unsaved log bytes, which was released only after the
 eviction that follows a checkpoint. Releasing it after the write cut the maximum from 1,171 to 193 ms.
+
+Stalls of 3.7 and 6.2 s remained when the apply loop was saturated: eviction got the mutex for 64 keys
+per applied group, and the next checkpoint waited for it. It now holds the mutex for as long as it
+waited, up to 2 ms. At 84 M keys the mean checkpoint fell from 5.9 to 2.7 s, and the longest stall of
+closed-loop creates to 0.45 s.

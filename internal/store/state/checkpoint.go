@@ -3,14 +3,15 @@ package state
 import (
 	"errors"
 	"runtime"
-	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
-	// evictionGroupSize bounds how long an eviction holds Engine.mutex.
+	// An eviction holds Engine.mutex for at least one group of keys and about maxEvictionHold at most.
 	evictionGroupSize = 64
+	maxEvictionHold   = 2 * time.Millisecond
 	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
 	maxTrackedAge = 255
 	// batchOverheadBytes covers a record's revisions and its framing in a Pebble batch.
@@ -125,10 +126,18 @@ func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch
 		}
 		return true
 	})
-	for group := range slices.Chunk(keys, evictionGroupSize) {
+	// The mutex is held for as long as it was awaited, so that a saturated Apply cannot starve the
+	// eviction and with it the next checkpoint.
+	for len(keys) > 0 {
+		start := time.Now()
 		engine.mutex.Lock()
-		for _, key := range group {
-			engine.cache.evictKey(key, cleanRevision, minimumEpoch)
+		deadline := time.Now().Add(min(time.Since(start), maxEvictionHold))
+		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
+			count := min(len(keys), evictionGroupSize)
+			for _, key := range keys[:count] {
+				engine.cache.evictKey(key, cleanRevision, minimumEpoch)
+			}
+			keys = keys[count:]
 		}
 		engine.mutex.Unlock()
 		runtime.Gosched() // lets a waiting Apply take the mutex

@@ -132,3 +132,13 @@ func (c *dataCache) dropInode(n *inode) {
 	}
 	n.cachedChunks = nil
 }
+
+// useLoadedChunk calls use if the chunk is in memory. It requires the inode's mutex.
+func (c *dataCache) useLoadedChunk(n *inode, index uint64, use func(data []byte)) {
+	if chunk, isCached := c.acquire(n, index); isCached {
+		if isClosed(chunk.segment.ready) && chunk.segment.err == nil {
+			use(chunk.segment.contents.Data[chunk.position])
+		}
+		c.release(chunk.segment, false)
+	}
+}

@@ -42,7 +42,6 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	}
 	n := h.inode
 	if !options.IsAppend {
-		s.loadOverwrittenChunk(ctx, n, offset, len(data))
 		err = s.waitForAppends(ctx, n)
 	} else if n.prefersSharedAppend() {
 		err = errSharedAppend

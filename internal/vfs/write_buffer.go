@@ -18,10 +18,12 @@ const (
 	maxDirtyPages  = 64
 )
 
-// dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored.
+// dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored with
+// patch applied.
 type dirtyChunk struct {
 	data   []byte
 	stored meta.Chunk
+	patch  patch
 	// isStaged means that stored was written for this buffer, and is in no extent map yet.
 	isStaged bool
 	// flight is the disk write that is using data.
@@ -44,7 +46,7 @@ type writeBuffer struct {
 	record  *meta.Inode
 	// getPage returns a page of the published version.
 	getPage func(ctx context.Context, index uint64) (meta.Page, error)
-	// lockedInode is set if the data cache holds chunks of the published version.
+	// lockedInode is set under the exclusive lock, which keeps the published chunks readable and cached.
 	lockedInode *inode
 
 	chunks     map[uint64]*dirtyChunk
@@ -53,7 +55,7 @@ type writeBuffer struct {
 	flights    []*flight
 	// staged has every chunk that was written, for the allocator.
 	staged []meta.Chunk
-	// writeErr is the first failure of a disk write.
+	// writeErr is the first failure of a disk write, or of the read for a patch.
 	writeErr error
 }
 
@@ -100,12 +102,13 @@ func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, 
 // readChunk passes the content of a dirty chunk to use.
 func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data []byte)) error {
 	chunk := b.chunks[index]
+	if chunk.patch.data != nil {
+		if err := b.loadChunks(ctx, chunk); err != nil {
+			return err
+		}
+	}
 	if chunk.data != nil || chunk.stored.IsHole() {
 		use(chunk.data)
-		return nil
-	}
-	useValid := func(data []byte) { use(data[:chunk.stored.ValidLength]) }
-	if !chunk.isStaged && b.lockedInode != nil && b.session.fs.cache.useCachedChunk(b.lockedInode, index, useValid) {
 		return nil
 	}
 	contents, err := b.session.readChunks(ctx, []meta.Chunk{chunk.stored})
@@ -125,9 +128,9 @@ func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) err
 		return int(max(offset, start) - start), int(min(endOffset-start, meta.ChunkSize))
 	}
 	for index := first; index < end; index++ {
-		chunk, err := b.getChunk(ctx, index)
-		if from, to := getBounds(index); err == nil && chunk.data == nil && !chunk.stored.IsHole() && (from > 0 || to < int(chunk.stored.ValidLength)) {
-			err = b.readChunk(ctx, index, func(old []byte) { b.setData(chunk, append(chunkio.GetBuffer(max(len(old), to))[:0], old...)) })
+		_, err := b.getChunk(ctx, index)
+		if from, to := getBounds(index); err == nil {
+			err = b.prepareOverwrite(ctx, index, from, to)
 		}
 		if err != nil {
 			return err
@@ -136,14 +139,12 @@ func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) err
 	for index := first; index < end; index++ {
 		chunk := b.chunks[index]
 		from, to := getBounds(index)
-		if to > cap(chunk.data) {
-			b.setData(chunk, append(chunkio.GetBuffer(to)[:0], chunk.data...))
+		if chunk.needsStoredContent(from, to) {
+			b.setPatch(chunk, from, data[:to-from])
+		} else {
+			b.copyToChunk(chunk, from, data[:to-from])
 		}
-		if oldLength := len(chunk.data); to > oldLength {
-			chunk.data = chunk.data[:to]
-			clear(chunk.data[oldLength:max(from, oldLength)])
-		}
-		if data = data[copy(chunk.data[from:to], data):]; to == meta.ChunkSize {
+		if data = data[to-from:]; to == meta.ChunkSize {
 			b.filled = append(b.filled, chunk)
 		}
 	}
@@ -154,9 +155,26 @@ func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) err
 	return b.writeErr
 }
 
-// cutChunk makes the chunk at index read as zeros from validLength on, without any disk I/O.
+// copyToChunk writes into the chunk's memory, which it extends with zeros up to from.
+func (b *writeBuffer) copyToChunk(chunk *dirtyChunk, from int, data []byte) {
+	to := from + len(data)
+	if to > cap(chunk.data) {
+		b.setData(chunk, append(chunkio.GetBuffer(to)[:0], chunk.data...))
+	}
+	if oldLength := len(chunk.data); to > oldLength {
+		chunk.data = chunk.data[:to]
+		clear(chunk.data[oldLength:max(from, oldLength)])
+	}
+	copy(chunk.data[from:], data)
+}
+
+// cutChunk makes the chunk at index read as zeros from validLength on. It does no disk I/O unless the
+// chunk has a patch.
 func (b *writeBuffer) cutChunk(ctx context.Context, index uint64, validLength uint32) error {
 	chunk, err := b.getChunk(ctx, index)
+	if err == nil && chunk.patch.data != nil {
+		err = b.loadChunks(ctx, chunk)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -229,6 +247,7 @@ func (b *writeBuffer) writeOut() error {
 	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
 		ordered = append(ordered, b.chunks[index])
 	}
+	b.applyPatches(ordered)
 	f, contents := newFlight(ordered)
 	b.flights, b.filled = append(b.flights, f), nil
 	for b.runFlight(f, contents); len(b.flights) > 0; {
@@ -295,6 +314,7 @@ func (b *writeBuffer) close() {
 	}
 	for _, chunk := range b.chunks {
 		b.setData(chunk, nil)
+		b.setPatch(chunk, 0, nil)
 	}
 	b.session.allocator.Settle(b.staged)
 }

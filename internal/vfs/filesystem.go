@@ -60,7 +60,9 @@ type FileSystem struct {
 	clock  hybridClock
 	// dirtyBytes is the memory in all write buffers.
 	dirtyBytes atomic.Int64
-	session    atomic.Pointer[session]
+	// streamCount is the number of handles in the middle of a sequential read.
+	streamCount atomic.Int64
+	session     atomic.Pointer[session]
 
 	lifetime context.Context
 	stop     context.CancelFunc

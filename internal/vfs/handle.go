@@ -25,6 +25,8 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// nextOffset and sequentialBytes drive readahead.
 	nextOffset, sequentialBytes atomic.Uint64
+	// isStreaming means that the handle counts in FileSystem.streamCount.
+	isStreaming atomic.Bool
 	// lockOwners is guarded by inode.open.mutex.
 	lockOwners map[lockOwner]struct{}
 }
@@ -141,5 +143,6 @@ func (h *Handle) Close() {
 	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
 		_ = s.releaseLock(n, false)
 	}
+	h.setStreaming(false)
 	h.fs.removeHandle(h)
 }

@@ -9,6 +9,7 @@ import (
 
 const (
 	chunksPerSegment = 16
+	segmentBytes     = chunksPerSegment * meta.ChunkSize
 	maxReadahead     = 8 << 20
 	// lockedReadSize is the file size from which a reader locks at once, to get readahead.
 	lockedReadSize = 256 << 10
@@ -157,12 +158,13 @@ type cachedRead struct {
 // disk after it has released the mutex.
 func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uint64, destination []byte) (int, error) {
 	n := h.inode
-	destination = clampToSize(destination, offset, n.getWorkingRecord().Size)
+	size := n.getWorkingRecord().Size
+	destination = clampToSize(destination, offset, size)
 	r := &cachedRead{session: s, inode: n}
 	defer r.releaseSources()
 	err := r.planRange(ctx, offset, destination)
 	if err == nil {
-		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination)))
+		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination), size))
 	}
 	r.startLoads()
 	if err != nil {
@@ -201,13 +203,25 @@ func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 	return nil
 }
 
-// advanceReadahead returns how many bytes to read ahead, which grows with the sequential run.
-func (h *Handle) advanceReadahead(offset uint64, length int) uint64 {
-	if h.nextOffset.Swap(offset+uint64(length)) != offset {
+// advanceReadahead returns how many bytes to read ahead, which grows with the sequential run. The
+// streams of a node share half of the cache, so that they do not evict each other's unread segments.
+func (h *Handle) advanceReadahead(offset uint64, length int, size uint64) uint64 {
+	end := offset + uint64(length)
+	isStreaming := h.nextOffset.Swap(end) == offset && end < size
+	if h.setStreaming(isStreaming); !isStreaming {
 		h.sequentialBytes.Store(0)
 		return 0
 	}
-	return min(2*h.sequentialBytes.Add(uint64(length)), maxReadahead, uint64(h.fs.cache.limitBytes/8))
+	share := h.fs.cache.limitBytes/2/max(h.fs.streamCount.Load(), 1) - segmentBytes
+	return min(2*h.sequentialBytes.Add(uint64(length)), maxReadahead, uint64(max(share, 0)))
+}
+
+func (h *Handle) setStreaming(isStreaming bool) {
+	if wasStreaming := h.isStreaming.Swap(isStreaming); isStreaming && !wasStreaming {
+		h.fs.streamCount.Add(1)
+	} else if wasStreaming && !isStreaming {
+		h.fs.streamCount.Add(-1)
+	}
 }
 
 // planReadahead loads whole aligned segments, so that a stream of small reads makes large requests.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -55,8 +56,8 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		return syscall.EFBIG
 	}
 	setSize := func() error {
-		if change.Handle != nil && change.Handle.getFailure() != nil {
-			return change.Handle.getFailure()
+		if err := change.getHandleFailure(); err != nil {
+			return err
 		}
 		b := s.getBuffer(n)
 		oldSize := b.record.Size
@@ -71,16 +72,95 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		change.apply(b.record, b.record.ChangeTime)
 		return nil
 	}
-	err := s.modify(ctx, n, setSize)
-	if size == 0 && errors.Is(err, errLostWrites) {
-		// An empty file does not depend on the lost writes, and this must free space on a full volume.
+	if size > 0 {
 		return s.modify(ctx, n, setSize)
+	}
+	makeEmpty := func() error {
+		if err := s.emptySharedAppend(ctx, n, change); !errors.Is(err, errNoSharedAppend) {
+			return err
+		}
+		return s.modify(ctx, n, setSize)
+	}
+	err := makeEmpty()
+	// An empty file depends on neither the lost writes nor a failed fold, and this must free space on
+	// a full volume.
+	if errors.Is(err, errLostWrites) || (errors.Is(err, syscall.ENOSPC) && n.prefersSharedAppend()) {
+		return makeEmpty()
 	}
 	return err
 }
 
-// freeExcessPages requires the inode's mutex and the exclusive lock. The orphan key that publish
-// wrote has another node finish the work after a crash.
+func (c AttributeChange) getHandleFailure() error {
+	if c.Handle == nil {
+		return nil
+	}
+	return c.Handle.getFailure()
+}
+
+var errNoSharedAppend = errors.New("the file is not known to be in shared append mode")
+
+// emptySharedAppend truncates a file to size 0 and ends its shared append mode in one transaction.
+// It frees the appends without folding them, so it needs no space.
+func (s *session) emptySharedAppend(ctx context.Context, n *inode, change AttributeChange) error {
+	if !n.prefersSharedAppend() {
+		return errNoSharedAppend
+	}
+	if err := s.publishBeforeChange(ctx, n); err != nil {
+		return err
+	}
+	err := s.transact(ctx, func(t *transaction) error {
+		records, err := t.edit(n)
+		if err != nil {
+			return err
+		} else if !records[0].SharedAppend || change.getHandleFailure() != nil {
+			return errNoSharedAppend
+		}
+		if err := s.closeGate(n); err != nil {
+			return err
+		}
+		return t.planEmptying(n, records[0], change)
+	})
+	if err == nil && n.record.Load().HasExcessPages() {
+		_ = s.modify(s.Lifetime, n, func() error { return nil }) // The next writer frees them otherwise.
+	}
+	return err
+}
+
+// planEmptying requires a closed gate. Only a change to the record opens it, so the appends are final.
+func (t *transaction) planEmptying(n *inode, record *meta.Inode, change AttributeChange) error {
+	s := t.session
+	v, err := s.fs.readView(t.ctx, n, 0, 0)
+	if err != nil {
+		return err
+	} else if v.record.Revision != record.Revision {
+		return kv.ErrConflict
+	}
+	freed := slices.Clone(record.FirstPage)
+	for _, chunk := range freed {
+		record.Blocks -= chunk.CountBlocks()
+	}
+	for _, appended := range v.appends {
+		freed = append(freed, appended.Chunks...)
+		s.fs.clock.observe(appended.Time)
+	}
+	s.allocator.LogFreed(&t.Operation, freed)
+	t.DeleteSpan(kv.Prefix(meta.ClassAppend.Key(n.number)))
+	t.Delete(meta.ClassFolder.Key(n.number))
+	record.Size, record.FirstPage, record.SharedAppend = 0, nil, false
+	s.markModified(record, false)
+	change.apply(record, record.ChangeTime)
+	s.markExcessPages(&t.Operation, record)
+	return nil
+}
+
+// markExcessPages adds the orphan key by which another node frees the excess pages after a crash.
+func (s *session) markExcessPages(operation *kv.Operation, record *meta.Inode) {
+	if record.HasExcessPages() && record.Links > 0 {
+		operation.Put(meta.ClassOrphan.Key(record.Number), meta.EncodeNumber(s.ID))
+	}
+}
+
+// freeExcessPages requires the inode's mutex and the exclusive lock.
 func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 	for n.record.Load().HasExcessPages() {
 		s.dropPages(n)

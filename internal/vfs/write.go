@@ -154,9 +154,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		if release == dropLock {
 			record.Writer = 0
 		}
-		if record.HasExcessPages() && record.Links > 0 {
-			operation.Put(meta.ClassOrphan.Key(n.number), meta.EncodeNumber(s.ID))
-		}
+		s.markExcessPages(operation, record)
 		err = s.commitRecord(n, record, operation)
 	}
 	if err != nil && b != nil {

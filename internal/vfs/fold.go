@@ -13,7 +13,11 @@ import (
 )
 
 const (
-	foldInterval        = 20 * time.Millisecond
+	foldInterval = 20 * time.Millisecond
+	// Every stat and read lists the unfolded appends, so a fold of busyAppendCount or more is
+	// followed by the next after busyFoldInterval.
+	busyAppendCount     = 32
+	busyFoldInterval    = 2 * time.Millisecond
 	foldRetryInterval   = time.Second
 	sharedAppendTimeout = 2 * time.Second
 	maxFoldedChunks     = 768
@@ -33,7 +37,9 @@ func (s *session) startFolding(n *inode) {
 		for lastAppendAt, delay := s.Now(), foldInterval; wait.Sleep(ctx, delay) == nil && n.appends.foldGeneration.Load() == generation; {
 			v, err := s.fold(ctx, n)
 			if delay = foldInterval; err == nil && len(v.appends) > 0 {
-				lastAppendAt = s.Now()
+				if lastAppendAt = s.Now(); len(v.appends) >= busyAppendCount {
+					delay = busyFoldInterval
+				}
 			} else if err == nil && s.Now()-lastAppendAt > sharedAppendTimeout {
 				err = s.closeGate(n)
 			}

@@ -53,6 +53,11 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 			return s.getCachedAttributesAndUnlock(ctx, n)
 		} else if isCached {
 			n.mutex.Unlock()
+		} else if n.prefersSharedAppend() {
+			// The entry lacks the size, but the inode's own record confirms the name.
+			if attributes, err := s.getAttributes(ctx, n); err == nil && key.isNameOf(n.record.Load()) {
+				return attributes, nil
+			}
 		}
 	}
 	for {

@@ -44,8 +44,11 @@ Wrong guesses:
 A general-purpose B-tree library was not measured. It would dereference a record at each comparison
 and could not reuse nodes.
 
-The loop costs about 1.1 µs per operation on a follower and 1.3 µs on the leader, so it saturates near
-30,000 files/s of the full mix on this machine. The next step would be to apply disjoint key classes in
+The loop costs about 1.2 µs per operation in the benchmark and up to 1.7 µs in a busy cluster, so it
+saturates below 30,000 files/s of the full mix on this machine: six runs at that rate reached 18,000 to
+29,000. In the one that was sampled, the applier was busy 98% of the time and no log write took over
+33 ms. Under `bench publish` at 7,000 files/s it used 80 µs per file, before node reuse.
+The next step would be to apply disjoint key classes in
 parallel, or to replicate the outcome of compares in place of the compares.
 
 ## Cold keys

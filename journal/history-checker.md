@@ -44,6 +44,7 @@ stopped node's data. With the fence switched off it finds the four blocks.
 | ftruncate after a failed publication published a file of zeros; rename would have published an empty one | Full volume, 8 mounts, seed 11 | These calls now fail |
 | Two equal renames on two nodes both succeeded; an exchange succeeded without effect. The kernel saw one inode under both names and sent no request | Same run; then at try 143 of a directed race | The second lookup gets another node id |
 | open(O_CREAT\|O_EXCL) returned EINTR after it had created the file, so the caller's retry got EEXIST | Suspected from the code; 3 of 3 directed runs | The GETATTR that completes a create ignores interrupts |
+| link through a descriptor returned ENOENT for an inode that had a name. Inferred cause: a local unlink raced with a remote exchange, and the kernel dropped the link count of the inode that it had looked up | 16 mounts, seed 1, round 3 | Not fixed. The call has no effect, and the checker still rejects it |
 | lseek(SEEK_END) returned an old size beside a concurrent call on the same node | Seed 21 | The kernel's own size, outside P2. Exempt only when it overlaps such a call |
 | All nodes lost their leases when a stopped etcd leader resumed | Stop of 8.8 s, seed 1 | Not fixed. Safe, and not seen on the bundled store |
 
@@ -63,4 +64,6 @@ stopped node's data. With the fence switched off it finds the four blocks.
 - The peer proxy first read `/proc/net/tcp` for each connection. With thousands of sockets, on two busy
   cores and under the race detector, that outlasted the replicas' handshake timeout, and their retries
   kept the store down. It now asks `sock_diag` for the one socket.
+- At first any node could use any namespace group. With 16 mounts and stalls of 30 s, about 25 calls
+  piled up on one group and the search timed out. Each group now has about four nodes.
 - Free ports from a shared range collided between clusters. Each cluster now has its own loopback address.

@@ -59,6 +59,13 @@ func (c *client) chooseGroup() string {
 	return formatGroup(c.workload, c.chooseIndex(c.getGroupCount()))
 }
 
+// chooseNearbyGroup draws one of two groups, so that about four nodes share each. During a stall,
+// every client that may use a blocked group ends up waiting on it, and the cost of checking a
+// namespace is exponential in their number.
+func (c *client) chooseNearbyGroup() string {
+	return formatGroup(c.workload, (c.Node/2+c.random.IntN(2))%c.getGroupCount())
+}
+
 func (c *client) listGroups() []string {
 	var groups []string
 	for group := range c.getGroupCount() {

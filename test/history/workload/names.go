@@ -28,7 +28,7 @@ func newNamesStep(c *client) func() {
 	}
 	return func() {
 		slots := c.random.Perm(len(history.NameSlots))
-		request := operation{Object: c.chooseGroup(), Action: actions[c.random.IntN(len(actions))], Name: history.NameSlots[slots[0]]}
+		request := operation{Object: c.chooseNearbyGroup(), Action: actions[c.random.IntN(len(actions))], Name: history.NameSlots[slots[0]]}
 		path, target := request.Object+"/"+request.Name, history.NameSlots[slots[1]]
 		switch request.Action {
 		case history.Create, history.CreateExclusive, history.Open:

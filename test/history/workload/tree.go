@@ -26,7 +26,7 @@ func newTreeStep(c *client) func() {
 	var paths []string
 	return func() {
 		if len(paths) < 2 || c.chooseOneIn(5) {
-			group = c.chooseGroup()
+			group = c.chooseNearbyGroup()
 			paths = c.walkTree(group, ".", 0)
 			return
 		}

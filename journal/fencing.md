@@ -81,3 +81,13 @@ Other findings:
 Two delayed messages needed care. An `on` from a timed-out agent can arrive after a later `off`, so `on`
 quotes a generation number. A dead client's connection can deliver writes after its successor is switched
 on, so a new connection kills and reaps the previous `nbdkit` first.
+
+## The barrier and AIO on Btrfs
+
+The barrier was designed for `pwrite`, which holds the inode lock until it completes. Disk writes later
+moved to Linux AIO, which drops the lock at submission. ext4 and XFS still drain, because their
+`fallocate` calls `inode_dio_wait`. Btrfs waits only for the ordered extents in the range that it is
+given, block 0. The test missed that twice over: its late write went to block 0, and Btrfs refuses
+`RWF_NOWAIT` for a copy-on-write file, so the write fell back to `pwrite`. With `nodatacow` and a write at
+1 MiB, the fence returned while the write was in flight. The file fence now uses AIO writes only on ext4
+and XFS. Passing the whole file to `fallocate` was not tried, because it would allocate a sparse disk file.

@@ -53,6 +53,8 @@ type Device struct {
 	descriptor    int
 	queue         *rawio.Queue
 	closeQueue    func() error
+	// avoidsAIOWrites makes every write a pwrite(2).
+	avoidsAIOWrites bool
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
 	// with those that were reopened from it.
 	ioMutex *sync.RWMutex
@@ -153,7 +155,7 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	}
 	d.ioMutex.RLock()
 	defer d.ioMutex.RUnlock()
-	if d.queue.TryWrite(d.descriptor, buffer, offset) {
+	if !d.avoidsAIOWrites && d.queue.TryWrite(d.descriptor, buffer, offset) {
 		return nil
 	}
 	_, err := d.file.WriteAt(buffer, offset)
@@ -165,6 +167,10 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	}
 	return nil
 }
+
+// DisableAIOWrites makes WriteAt stay in one system call until its write completes. It must precede
+// the first write.
+func (d *Device) DisableAIOWrites() { d.avoidsAIOWrites = true }
 
 // RunQuiesced calls operation while no ReadAt or WriteAt is running on d or on a reopened copy.
 func (d *Device) RunQuiesced(operation func() error) error {

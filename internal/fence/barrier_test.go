@@ -103,10 +103,15 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 		t.Skip("needs loop devices and the privilege to mount")
 	}
 	for _, test := range []struct {
-		name, formatCommand string
-		isOverlay           bool
+		name, formatCommand, mountOptions string
+		isOverlay                         bool
 	}{
-		{"ext4", "mkfs.ext4", false}, {"xfs", "mkfs.xfs", false}, {"btrfs", "mkfs.btrfs", false}, {"overlayfs", "mkfs.ext4", true},
+		{"ext4", "mkfs.ext4", "defaults", false},
+		{"xfs", "mkfs.xfs", "defaults", false},
+		{"btrfs", "mkfs.btrfs", "defaults", false},
+		// Btrfs starts a write with RWF_NOWAIT only if it needs no copy.
+		{"btrfs without copy-on-write", "mkfs.btrfs", "nodatacow", false},
+		{"overlayfs", "mkfs.ext4", "defaults", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if _, err := exec.LookPath(test.formatCommand); err != nil {
@@ -114,7 +119,7 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 			}
 			loop := createStallableDevice(t)
 			runCommand(t, test.formatCommand, "-q", loop.path)
-			directory := mountFileSystem(t, loop.path)
+			directory := mountFileSystem(t, "-o", test.mountOptions, loop.path)
 			if test.isOverlay {
 				t.Chdir(directory)
 				runCommand(t, "mkdir", "lower", "upper", "work")
@@ -136,6 +141,7 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, cutOff func(victim Identity) error) bool {
 	t.Helper()
 	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), 0))
+	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), lateWriteOffset))
 	runCommand(t, "sync", "--file-system", device.Path())
 	victim := startVictim(t, waitBeforeSystemCall, device)
 	resume := loop.stallWrites(t)
@@ -145,6 +151,6 @@ func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, c
 	time.Sleep(stallDuration)
 	hasReturned := returnsDuringStall(t, resume, func() error { return cutOff(victim.identity) })
 	victim.resumeAndWait(t)
-	require.True(t, bytes.HasPrefix(readDisk(t, device, 0, disk.BlockSize), []byte("late")), "the write was not in flight")
+	require.True(t, bytes.HasPrefix(readDisk(t, device, lateWriteOffset, disk.BlockSize), []byte("late")), "the write was not in flight")
 	return hasReturned
 }

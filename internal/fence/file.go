@@ -18,8 +18,7 @@ import (
 //
 // Every write takes its data from the writer's buffer file. The fencer opens that memfd through
 // /proc/PID/fd and truncates it, so a write that has not yet pinned its pages fails with EFAULT.
-// A write that has pinned them holds the disk file's inode lock until it completes, so the barrier,
-// which takes that lock exclusively, drains it.
+// The barrier drains a write that has pinned them; see checkBarrierSupport.
 //
 // A writer also holds an open file description lock on one byte of the disk file. The kernel drops
 // it only after the description is closed and its last write has returned. The absence of that
@@ -30,6 +29,8 @@ import (
 type fileMethod struct {
 	device *disk.Device
 	local  fileTarget
+	// drainsAIO is false if the barrier waits only for synchronous writes.
+	drainsAIO bool
 }
 
 // fileTarget is the identity of a writer under the file method.
@@ -51,7 +52,8 @@ func (t fileTarget) getBufferName() string {
 }
 
 func newFileMethod(device *disk.Device) (Method, error) {
-	if err := checkBarrierSupport(device); err != nil {
+	drainsAIO, err := checkBarrierSupport(device)
+	if err != nil {
 		return nil, err
 	}
 	process, err := identifyProcess()
@@ -62,7 +64,7 @@ func newFileMethod(device *disk.Device) (Method, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileMethod{device: device, local: fileTarget{Process: process, DiskFile: diskFile}}, nil
+	return &fileMethod{device: device, local: fileTarget{Process: process, DiskFile: diskFile}, drainsAIO: drainsAIO}, nil
 }
 
 func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
@@ -71,6 +73,9 @@ func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
 	device, err := reopenWithLock(m.device, target.Token)
 	if err != nil {
 		return nil, err
+	}
+	if !m.drainsAIO {
+		device.DisableAIOWrites()
 	}
 	w, err := newWriter(device, target.getBufferName())
 	if err != nil {

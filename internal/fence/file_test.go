@@ -33,7 +33,7 @@ func TestStoppedWriterLandsOnlyWithoutFence(t *testing.T) {
 			require.NoError(t, method.Fence(t.Context(), victim.identity))
 		}
 		result := victim.resumeAndWait(t)
-		hasLanded := bytes.HasPrefix(readDisk(t, device, 0, disk.BlockSize), []byte("late"))
+		hasLanded := bytes.HasPrefix(readDisk(t, device, lateWriteOffset, disk.BlockSize), []byte("late"))
 		require.Equal(t, !isFenced, hasLanded, "victim's result: %s", result)
 	}
 }

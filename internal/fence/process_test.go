@@ -26,10 +26,13 @@ import (
 const victimModeVariable = "FENCE_TEST_VICTIM"
 
 const (
-	// waitBeforeSystemCall fills a write buffer, and writes it to block 0 when its input is closed.
+	// waitBeforeSystemCall fills a write buffer, and writes it at lateWriteOffset when its input is closed.
 	waitBeforeSystemCall = "wait-before-system-call"
 	// writeContinuously overwrites each of streamCount regions until it is fenced.
 	writeContinuously = "write-continuously"
+
+	// lateWriteOffset is outside the range that the barrier passes to fallocate.
+	lateWriteOffset = 1 << 20
 
 	streamCount  = 3
 	streamLength = 4 << 20
@@ -66,7 +69,7 @@ func runVictim(mode, diskPath string) error {
 	if _, err := io.ReadAll(os.Stdin); err != nil {
 		return err
 	}
-	return w.device.WriteAt(buffer, 0)
+	return w.device.WriteAt(buffer, lateWriteOffset)
 }
 
 // writeStreams puts a new sequence number in each block on every write.

@@ -207,6 +207,7 @@ func (s *Server) forwardInterrupt(r request) {
 }
 
 func (s *Server) answer(r request) {
+	bypassReservedName(r)
 	start, header := time.Now(), *r.getHeader()
 	reply := chunkio.GetBuffer(headerBytes + getPayloadLimit(r))
 	defer chunkio.PutBuffer(reply)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -259,4 +260,20 @@ func renameWithFlags(source, target string, flags uint) error {
 func requireLinkCount(t *testing.T, path string, expected int) {
 	t.Helper()
 	require.EqualValues(t, expected, testfs.GetStat(t, path).Nlink, "link count of %q", path)
+}
+
+// go-fuse answers requests for this name in the root directory itself.
+func TestNameThatGoFuseReserves(t *testing.T) {
+	const name = "/.go-fuse-epoll-hack"
+	mounts := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}).ListMounts()
+	a, b := mounts[0], mounts[1]
+	require.ErrorIs(t, unix.Link(a+name, a+"/link"), unix.ENOENT)
+	testfs.WriteFile(t, a+name, "first")
+	testfs.WriteFile(t, a+"/temporary", "second")
+	require.NoError(t, unix.Rename(a+"/temporary", a+name))
+	content, err := os.ReadFile(b + name)
+	require.NoError(t, err)
+	require.Equal(t, "second", string(content))
+	require.NoError(t, unix.Unlink(b+name))
+	require.Empty(t, testfs.ListNames(t, a))
 }

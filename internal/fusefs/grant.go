@@ -3,6 +3,7 @@ package fusefs
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -208,5 +209,7 @@ func (s *Server) invalidateInode(inode uint64, offset int64) {
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
 		fuse.NotifyInvalInodeOut{Ino: inode, Off: offset},
 	}
-	_, _ = s.device.Write(message) // It can block on pages, and fails if the kernel has forgotten the inode.
+	// The write can block on pages, so it must not hold the lock of os.File.Write, for which the
+	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.
+	_ = s.connection.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), message) })
 }

@@ -71,8 +71,9 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 	return nil
 }
 
-// tryBufferChange publishes a change together with the caller's own unpublished writes, if it alters
-// only times. Archivers set the times, owner and mode of every file before they close it.
+// tryBufferChange publishes a change together with the caller's own unpublished writes: later if it
+// alters only times, and otherwise at once. Archivers set the times, owner and mode of every file
+// before they close it.
 func (s *session) tryBufferChange(ctx context.Context, n *inode, change AttributeChange) (bool, error) {
 	isCached, err := s.lockIfCached(ctx, n)
 	if !isCached {
@@ -85,11 +86,12 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	current := n.buffer.record
 	changed := current.Clone()
 	change.apply(changed, s.fs.clock.getNext())
-	if changed.Mode != current.Mode || changed.UID != current.UID || changed.GID != current.GID {
-		return false, nil
-	}
 	n.buffer.record = changed
-	return true, nil
+	if changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID {
+		return true, nil
+	}
+	// A failure is reported to the writers, and the change is then made without their data.
+	return s.publishUnlessEmpty(n, n.dropLockIf(n.open.countWriters() == 1)) == nil, nil
 }
 
 // apply makes every change except that of the size.

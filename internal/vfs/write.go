@@ -122,6 +122,11 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 		return err
 	}
 	defer n.mutex.Unlock()
+	return s.publishUnlessEmpty(n, release)
+}
+
+// publishUnlessEmpty requires the inode's mutex. It keeps the lock while the kernel may hold pages.
+func (s *session) publishUnlessEmpty(n *inode, release lockRelease) error {
 	if n.buffer == nil {
 		return nil
 	}

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"sync"
 	"syscall"
 	"time"
 
@@ -17,6 +18,13 @@ const conflictMemory = time.Minute
 type entryName struct {
 	parent uint64
 	name   string
+}
+
+// rememberConflict keeps key in conflicts for conflictMemory.
+func rememberConflict[Key entryName | threadEntry](conflicts *sync.Map, key Key) {
+	marker := new(int)
+	conflicts.Store(key, marker)
+	time.AfterFunc(conflictMemory, func() { conflicts.CompareAndDelete(key, marker) })
 }
 
 // Create answers before its transaction commits, because the kernel holds the directory's lock until
@@ -35,11 +43,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	if _, hasConflicted := o.conflictedNames.Load(key); hasConflicted {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
-		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() {
-			marker := new(int)
-			o.conflictedNames.Store(key, marker)
-			time.AfterFunc(conflictMemory, func() { o.conflictedNames.CompareAndDelete(key, marker) })
-		})
+		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { rememberConflict(&o.conflictedNames, key) })
 	}
 	if err == nil {
 		out.OpenOut = o.registerFile(handle, in.Flags)

@@ -53,7 +53,10 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 }
 
 func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return toStatus(o.fs.Remove(interruption(cancel), o.getInode(header.NodeId), name, false))
+	entry := entryName{o.getInode(header.NodeId), name}
+	return toStatus(o.removeLookedUp(header.Pid, entry, func(victim uint64) error {
+		return o.fs.RemoveExpecting(interruption(cancel), entry.parent, name, false, victim)
+	}))
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
@@ -69,7 +72,13 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	if !isSupported {
 		return fuse.EINVAL
 	}
-	err := o.fs.Rename(interruption(cancel), o.getInode(in.NodeId), oldName, o.getInode(in.Newdir), newName, mode)
+	target := entryName{o.getInode(in.Newdir), newName}
+	err := o.removeLookedUp(in.Pid, target, func(victim uint64) error {
+		if mode != vfs.RenameReplace {
+			victim = 0
+		}
+		return o.fs.RenameExpecting(interruption(cancel), o.getInode(in.NodeId), oldName, target.parent, newName, mode, victim)
+	})
 	if err == nil {
 		o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange)
 	}

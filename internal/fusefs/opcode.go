@@ -15,6 +15,8 @@ const (
 	opGetAttributes = 3
 	opReadLink      = 5
 	opMakeDirectory = 9
+	opUnlink        = 10
+	opRename        = 12
 	opRead          = 15
 	opGetXattr      = 22
 	opListXattr     = 23
@@ -24,15 +26,16 @@ const (
 	opInterrupt     = 36
 	opIoctl         = 39
 	opBatchForget   = 42
+	opRename2       = 45
 )
 
 var operationNames = [...]string{
 	opLookup: "lookup", opGetAttributes: "getattr", 4: "setattr", opReadLink: "readlink", 6: "symlink", 8: "mknod",
-	opMakeDirectory: "mkdir", 10: "unlink", 11: "rmdir", 12: "rename", 13: "link", 14: "open", opRead: "read",
+	opMakeDirectory: "mkdir", opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", 14: "open", opRead: "read",
 	16: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
 	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
 	29: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
-	45: "rename", 46: "lseek",
+	opRename2: "rename", 46: "lseek",
 }
 
 var durationObservers = func() (observers [len(operationNames)]prometheus.Observer) {

@@ -164,7 +164,7 @@ func (s *Server) dispatch(r request) {
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
 	}
-	if header.Opcode != opLookup {
+	if header.Opcode != opLookup && header.Opcode != opUnlink && header.Opcode != opRename && header.Opcode != opRename2 {
 		s.lookups.take(header.Pid)
 	}
 	s.grants.noteRequest(header.Pid)

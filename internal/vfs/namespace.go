@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -9,6 +10,9 @@ import (
 )
 
 const maxLinks = 65000
+
+// ErrRebound reports that a name no longer leads to the inode that the caller looked up.
+var ErrRebound = errors.New("the name leads to another inode")
 
 // RenameMode selects what Rename does if the new name exists.
 type RenameMode int
@@ -22,6 +26,11 @@ const (
 
 // Remove removes a name: of an empty directory if isDirectory, and of any other inode otherwise.
 func (fs *FileSystem) Remove(ctx context.Context, parent uint64, name string, isDirectory bool) error {
+	return fs.RemoveExpecting(ctx, parent, name, isDirectory, 0)
+}
+
+// RemoveExpecting is Remove, but returns ErrRebound if victim is not 0 and the name leads to another inode.
+func (fs *FileSystem) RemoveExpecting(ctx context.Context, parent uint64, name string, isDirectory bool, victim uint64) error {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return err
@@ -32,6 +41,8 @@ func (fs *FileSystem) Remove(ctx context.Context, parent uint64, name string, is
 			return err
 		} else if bindings[0].inode == nil {
 			return syscall.ENOENT
+		} else if err := t.checkVictim(bindings[0], victim); err != nil {
+			return err
 		} else if err := t.requireRemovable(bindings[0], isDirectory); err != nil {
 			return err
 		}
@@ -44,6 +55,16 @@ func (fs *FileSystem) Remove(ctx context.Context, parent uint64, name string, is
 		t.touch(parent)
 		return nil
 	})
+}
+
+func (t *transaction) checkVictim(b binding, victim uint64) error {
+	switch {
+	case victim == 0 || (b.inode != nil && b.inode.number == victim):
+		return nil
+	case t.isFresh:
+		return ErrRebound
+	}
+	return kv.ErrConflict
 }
 
 func (t *transaction) requireRemovable(b binding, expectsDirectory bool) error {
@@ -108,6 +129,11 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 
 // Rename moves or exchanges names. It publishes the buffered writes of the files first.
 func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode) error {
+	return fs.RenameExpecting(ctx, oldParent, oldName, newParent, newName, mode, 0)
+}
+
+// RenameExpecting is Rename, but returns ErrRebound if victim is not 0 and is not the inode to be replaced.
+func (fs *FileSystem) RenameExpecting(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode, victim uint64) error {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return err
@@ -125,6 +151,9 @@ func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName stri
 			return syscall.EEXIST
 		case source.inode == target.inode:
 			return t.requireSameFile(source, target)
+		}
+		if err := t.checkVictim(target, victim); err != nil {
+			return err
 		}
 		if err := t.requireValidMove(source, target, mode); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 		return true, nil
 	}
 	// A failure is reported to the writers, and the change is then made without their data.
-	return s.publishUnlessEmpty(n, n.dropLockIf(n.open.countWriters() == 1)) == nil, nil
+	return s.publishBuffer(n, n.dropLockIf(n.open.countWriters() == 1)) == nil, nil
 }
 
 // apply makes every change except that of the size.

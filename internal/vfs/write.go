@@ -115,21 +115,25 @@ func (s *session) markModified(record *meta.Inode, clearsPrivileges bool) {
 
 // sync publishes what this node has buffered for a file.
 func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error {
-	if err := s.publishAppends(ctx, n); err != nil || n.bufferedSince.Load() == 0 {
+	if err := s.publishAppends(ctx, n); err != nil {
 		return err
+	}
+	bufferedSince := n.bufferedSince.Load()
+	if bufferedSince == 0 {
+		return nil
 	}
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()
-	return s.publishUnlessEmpty(n, release)
+	if n.bufferedSince.Load() != bufferedSince {
+		return nil // That buffer has ended. Leaving a newer one to its own writers lets them share a commit.
+	}
+	return s.publishBuffer(n, release)
 }
 
-// publishUnlessEmpty requires the inode's mutex. It keeps the lock while the kernel may hold pages.
-func (s *session) publishUnlessEmpty(n *inode, release lockRelease) error {
-	if n.buffer == nil {
-		return nil
-	}
+// publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold pages.
+func (s *session) publishBuffer(n *inode, release lockRelease) error {
 	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil), &kv.Operation{})
 }
 

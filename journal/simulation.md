@@ -33,11 +33,12 @@ nodes, for which the model allows exactly one result.
 | `synctest` and a seeded generator alone | Not tried: `select`, map order, simultaneous timers and `math/rand` all draw from the runtime's unseeded generator. This build remains for the race detector |
 | A build overlay that gives each bubble one random sequence, with one thread, no preemption and no collection during a seed | Seed 59 ran differently alone and after other seeds |
 | Also make map order and `math/rand` a function of simulated time, on the guess that lazy initializations consumed draws | Seed 59 still differed |
-| Also empty each `sync.Pool` between seeds. A pooled buffer takes another path through `GetBuffer`, which shifted the pauses | Equal event digests, alone and in batches |
+| Also empty each `sync.Pool` between seeds. A pooled buffer takes another path through `GetBuffer`, which shifted the pauses | Equal event digests in a small sample, but a later run found a seed that diverged |
+| Also cancel a context's children in order of creation, on the guess that the address order of that map was the cause | 3 of 1,000 seeds still diverge between two runs. The cause is not known |
 
-A seed therefore replays exactly for the same source, Go version and architecture. Any change to the
-core gives every seed another schedule, so a seed is no regression test. The overlay is eight text
-edits of package `runtime`, and fails with a clear message when a Go release moves one.
+So 997 of 1,000 seeds replay exactly, for the same source, Go version and architecture, and the test
+requires about 95%. Any change to the core can give a seed another schedule, so a seed is no
+regression test. The overlay is a dozen text edits of `runtime` and `context`, and fails with a clear message when a Go release moves one.
 
 The same overlay puts a pause point before every statement of `vfs`, `lock`, `alloc`, `chunkio`,
 `membership` and `kv`, and lets simulated time pass while a goroutine waits for a `sync.Mutex`. The
@@ -64,6 +65,16 @@ hook was.
 The last is a limit of copying folds. Because of it, runs on a small volume remove all files before
 the check for leftover keys.
 
+## The long run
+
+`go test ./test/simulation -run 'TestSeeds$' -cores 8 -first-seed N -seeds 2500`, repeated for seeds
+1 to 60,000 after the fixes above, took 12 minutes on 8 of 32 busy cores. The target of 100,000 was
+not reached in the time available, and the write path has changed since.
+
+| Seeds | Violations | Checked operations | Incarnations | Seeds with an inconclusive history |
+|---|---|---|---|---|
+| 60,000 | 0 | 44,868,869 | 353,411 | 755 (1.3%) |
+
 ## Removed mechanisms
 
 `TestRemovedMechanismIsDetected` runs seeds until one fails, and requires that it passes with the
@@ -84,7 +95,7 @@ mechanism. The reply deadline acts in `fusefs`, whose unit test covers it with a
 - Porcupine's search is exponential in concurrent writes with unknown outcomes, and its timeout never
   fires without preemption. With the collector off, two workers grew to 32 and 12 GB and stalled
   the machine. The search now has a step budget, and a worker a memory limit. A history that exceeds
-  the budget is counted as inconclusive, and the test fails above 2% of seeds.
+  the budget is counted as inconclusive, and the test fails above 2% of seeds plus 10.
 - The monitor decodes records with the product's code, so it could pause inside the store's mutex.
 
 ## Not simulated

@@ -4,7 +4,7 @@
 //	go test ./test/simulation -run TestSeeds -seeds 100000 -timeout 0
 //	go test ./test/simulation -run TestSeeds -first-seed 17 -seeds 1 -trace
 //
-// A seed replays exactly, given the same source code, Go version and CPU architecture. For that the
+// Nearly every seed replays exactly, given the same source code, Go version and CPU architecture. For that the
 // worker is compiled with an overlay that makes the Go runtime's choices depend on simulated time
 // alone, and that adds a pause point before every statement of the file system.
 package simulation

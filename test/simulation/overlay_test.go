@@ -16,13 +16,13 @@ import (
 // instrumentedPackages get a pause point before every statement.
 var instrumentedPackages = []string{"alloc", "chunkio", "kv", "lock", "membership", "vfs"}
 
-// runtimeEdits each replace text that occurs once in a file of package runtime.
+// runtimeEdits each replace text that occurs once in a file of the standard library.
 var runtimeEdits = []struct{ file, original, replacement string }{
 	// Hash functions have the same keys in every process.
-	{"rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
 	// Map order and math/rand depend on the simulated time alone, so a lazy initialization that only
 	// the first seed of a process performs does not change later draws.
-	{"synctest.go", "type synctestBubble struct {", `func mixBits(x uint64) uint64 {
+	{"runtime/synctest.go", "type synctestBubble struct {", `func mixBits(x uint64) uint64 {
 			x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 			x = (x ^ x>>27) * 0x94d049bb133111eb
 			return x ^ x>>31
@@ -34,15 +34,23 @@ var runtimeEdits = []struct{ file, original, replacement string }{
 			return uint32(mixBits(uint64(b.now) + b.drawCount*0x9e3779b97f4a7c15))
 		}
 		type synctestBubble struct { drawCount uint64`},
-	{"rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { return mixBits(uint64(b.now)) }"},
+	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 { if b := getg().bubble; b != nil { return mixBits(uint64(b.now)) }"},
 	// The choice of a select and the order of simultaneous timers are a sequence for each bubble.
-	{"select.go", "cheaprandn(uint32(norder + 1))", "drawInBubble() % uint32(norder+1)"},
-	{"time.go", "t.rand = cheaprand()", "t.rand = drawInBubble()"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "drawInBubble() % uint32(norder+1)"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = drawInBubble()"},
 	// Neither preemption nor the fairness of a mutex depends on real time.
-	{"proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
-	{"sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 { if b := getg().bubble; b != nil { return b.now }"},
+	{"runtime/proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 { if b := getg().bubble; b != nil { return b.now }"},
+	// A context cancels its children in the order of their creation, not in that of their addresses.
+	{"context/context.go", "children map[canceler]struct{}", "lastChild uint64; children map[canceler]uint64"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]uint64)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.lastChild++; p.children[child] = p.lastChild"},
+	{"context/context.go", "for child := range c.children {", `for len(c.children) > 0 {
+		var child canceler
+		for other, number := range c.children { if child == nil || number < c.children[child] { child = other } }
+		delete(c.children, child)`},
 	// Simulated time advances while a goroutine waits for a mutex whose holder is paused.
-	{"runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
+	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"var isIdleInSynctest = [len(waitReasonStrings)]bool{ waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 }
 
@@ -76,7 +84,7 @@ func editRuntime(contents map[string]string) error {
 		return err
 	}
 	for _, edit := range runtimeEdits {
-		path := filepath.Join(strings.TrimSpace(string(root)), "src", "runtime", edit.file)
+		path := filepath.Join(strings.TrimSpace(string(root)), "src", edit.file)
 		if contents[path] == "" {
 			content, err := os.ReadFile(path)
 			if err != nil {

@@ -69,7 +69,7 @@ the check for leftover keys.
 
 `go test ./test/simulation -run 'TestSeeds$' -cores 8 -first-seed N -seeds 2500`, repeated for seeds
 1 to 60,000 after the fixes above, took 12 minutes on 8 of 32 busy cores. The target of 100,000 was
-not reached in the time available, and the write path has changed since.
+not reached in the time available, and the write path has changed since; seeds 1 to 4,800 passed again after that.
 
 | Seeds | Violations | Checked operations | Incarnations | Seeds with an inconclusive history |
 |---|---|---|---|---|
@@ -80,7 +80,7 @@ not reached in the time available, and the write path has changed since.
 `TestRemovedMechanismIsDetected` runs seeds until one fails, and requires that it passes with the
 mechanism. The reply deadline acts in `fusefs`, whose unit test covers it with a real SIGSTOP.
 
-| Switch | A failing seed | Symptom |
+| Switch | A failing seed at the time | Symptom |
 |---|---|---|
 | `skip-fence` | 61 | A disk write by a void incarnation |
 | `skip-incarnation-guard` | 1 | A commit without the lease |

@@ -1,0 +1,65 @@
+# Hot files
+
+48 mounts, one file, 32 shared cores. Other work kept the load average between 40 and 160 during most of these
+trials, and rates varied by a factor of two between runs. Counts per operation from the nodes' metrics were
+stable, so the decisions rest on them. Current figures are in [performance-data.md](../docs/performance-data.md).
+
+## Shared append against passing the lock
+
+The same build with the switch to shared append disabled in `acquireExclusive`, three runs each, closed loop:
+
+| Records/s | Passing the lock | Shared append |
+|---|---|---|
+| fsync after each record | 303 to 326, p99 1.2 s | 10,600 to 11,700 with four tailers, p99 46 to 58 ms |
+| Buffered | 2,700 to 2,900 | 598,000 to 747,000 |
+
+Passing the lock has no minimum hold time, so a buffered writer is recalled after a few records.
+
+## Appends
+
+| Change | Before | After |
+|---|---|---|
+| `chunkio.Read` sorts chunks by disk block. Records alternate between nodes in the file, but each node's are adjacent on the disk | 1.0 disk read per append record by the folder; 4.9 with four tailers | 0.24; 2.8 |
+| A lookup of a shared log confirms the name from the inode's record, and a busy log is folded again after 2 ms in place of 20 ms. These two were measured only together | 3.9 store reads per commit with `--sync close`; 9,900 and 3,900 records/s | 2.8; 10,400 and 6,700 records/s |
+| A read within the folded part lists no appends | | Not measured alone. The benchmark's tailers make 1 MiB reads at the end of the file, which it does not affect |
+| Truncation to size 0 frees the appends without a fold | ENOSPC on a full volume | Succeeds |
+
+**Wrong guess: four writers on a mount would share a commit.** With fsync a commit carries 1.2 records. The
+kernel holds the inode's lock exclusively for each FSYNC and for each appending WRITE, so no write reaches the
+daemon during an fsync. A mount therefore completes about one record per disk write plus commit, and 48 mounts
+about 12,000 a second. FLUSH does not take that lock.
+
+**The first run was misleading.** It gave 5,200 records/s with disk writes of 7 ms, because the disk file was
+sparse. On a preallocated one the same build gave 10,300.
+
+Small records in the store would remove the disk write and the folder's reads. That was not built, because file
+data must live only on the shared disk.
+
+## The lock queue
+
+A hand-over of a contended flock took seven commits in a row: grant, queue for the inode, recall, release, lock,
+publish, unlock. It now takes four.
+
+| Change | Before | After |
+|---|---|---|
+| An unlock that has a waiter on another node releases the inode's lock in its publication | 1 recall per update | None |
+| An fsync does so too if the lock was taken after a wait | The release is a commit of its own | It is not, but the next waiter still sends a recall, off the critical path |
+| A waiter sleeps 1.5 ms per position in the queue, in place of 0.6 ms | 40 store reads per overwrite, 80 per flock | 23 and 40 |
+
+Together, three runs each. The runs were not interleaved, and the later build had the higher load average (57 to 84
+against 18):
+
+| Workload | Before | After |
+|---|---|---|
+| `flock` | 82 to 89/s, p99 573 to 664 ms | 123 to 134/s, p99 373 to 412 ms |
+| `overwrite` | 164 to 190/s, p99 338 to 377 ms | 164 to 191/s, p99 305 to 322 ms |
+
+So the early release at fsync shows no gain in rate. With the cores saturated by `bench publish`, every step of a
+hand-over waits for a CPU, and the p99 of both workloads is 1 to 2 s.
+
+Not built:
+
+- Waking the next waiter through its recall prefix would end the polling, at the price of two more key writes per
+  hand-over.
+- Merging the advisory unlock into the publication would save one of the four commits. A conflict on the advisory
+  key would then discard the write buffer.

@@ -1,0 +1,61 @@
+# The publish path: roofline, variants, and why 30,000 files/s is missed
+
+All runs here: 32 cores, 48 mounts, three replicas, a pre-written disk file, `bench publish` with 3 s of
+retention, 4 to 5 s measured. The host of the virtual machine has other tenants, and their load moved
+results by more than most changes did.
+
+## Roofline
+
+| Resource | For each file | Measured limit | Files/s |
+|---|---|---|---|
+| FUSE requests | 14.5, and 2 more for directories whose timeout has run out | go-fuse's loopback example over tmpfs, with kernel caching and no coordination, saturates at 28,200 to 30,800 files/s with p99 near 100 ms | about 30,000 |
+| The same through a disk | 1 synchronous write and 1 read, of 30 KiB on average | fio: 21,000 such writes/s, or 45,000 such reads/s, on one queue | about 14,000 |
+| Store apply loop | 15 key writes and 10 compares | `store bench`: 18,000 to 27,000 files/s | about 22,000 |
+| The kernel's directory lock | An unlink or rename holds it for one commit | 5,000 to 6,200 files/s when all nodes share one directory | |
+| CPU | 3.6 ms at 6,000 files/s: nodes 1.85, store 0.95, generator 0.55, the rest interrupts | 32 cores | about 9,000 |
+
+Saturation is 7,900 to 9,600 files/s, so CPU is the limit, and the disk is 1.5 times higher. A file system
+that does nothing at all only just reaches the target here, and not within 25 ms. The CPU goes to wake-ups
+([wake-ups.md](wake-ups.md)): 26 events for each file, at 60 to 130 µs each with both ends counted.
+
+## Variants
+
+Commit b5cef21 has a switch for each. At 5,000 files/s, three runs each in rotation, writer p99 in ms. The
+columns are in order of falling contention on the host.
+
+| Variant | Run 1 | Run 2 | Run 3 | Reader p50 in run 3 | Cores in run 3 |
+|---|---|---|---|---|---|
+| Defaults: 2 lanes, 2 reads in flight, deferred create, no lock for a small read | 74.2 | 31.4 | 25.3 | 3.4 | 18.5 |
+| Shared lock at open, released by a later batch | 32.3 | 28.5 | 21.8 | 5.5 | 18.5 |
+| Synchronous create | 37.6 | 43.5 | 24.6 | 3.5 | 19.2 |
+| 1 lane | 34.6 | 40.2 | 25.0 | 3.1 | 18.4 |
+| 4 lanes | 33.8 | 27.4 | 24.6 | 3.1 | 18.8 |
+| 1 read in flight | 41.0 | 28.2 | 23.6 | 3.5 | 19.2 |
+
+Nothing stands out of the noise. DIRREADS, the use count at which a directory is locked, was not run.
+
+- **Locking at open** trades three reads for a commit. I expected 10% less CPU and saw none, and the reader
+  is 2 ms slower. It also makes a single `cat` wait for a commit, so small reads stay unlocked.
+- **The deferred create** shows no clear gain with 256 directories, where the hottest has 16% of the files. It
+  stays because it halves the commits made under a directory's lock, but that case was not compared.
+- **Fewer requests in flight** do not batch more, because one node has too little concurrency: 100 files/s
+  at 0.5 ms a read. Two stay, so that one large listing does not hold up every lookup.
+
+## The deferred create
+
+MKNOD followed by OPEN moves the commit out of the directory lock, but `mknod(2)` sends the same MKNOD and
+nothing after it. Reading the caller's system call from /proc would tell them apart, at the price of ptrace
+access. With `default_permissions` there is a better place: after CREATE the kernel drops the lock, checks
+permissions on the new inode, and for that sends a GETATTR that `open` must wait for. ESTALE from it restarts
+the walk once.
+
+## Not built
+
+| Idea | Expected gain | Why not yet |
+|---|---|---|
+| A create delegation on a directory, so that create and close are one commit | One of 2.4 commits; most for one thread, as in `tar -x` | Every other node's miss must check for it, and a reader that follows at once recalls it |
+| A read lease of a few ms on files unchanged since their first close, which the first writer waits out | 2 of 8.6 reads, about 7% | It needs a format flag and a new timing argument |
+| Refresh the times of many directories in one read | 1.3 reads, about 6% | Small beside the noise |
+| Answer the permission GETATTR from the LOOKUP before it | 1 read | Wrong: an `fstat` after `open(O_PATH)` looks the same |
+| FOPEN_NOFLUSH for readers | 1 request | `close` would no longer release fcntl locks |
+| FUSE over io_uring, which answers on the caller's core | Most of the cost of 14.5 requests | Off by default in the kernel, and go-fuse lacks it. This is the only idea with room for 2x |

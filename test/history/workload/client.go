@@ -166,9 +166,15 @@ func statSize(fd int, result *operation) error {
 	return err
 }
 
-// writeRange writes the stamp, offset and length of request with one pwrite.
+// writeRange writes the stamp, offset and length of request with one pwrite. The kernel splits a large
+// write and returns a short count if a later part fails, so the remainder is written to get that errno.
+// A short count without an errno is io.ErrShortWrite.
 func writeRange(fd int, request *operation) error {
-	count, err := unix.Pwrite(fd, history.Encoding(history.Positional).Encode(request.Stamp, request.Offset, request.Length), request.Offset)
+	data := history.Encoding(history.Positional).Encode(request.Stamp, request.Offset, request.Length)
+	count, err := unix.Pwrite(fd, data, request.Offset)
+	if err == nil && count < len(data) {
+		_, err = unix.Pwrite(fd, data[count:], request.Offset+int64(count))
+	}
 	return checkWriteCount(count, request.Length, err)
 }
 

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -16,14 +14,17 @@ const movedBit = 1 << 62
 
 const maxRememberedThreads = 1 << 14
 
-// fileLookup is a LOOKUP that found a file.
+// fileLookup is a LOOKUP. inode is 0 unless it found a file.
 type fileLookup struct {
 	entry  entryName
 	inode  uint64
 	nodeID uint64
+	// preceding is the lookup before the first of this entry, if that found a file. A failed
+	// revalidation is followed by a second lookup of the entry, which can have another result.
+	preceding *fileLookup
 }
 
-// lastLookups has the last request of each thread, if that was a LOOKUP that found a file.
+// lastLookups has the last request of each thread, if that was a LOOKUP that found a file or follows one.
 //
 // rename(2) looks up its source and then its target. If another node makes the same rename in
 // between, both lead to one node id. The kernel takes them for two links of a file, and returns
@@ -56,19 +57,37 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 	}
 }
 
-// chooseFileNode returns the node id for a LOOKUP of name that found file, given the thread's
-// previous lookup. The kernel pairs the ends of a FIFO or socket by node id, so those keep theirs.
-func (o *operations) chooseFileNode(ctx context.Context, header *fuse.InHeader, name string, file *vfs.Attributes, previous fileLookup) uint64 {
-	lookup := fileLookup{entry: entryName{o.getInode(header.NodeId), name}, inode: file.Inode, nodeID: file.Inode}
-	switch fileType := file.Mode & syscall.S_IFMT; {
-	case previous.inode != file.Inode || fileType == syscall.S_IFIFO || fileType == syscall.S_IFSOCK:
-	case previous.entry == lookup.entry: // A failed revalidation is followed by the same lookup.
-		lookup.nodeID = previous.nodeID
-	default:
-		if other, err := o.fs.Lookup(ctx, previous.entry.parent, previous.entry.name); err != nil || other.Inode != file.Inode {
-			lookup.nodeID = previous.nodeID ^ movedBit
-		}
+// rememberLookup stores a LOOKUP of entry by thread, and returns the node id for file. file is nil
+// if the name is absent or a directory.
+func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry entryName, file *vfs.Attributes) uint64 {
+	previous, lookup := o.server.lookups.take(thread), fileLookup{entry: entry}
+	if previous.entry == entry {
+		lookup.preceding = previous.preceding
+	} else if previous.inode != 0 {
+		lookup.preceding = &fileLookup{entry: previous.entry, inode: previous.inode, nodeID: previous.nodeID}
 	}
-	o.server.lookups.store(header.Pid, lookup)
+	switch {
+	case file == nil:
+	case previous.entry == entry && previous.inode == file.Inode:
+		lookup.inode, lookup.nodeID = file.Inode, previous.nodeID
+	default:
+		lookup.inode, lookup.nodeID = file.Inode, o.chooseFileNode(ctx, file, lookup.preceding)
+	}
+	if lookup.inode != 0 || lookup.preceding != nil {
+		o.server.lookups.store(thread, lookup)
+	}
 	return lookup.nodeID
+}
+
+// chooseFileNode returns the node id for file, given the thread's preceding lookup of another name.
+// The kernel pairs the ends of a FIFO or socket by node id, so those keep theirs.
+func (o *operations) chooseFileNode(ctx context.Context, file *vfs.Attributes, preceding *fileLookup) uint64 {
+	fileType := file.Mode & syscall.S_IFMT
+	if preceding == nil || preceding.inode != file.Inode || fileType == syscall.S_IFIFO || fileType == syscall.S_IFSOCK {
+		return file.Inode
+	}
+	if other, err := o.fs.Lookup(ctx, preceding.entry.parent, preceding.entry.name); err != nil || other.Inode != file.Inode {
+		return preceding.nodeID ^ movedBit
+	}
+	return file.Inode
 }

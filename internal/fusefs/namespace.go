@@ -10,11 +10,13 @@ import (
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	previous := o.server.lookups.take(header.Pid)
-	attributes, err := o.fs.Lookup(interruption(cancel), o.getInode(header.NodeId), name)
+	entry := entryName{o.getInode(header.NodeId), name}
+	attributes, err := o.fs.Lookup(interruption(cancel), entry.parent, name)
 	status := o.fillEntry(header, name, attributes, err, out)
 	if status.Ok() && !out.IsDir() {
-		out.NodeId = o.chooseFileNode(interruption(cancel), header, name, &attributes, previous)
+		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes)
+	} else {
+		o.rememberLookup(interruption(cancel), header.Pid, entry, nil)
 	}
 	return status
 }

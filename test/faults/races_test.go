@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,31 @@ func TestOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 		require.NoError(t, renameOnA())
 		remove()
 	}
+}
+
+// The kernel looks the target up twice if its dentry is stale. The other node's rename falls between
+// those two lookups.
+func TestOneOfTwoEqualRenamesSucceedsWithStaleTarget(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b := c.nodes[0], c.nodes[1]
+	target := newFileName()
+	require.NoError(t, os.WriteFile(a.getPath("source"), nil, 0o644))
+	require.NoError(t, os.WriteFile(a.getPath(target), nil, 0o644))
+	require.FileExists(t, b.getPath(target))
+	require.NoError(t, os.Remove(a.getPath(target)))
+	renameOnA := sync.OnceValue(func() error { return unix.Rename(a.getPath("source"), a.getPath(target)) })
+	var lookupCount atomic.Int32
+	defer b.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if mentionsName(request, target) && lookupCount.Add(1) == 2 {
+			_ = renameOnA() // Its result is checked below.
+		}
+		return send(ctx)
+	})()
+	require.ErrorIs(t, unix.Rename(b.getPath("source"), b.getPath(target)), fs.ErrNotExist)
+	require.NoError(t, renameOnA())
 }
 
 // A call that publishes buffered writes first must not go on without them: the result would be a

@@ -1,0 +1,107 @@
+# Separate machines and long runs
+
+The fault suite runs on one host, with the file fence, one clock and proxies. The question was what changes with real
+partitions, a networked disk and the agent fence, and where throughput stops. Current figures are in
+[Scaling](../docs/scaling.md).
+
+## The promises, listed again
+
+Taken from the design and from `docs/consistency.md`:
+
+| Promise | Evidence on separate machines |
+|---|---|
+| P1: closed data survives | The audit after a power loss of the disk server, all replicas and all nodes under load |
+| P2, P3: fresh reads, linearizable names | The history check, with a reference clock |
+| P4: no late write | Nodes cut off from the store kept their NBD connection; no wrong data or checksum error. No disk trace |
+| P5: nothing without a quorum | Completions stop for 7.9 s in a 10 s power loss of the store, and for 8.4 s in a 10 s split |
+| A minority's failure causes no error | A paused leader, then a power loss of all replicas and a split: no EIO in that whole round, and no node rejoined |
+| A fenced node rejoins on the same mount | Each paused or cut-off node joined exactly once more |
+| An empty replica catches up first | It installed a snapshot 0.5 s after its start; the history shows no stale answer |
+| Wall clocks may jump | ±1 hour on nodes and replicas: no node lost its lease |
+| Work that needs no lock of a dead node does not wait | **Not quite**: reads on other nodes took up to 4 s, see below |
+
+## Rounds on 48 nodes
+
+| Commit | Faults | Operations | Result |
+|---|---|---|---|
+| 6b50fcf | None | 14,826 | Passed |
+| 6b50fcf | Nodes, their links, a slow disk | 179,779 | 2 ESTALE on descriptors of replaced files after a fence. That is the documented case, which the checker accepts since 1f9418d |
+| 6b50fcf | Replicas, two replaced machines | 165,594 | Passed |
+| 6387741 | Both kinds, then a power loss of everything | 136,836 | Passed |
+| 6387741 | Packet loss, a stopped mount, nodes cut off from the disk, two replaced machines | 121,166 | Passed |
+
+The last round did not start at first: `history prepare` got EIO two minutes after the power loss. All 48 nodes had
+restarted together. Each fenced its predecessor and joined, and those that joined first also began to fence the
+predecessors of the others. The disk server's log has `on` for one node, then `off` 80 and 128 ms later. That node stayed
+a live member until its first write failed. No data was lost, since the close failed. **Not fixed.** Asking the agent for
+the node's own status a few seconds after it attaches would find it before a program does.
+
+## The long run never reached its hour
+
+| Commit, seed | Stopped | Cause |
+|---|---|---|
+| 6b50fcf, 1 | Round 3 | A real violation of P3, below. Fixed in 87dd8f5 |
+| d6d789f, 1 | Round 2 | The check of 837 operations timed out. After long stalls about 25 calls overlap on six names. 936fb00 puts fewer nodes on each group of names |
+| b8e1e1e, 2 | Round 1 | A 2.9 MB write on a full volume returned a short count, as POSIX allows. The recorder now writes the remainder to get the errno |
+| e1eaf29, 1 | Round 11, after 519 faults | A rename returned success and had no effect, below |
+| e1eaf29, 2 | Round 1 | The same, with RENAME_EXCHANGE. Both fixed in c816baf |
+| e1eaf29, 3 | Round 4 | The check of 306 `registers` operations timed out. Open |
+| cc5c8c0, 2 | Round 5 | A stale directory name, below. Open |
+| c816baf, 1 to 6, three rounds each | Seeds 4 and 5, in round 1 | The stale directory name, and the `registers` timeout. Seeds 1, 3 and 6 passed; seed 2 was stopped after two clean rounds |
+
+The last two rows ran those changes before they were rebased.
+
+In the first run the checker printed a `link` that returned EEXIST, which was correct. It was only where the longest partial order
+ended. The wrong answer was 1 s earlier: a `link` by descriptor returned ENOENT for a file that had a name throughout.
+An `unlink` on the same node had looked that file up, another node exchanged the name, and the daemon removed the
+other file. The kernel then cleared the link count of the inode that it had looked up, and failed the waiting `link`
+without a request. The sign was that both calls returned in the same millisecond, after 17 s.
+
+The renames without effect were the known case of a source and a target that resolve to one inode, for which the daemon
+remembers each thread's last lookup. Both files had two links, so the first guess was the path for hard links; it was
+wrong. When the target's dentry is stale, the kernel looks it up twice. The first reply, ENOENT or another inode, erased
+the memory of the source, and the other node's rename fell before the second. A directed test reproduces that on the old
+code, and the source is now kept across lookups of one name.
+
+Both stale directory names have one pattern. A node's rename of `P/x` waits about 1 s for recalls. Meanwhile another node
+moves `P` or its ancestor, so `P` gets a new node id, and a second thread caches `x` under that id. The rename then commits,
+and the kernel moves only the dentry under the old id. This cause is inferred from the histories and has no directed test yet.
+The likely fix is to invalidate the entry under the parent's other ids before the rename's reply.
+
+## Finding the throughput limit
+
+The first guess was the NBD server's bandwidth, since the plateau was at 120 MB/s each way. Files of 2 KiB gave
+3,837 files/s at 48 nodes and 4,231 at 128, against 3,678 and 4,222 with 30 KiB, so it was not bytes. No process was
+near its VM's cores either. The leader's segment rate barely moved with the load (65,000/s in at 1,000 files/s,
+72,000 at 2,000, 71,000 at 3,700), and a plain echo server reached 54,000 requests/s on the same kind of VM. The leader is
+near the tunnel's packet limit from 1,000 files/s on; beyond that, only larger batches add throughput, and latency pays for them.
+
+| Commit, leader | 3 nodes | 12 | 48 | 128 |
+|---|---|---|---|---|
+| d6d789f, VM A | 540 | 1,898 | 3,678; 4,025 with 48 members only | 4,222; 4,130 |
+| b8e1e1e, VM B | 417; 446 | 1,160 | 2,082 | 2,427 |
+| b8e1e1e, VM A | 535 | 1,835 | 3,309 | 3,541 |
+
+The second row looked like a regression of 43%. Moving the leader back to VM A recovered most of it. The remaining
+10 to 16% at the plateau is unexplained: these are single runs, not alternated. All but one run had 128 nodes mounted,
+whose idle traffic is about 1,250 requests/s. The open-loop and failure runs used d6d789f.
+
+Not tried: three replicas, which would halve the leader's Raft packets; reads served by followers; and holding a
+request back for a moment to fill a batch.
+
+Without `--keep`, the first peer did not return from a 48-node run within the minute that the next run waits,
+probably because it removes the remaining files alone.
+
+## Waiting behind a dead node
+
+With deletes 5 s after the close, the stall began about 4 s after the kill and ended 7 to 8 s after it. That fits
+unlinks of files on which the dead node held a shared lock. Creates and opens on other nodes stalled as well, for up
+to 4.6 s, although they need no such lock. The likely cause is the kernel's directory lock, which the blocked unlink
+holds. This was not confirmed with a trace.
+
+## Wrong answers in the soak
+
+`bench` reported wrong answers, but only in rounds that killed a node. `up` unmounts the dead mount before
+it mounts again, and for that moment paths resolve in the empty mount point. To test that, a regular file with the
+benchmark directory's name was put beneath each mount point, which turns exactly those answers into ENOTDIR. Four kills
+gave 183 wrong answers without the file and 0 with it. The soak and the 256 mounts ran on 6b50fcf.

@@ -49,3 +49,11 @@ The kernel's own copy of the size remains a gap, for `SEEK_END` beside a concurr
 lower it. It must store a real byte, which could land on a dirty mapped page, and the second case sends
 no request to attach it to. Reporting a huge size would break `SEEK_END` and mappings. Both cases are in
 docs/consistency.md.
+
+## Second node ids and a node's own changes
+
+The first version assumed that the kernel keeps its cache right for changes made through the same mount. That
+stopped being true when moved directories got second node ids: a rename or `chmod` through one id left the name and
+attributes cached under the other for up to a second. The long fault run saw it twice in 21 rounds, and a descriptor
+on a directory that another node has moved reproduces it every time. Waiting after the commit would still let this node
+resolve the old name after others had seen the new one, so the name is kept out of the cache from before the commit.

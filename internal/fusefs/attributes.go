@@ -22,11 +22,12 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	out.Attr = convertAttributes(&attributes)
-	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, false))
+	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, entryName{}))
 	return fuse.OK
 }
 
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer o.server.invalidateOtherNodes(in.NodeId)
 	change := vfs.AttributeChange{
 		Caller:           getCaller(&in.InHeader),
 		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
@@ -105,6 +106,7 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	defer o.server.invalidateOtherNodes(in.NodeId)
 	return toStatus(o.fs.SetXattr(interruption(cancel), o.getInode(in.NodeId), vfs.XattrChange{
 		Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
 		ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
@@ -112,5 +114,6 @@ func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name 
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	defer o.server.invalidateOtherNodes(header.NodeId)
 	return toStatus(o.fs.RemoveXattr(interruption(cancel), o.getInode(header.NodeId), name))
 }

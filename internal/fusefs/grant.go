@@ -31,9 +31,12 @@ const (
 
 // grant is a reply that lets the kernel cache a directory.
 type grant struct {
-	inode   uint64
-	thread  uint32
-	timeout time.Duration
+	inode uint64
+	// entry has the inode number of the parent, and parentNode its node id. They are zero for attributes alone.
+	entry      entryName
+	parentNode uint64
+	thread     uint32
+	timeout    time.Duration
 	// writeBy is the boot time after which the reply must go out with zero timeouts.
 	writeBy time.Duration
 	// startedBy is the boot time by which the timeout has started, or 0 until the reply is written.
@@ -55,20 +58,26 @@ type grantTracker struct {
 	byThread  map[uint32]*grant
 	names     map[*grant]struct{}
 	prunedAt  time.Duration
+	// removals counts the renames and removals in flight on this mount for each name.
+	removals map[entryName]int
 }
 
-// start returns the timeout that the reply to a request may carry, which can be 0.
-func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, includesName bool) time.Duration {
+// start returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
+// the reply has no name.
+func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, entry entryName) time.Duration {
 	if !attributes.Lease.IsOffered() {
 		return 0
 	}
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.removals[entry] > 0 {
+		return 0
+	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - kernelDelay - tickSlack
-	g := &grant{inode: attributes.Inode, thread: header.Pid}
+	g := &grant{inode: attributes.Inode, thread: header.Pid, entry: entry, parentNode: header.NodeId}
 	if g.timeout = min(max(now-lockedAt, minTimeout), maxTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
@@ -76,7 +85,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 		t.byRequest, t.byThread, t.names = map[uint64]*grant{}, map[uint32]*grant{}, map[*grant]struct{}{}
 	}
 	g.writeBy, t.byRequest[header.Unique] = latestExpiry-g.timeout, g
-	if includesName {
+	if entry != (entryName{}) {
 		t.names[g] = struct{}{}
 	}
 	return g.timeout
@@ -138,13 +147,13 @@ func (t *grantTracker) noteRequest(thread uint32) {
 	}
 }
 
-// waitForExpiry returns once every grant of the directory's name so far has expired.
-func (t *grantTracker) waitForExpiry(inode uint64) {
+// waitForExpiry returns once every matching grant of a name so far has expired.
+func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var grants []*grant
 	for g := range t.names {
-		if g.inode == inode {
+		if matches(g) {
 			grants = append(grants, g)
 		}
 	}
@@ -154,6 +163,37 @@ func (t *grantTracker) waitForExpiry(inode uint64) {
 			time.Sleep(grantPoll)
 			t.mutex.Lock()
 		}
+	}
+}
+
+func (t *grantTracker) countRemoval(entry entryName, delta int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.removals == nil {
+		t.removals = map[entryName]int{}
+	}
+	if t.removals[entry] += delta; t.removals[entry] == 0 {
+		delete(t.removals, entry)
+	}
+}
+
+// uncacheName keeps a name that this mount is about to rename or remove out of the kernel's cache
+// until the result is called. The kernel updates only the dentry under parentNode, so one under
+// another node id of the parent has to expire first.
+func (s *Server) uncacheName(parentNode uint64, name string) (finish func()) {
+	entry := entryName{s.directories.getInode(parentNode), name}
+	s.grants.countRemoval(entry, 1)
+	if len(s.directories.listAliases(entry.parent)) > 0 {
+		s.grants.waitForExpiry(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })
+	}
+	return func() { s.grants.countRemoval(entry, -1) }
+}
+
+// invalidateOtherNodes follows a change of attributes through this mount, which the kernel applies
+// only to the node id of the request.
+func (s *Server) invalidateOtherNodes(node uint64) {
+	if inode := s.directories.getInode(node); len(s.directories.listAliases(inode)) > 0 {
+		s.invalidateAttributes(inode)
 	}
 }
 
@@ -188,7 +228,12 @@ func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
 
 // InvalidateDirectory implements vfs.Kernel.
 func (s *Server) InvalidateDirectory(inode uint64) {
-	s.grants.waitForExpiry(inode)
+	s.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode })
+	s.invalidateAttributes(inode)
+}
+
+// invalidateAttributes drops the attributes of a directory under all its node ids.
+func (s *Server) invalidateAttributes(inode uint64) {
 	// The kernel also discards the attributes in replies to requests from before this notification.
 	for _, id := range append(s.directories.listAliases(inode), inode) {
 		s.invalidateInode(id, -1)

@@ -62,6 +62,7 @@ func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	defer o.server.uncacheName(header.NodeId, name)()
 	return toStatus(o.fs.Remove(interruption(cancel), o.getInode(header.NodeId), name, true))
 }
 
@@ -74,6 +75,8 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	if !isSupported {
 		return fuse.EINVAL
 	}
+	defer o.server.uncacheName(in.NodeId, oldName)()
+	defer o.server.uncacheName(in.Newdir, newName)()
 	target := entryName{o.getInode(in.Newdir), newName}
 	err := o.removeLookedUp(in.Pid, target, func(victim uint64) error {
 		if mode != vfs.RenameReplace {

@@ -134,7 +134,7 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if out.IsDir() {
 		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
 	}
-	timeout := o.server.grants.start(header, &attributes, true)
+	timeout := o.server.grants.start(header, &attributes, entryName{o.getInode(header.NodeId), name})
 	out.SetEntryTimeout(timeout)
 	out.SetAttrTimeout(timeout)
 	return fuse.OK

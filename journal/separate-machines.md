@@ -46,7 +46,7 @@ the node's own status a few seconds after it attaches would find it before a pro
 | e1eaf29, 1 | Round 11, after 519 faults | A rename returned success and had no effect, below |
 | e1eaf29, 2 | Round 1 | The same, with RENAME_EXCHANGE. Both fixed in c816baf |
 | e1eaf29, 3 | Round 4 | The check of 306 `registers` operations timed out. Open |
-| cc5c8c0, 2 | Round 5 | A stale directory name, below. Open |
+| cc5c8c0, 2 | Round 5 | A stale directory name, below. Fixed in 36c40a5; see [kernel-caches.md](kernel-caches.md) |
 | c816baf, 1 to 6, three rounds each | Seeds 4 and 5, in round 1 | The stale directory name, and the `registers` timeout. Seeds 1, 3 and 6 passed; seed 2 was stopped after two clean rounds |
 
 The last two rows ran those changes before they were rebased.

@@ -1,7 +1,9 @@
 package fusefs
 
 import (
+	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -59,8 +61,19 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 	}))
 }
 
+// closeInterruptDelay outlasts a wait for space and the fence of another node. A close cannot be
+// repeated, so EINTR from it hides whether the data was saved.
+const closeInterruptDelay = 27 * time.Second
+
 func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	return toStatus(o.files.get(in.Fh).Flush(interruption(cancel), in.LockOwner))
+	handle := o.files.get(in.Fh)
+	err := handle.Flush(interruption(cancel), in.LockOwner)
+	if errors.Is(err, errInterrupted) {
+		expired := make(chan struct{})
+		defer time.AfterFunc(closeInterruptDelay, func() { close(expired) }).Stop()
+		err = handle.Flush(interruption(expired), in.LockOwner)
+	}
+	return toStatus(err)
 }
 
 func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

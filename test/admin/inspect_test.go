@@ -90,6 +90,7 @@ func TestStatus(t *testing.T) {
 
 	cluster.GetReplica(0).Kill()
 	cluster.GetReplica(1).Kill()
+	time.Sleep(time.Second) // A surviving leader may rightly answer reads until its leader lease ends.
 	result := cluster.Run("status", "--json")
 	result.RequireFailure(t, "no quorum")
 	status := decodeJSON[admin.Status](t, result.Stdout)

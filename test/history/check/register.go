@@ -1,7 +1,7 @@
 package check
 
 import (
-	"slices"
+	"math"
 
 	"github.com/leasefs/leasefs/test/history"
 )
@@ -22,18 +22,53 @@ func checkRegister(operations []operation) *Violation {
 	return checkValues(selectOperations(operations, history.Write), reads)
 }
 
+// valueSpan summarizes one write and the reads that returned its stamp. In a linearization they are
+// consecutive, because no two writes have the same stamp.
+type valueSpan struct {
+	write operation
+	// firstReturned has the earliest Return, and lastCalled has the latest Call.
+	firstReturned, lastCalled operation
+}
+
+func (s *valueSpan) mustPrecede(other *valueSpan) bool {
+	return s.firstReturned.Return < other.lastCalled.Call
+}
+
 // checkValues checks that reads, each of one run, and writes form a linearizable register.
+//
+// With distinct stamps that needs no search: a history is linearizable unless a read returns before its
+// write is called, or two spans must each precede the other. A longer cycle of mustPrecede always contains
+// such a pair, formed by the span with the earliest Return and its predecessor in the cycle.
 func checkValues(writes, reads []operation) *Violation {
-	isRead := map[uint64]bool{}
-	for _, read := range reads {
-		isRead[read.Runs[0].Stamp] = true
-	}
-	// A failed write that nothing read constrains nothing, and only enlarges the search.
-	writes = slices.DeleteFunc(writes, func(write operation) bool { return write.HasFailed() && !isRead[write.Stamp] })
-	return checkLinearizable(append(writes, reads...), uint64(history.InitialStamp), func(stamp uint64, o *operation) (uint64, bool) {
-		if o.Action == history.Write {
-			return o.Stamp, true
+	initial := operation{Action: history.Write, Stamp: history.InitialStamp, Call: math.MinInt64, Return: math.MinInt64}
+	var spans []*valueSpan
+	spansByStamp := map[uint64]*valueSpan{}
+	for _, write := range append([]operation{initial}, writes...) {
+		if write.HasFailed() {
+			write.Return = math.MaxInt64
 		}
-		return stamp, o.Runs[0].Stamp == stamp
-	})
+		span := &valueSpan{write, write, write}
+		spans, spansByStamp[write.Stamp] = append(spans, span), span
+	}
+	for _, read := range reads {
+		span := spansByStamp[read.Runs[0].Stamp]
+		if span == nil || read.Return < span.write.Call {
+			return newViolation("not linearizable: a read returned a value before any call wrote it", read)
+		}
+		if read.Return < span.firstReturned.Return {
+			span.firstReturned = read
+		}
+		if read.Call > span.lastCalled.Call {
+			span.lastCalled = read
+		}
+	}
+	for index, a := range spans {
+		for _, b := range spans[:index] {
+			if a.mustPrecede(b) && b.mustPrecede(a) {
+				return newViolation("not linearizable: each of two values was seen after the other",
+					b.write, b.firstReturned, a.write, a.firstReturned, a.lastCalled, b.lastCalled)
+			}
+		}
+	}
+	return nil
 }

@@ -27,8 +27,12 @@ type round struct {
 	operationCount int
 }
 
-// buildHistoryCommand returns the path of the command that records histories.
+// buildHistoryCommand returns the path of the command that records histories. LEASEFS_TEST_HISTORY_BINARY
+// names a prebuilt one, for a machine that cannot build.
 func (c *cluster) buildHistoryCommand() string {
+	if path := os.Getenv("LEASEFS_TEST_HISTORY_BINARY"); path != "" {
+		return path
+	}
 	path := filepath.Join(c.directory, "history")
 	harness.RunProgram(c.t, nil, "go", "build", "-buildvcs=false", "-o", path, "../history/cmd/history").RequireSuccess(c.t)
 	return path

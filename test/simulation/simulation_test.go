@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -21,6 +22,7 @@ var (
 	seedCount       = flag.Uint64("seeds", 0, "the number of seeds; the default grows with -cores")
 	maxFailureCount = flag.Int("max-failures", 10, "the number of failed seeds after which TestSeeds stops")
 	printsTrace     = flag.Bool("trace", false, "print every event of each seed")
+	workerPath      = flag.String("worker", "", "absolute path of a prebuilt deterministic worker; it is built there if absent")
 )
 
 func reportResults(t *testing.T, results *seedResults) {
@@ -66,7 +68,7 @@ func TestNearlyAllSeedsReplay(t *testing.T) {
 
 // This build has the stock runtime and real parallelism, so its seeds do not replay.
 func TestSeedsWithRaceDetector(t *testing.T) {
-	binary, err := compileWorker("race", "-race")
+	binary, err := compileWorker(filepath.Join(buildDirectory, "race"), "-race")
 	require.NoError(t, err)
 	reportResults(t, worker{binary: binary, threadCount: 2}.runSeeds(1, 4*uint64(*coreCount), *maxFailureCount))
 }

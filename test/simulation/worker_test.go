@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -36,8 +37,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func compileWorker(name string, buildFlags ...string) (string, error) {
-	binary := filepath.Join(buildDirectory, name)
+func compileWorker(binary string, buildFlags ...string) (string, error) {
 	arguments := slices.Concat([]string{"test", "-c", "-vet=off", "-tags=testhooks", "-o", binary}, buildFlags, []string{"./scenario"})
 	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the worker: %w\n%s", err, output)
@@ -46,11 +46,16 @@ func compileWorker(name string, buildFlags ...string) (string, error) {
 }
 
 var compileDeterministicWorker = sync.OnceValues(func() (string, error) {
+	if *workerPath != "" {
+		if _, err := os.Stat(*workerPath); err == nil {
+			return *workerPath, nil
+		}
+	}
 	overlay, err := writeOverlay(buildDirectory)
 	if err != nil {
 		return "", err
 	}
-	return compileWorker("deterministic", "-overlay", overlay)
+	return compileWorker(cmp.Or(*workerPath, filepath.Join(buildDirectory, "deterministic")), "-overlay", overlay)
 })
 
 // worker is a command line for scenario's TestWorker, without the seeds.

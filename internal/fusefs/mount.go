@@ -5,57 +5,117 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/mountpoint"
 )
 
-const fileSystemName = "leasefs"
+const (
+	fileSystemName = "leasefs"
+	// maxSourceLength is the limit of fsconfig(2) for a value.
+	maxSourceLength = 255
+	// moveMountBeneath is MOVE_MOUNT_BENEATH of linux/mount.h.
+	moveMountBeneath = 0x200
+)
 
-// mountFlags has, for each generic option, its flag and whether it sets or clears it.
-var mountFlags = map[string]struct {
-	flag  uintptr
-	isSet bool
+// genericOptions has, for each generic option, its mount attribute and whether it sets or clears it.
+var genericOptions = map[string]struct {
+	attribute           int
+	isSet, isSuperblock bool
 }{
-	"ro": {unix.MS_RDONLY, true}, "rw": {unix.MS_RDONLY, false},
-	"nosuid": {unix.MS_NOSUID, true}, "suid": {unix.MS_NOSUID, false},
-	"nodev": {unix.MS_NODEV, true}, "dev": {unix.MS_NODEV, false},
-	"noexec": {unix.MS_NOEXEC, true}, "exec": {unix.MS_NOEXEC, false},
-	"sync": {unix.MS_SYNCHRONOUS, true}, "async": {unix.MS_SYNCHRONOUS, false},
-	"noatime": {unix.MS_NOATIME, true}, "relatime": {},
+	"ro": {unix.MOUNT_ATTR_RDONLY, true, true}, "rw": {unix.MOUNT_ATTR_RDONLY, false, true},
+	"nosuid": {unix.MOUNT_ATTR_NOSUID, true, false}, "suid": {attribute: unix.MOUNT_ATTR_NOSUID},
+	"nodev": {unix.MOUNT_ATTR_NODEV, true, false}, "dev": {attribute: unix.MOUNT_ATTR_NODEV},
+	"noexec": {unix.MOUNT_ATTR_NOEXEC, true, false}, "exec": {attribute: unix.MOUNT_ATTR_NOEXEC},
+	"sync": {isSuperblock: true}, "async": {isSuperblock: true},
+	"noatime": {unix.MOUNT_ATTR_NOATIME, true, false}, "relatime": {},
 }
 
-// mount returns the descriptor of a new FUSE connection. The defaults are nosuid and nodev.
+// mount returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
+// The defaults are nosuid and nodev.
 func mount(source, mountPoint string, options []string) (int, error) {
-	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	// The deferred create relies on default_permissions; see operations.Create.
-	fuseOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", maxTransferBytes)}
-	var genericOptions []string
+	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", maxTransferBytes), "subtype=" + fileSystemName}
+	var attributeOptions []string
 	for _, option := range options {
-		switch generic, isGeneric := mountFlags[option]; {
-		case option == "allow_other":
-			fuseOptions = append(fuseOptions, option)
-		case !isGeneric:
+		generic, isGeneric := genericOptions[option]
+		if !isGeneric && option != "allow_other" {
 			return 0, fmt.Errorf("unknown mount option %q", option)
-		case generic.isSet:
-			flags, genericOptions = flags|generic.flag, append(genericOptions, option)
-		case generic.flag != 0:
-			flags, genericOptions = flags&^generic.flag, append(genericOptions, option)
+		}
+		if attributes &^= generic.attribute; generic.isSet {
+			attributes |= generic.attribute
+		}
+		if !isGeneric || generic.isSuperblock {
+			superblockOptions = append(superblockOptions, option)
+		} else if generic.attribute != 0 {
+			attributeOptions = append(attributeOptions, option)
 		}
 	}
 	if os.Geteuid() != 0 {
+		// fusermount3 accepts only a directory that it can inspect, and to which the user can write.
+		if mountpoint.IsDead(mountPoint) {
+			if err := mountpoint.Detach(mountPoint); err != nil {
+				return 0, err
+			}
+		}
 		escapedSource := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(source)
-		return mountWithHelper(mountPoint, append(append(fuseOptions, genericOptions...), "subtype="+fileSystemName, "fsname="+escapedSource))
+		return mountWithHelper(mountPoint, slices.Concat(superblockOptions, attributeOptions, []string{"fsname=" + escapedSource}))
 	}
 	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open /dev/fuse: %w", err)
 	}
-	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d,%s", descriptor, unix.S_IFDIR, os.Getegid(), strings.Join(fuseOptions, ","))
-	if err := unix.Mount(source, mountPoint, "fuse."+fileSystemName, flags, data); err != nil {
+	superblockOptions = append(superblockOptions, "source="+source[:min(len(source), maxSourceLength)], fmt.Sprintf("fd=%d", descriptor),
+		fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", fmt.Sprintf("group_id=%d", os.Getegid()))
+	detached, err := createDetachedMount(superblockOptions, attributes)
+	if err == nil {
+		err = errors.Join(attachMount(detached, mountPoint), unix.Close(detached))
+	}
+	if err != nil {
 		return 0, errors.Join(err, unix.Close(descriptor))
 	}
 	return descriptor, nil
+}
+
+// createDetachedMount returns the descriptor of a FUSE mount that has no mount point yet.
+func createDetachedMount(superblockOptions []string, attributes int) (int, error) {
+	configuration, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, os.NewSyscallError("fsopen", err)
+	}
+	defer unix.Close(configuration)
+	for _, option := range superblockOptions {
+		if name, value, hasValue := strings.Cut(option, "="); hasValue {
+			err = unix.FsconfigSetString(configuration, name, value)
+		} else {
+			err = unix.FsconfigSetFlag(configuration, name)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("mount option %q: %w", option, err)
+		}
+	}
+	if err := unix.FsconfigCreate(configuration); err != nil {
+		return 0, os.NewSyscallError("fsconfig", err)
+	}
+	detached, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, attributes)
+	return detached, os.NewSyscallError("fsmount", err)
+}
+
+// attachMount inserts the new mount beneath a dead one before it removes that, so that no path ever
+// resolves to the underlying directory, where a program would miss files or write to the local disk.
+func attachMount(detached int, mountPoint string) error {
+	flags, isReplacement := unix.MOVE_MOUNT_F_EMPTY_PATH, mountpoint.IsDead(mountPoint)
+	if isReplacement {
+		flags |= moveMountBeneath
+	}
+	if err := unix.MoveMount(detached, "", unix.AT_FDCWD, mountPoint, flags); err != nil || !isReplacement {
+		return os.NewSyscallError("move_mount", err)
+	}
+	return mountpoint.Detach(mountPoint)
 }
 
 // mountWithHelper has the setuid program fusermount3 mount, and receives the descriptor from it.

@@ -290,12 +290,9 @@ func (l *launcher) listNodeDaemons() []*daemon {
 	return daemons
 }
 
-// prepareNodeCommand clears the mount point of a dead node and returns the command that mounts it again.
+// prepareNodeCommand returns the command that mounts a node, in place of the mount that it left when it died.
 func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
-	if err := mountpoint.DetachUnder(node.Mount); err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(node.Mount, 0o755); err != nil {
+	if err := os.Mkdir(node.Mount, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name}, l.listVolumeArguments()...)

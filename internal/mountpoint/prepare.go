@@ -3,9 +3,7 @@ package mountpoint
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +19,16 @@ func CheckDevice() error {
 	return nil
 }
 
-// Prepare returns the canonical path of a directory on which a node can mount. It detaches the mount of a
-// dead daemon there. Unlike the rest of the package, it blocks if a stopped daemon serves path.
+// IsDead reports whether path is on the mount of a daemon that has exited. Unlike most of the package, it
+// blocks if a stopped daemon serves path.
+func IsDead(path string) bool {
+	// The kernel never answers statfs from a cache.
+	err := unix.Statfs(path, new(unix.Statfs_t))
+	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+}
+
+// Prepare returns the canonical path of a directory on which a node can mount. The mount of a dead daemon
+// stays there, so that calls fail until the new mount replaces it. It blocks as IsDead does.
 func Prepare(path string) (string, error) {
 	canonicalPath, err := prepare(path)
 	if err != nil {
@@ -32,28 +38,17 @@ func Prepare(path string) (string, error) {
 }
 
 func prepare(path string) (string, error) {
-	path, err := filepath.Abs(path)
+	// Unlike lstat, this needs no answer from a dead mount.
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return "", err
 	}
-	// The kernel never answers statfs from a cache.
-	if errors.Is(unix.Statfs(path, new(unix.Statfs_t)), unix.ENOTCONN) {
-		slog.Info("detaching the mount of a dead daemon", "path", path)
-		if err := Detach(path); err != nil {
-			return "", err
-		}
-	}
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return "", err
-	} else if status.Mode&unix.S_IFMT != unix.S_IFDIR {
-		return "", unix.ENOTDIR
-	}
-	if path, err = filepath.EvalSymlinks(path); err != nil {
+	defer unix.Close(descriptor)
+	if path, err = os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor)); err != nil {
 		return "", err
 	}
 	mounts, err := ListUnder(path)
-	if slices.Contains(mounts, path) {
+	if slices.Contains(mounts, path) && !IsDead(path) {
 		return "", errors.New("a FUSE file system is already mounted there")
 	}
 	return path, err

@@ -121,6 +121,20 @@ func (s *State) listProcesses() []*Process {
 	return append(s.listReplicaProcesses(), s.listNodeProcesses()...)
 }
 
+// listAddresses omits the metrics address of a process that has never started.
+func (s *State) listAddresses() []string {
+	addresses := slices.Clone(s.Endpoints)
+	for _, replica := range s.Replicas {
+		addresses = append(addresses, replica.PeerAddress)
+	}
+	for _, process := range s.listProcesses() {
+		if process.MetricsAddress != "" {
+			addresses = append(addresses, process.MetricsAddress)
+		}
+	}
+	return addresses
+}
+
 // IsRunning reports whether any process of the cluster exists.
 func (s *State) IsRunning() bool {
 	return slices.ContainsFunc(s.listProcesses(), (*Process).IsAlive)

@@ -39,7 +39,7 @@ type Options struct {
 type launcher struct {
 	Options
 	state     *State
-	addresses AddressAllocator
+	addresses *AddressAllocator
 }
 
 // daemon is a process together with the means to start it and to tell when it serves.
@@ -68,7 +68,12 @@ func Up(ctx context.Context, options Options) (*State, error) {
 	}
 	defer unlock()
 	options.Directory = directory
-	l := &launcher{Options: options}
+	addresses, err := NewAddressAllocator()
+	if err != nil {
+		return nil, err
+	}
+	defer addresses.Close()
+	l := &launcher{Options: options, addresses: addresses}
 	if err := l.loadState(); err != nil {
 		return nil, err
 	}
@@ -91,14 +96,7 @@ func (l *launcher) loadState() error {
 	} else if err != nil {
 		return err
 	}
-	for index, replica := range l.state.Replicas {
-		l.addresses.reserve(l.state.Endpoints[index])
-		l.addresses.reserve(replica.PeerAddress)
-	}
-	for _, process := range l.state.listProcesses() {
-		l.addresses.reserve(process.MetricsAddress)
-	}
-	return nil
+	return l.addresses.ReserveCluster(l.state)
 }
 
 func (l *launcher) createState() error {
@@ -244,6 +242,8 @@ func (l *launcher) startMissingDaemons(daemons []*daemon) (err error) {
 			return err
 		}
 		command.Args = append(command.Args, "--metrics-listen", daemon.MetricsAddress)
+		// The ports of the whole cluster stay reserved while any of its daemons runs.
+		command.ExtraFiles = []*os.File{l.addresses.file}
 		if err := daemon.Start(command); err != nil {
 			return err
 		}

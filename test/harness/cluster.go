@@ -36,6 +36,8 @@ type Options struct {
 type Cluster struct {
 	t   testing.TB
 	env []string
+	// addresses keeps the cluster's ports reserved while all of its daemons are down.
+	addresses *localcluster.AddressAllocator
 	// Directory is the value of --dir.
 	Directory string
 }
@@ -66,7 +68,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 func NewCluster(t testing.TB, env ...string) *Cluster {
 	t.Helper()
 	GetBinary(t)
-	cluster := &Cluster{t: t, env: env, Directory: CreateDirectory(t)}
+	cluster := &Cluster{t: t, env: env, addresses: createAddressAllocator(t), Directory: CreateDirectory(t)}
 	runBeforeDeadline(t, cluster.killProcesses)
 	t.Cleanup(func() {
 		cluster.killProcesses()
@@ -87,6 +89,7 @@ func (c *Cluster) GetState() *localcluster.State {
 	c.t.Helper()
 	state, err := localcluster.ReadState(c.Directory)
 	require.NoError(c.t, err)
+	require.NoError(c.t, c.addresses.ReserveCluster(state))
 	return state
 }
 
@@ -112,14 +115,23 @@ func (c *Cluster) GetReplica(index int) *Process {
 // Run executes leasefs with arguments followed by --dir.
 func (c *Cluster) Run(arguments ...string) Result {
 	c.t.Helper()
-	return RunWithEnv(c.t, c.env, append(slices.Clone(arguments), "--dir", c.Directory)...)
+	return c.runWithEnv(nil, arguments...)
+}
+
+func (c *Cluster) runWithEnv(env []string, arguments ...string) Result {
+	c.t.Helper()
+	result := RunWithEnv(c.t, slices.Concat(c.env, env), append(slices.Clone(arguments), "--dir", c.Directory)...)
+	if state, err := localcluster.ReadState(c.Directory); err == nil {
+		require.NoError(c.t, c.addresses.ReserveCluster(state))
+	}
+	return result
 }
 
 // Up starts the missing processes, with env as additional environment variables, and waits until all
 // processes that are not paused serve.
 func (c *Cluster) Up(env ...string) {
 	c.t.Helper()
-	RunWithEnv(c.t, slices.Concat(c.env, env), "up", "--detach", "--dir", c.Directory).RequireSuccess(c.t)
+	c.runWithEnv(env, "up", "--detach").RequireSuccess(c.t)
 }
 
 // Down stops the cluster cleanly.

@@ -104,12 +104,20 @@ func pollUntil(timeout time.Duration, condition func() bool) bool {
 	return true
 }
 
-// AllocateAddress returns a free loopback host:port.
+// AllocateAddress returns a free loopback host:port, which stays reserved until the end of the test.
 func AllocateAddress(t testing.TB) string {
 	t.Helper()
-	address, err := new(localcluster.AddressAllocator).Allocate()
+	address, err := createAddressAllocator(t).Allocate()
 	require.NoError(t, err)
 	return address
+}
+
+func createAddressAllocator(t testing.TB) *localcluster.AddressAllocator {
+	t.Helper()
+	addresses, err := localcluster.NewAddressAllocator()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, addresses.Close()) })
+	return addresses
 }
 
 // runBeforeDeadline calls kill if the test is still running shortly before go test's timeout, which runs no

@@ -56,7 +56,7 @@ func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision 
 // withholdPair reports whether pair must not be written in the order of the scan.
 func (c *copier) withholdPair(pair kv.Pair) bool {
 	switch class := records.GetClass(pair.Key); class {
-	case meta.ClassVolume:
+	case meta.ClassVolume, meta.ClassPendingFence:
 		return true
 	case meta.ClassEntry:
 		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.

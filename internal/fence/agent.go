@@ -19,8 +19,9 @@ import (
 // An agent knows node names, not incarnations, which has two consequences. First, switching a name
 // on would restore the access of a paused process that was fenced under it. So a name is switched on
 // only under a host-local claim, which each Writer holds until its last write has returned. Second,
-// a late fencer can switch off a later incarnation. That is safe: its writes fail, its Writer
-// reports ErrFenced, and the node joins again. An agentMethod is immutable.
+// a late fencer can switch off a later incarnation, which the caller should prevent; see
+// Identity.IsReusable. It is safe: the writes fail, the Writer reports ErrFenced, and the node joins
+// again. An agentMethod is immutable.
 type agentMethod struct {
 	device *disk.Device
 	agent  *agentProgram

@@ -30,6 +30,13 @@ func decodeIdentity[Target fmt.Stringer](method string, identity Identity) (Targ
 	return record.Target, nil
 }
 
+// IsReusable reports whether later incarnations of the node have the same identity, so that a late
+// fence cuts them off too.
+func (identity Identity) IsReusable() bool {
+	_, err := decodeIdentity[agentTarget](MethodAgent, identity)
+	return err == nil
+}
+
 // String describes the identity for logs and status output.
 func (identity Identity) String() string {
 	if target, err := decodeIdentity[fileTarget](MethodFile, identity); err == nil {

@@ -77,6 +77,7 @@ type Client struct {
 	lifetime   context.Context
 	stop       context.CancelFunc
 	revision   atomic.Int64
+	term       atomic.Uint64
 	rolledBack atomic.Bool
 	reads      readQueue
 }
@@ -120,6 +121,9 @@ func (c *Client) Close() {
 
 // GetRevision returns the highest store revision seen so far. Any later read is at least as new.
 func (c *Client) GetRevision() int64 { return c.revision.Load() }
+
+// GetTerm returns the Raft term of a recent response. It changes after each election.
+func (c *Client) GetTerm() uint64 { return c.term.Load() }
 
 // Apply runs one operation outside any incarnation and returns its revision. A retry after a
 // timeout may report ErrConflict for an operation that took effect, so it must be idempotent.
@@ -186,6 +190,9 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder) (t
 	for knownRevision < response.revision && !c.revision.CompareAndSwap(knownRevision, response.revision) {
 		knownRevision = c.revision.Load()
 	}
+	if response.term > c.term.Load() {
+		c.term.Store(response.term)
+	}
 	return response, nil
 }
 
@@ -213,6 +220,6 @@ func (c *Client) retry(ctx context.Context, attempt func(context.Context) error)
 func isPermanent(err error) bool {
 	code := status.Code(err)
 	return code == codes.InvalidArgument || code == codes.Unimplemented || code == codes.PermissionDenied ||
-		errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) ||
+		errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) || errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) ||
 		errors.Is(err, ErrStoreFull) || errors.Is(err, ErrStoreRolledBack)
 }

@@ -97,6 +97,7 @@ func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(da
 // txnResponse is the part of a TxnResponse that the client uses.
 type txnResponse struct {
 	revision  int64
+	term      uint64
 	succeeded bool
 	// results has the result of each query, and failed the index of each nested transaction whose
 	// conditions did not hold.
@@ -143,6 +144,7 @@ func (d *txnDecoder) readHeaderField(response []byte, number uint64) (value int6
 
 func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
 	response.revision = d.readHeaderField(data, headerRevision)
+	response.term = uint64(d.readHeaderField(data, headerTerm))
 	operationIndex := 0
 	d.readFields(viewAsString(data), func(field wire.FieldReader) {
 		switch field.Number {

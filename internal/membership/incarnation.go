@@ -49,7 +49,7 @@ type Incarnation struct {
 	Lifetime context.Context
 
 	end        context.CancelFunc
-	lease      int64
+	leases     leaseSet
 	tasks      sync.WaitGroup
 	validUntil atomic.Int64
 	isJanitor  atomic.Bool
@@ -111,7 +111,7 @@ func (i *Incarnation) Close(ctx context.Context) error {
 	if err == nil {
 		err = recordDeparture(ctx, i.Client, i.ID)
 	}
-	return errors.Join(err, i.Client.RevokeLease(ctx, i.lease))
+	return errors.Join(err, i.revokeLeases(ctx))
 }
 
 func (i *Incarnation) start() {
@@ -119,20 +119,10 @@ func (i *Incarnation) start() {
 	i.renewed.Store(&renewed)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
-	i.Repeat("renew lease", HeartbeatInterval, i.renewLease)
+	i.Repeat("renew lease", HeartbeatInterval, func(ctx context.Context) error { return renewLeases(ctx, i.Client, i.leases.list()...) })
+	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
 	metrics.Incarnations.Inc()
-}
-
-// renewLease gives up early, because the client's timeouts grow with each retry: after a long outage
-// one unanswered attempt would outlast the lease that the new leader has just extended.
-func (i *Incarnation) renewLease(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseTTL/4)
-	defer cancel()
-	if err := i.Client.RenewLease(ctx, i.lease); ctx.Err() == nil {
-		return err
-	}
-	return nil
 }
 
 func (i *Incarnation) sendHeartbeat(ctx context.Context) error {

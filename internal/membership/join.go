@@ -50,6 +50,9 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := waitForPredecessors(ctx, config); err != nil {
 		return nil, err
 	}
+	if err := waitForPendingFences(ctx, config); err != nil {
+		return nil, err
+	}
 	id, err := issueID(ctx, config.Client)
 	if err != nil {
 		return nil, err
@@ -145,7 +148,7 @@ func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
 }
 
 // register writes the member's keys. A late duplicate of its transaction cannot revive a departed
-// member: the departure key stops it until the lease is revoked.
+// member: the departure key stops it until its lease is revoked.
 func (i *Incarnation) register(ctx context.Context, expected meta.Volume) error {
 	pair, err := i.Client.ReadKey(ctx, meta.ClassVolume.Key())
 	if err != nil {
@@ -156,16 +159,19 @@ func (i *Incarnation) register(ctx context.Context, expected meta.Volume) error 
 	} else if volume.UUID != expected.UUID {
 		return fmt.Errorf("the key store now holds volume %s instead of %s", volume.UUID, expected.UUID)
 	}
-	if i.lease, err = i.Client.GrantLease(ctx, leaseTTL); err != nil {
+	i.leases.term = i.Client.GetTerm()
+	lease, err := i.Client.GrantLease(ctx, leaseTTL)
+	if err != nil {
 		return err
 	}
+	i.leases.joinLease = lease
+	i.leases.set(lease)
 	memberKey := meta.ClassMember.Key(i.ID)
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassVolume.Key(), pair.ModRevision)
 	operation.RequireRevision(memberKey, 0)
 	operation.RequireRevision(meta.ClassDeparture.Key(i.ID), 0)
-	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, i.lease)
-	operation.Put(memberKey, meta.Member{NodeName: i.NodeName, Lease: i.lease, FenceIdentity: i.Writer.Identity()}.Encode())
+	i.putMemberKeys(&operation, lease)
 	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))
 	if _, err = i.Client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
 		if member, readErr := i.Client.ReadKey(ctx, memberKey); readErr != nil || member.Exists() {

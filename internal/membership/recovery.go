@@ -58,13 +58,8 @@ func (i *Incarnation) recoverMember(member meta.Member, observedAt time.Duration
 // FenceMember revokes a member's lease, cuts its access to the disk, waits until its caches are
 // invalid, and records the fence. It is idempotent, and the caller need not be a member.
 func FenceMember(ctx context.Context, config Config, member meta.Member) error {
-	if err := config.Client.RevokeLease(ctx, member.Lease); err != nil {
+	if err := deleteAliveKey(ctx, config.Client, member.Incarnation); err != nil {
 		return err
-	}
-	if alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation)); err != nil {
-		return err
-	} else if alive.Exists() {
-		return fmt.Errorf("incarnation %d is still alive after its lease %x was revoked", member.Incarnation, member.Lease)
 	}
 	return fenceMember(ctx, config, member, config.Now())
 }
@@ -74,7 +69,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	log := slog.With("node", member.NodeName, "incarnation", member.Incarnation)
 	hook.Pause(hook.BeforeFence)
 	if !hook.IsSet(hook.SkipFence) {
-		if err := config.Fence.Fence(ctx, member.FenceIdentity); err != nil {
+		if err := applyFence(ctx, config, member); err != nil {
 			metrics.FenceFailures.Inc()
 			log.Error("fence failed; the member keeps its locks and areas", "error", err)
 			return errors.Join(fmt.Errorf("fence node %q: %w", member.NodeName, err), recordFenceError(ctx, config.Client, member, err))
@@ -87,6 +82,9 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 		}
 	}
 	hook.Pause(hook.BeforeFenceRecord)
+	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
+		return err
+	}
 	if err := recordDeparture(ctx, config.Client, member.Incarnation); err != nil {
 		return err
 	}
@@ -134,5 +132,5 @@ func (i *Incarnation) Evict(ctx context.Context, id uint64) error {
 		return err
 	}
 	slog.Warn("revoking the lease of a member that ignores a recall", "node", member.NodeName, "incarnation", id)
-	return i.Client.RevokeLease(ctx, member.Lease)
+	return deleteAliveKey(ctx, i.Client, id)
 }

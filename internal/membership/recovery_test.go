@@ -97,3 +97,20 @@ func TestMemberSurvivesAStoreOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberSurvivesRevocationByAFormerLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		var requestCount atomic.Int64
+		member := v.Join(v.NewConfig(func() memstore.Delivery { return memstore.Delivery{DropsReply: requestCount.Add(1)%7 == 0} }, nil))
+		for range 20 {
+			before, err := membership.ListMembers(t.Context(), v.Client)
+			require.NoError(t, err)
+			v.Store.StartOutage(time.Second)
+			time.Sleep(4500 * time.Millisecond)
+			v.Store.RevokeLease(before[0].Lease)
+			time.Sleep(10 * time.Second)
+			require.NoError(t, member.WaitUntilValid(t.Context()))
+		}
+	})
+}

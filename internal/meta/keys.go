@@ -21,6 +21,8 @@ const (
 	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number.
 	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
 
+	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence agent runs.
+
 	ClassInode         Class = "i" // inode: Inode.
 	ClassEntry         Class = "e" // parent, name: Entry.
 	ClassDirectoryTime Class = "t" // inode: DirectoryTime.

@@ -101,8 +101,7 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 	if in.target != nil {
 		nodeIndex, recoverTarget = in.target.index, in.target.recoverMount
 	}
-	// After an etcd leader resumes from a stop that outlasted the lease time, all leases can be gone.
-	if kind.affectsAllNodes || in.store == "etcd" && kind.name == "stop_leader" {
+	if kind.affectsAllNodes {
 		nodeIndex = history.AllNodes
 	}
 	startedAt := time.Now()

@@ -36,6 +36,7 @@ type Store struct {
 
 	leases      map[int64]*lease
 	lastLeaseID int64
+	term        uint64
 	outageEnd   time.Time
 	isFull      bool
 
@@ -59,10 +60,12 @@ func (s *Store) List(prefix string) []*mvccpb.KeyValue {
 	return slices.Clone(s.pairs[first:end])
 }
 
-// StartOutage makes the store drop all requests for duration. Like an election, it extends leases.
+// StartOutage makes the store drop all requests for duration. Like an election, it extends leases
+// and starts a new term.
 func (s *Store) StartOutage(duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.term++
 	s.outageEnd = time.Now().Add(max(duration, time.Until(s.outageEnd)))
 	for _, l := range s.leases {
 		l.expiry = s.outageEnd.Add(l.ttl)
@@ -102,7 +105,7 @@ func (s *Store) Txn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	s.execute(request, response)
 	s.commit()
-	response.Header = &pb.ResponseHeader{Revision: s.revision}
+	response.Header = &pb.ResponseHeader{Revision: s.revision, RaftTerm: s.term}
 	return response, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -60,7 +61,9 @@ func newStoreServeCommand() *cobra.Command {
 	initialCluster := addInitialClusterFlag(command)
 	flags.IntVar(&config.MaxTxnRate, "max-txn-rate", 0, "delay write transactions beyond this `count` per second; 0 for no limit")
 	flags.BoolVar(&config.AllowInsecure, "allow-insecure", false, "listen beyond loopback without TLS")
-	flags.BoolVar(&config.DistrustData, "distrust-data", false, "catch up before voting; use after rolling the disk back to a block-level snapshot")
+	flags.BoolVar(&config.DistrustData, "distrust-data", false, "treat the data directory as outdated, and catch up before voting")
+	flags.BoolVar(&config.TrustData, "trust-data", false, "after a reboot, do not wait for all other voters; only for a disk that was not rolled back to a snapshot")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", fmt.Sprint("/dev/shm/leasefs-store-", os.Geteuid()), "`directory` on tmpfs for the number of the last log write, which reveals a rollback of the disk")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "recover although most replicas have lost their data")
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 10*time.Second, "longest `time` between two checkpoints of the state")
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")

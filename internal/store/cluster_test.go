@@ -36,6 +36,7 @@ func allocateAddress() string { return fmt.Sprint(testHost, ":", 5000+portCount.
 // testReplica is one process of `leasefs store serve`, reached by its peers through proxy.
 type testReplica struct {
 	name, directory, clientAddress, listenPeer string
+	runtimeDirectory                           string
 	proxy                                      *peerProxy
 	process                                    *harness.Process
 	connection                                 *grpc.ClientConn
@@ -72,7 +73,7 @@ func (cluster *testCluster) defineReplica() *testReplica {
 	t := cluster.t
 	replica := &testReplica{
 		name: fmt.Sprint("replica", len(cluster.replicas)), directory: filepath.Join(t.TempDir(), "data"),
-		clientAddress: allocateAddress(), listenPeer: allocateAddress(),
+		clientAddress: allocateAddress(), listenPeer: allocateAddress(), runtimeDirectory: filepath.Join(t.TempDir(), "run"),
 	}
 	replica.proxy, replica.connection = startPeerProxy(t, replica.listenPeer), dialStore(t, replica.clientAddress)
 	cluster.replicas = append(cluster.replicas, replica)
@@ -104,8 +105,14 @@ func (cluster *testCluster) listEndpoints() (endpoints []string) {
 func (cluster *testCluster) startReplica(replica *testReplica, arguments ...string) {
 	replica.process = harness.StartProcess(cluster.t, cluster.environment, append([]string{
 		"store", "serve", "--name", replica.name, "--data-dir", replica.directory, "--listen-client", replica.clientAddress,
-		"--listen-peer", replica.listenPeer, "--initial-cluster", cluster.formatInitialCluster(),
+		"--listen-peer", replica.listenPeer, "--initial-cluster", cluster.formatInitialCluster(), "--runtime-dir", replica.runtimeDirectory,
 	}, arguments...)...)
+}
+
+// simulateReboot kills the replica and discards its runtime directory.
+func (replica *testReplica) simulateReboot(t *testing.T) {
+	replica.process.Kill()
+	require.NoError(t, os.RemoveAll(replica.runtimeDirectory))
 }
 
 func (cluster *testCluster) runCommand(arguments ...string) harness.Result {

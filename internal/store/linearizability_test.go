@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -205,6 +206,18 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 					for _, replica := range cluster.replicas {
 						replica.process.Kill()
 					}
+					cluster.startAll()
+				},
+				func(victim *testReplica) { // a power loss, after which one disk is rolled back
+					log := filepath.Join(victim.directory, "log")
+					victim.process.Pause()
+					copyDirectory(t, log, victim.directory+".old")
+					victim.process.Resume()
+					load.waitForWrites()
+					for _, replica := range cluster.replicas {
+						replica.simulateReboot(t)
+					}
+					copyDirectory(t, victim.directory+".old", log)
 					cluster.startAll()
 				},
 			}

@@ -34,7 +34,7 @@ func (replica *testReplica) requireNoAnswer(t *testing.T) {
 // follower, it must not form a majority without that write.
 func TestReplicaWithLostWritesWaitsForAllVoters(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"empty", "copy", "rename", "block-level rollback"} {
+	for _, loss := range []string{"empty", "copy", "rename", "rollback", "rollback with --trust-data", "rollback and reboot"} {
 		t.Run(loss, func(t *testing.T) {
 			cluster := startCluster(t, 3)
 			leader, followers := cluster.findRoles()
@@ -60,9 +60,12 @@ func TestReplicaWithLostWritesWaitsForAllVoters(t *testing.T) {
 				require.NoError(t, os.Rename(victim.directory, victim.directory+".moved"))
 				require.NoError(t, os.Rename(victim.directory+".moved", victim.directory))
 				cluster.startReplica(victim)
-			default:
+			default: // the stamp stays valid, as after a block-level rollback
 				copyDirectory(t, filepath.Join(victim.directory+".old", "log"), filepath.Join(victim.directory, "log"))
-				cluster.startReplica(victim, "--distrust-data")
+				if loss == "rollback and reboot" {
+					victim.simulateReboot(t)
+				}
+				cluster.startReplica(victim, fmt.Sprint("--trust-data=", loss == "rollback with --trust-data"))
 			}
 			cluster.startReplica(lagging)
 			victim.waitForRecoveryReason(t, "waiting for ["+leader.proxy.address+"]")
@@ -85,9 +88,9 @@ func TestLeaderDetectsUnannouncedRollback(t *testing.T) {
 	victim.process.Resume()
 	leader.putKey(t, "key", "new")
 	cluster.requireEqualStates()
-	victim.process.Kill()
+	victim.simulateReboot(t)
 	copyDirectory(t, victim.directory+".old", log)
-	cluster.startReplica(victim)
+	cluster.startReplica(victim, "--trust-data")
 	cluster.requireEqualStates()
 	cluster.waitUntilHealthy()
 }
@@ -103,6 +106,45 @@ func TestMajorityRestartsWithoutTheThirdReplica(t *testing.T) {
 	cluster.startReplica(followers[0])
 	cluster.startReplica(followers[1])
 	followers[0].requireValue(t, "key", "value")
+}
+
+func TestRebootedMajorityNeedsTheThirdReplicaOrTrustData(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	leader.putKey(t, "key", "value")
+	rebootAll := func() {
+		for _, replica := range cluster.replicas {
+			replica.simulateReboot(t)
+		}
+	}
+	rebootAll()
+	for range 2 { // a restart must not turn the unverified log into a verified one
+		for _, replica := range followers {
+			replica.process.Kill()
+			cluster.startReplica(replica)
+		}
+		for _, replica := range followers {
+			replica.waitForRecoveryReason(t, "waiting for ["+leader.proxy.address+"]; if it was not, restart with --trust-data")
+		}
+	}
+	cluster.startReplica(leader)
+	cluster.waitUntilHealthy()
+	followers[0].requireValue(t, "key", "value")
+
+	rebootAll()
+	for _, replica := range followers {
+		cluster.startReplica(replica, "--trust-data")
+	}
+	followers[0].requireValue(t, "key", "value")
+}
+
+func TestRuntimeDirectoryMustBePrivate(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(directory, 0o777))
+	harness.Run(t, "store", "serve", "--name", "a", "--data-dir", t.TempDir(), "--listen-client", allocateAddress(),
+		"--initial-cluster", "a="+allocateAddress(), "--runtime-dir", directory).RequireFailure(t, "must be a directory that only user")
 }
 
 func TestLossOfMostDisksNeedsAnOperator(t *testing.T) {

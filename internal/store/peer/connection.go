@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	maxFrameBytes   = 64 << 20
 	dialTimeout     = time.Second
 )

@@ -157,6 +157,9 @@ func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 	return nil
 }
 
+// GetFrameNumber returns the number of appends since the log was created.
+func (log *Log) GetFrameNumber() uint64 { return log.frameNumber }
+
 func (log *Log) switchSegment() error {
 	prepared := <-log.next
 	if prepared.err != nil {

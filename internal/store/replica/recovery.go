@@ -17,24 +17,47 @@ const probeInterval = 50 * time.Millisecond
 
 // recoveryState protects Raft from a replica that has forgotten votes or entries.
 //
-// A replica without a valid stamp first probes every other voter. Each term in which it voted and
-// each entry that it acknowledged is known to one of them. It then never votes in the highest
-// reported term, and never for a log that ends before the most up-to-date reported one, the floor.
-// It answers clients, and writes the stamp, once it has applied the floor.
+// A replica is trusted at its start only with a valid stamp and a log that the witness confirms. Any
+// other first probes every other voter. Each term in which it voted and each entry that it
+// acknowledged is known to one of them. It then never votes in the highest reported term, and never
+// for a log that ends before the most up-to-date reported one, the floor. It answers clients, and is
+// trusted, once it has applied the floor.
 type recoveryState struct {
-	trusted  bool
-	stamping bool
-	floor    entryID
-	recovery string
+	// stampHash is 0 while the data directory is known to be new, copied or outdated.
+	stampHash uint64
+	trusted   bool
+	stamping  bool
+	floor     entryID
+	recovery  string
 }
 
 type probeReply struct {
-	ClusterID, Term    uint64
-	LastEntry, Applied entryID
-	Members            []state.Member
-	Trusted, HasLease  bool
-	// Acknowledged means that the replying leader counts entries as stored by the probing replica.
-	Acknowledged bool
+	ClusterID, Term     uint64
+	LastEntry, Applied  entryID
+	Members             []state.Member
+	IsStamped, HasLease bool
+	// MatchIndex is the last entry that the replying leader counts as stored by the probing replica.
+	MatchIndex uint64
+}
+
+// assessData decides whether to trust the data directory. It precedes all log writes.
+func (replica *Replica) assessData(stampHash uint64) error {
+	frameNumber := replica.log.GetFrameNumber()
+	verdict := replica.witness.verifyLog(stampHash, frameNumber)
+	if stampHash != 0 && (verdict == logRolledBack || replica.hardState.Term == 0 || replica.Engine.GetMetadata().Index == 0) {
+		slog.Warn("the data directory lacks writes of this replica's last run")
+		if err := removeStamp(replica.config.State.Directory); err != nil {
+			return err
+		}
+		stampHash = 0
+	}
+	replica.stampHash, replica.trusted = stampHash, stampHash != 0 && (verdict == logComplete || replica.config.TrustData)
+	if !replica.trusted {
+		stampHash = 0
+	}
+	replica.witness.stampHash.Store(stampHash)
+	replica.witness.frameNumber.Store(frameNumber)
+	return nil
 }
 
 func hashText(text string) uint64 {
@@ -65,10 +88,10 @@ func (replica *Replica) buildProbeReply(hello peer.Hello) probeReply {
 	defer replica.mutex.Unlock()
 	reply := probeReply{
 		ClusterID: replica.clusterID, Term: replica.hardState.Term, LastEntry: replica.lastEntry, Applied: replica.applied,
-		Members: replica.members, Trusted: replica.trusted, HasLease: replica.HasLease(),
+		Members: replica.members, IsStamped: replica.stampHash != 0, HasLease: replica.HasLease(),
 	}
 	if index := findOwnMember(replica.members, hello.Name, hello.PeerAddress); index >= 0 && replica.isLeader() {
-		reply.Acknowledged = replica.getMatchIndex(replica.members[index].ID) > 0
+		reply.MatchIndex = replica.getMatchIndex(replica.members[index].ID)
 	}
 	return reply
 }
@@ -111,9 +134,10 @@ type recoveryPlan struct {
 // planRecovery evaluates replies, which include the replica's own under its peer address.
 func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPlan) {
 	ownAddress := config.InitialCluster[config.Name]
+	own := replies[ownAddress]
 	var newest probeReply
 	newest.ClusterID, newest.Members = BuildInitialMembers(config.InitialCluster)
-	acknowledged, hasLeader, clusterID := false, false, uint64(0)
+	lacksMatch, hasLeader, clusterID := false, false, uint64(0)
 	for address, reply := range replies {
 		if reply.Applied.Index > newest.Applied.Index {
 			newest = reply
@@ -126,9 +150,10 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 			plan.floor = reply.LastEntry
 		}
 		clusterID, plan.term = max(clusterID, reply.ClusterID), max(plan.term, reply.Term)
-		acknowledged, hasLeader = acknowledged || reply.Acknowledged, hasLeader || reply.HasLease
+		lacksMatch = lacksMatch || reply.MatchIndex > 0 && own.LastEntry.isBefore(entryID{reply.Term, reply.MatchIndex})
+		hasLeader = hasLeader || reply.HasLease
 	}
-	if acknowledged {
+	if lacksMatch {
 		plan.term++ // a leader forgets what a follower has stored only in a new term
 	}
 	plan.clusterID, plan.members = newest.ClusterID, newest.Members
@@ -140,7 +165,7 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 		return plan // a learner has never voted and is in no quorum
 	}
 	var unreachable []string
-	voterCount, trustedCount := 0, 0
+	voterCount, stampedCount := 0, 0
 	for index, member := range plan.members {
 		if member.IsLearner {
 			continue
@@ -148,14 +173,16 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 		voterCount++
 		if reply, found := replies[member.PeerAddress]; !found && index != plan.self {
 			unreachable = append(unreachable, member.PeerAddress)
-		} else if reply.Trusted {
-			trustedCount++
+		} else if reply.IsStamped {
+			stampedCount++
 		}
 	}
-	if len(unreachable) > 0 {
+	if len(unreachable) > 0 && own.IsStamped {
+		plan.obstacle = fmt.Sprintf("after a reboot only the other voters can tell whether the disk was rolled back; waiting for %v; if it was not, restart with --trust-data", unreachable)
+	} else if len(unreachable) > 0 {
 		plan.obstacle = fmt.Sprintf("the data directory is new, copied or outdated, so every other voter must answer first; waiting for %v", unreachable)
-	} else if trustedCount > 0 && voterCount-trustedCount > voterCount/2 && !hasLeader && !config.AcceptDataLoss {
-		plan.obstacle = fmt.Sprintf("only %d of %d voters have their data, so committed writes may be lost; restart with --accept-data-loss to continue from the newest remaining log", trustedCount, voterCount)
+	} else if stampedCount > 0 && voterCount-stampedCount > voterCount/2 && !hasLeader && !config.AcceptDataLoss {
+		plan.obstacle = fmt.Sprintf("only %d of %d voters have their data, so committed writes may be lost; restart with --accept-data-loss to continue from the newest remaining log", stampedCount, voterCount)
 	}
 	return plan
 }
@@ -213,21 +240,25 @@ func (replica *Replica) adoptPlan(plan recoveryPlan) error {
 	replica.clusterID, replica.id, replica.floor = plan.clusterID, plan.members[plan.self].ID, plan.floor
 	replica.hardState.Term, replica.hardState.Vote = max(replica.hardState.Term, plan.term), replica.id
 	replica.recovery = fmt.Sprintf("catching up to log index %d", plan.floor.Index)
-	return replica.log.Append(replica.hardState, nil)
+	return replica.appendToLog(replica.hardState, nil)
 }
 
-// finishRecovery writes the stamp once the replica has caught up. The caller holds mutex.
+// finishRecovery marks the replica as trusted once it has caught up. The caller holds mutex.
 func (replica *Replica) finishRecovery() {
 	if replica.trusted || replica.stamping || replica.leader == 0 || replica.applied.Term != replica.hardState.Term || replica.applied.isBefore(replica.floor) {
 		return
 	}
 	replica.stamping = true
-	replica.startWorker(func() error {
-		if err := writeStamp(replica.config.State.Directory); err != nil {
-			return err
+	stampHash := replica.stampHash
+	replica.startWorker(func() (err error) {
+		if stampHash == 0 {
+			if stampHash, err = writeStamp(replica.config.State.Directory); err != nil {
+				return err
+			}
 		}
+		replica.witness.stampHash.Store(stampHash)
 		replica.driveRaft(func() {
-			replica.trusted, replica.recovery = true, ""
+			replica.stampHash, replica.trusted, replica.recovery = stampHash, true, ""
 			replica.publishStatus()
 		})
 		return nil

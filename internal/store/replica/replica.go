@@ -56,8 +56,11 @@ type Config struct {
 	// RetainedLogBytes is how much of the log before the last checkpoint stays in memory for a
 	// replica that is down. One that needs more gets a snapshot.
 	RetainedLogBytes int
-	// DistrustData treats the data directory as possibly outdated.
-	DistrustData bool
+	// RuntimeDirectory holds the witness. It must be on tmpfs.
+	RuntimeDirectory string
+	// DistrustData treats the data directory as outdated. TrustData treats it as complete where the
+	// witness cannot tell, as after a reboot.
+	DistrustData, TrustData bool
 	// AcceptDataLoss lets recovery proceed although most replicas have lost their data.
 	AcceptDataLoss bool
 }
@@ -90,6 +93,7 @@ type Replica struct {
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 	log     *raftlog.Log
+	witness *witness
 	storage logStorage
 
 	status atomic.Pointer[Status]
@@ -134,8 +138,9 @@ func (id entryID) isBefore(other entryID) bool {
 
 // Open loads the data directory, which must exist. The caller must call Run, which closes it.
 func Open(ctx context.Context, config Config) (*Replica, error) {
-	isStamped := !config.DistrustData && hasValidStamp(config.State.Directory)
-	if !isStamped {
+	stampHash := readStampHash(config.State.Directory)
+	if stampHash == 0 || config.DistrustData {
+		stampHash = 0
 		if err := removeStamp(config.State.Directory); err != nil {
 			return nil, err
 		}
@@ -157,12 +162,14 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	replica.log, replica.hardState = log, contents.HardState
-	replica.trusted = isStamped && contents.HardState.Term > 0 && engine.GetMetadata().Index > 0
-	if isStamped && !replica.trusted {
-		err = removeStamp(config.State.Directory)
+	if replica.witness, err = openWitness(config); err != nil {
+		return nil, errors.Join(fmt.Errorf("--runtime-dir: %w", err), log.Close(), engine.Close())
 	}
-	if err := errors.Join(err, replica.loadStorage(contents.Entries)); err != nil {
-		return nil, errors.Join(err, log.Close(), engine.Close())
+	if err = replica.assessData(stampHash); err == nil {
+		err = replica.loadStorage(contents.Entries)
+	}
+	if err != nil {
+		return nil, errors.Join(err, replica.closeFiles())
 	}
 	replica.ctx, replica.fail = context.WithCancelCause(ctx)
 	replica.recovery = "starting"
@@ -194,7 +201,11 @@ func (replica *Replica) Run(listener net.Listener) error {
 	if errors.Is(err, ErrLogRegressed) {
 		err = errors.Join(err, removeStamp(replica.config.State.Directory))
 	}
-	return errors.Join(err, replica.log.Close(), replica.Engine.Close())
+	return errors.Join(err, replica.closeFiles())
+}
+
+func (replica *Replica) closeFiles() error {
+	return errors.Join(replica.log.Close(), replica.witness.close(), replica.Engine.Close())
 }
 
 func (replica *Replica) startRaft() error {

@@ -45,9 +45,16 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 	return entryID{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
 }
 
+// appendToLog makes hardState and entries durable, and then records the write in the witness.
+func (replica *Replica) appendToLog(hardState raftlog.HardState, entries []*raftpb.Entry) error {
+	err := replica.log.Append(hardState, entries)
+	replica.witness.frameNumber.Store(replica.log.GetFrameNumber())
+	return err
+}
+
 // resetLog durably replaces the log from id on with a placeholder for the state at id.
 func (replica *Replica) resetLog(hardState raftlog.HardState, id entryID) error {
-	return replica.log.Append(hardState, []*raftpb.Entry{{Index: &id.Index, Term: &id.Term}})
+	return replica.appendToLog(hardState, []*raftpb.Entry{{Index: &id.Index, Term: &id.Term}})
 }
 
 // loadStorage initializes the in-memory log from the engine and the entries from its index on.
@@ -86,7 +93,7 @@ func (replica *Replica) runAppender(hardState raftlog.HardState) error {
 				return nil
 			}
 			start := time.Now()
-			err := replica.log.Append(hardState, entries)
+			err := replica.appendToLog(hardState, entries)
 			logWriteSeconds.Observe(time.Since(start).Seconds())
 			entries, mustWrite = nil, false
 			return err

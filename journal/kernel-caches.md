@@ -21,8 +21,8 @@ resolves a renamed directory without asking.
 The kernel delivers the signal before the thread runs another user instruction, so the write sends
 either timeouts that end within the validity, or zeros. Timeouts stay below 1 s so that both fit in one
 8-byte word. Go's handlers only wake a goroutine, so this one is five instructions of assembly for each
-architecture. It costs four system calls for each granting reply. The arm64 version is assembled but has
-not been run.
+architecture. It costs four system calls for each granting reply. The arm64 version passes its tests under
+`qemu-aarch64` 7.2, and has not run on hardware.
 
 What no user-space method can bound is the time between the write and the woken caller reading the
 jiffies. The code assumes 500 ms, and cuts that short as soon as the caller's thread sends its next

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -52,10 +53,26 @@ func createStallableDevice(t *testing.T) stallableDevice {
 	runCommand(t, "mke2fs", "-q", "-F", "-b", "4096", "-i", "1048576", outerImagePath)
 	imagePath := filepath.Join(mountFileSystem(t, "-t", "ext4", "-o", "loop", outerImagePath), "image")
 	require.NoError(t, disk.CreateFile(imagePath, stallableDeviceSize, false))
-	path := runCommand(t, "losetup", "-f")
-	runCommand(t, "losetup", path, imagePath)
+	path := attachLoopDevice(t, imagePath)
 	t.Cleanup(func() { runCommand(t, "losetup", "-d", path) })
 	return stallableDevice{path: path, imagePath: imagePath}
+}
+
+// attachLoopDevice finds and attaches a free device in one command, so that no other process takes it in
+// between. It looks the device up in sysfs, because the guest's losetup has no --show.
+func attachLoopDevice(t *testing.T, imagePath string) (devicePath string) {
+	t.Helper()
+	runCommand(t, "losetup", "-f", imagePath)
+	imagePath, err := filepath.EvalSymlinks(imagePath)
+	require.NoError(t, err)
+	directories, err := filepath.Glob("/sys/block/loop*")
+	require.NoError(t, err)
+	index := slices.IndexFunc(directories, func(directory string) bool {
+		backingFile, err := os.ReadFile(directory + "/loop/backing_file")
+		return err == nil && string(backingFile) == imagePath+"\n"
+	})
+	require.NotEqual(t, -1, index, "no loop device has the backing file %q", imagePath)
+	return "/dev/" + filepath.Base(directories[index])
 }
 
 // stallWrites freezes the image until resume is called. A separate process holds the freeze and

@@ -12,10 +12,10 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/aligned"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
 
@@ -35,15 +35,7 @@ func Checksum(data []byte) uint32 {
 }
 
 // AllocateAligned returns a zeroed buffer of length bytes whose address is a multiple of BlockSize.
-func AllocateAligned(length int) []byte {
-	buffer := make([]byte, length+BlockSize)
-	start := (BlockSize - getMisalignment(buffer)) % BlockSize
-	return buffer[start : start+length : start+length]
-}
-
-func getMisalignment(buffer []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % BlockSize)
-}
+func AllocateAligned(length int) []byte { return aligned.Allocate(length, BlockSize) }
 
 // Device is an open regular file or block device. Its methods are safe for concurrent use.
 type Device struct {
@@ -182,7 +174,7 @@ func (d *Device) RunQuiesced(operation func() error) error {
 func checkAlignment(buffer []byte, offset int64) error {
 	misalignment := 0
 	if len(buffer) > 0 {
-		misalignment = getMisalignment(buffer)
+		misalignment = aligned.GetMisalignment(buffer, BlockSize)
 	}
 	if offset%BlockSize != 0 || len(buffer)%BlockSize != 0 || misalignment != 0 {
 		return fmt.Errorf("disk I/O is not aligned to %d bytes: offset %d, length %d, buffer address remainder %d",

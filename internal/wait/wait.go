@@ -1,5 +1,5 @@
-// Package wait has the clock and the cancellable blocking primitives of the file system. All of
-// them block on channels or timers, so code that uses them also runs under testing/synctest.
+// Package wait has the clock and the cancellable blocking primitives that the file system and the
+// key store share. All of them block on channels or timers, so their users also run under testing/synctest.
 package wait
 
 import (

@@ -12,11 +12,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"unsafe"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/aligned"
 	"github.com/leasefs/leasefs/internal/store/durable"
 )
 
@@ -127,12 +127,6 @@ func (log *Log) replaySegment(number, firstIndex uint64, contents *Contents) err
 	return nil
 }
 
-func allocateAligned(length int) []byte {
-	buffer := make([]byte, length+blockSize)
-	skip := int(-uintptr(unsafe.Pointer(&buffer[0])) & (blockSize - 1))
-	return buffer[skip : skip+length]
-}
-
 // Append durably writes hardState and entries. An entry replaces all entries from its index on.
 func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 	appended := frame{number: log.frameNumber + 1, hardState: hardState, entries: entries}
@@ -143,7 +137,7 @@ func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 		}
 	}
 	if len(log.buffer) < length {
-		log.buffer = allocateAligned(2 * length)
+		log.buffer = aligned.Allocate(2*length, blockSize)
 	}
 	appended.segmentNumber = log.current.number
 	appended.encodeInto(log.buffer[:length])
@@ -231,7 +225,7 @@ func writeZeroSegment(path string) error {
 	} else if err != nil {
 		return err
 	}
-	zeros := allocateAligned(zeroFillSize)
+	zeros := aligned.Allocate(zeroFillSize, blockSize)
 	for offset := int64(0); offset < segmentSize && err == nil; offset += zeroFillSize {
 		_, err = file.WriteAt(zeros, offset)
 	}

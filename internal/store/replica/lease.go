@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A replica neither votes nor campaigns for voteEmbargoDuration after it received a heartbeat or
@@ -19,13 +20,7 @@ const (
 )
 
 // readBootTime returns CLOCK_BOOTTIME in nanoseconds. Unlike Go's clock, it counts a suspend.
-func readBootTime() int64 {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err) // the clock exists since Linux 2.6.39
-	}
-	return now.Nano()
-}
+func readBootTime() int64 { return wait.GetBootTime().Nanoseconds() }
 
 type leaseState struct {
 	voteEmbargo int64

@@ -16,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newTestOptions returns options for mountCount symbolic links to one directory.
+// newTestOptions returns options for mountCount symbolic links to one directory. No arrival counts as missed, so
+// the seed alone determines the counts of an open loop.
 func newTestOptions(t *testing.T, mountCount int) Options {
+	setOverloadGracePeriod(t, time.Hour)
 	options := Options{Seed: 1, Duration: 300 * time.Millisecond, Timeout: time.Minute}
 	shared := t.TempDir()
 	for range mountCount {
@@ -26,6 +28,21 @@ func newTestOptions(t *testing.T, mountCount int) Options {
 		options.Mounts = append(options.Mounts, link)
 	}
 	return options
+}
+
+func setOverloadGracePeriod(t *testing.T, period time.Duration) {
+	previous := overloadGracePeriod
+	overloadGracePeriod = period
+	t.Cleanup(func() { overloadGracePeriod = previous })
+}
+
+// extendDurationUntil calls run with growing durations until it reports that the described event occurred in its
+// window. A closed loop does nothing in a window during which the machine or its disk stalls.
+func extendDurationUntil(t *testing.T, description string, run func(duration time.Duration) bool) {
+	t.Helper()
+	for duration := 300 * time.Millisecond; !run(duration); duration *= 4 {
+		require.Less(t, duration, 10*time.Second, "not observed: %s", description)
+	}
 }
 
 // newIncoherentMount returns a mount that shows the run's directory, but none of its entries.
@@ -58,13 +75,19 @@ func TestPublishVerifiesEveryFileOnAnotherMount(t *testing.T) {
 	workload := newTestPublish(0)
 	workload.TaskShare, workload.TaskFileCount, workload.RenameShare = 0.5, 2, 0.5
 	workload.Retention, workload.ListerCount = time.Nanosecond, 1
-	result := requireCleanRun(t, newTestOptions(t, 2), workload)
-	writes, reads := result.GetOperation(OperationWrite), result.GetOperation(OperationRead)
-	require.Positive(t, writes.Count)
-	require.Equal(t, writes.Mounts[0].Count, reads.Mounts[1].Count)
-	require.Equal(t, writes.Mounts[1].Count, reads.Mounts[0].Count)
-	require.Equal(t, writes.Count, result.GetOperation("delete").Count)
-	require.Positive(t, result.GetOperation("list").Count)
+	extendDurationUntil(t, "a write and a listing", func(duration time.Duration) bool {
+		options := newTestOptions(t, 2)
+		options.Duration = duration
+		result := requireCleanRun(t, options, workload)
+		writes, reads := result.GetOperation(OperationWrite), result.GetOperation(OperationRead)
+		if writes.Count == 0 || result.GetOperation("list").Count == 0 {
+			return false
+		}
+		require.Equal(t, writes.Mounts[0].Count, reads.Mounts[1].Count)
+		require.Equal(t, writes.Mounts[1].Count, reads.Mounts[0].Count)
+		require.Equal(t, writes.Count, result.GetOperation("delete").Count)
+		return true
+	})
 }
 
 func TestPublishIsDeterminedByTheSeed(t *testing.T) {
@@ -99,6 +122,7 @@ func TestPublishReportsMissingFilesAsWrongAnswers(t *testing.T) {
 func TestOverloadIsReportedAndCountsFromTheScheduledTime(t *testing.T) {
 	options, workload := newTestOptions(t, 1), newTestPublish(5e6)
 	options.Duration, workload.WorkerCount, workload.Retention = 100*time.Millisecond, 1, time.Nanosecond
+	setOverloadGracePeriod(t, 200*time.Millisecond)
 	result := requireCleanRun(t, options, workload)
 	writes := result.GetOperation(OperationWrite)
 	require.InEpsilon(t, 5e5, writes.Count+result.MissedArrivals, 0.02)

@@ -156,8 +156,8 @@ func (o *operationRecorder) addSample(mount *MountStatistics, value sample) {
 	}
 }
 
-// overloadGracePeriod is how long after the window an arrival may still start.
-const overloadGracePeriod = time.Second
+// overloadGracePeriod is how long after the window an arrival may still start. Only tests change it.
+var overloadGracePeriod = time.Second
 
 // recordIfMissed reports whether it is too late to start an arrival. If so, the arrival is counted
 // as missed, with its waiting time as its latency.

@@ -47,12 +47,16 @@ func TestWorkloadsPassOnALocalFileSystem(t *testing.T) {
 		{Metadata{testTree}, []string{"create", "find", "ls-l", "du", "chmod-R", "mv", "verify-mv", "verify", "rm-rf", "verify-rm"}},
 	} {
 		t.Run(fmt.Sprint(index, test.workload.getName()), func(t *testing.T) {
-			result := requireCleanRun(t, newTestOptions(t, 3), test.workload)
-			var names []string
-			for _, operation := range result.Operations {
-				names = append(names, operation.Name)
-			}
-			require.Equal(t, test.operations, names)
+			extendDurationUntil(t, fmt.Sprint("operations ", test.operations), func(duration time.Duration) bool {
+				options := newTestOptions(t, 3)
+				options.Duration = duration
+				var names []string
+				for _, operation := range requireCleanRun(t, options, test.workload).Operations {
+					names = append(names, operation.Name)
+				}
+				require.Subset(t, test.operations, names)
+				return slices.Equal(test.operations, names)
+			})
 		})
 	}
 }
@@ -78,13 +82,16 @@ func TestWorkloadsReportAnIncoherentMount(t *testing.T) {
 		{Untar{testTree}, "unrelated", 0, "verify"},
 	} {
 		t.Run(test.workload.getName()+"-"+test.operation, func(t *testing.T) {
-			options := newTestOptions(t, 1)
-			options.Mounts, options.Keep = append(options.Mounts, newIncoherentMount(t)), true
-			stalePath := newCPath(filepath.Join(options.Mounts[1], "leasefs-bench-1", test.staleName))
-			require.NoError(t, newContent(options.Seed).createFile(stalePath, 0, test.staleSize, false))
-			result, err := Run(t.Context(), options, test.workload)
-			require.NoError(t, err)
-			require.Positive(t, result.GetOperation(test.operation).WrongAnswers)
+			extendDurationUntil(t, "a wrong answer", func(duration time.Duration) bool {
+				options := newTestOptions(t, 1)
+				options.Duration = duration
+				options.Mounts, options.Keep = append(options.Mounts, newIncoherentMount(t)), true
+				stalePath := newCPath(filepath.Join(options.Mounts[1], "leasefs-bench-1", test.staleName))
+				require.NoError(t, newContent(options.Seed).createFile(stalePath, 0, test.staleSize, false))
+				result, err := Run(t.Context(), options, test.workload)
+				require.NoError(t, err)
+				return result.GetOperation(test.operation).WrongAnswers > 0
+			})
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,8 +20,8 @@ import (
 const nodeCount = 4
 
 // recordRun runs each node in the directory that getDirectory returns for it.
-func recordRun(t *testing.T, getDirectory func(node int) string) []history.Operation {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+func recordRun(t *testing.T, duration time.Duration, getDirectory func(node int) string) []history.Operation {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	config := workload.Config{NodeCount: nodeCount, Seed: 1, Rate: 100, LocalMutex: &sync.Mutex{}}
 	recordPath := filepath.Join(t.TempDir(), "record")
@@ -49,17 +51,24 @@ func prepareDirectory(t *testing.T) string {
 
 func TestLocalFileSystemPasses(t *testing.T) {
 	directory := prepareDirectory(t)
-	operations := recordRun(t, func(int) string { return directory })
+	operations := recordRun(t, 2*time.Second, func(int) string { return directory })
 	for _, violation := range check.CheckHistory(operations, check.Options{}) {
 		t.Error(violation)
 	}
 }
 
+// A longer run follows one in which a stalled machine or disk left a workload too few operations to diverge.
 func TestDivergentMountsFailEveryWorkload(t *testing.T) {
-	directories := []string{prepareDirectory(t), prepareDirectory(t)}
-	operations := recordRun(t, func(node int) string { return directories[node%2] })
-	report := fmt.Sprint(check.CheckHistory(operations, check.Options{}))
-	for _, name := range history.Workloads {
-		require.Contains(t, report, fmt.Sprintf(`object "%s-`, name))
+	for duration := 2 * time.Second; ; duration *= 2 {
+		directories := []string{prepareDirectory(t), prepareDirectory(t)}
+		operations := recordRun(t, duration, func(node int) string { return directories[node%2] })
+		report := fmt.Sprint(check.CheckHistory(operations, check.Options{}))
+		passedWorkloads := slices.DeleteFunc(slices.Clone(history.Workloads), func(name history.Workload) bool {
+			return strings.Contains(report, fmt.Sprintf(`object "%s-`, name))
+		})
+		if len(passedWorkloads) == 0 {
+			return
+		}
+		require.Less(t, duration, 10*time.Second, "workloads without a violation: %v", passedWorkloads)
 	}
 }

@@ -50,17 +50,6 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)
 }
 
-func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	handle := o.files.get(in.Fh)
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return uint32(len(data)), toStatus(handle.WritePages(interruption(cancel), in.Offset, data))
-	}
-	return uint32(len(data)), toStatus(handle.Write(interruption(cancel), in.Offset, data, vfs.WriteOptions{
-		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
-		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
-	}))
-}
-
 // closeInterruptDelay outlasts a wait for space and the fence of another node. A close cannot be
 // repeated, so EINTR from it hides whether the data was saved.
 const closeInterruptDelay = 27 * time.Second

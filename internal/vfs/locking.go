@@ -242,7 +242,7 @@ func (s *session) releaseLock(n *inode, isRecall bool) error {
 		n.releasing.Unlock()
 	}()
 	s.invalidateDirectory(n)
-	if err := s.lockInodeWithoutPages(n); err != nil {
+	if err := s.lockInodeForRelease(n); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()

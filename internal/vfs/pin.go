@@ -19,6 +19,8 @@ import (
 // replaces it if the file stays open. After a fence there is neither until the pin is written again.
 type openState struct {
 	isPinning atomic.Bool
+	// splitAppend is set under the inode's mutex.
+	splitAppend atomic.Pointer[splitAppend]
 
 	mutex       sync.Mutex
 	handles     []*Handle
@@ -163,6 +165,7 @@ func (o *openState) releaseIfClosed(number uint64) {
 		o.session.Committer.DeferRelease(&operation)
 	}
 	o.pinRevision, o.isLongOpen, o.isMapped = 0, false, false
+	o.splitAppend.Store(nil)
 }
 
 func (o *openState) releaseHold() {

@@ -25,10 +25,18 @@ func (n *inode) dropLockIf(isPreferred bool) lockRelease {
 	return lockRelease(isPreferred && !n.open.hasMapping())
 }
 
+// ErrAmbiguousOffset reports that a write, which has had no effect, needs to know whether it is an append.
+var ErrAmbiguousOffset = errors.New("the offset may be an outdated size of the file")
+
 // WriteOptions modify a Write.
 type WriteOptions struct {
 	// IsAppend writes at the end of the file, whatever the offset.
 	IsAppend bool
+	// Call keeps the pieces of one append together.
+	Call AppendCall
+	// MayBeAppend means that the caller has not ruled out an append, for which offset would be the size
+	// that the kernel last saw. Write then returns ErrAmbiguousOffset if that makes a difference.
+	MayBeAppend bool
 	// IsSynchronous publishes before Write returns.
 	IsSynchronous    bool
 	ClearsPrivileges bool
@@ -40,6 +48,21 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if err != nil {
 		return err
 	}
+	if options.MayBeAppend && s.isAwaitingPiece(h.inode) {
+		return ErrAmbiguousOffset
+	}
+	if previous := h.inode.getSplitAppend(offset, options.Call); previous != nil || options.Call.Length > uint64(len(data)) {
+		err = s.appendPiece(ctx, h, previous, offset, data, options)
+	} else {
+		err = s.writeWhole(ctx, h, offset, data, options)
+	}
+	if err != nil || !options.IsSynchronous {
+		return err
+	}
+	return h.Sync(s.Lifetime)
+}
+
+func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) (err error) {
 	n := h.inode
 	if !options.IsAppend {
 		err = s.waitForAppends(ctx, n)
@@ -50,14 +73,11 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		err = s.lockExclusive(ctx, n, options.IsAppend)
 	}
 	if errors.Is(err, errSharedAppend) {
-		err = s.bufferAppend(h, data)
-	} else if err == nil {
-		err = s.writeAndUnlock(ctx, h, offset, data, options)
-	}
-	if err != nil || !options.IsSynchronous {
+		return s.bufferAppend(h, data)
+	} else if err != nil {
 		return err
 	}
-	return h.Sync(s.Lifetime)
+	return s.writeAndUnlock(ctx, h, offset, data, options)
 }
 
 func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) error {
@@ -66,10 +86,18 @@ func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, 
 	if err := h.getFailure(); err != nil {
 		return err // A publication failed while this write waited, and it must not leave a gap.
 	}
+	size := n.getWorkingRecord().Size
 	if options.IsAppend {
-		offset = n.getWorkingRecord().Size
+		return s.bufferWrite(ctx, n, size, data, options.ClearsPrivileges)
 	}
-	return s.bufferWrite(ctx, n, offset, data, options.ClearsPrivileges)
+	if options.MayBeAppend && offset != size && (n.buffer == nil || offset >= n.buffer.minKernelSize) {
+		return ErrAmbiguousOffset
+	}
+	err := s.bufferWrite(ctx, n, offset, data, options.ClearsPrivileges)
+	if b := n.buffer; b != nil && err == nil {
+		b.minKernelSize = max(b.minKernelSize, offset+uint64(len(data)))
+	}
+	return err
 }
 
 // getBuffer requires the inode's mutex and the exclusive lock.
@@ -132,9 +160,10 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 	return s.publishBuffer(n, release)
 }
 
-// publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold pages.
+// publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold
+// pages, or the rest of an append.
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
-	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil), &kv.Operation{})
+	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil && !s.isAwaitingPiece(n)), &kv.Operation{})
 }
 
 // errLostWrites fails a call that builds on buffered writes which could not be published.

@@ -48,6 +48,8 @@ type writeBuffer struct {
 	getPage func(ctx context.Context, index uint64) (meta.Page, error)
 	// lockedInode is set under the exclusive lock, which keeps the published chunks readable and cached.
 	lockedInode *inode
+	// minKernelSize is a lower bound of the size that the kernel has, which it raises after each write.
+	minKernelSize uint64
 
 	chunks     map[uint64]*dirtyChunk
 	dirtyPages map[uint64]struct{}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -62,26 +63,93 @@ func TestOperationsBetweenSharedAppends(t *testing.T) {
 	}
 }
 
-// A FUSE request holds 256 pages, which is 1020 KiB from a buffer of any alignment.
+// A FUSE request holds at most 256 pages, so the kernel splits each of these calls.
 func TestLargeAppendsStayWhole(t *testing.T) {
-	const recordSize, recordCount = 1020 * kib, 8
-	testfs.NewSuite(t, 2).Run("two mounts", func(t *testing.T, a, b string) {
-		files := []*os.File{
-			testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND),
-			testfs.OpenFile(t, b+"/f", unix.O_WRONLY|unix.O_APPEND),
-		}
-		testfs.RunConcurrently(t, 2, func(side int) (err error) {
-			record := bytes.Repeat([]byte{"ab"[side]}, recordSize+1)[1:]
-			for index := 0; index < recordCount && err == nil; index++ {
-				_, err = files[side].Write(record)
+	const recordCount = 6
+	suite := testfs.NewSuite(t, 2)
+	for name, testCase := range map[string]struct{ openFlags, writeFlags, bufferCount, bufferSize int }{
+		"one buffer":                 {unix.O_APPEND, 0, 1, 3*mib + 1},
+		"one buffer with O_DSYNC":    {unix.O_APPEND | unix.O_DSYNC, 0, 1, 3 * mib},
+		"one buffer with RWF_APPEND": {unix.O_DSYNC, unix.RWF_APPEND, 1, 3 * mib},
+		"large buffers":              {unix.O_APPEND, 0, 3, 700 * kib},
+		"small buffers with O_DSYNC": {unix.O_APPEND | unix.O_DSYNC, 0, 1024, 3},
+	} {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			files := []*os.File{
+				testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|testCase.openFlags),
+				testfs.OpenFile(t, b+"/f", unix.O_WRONLY|testCase.openFlags),
 			}
-			return errors.Join(err, files[side].Close())
+			// Each call writes a byte value of its own. One that stalls for seconds may be a short write.
+			lengths := make([]int, 2*recordCount)
+			testfs.RunConcurrently(t, 2, func(side int) (err error) {
+				for value := side; value < len(lengths) && err == nil; value += 2 {
+					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(value)}, testCase.bufferSize)}, testCase.bufferCount)
+					if descriptor := int(files[side].Fd()); len(buffers) == 1 && testCase.writeFlags == 0 {
+						lengths[value], err = unix.Write(descriptor, buffers[0])
+					} else {
+						lengths[value], err = unix.Pwritev2(descriptor, buffers, -1, testCase.writeFlags)
+					}
+				}
+				return errors.Join(err, files[side].Close())
+			})
+			content, err := os.ReadFile(a + "/f")
+			require.NoError(t, err)
+			var wholeCount int
+			for range lengths {
+				require.NotEmpty(t, content)
+				length := lengths[content[0]]
+				require.Equal(t, length, len(content)-len(bytes.TrimLeft(content, string(content[:1]))), "consecutive bytes of one call")
+				if content = content[length:]; length == testCase.bufferCount*testCase.bufferSize {
+					wholeCount++
+				}
+			}
+			require.Empty(t, content)
+			require.Greater(t, wholeCount, recordCount, "calls that were not short")
 		})
-		content, err := os.ReadFile(a + "/f")
-		require.NoError(t, err)
-		require.Equal(t, 2*recordCount*recordSize, len(content))
-		for record := range slices.Chunk(content, recordSize) {
-			require.Equal(t, recordSize, bytes.Count(record, record[:1]), "bytes of one writer in a record")
+	}
+}
+
+func TestAppendFlagsOfOneCall(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	writeWithFlags := func(t *testing.T, file *os.File, offset int64, data string, flags int) {
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(data)}, offset, flags)
+		if flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP) {
+			t.Skip("RWF_NOAPPEND needs Linux 6.9")
 		}
+		require.NoError(t, err)
+	}
+	for script, expected := range map[string]string{
+		"printf remote >> f": "12345remote", "truncate -s 2 f": "12", "printf remote 1<> f": "remote",
+	} {
+		suite.Run("RWF_APPEND after "+script, func(t *testing.T, a, b string) {
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR)
+			testfs.WriteAt(t, file, 0, "12345")
+			testfs.RunScript(t, b, script)
+			testfs.WriteAt(t, file, 0, expected[:1])
+			writeWithFlags(t, file, 0, "A", unix.RWF_APPEND)
+			writeWithFlags(t, file, 0, "B", unix.RWF_APPEND)
+			testfs.RequireDescriptorContent(t, file, expected+"AB")
+		})
+	}
+	suite.Run("a write at the old size is no append", func(t *testing.T, a, b string) {
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR)
+		testfs.Append(t, b+"/f", "remote")
+		writeWithFlags(t, file, 0, "A", 0)
+		testfs.RequireDescriptorContent(t, file, "Aemote")
+	})
+	suite.Run("RWF_NOAPPEND", func(t *testing.T, a, b string) {
+		file := openSharedAppenders(t, a, b)[0]
+		writeWithFlags(t, file, 1, "X", unix.RWF_NOAPPEND)
+		testfs.RequireDescriptorContent(t, file, "aX"+sharedAppendContent[2:])
+	})
+	suite.Run("an append that faults midway does not keep the lock", func(t *testing.T, a, b string) {
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND)
+		buffer := allocateAligned(t, 3*mib)
+		require.NoError(t, unix.Mprotect(buffer[2*mib:], unix.PROT_NONE))
+		length, _, errno := unix.Syscall(unix.SYS_WRITE, file.Fd(), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		require.Zero(t, errno)
+		require.EqualValues(t, 2*mib, length)
+		testfs.Append(t, b+"/f", "remote")
+		testfs.RequireDescriptorContent(t, file, string(buffer[:length])+"remote")
 	})
 }

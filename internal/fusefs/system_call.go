@@ -1,0 +1,135 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// yieldsBeforeSleep is how often readSystemCall yields the CPU to a thread before it polls on a timer.
+	yieldsBeforeSleep = 16
+	threadPoll        = 100 * time.Microsecond
+)
+
+// systemCall is the call in which a thread waits for a reply. It has what FUSE leaves out of a request.
+type systemCall struct {
+	thread    uint32
+	number    uint64
+	arguments [6]uint64
+}
+
+// readSystemCall returns the call of a thread that waits for a reply. It reports false if the
+// thread is outside this process's PID namespace, or may not be traced by it.
+func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
+	if thread == 0 {
+		return systemCall{}, false
+	}
+	var line [256]byte
+	for attempt := 0; ; attempt++ {
+		length, err := threadFiles[thread%uint32(len(threadFiles))].read(thread, line[:])
+		switch {
+		case err != nil:
+			return systemCall{}, false
+		case !bytes.HasPrefix(line[:length], []byte("running")):
+			return parseSystemCall(thread, line[:length])
+		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		case wait.Sleep(ctx, threadPoll) != nil:
+			return systemCall{}, false
+		}
+	}
+}
+
+// threadFile keeps /proc/TID/syscall of one thread open, because an open costs more than a read.
+type threadFile struct {
+	mutex sync.Mutex
+	// thread is 0 if descriptor is not open.
+	thread     uint32
+	descriptor int
+}
+
+var threadFiles [61]threadFile
+
+func (f *threadFile) read(thread uint32, line []byte) (int, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.thread == thread {
+		// This fails if the descriptor belongs to an earlier thread with the same id.
+		if length, err := f.readFromStart(line); err == nil {
+			return length, nil
+		}
+	}
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	if f.thread != 0 {
+		_ = unix.Close(f.descriptor)
+	}
+	f.thread, f.descriptor = thread, descriptor
+	return f.readFromStart(line)
+}
+
+// readFromStart makes a raw system call, for the reason that package rawio gives.
+func (f *threadFile) readFromStart(line []byte) (int, error) {
+	length, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(length), nil
+}
+
+func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
+	var values [7]uint64
+	fields := bytes.Fields(line)
+	if len(fields) < len(values) {
+		return systemCall{}, false
+	}
+	for index := range values {
+		var err error
+		if values[index], err = strconv.ParseUint(string(fields[index]), 0, 64); err != nil {
+			return systemCall{}, false
+		}
+	}
+	return systemCall{thread, values[0], [6]uint64(values[1:])}, true
+}
+
+// getWriteFlags returns the RWF flags of the call.
+func (c systemCall) getWriteFlags() uint32 {
+	if c.number != unix.SYS_PWRITEV2 {
+		return 0
+	}
+	return uint32(c.arguments[5])
+}
+
+// countWriteBytes returns the length of a write call, or 0 if it is unknown.
+func (c systemCall) countWriteBytes() (total uint64) {
+	// The kernel's limits are MAX_RW_COUNT and UIO_MAXIOV.
+	const maxBufferCount = 1024
+	maxBytes := uint64(1<<31 - unix.Getpagesize())
+	switch c.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		total = c.arguments[2]
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		buffers := make([]unix.RemoteIovec, min(c.arguments[2], maxBufferCount))
+		length := len(buffers) * int(unsafe.Sizeof(unix.RemoteIovec{}))
+		destination := unix.Iovec{Base: (*byte)(unsafe.Pointer(unsafe.SliceData(buffers))), Len: uint64(length)}
+		source := unix.RemoteIovec{Base: uintptr(c.arguments[1]), Len: length}
+		if _, err := unix.ProcessVMReadv(int(c.thread), []unix.Iovec{destination}, []unix.RemoteIovec{source}, 0); err != nil {
+			return 0
+		}
+		for _, buffer := range buffers {
+			total += min(uint64(buffer.Len), maxBytes)
+		}
+	}
+	return min(total, maxBytes)
+}

@@ -1,0 +1,55 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// fullRequestBytes is the least length of a WRITE that the kernel has cut from one larger buffer.
+var fullRequestBytes = maxTransferBytes - unix.Getpagesize()
+
+var callSeed = maphash.MakeSeed()
+
+// Write reads the caller's system call when the request leaves its position or extent in doubt. A
+// request has the flags of the descriptor but not RWF_APPEND or RWF_NOAPPEND, its offset for an
+// append is the size that the kernel last saw, and nothing marks the pieces of one call.
+func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	ctx, handle := interruption(cancel), o.files.get(in.Fh)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
+	}
+	options := vfs.WriteOptions{
+		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
+		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
+	}
+	if !options.IsAppend && len(data) < fullRequestBytes {
+		options.MayBeAppend = true
+		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
+			return uint32(len(data)), toStatus(err)
+		}
+		options.MayBeAppend = false
+	}
+	if err := applySystemCall(ctx, in.Pid, &options); err != nil {
+		return 0, toStatus(err)
+	}
+	return uint32(len(data)), toStatus(handle.Write(ctx, in.Offset, data, options))
+}
+
+func applySystemCall(ctx context.Context, thread uint32, options *vfs.WriteOptions) error {
+	call, isKnown := readSystemCall(ctx, thread)
+	if !isKnown {
+		return ctx.Err()
+	}
+	flags := call.getWriteFlags()
+	if options.IsAppend = flags&unix.RWF_APPEND != 0 || (options.IsAppend && flags&unix.RWF_NOAPPEND == 0); options.IsAppend {
+		options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: call.countWriteBytes()}
+	}
+	return nil
+}

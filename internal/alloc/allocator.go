@@ -24,6 +24,10 @@ const (
 	idleTimeout = 2 * time.Second
 	// contiguousSearchLimit is how many free runs are tried before a chunk is split.
 	contiguousSearchLimit = 8
+	// demandWindow outlasts a claim many times. An allocator keeps as many free blocks as it hands out in that time.
+	demandWindow = 50 * time.Millisecond
+	// shortagePercent is the use of the volume from which no area is kept for longer than idleTimeout.
+	shortagePercent = 85
 )
 
 type ownedArea struct {
@@ -33,6 +37,26 @@ type ownedArea struct {
 	// unsettledBlocks were allocated, but may still be written or logged.
 	unsettledBlocks uint64
 	isRetired       bool
+	claimedAt       time.Duration
+}
+
+// demandMeter counts the blocks that were allocated in the current and the previous demandWindow.
+type demandMeter struct {
+	window            int64
+	current, previous uint64
+}
+
+// add returns the larger of the two counts.
+func (m *demandMeter) add(now time.Duration, blockCount uint64) uint64 {
+	switch window := int64(now / demandWindow); window {
+	case m.window:
+	case m.window + 1:
+		*m = demandMeter{window: window, previous: m.current}
+	default:
+		*m = demandMeter{window: window}
+	}
+	m.current += blockCount
+	return max(m.current, m.previous)
 }
 
 // Allocator hands out the blocks of one incarnation's areas, each at most once.
@@ -43,14 +67,19 @@ type Allocator struct {
 	incarnation *membership.Incarnation
 	volume      meta.Volume
 	logSequence atomic.Uint64
+	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
+	demandLimit atomic.Uint64
 
 	claiming wait.Mutex
 	search   areaSearch
 
-	mutex    sync.Mutex
-	areas    map[uint64]*ownedArea
-	active   []*ownedArea
-	lastUsed time.Duration
+	mutex sync.Mutex
+	areas map[uint64]*ownedArea
+	// active is in order of claim, and has freeBlocks in all.
+	active     []*ownedArea
+	freeBlocks uint64
+	demand     demandMeter
+	lastUsed   time.Duration
 	// nextClaimAhead delays background claims after one has failed.
 	nextClaimAhead time.Duration
 }
@@ -58,18 +87,34 @@ type Allocator struct {
 // NewAllocator returns an allocator that owns no area yet.
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
 	a := &Allocator{incarnation: incarnation, volume: volume, claiming: wait.NewMutex(), areas: map[uint64]*ownedArea{}}
-	incarnation.Repeat("release idle areas", idleTimeout/4, func(context.Context) error {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		for len(a.active) > 0 && incarnation.Now()-a.lastUsed > idleTimeout {
-			a.retireFirstArea()
-		}
-		return nil
-	})
+	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }
 
-// Allocate returns blockCount blocks of one area, or syscall.ENOSPC. The caller must Settle them.
+// retireUnusedAreas gives up the areas of an idle node. On a nearly full volume a slow writer gives
+// up its areas too, because they may hold the last free blocks.
+func (a *Allocator) retireUnusedAreas(ctx context.Context) error {
+	retireOldAreas := func(isShort bool) (hasOldArea bool) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		for now := a.incarnation.Now(); len(a.active) > 0 && now-a.active[0].claimedAt > idleTimeout; a.retireFirstArea() {
+			if !isShort && now-a.lastUsed <= idleTimeout {
+				return true
+			}
+		}
+		return false
+	}
+	if !retireOldAreas(false) {
+		return nil
+	}
+	usage, err := ReadUsage(ctx, a.incarnation.Client)
+	if err == nil {
+		retireOldAreas(usage.UsedBlocks*100 >= usage.TotalBlocks*shortagePercent)
+	}
+	return err
+}
+
+// Allocate returns blockCount blocks, or syscall.ENOSPC. The caller must Settle them.
 // The allocations of a write, which began at boot time writeStart, share one limit on their waits.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
 	for start := time.Duration(0); ; {
@@ -89,10 +134,7 @@ func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart 
 		if err := a.claiming.Lock(ctx); err != nil {
 			return nil, err
 		}
-		var err error
-		if !a.hasActiveArea() {
-			err = a.claimOrWait(ctx, blockCount, start, writeStart)
-		}
+		err := a.claimOrWait(ctx, blockCount, start, writeStart)
 		a.claiming.Unlock()
 		if err != nil {
 			return nil, err
@@ -139,28 +181,35 @@ func (a *Allocator) putLogRecord(operation *kv.Operation, class meta.Class, chun
 	}
 }
 
-func (a *Allocator) hasActiveArea() bool {
+// getSupply returns the free blocks of the active areas, and how many were allocated lately.
+func (a *Allocator) getSupply() (freeBlocks, demandBlocks uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return len(a.active) > 0
+	return a.freeBlocks, min(a.demand.add(a.incarnation.Now(), 0), a.demandLimit.Load())
 }
 
-// takeBlocks returns nil if no active area has blockCount free blocks. isLow asks for another area.
+// takeBlocks returns nil if the active areas have fewer than blockCount free blocks. isLow asks for more areas.
 func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, isLow bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for len(a.active) > 0 && a.active[0].freeBlocks < blockCount {
-		a.retireFirstArea()
-	}
-	if len(a.active) == 0 {
+	if a.freeBlocks < blockCount {
 		return nil, true
 	}
 	a.lastUsed = a.incarnation.Now()
-	area := a.active[0]
-	return area.take(blockCount), len(a.active) == 1 && area.freeBlocks < a.volume.AreaBlocks/2 && a.lastUsed >= a.nextClaimAhead
+	demandBlocks := min(a.demand.add(a.lastUsed, blockCount), a.demandLimit.Load())
+	for a.freeBlocks -= blockCount; blockCount > 0; {
+		area := a.active[0]
+		count := min(blockCount, area.freeBlocks)
+		if runs, blockCount = area.take(runs, count), blockCount-count; area.freeBlocks == 0 {
+			a.retireFirstArea()
+		}
+	}
+	isLow = a.freeBlocks < demandBlocks || (len(a.active) <= 1 && a.freeBlocks < a.volume.AreaBlocks/2)
+	return runs, isLow && a.lastUsed >= a.nextClaimAhead
 }
 
-func (area *ownedArea) take(blockCount uint64) (runs []meta.Run) {
+// take appends blockCount of the area's free blocks to runs.
+func (area *ownedArea) take(runs []meta.Run, blockCount uint64) []meta.Run {
 	area.freeBlocks -= blockCount
 	area.unsettledBlocks += blockCount
 	for blockCount > 0 {
@@ -180,7 +229,7 @@ func (area *ownedArea) take(blockCount uint64) (runs []meta.Run) {
 
 func (a *Allocator) retireFirstArea() {
 	area := a.active[0]
-	a.active = a.active[1:]
+	a.active, a.freeBlocks = a.active[1:], a.freeBlocks-area.freeBlocks
 	area.isRetired = true
 	a.releaseIfFinished(area)
 }

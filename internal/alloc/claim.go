@@ -6,8 +6,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -16,7 +19,12 @@ import (
 
 const (
 	// candidateCount spreads concurrent claims over several areas.
-	candidateCount     = 32
+	candidateCount = 32
+	// fragmentedCandidateCount applies when the best areas are mostly used, so that a claim takes many.
+	fragmentedCandidateCount = 256
+	maxAreasPerClaim         = 32
+	// demandShare is the inverse of the share of the claimable blocks that a node claims ahead at most.
+	demandShare        = 16
 	candidateLifetime  = 2 * time.Second
 	usagePagesPerRead  = 8
 	shortagePoll       = 100 * time.Millisecond
@@ -26,7 +34,7 @@ const (
 	releaseTimeout = 2 * idleTimeout
 )
 
-var errNoCandidate = errors.New("no claimable area has enough free blocks")
+var errNoCandidate = errors.New("the claimable areas have too few free blocks")
 
 type candidate struct{ area, freeBlocks uint64 }
 
@@ -38,10 +46,10 @@ type areaSearch struct {
 	shortageRevision int64
 }
 
-// claimAhead claims an area before the active one runs out. On a full volume it searches only once
+// claimAhead claims areas before the active ones run out. On a full volume it searches only once
 // in each candidateLifetime.
 func (a *Allocator) claimAhead() {
-	if err := a.claimArea(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize)); err != nil {
+	if err := a.claimAreas(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize)); err != nil {
 		a.search.candidates = nil
 		a.mutex.Lock()
 		a.nextClaimAhead = a.incarnation.Now() + candidateLifetime
@@ -49,11 +57,18 @@ func (a *Allocator) claimAhead() {
 	}
 }
 
-// claimOrWait claims an area, and waits for one while deleted or unused space is on its way back.
+// claimOrWait claims areas if the active ones have fewer than blockCount free blocks, and waits
+// while deleted or unused space is on its way back.
 // The timeout counts from start, so queued callers do not each add one and exceed a recall's deadline.
 func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start, writeStart time.Duration) error {
+	claim := func() error {
+		if freeBlocks, _ := a.getSupply(); freeBlocks < blockCount {
+			return a.claimAreas(ctx, blockCount-freeBlocks)
+		}
+		return nil
+	}
 	for {
-		if err := a.claimArea(ctx, blockCount); !errors.Is(err, errNoCandidate) {
+		if err := claim(); !errors.Is(err, errNoCandidate) {
 			return err
 		}
 		timeout, err := a.getShortageTimeout(ctx)
@@ -62,7 +77,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start, w
 		}
 		if now := a.incarnation.Now(); now-start >= timeout || now-writeStart >= freeTimeout {
 			// The last merge may have finished after the search above.
-			if err := a.claimArea(ctx, blockCount); !errors.Is(err, errNoCandidate) {
+			if err := claim(); !errors.Is(err, errNoCandidate) {
 				return err
 			}
 			a.search.shortageRevision = a.incarnation.Client.GetRevision()
@@ -94,29 +109,40 @@ func (a *Allocator) getShortageTimeout(ctx context.Context) (time.Duration, erro
 	return 0, nil
 }
 
-func (a *Allocator) claimArea(ctx context.Context, blockCount uint64) error {
+// claimAreas claims at least one area, and as many as cover the recent demand. The claims share a
+// commit. It returns errNoCandidate if all claimable areas together have fewer than minBlocks free.
+func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64) error {
 	for {
 		if len(a.search.candidates) == 0 || a.incarnation.Now()-a.search.searchedAt > candidateLifetime {
-			candidates, err := a.findCandidates(ctx, blockCount)
+			candidates, err := a.findCandidates(ctx, minBlocks)
 			if err != nil {
 				return err
-			} else if len(candidates) == 0 {
-				return errNoCandidate
 			}
 			a.search.candidates, a.search.searchedAt = candidates, a.incarnation.Now()
 		}
-		index := a.search.candidates[0].area
-		a.search.candidates = a.search.candidates[1:]
-		err := a.takeOwnership(index, blockCount)
-		if !errors.Is(err, kv.ErrConflict) {
+		_, demandBlocks := a.getSupply()
+		var claims errgroup.Group
+		var hasClaimed atomic.Bool
+		for count, blockCount := 0, uint64(0); count < maxAreasPerClaim && len(a.search.candidates) > 0 && blockCount < max(minBlocks, demandBlocks); count++ {
+			next := a.search.candidates[0]
+			a.search.candidates, blockCount = a.search.candidates[1:], blockCount+next.freeBlocks
+			claims.Go(func() error {
+				err := a.takeOwnership(next.area)
+				hasClaimed.CompareAndSwap(false, err == nil)
+				return err
+			})
+		}
+		if err := claims.Wait(); hasClaimed.Load() {
+			return nil
+		} else if !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 		a.search.candidates = nil
 	}
 }
 
-// takeOwnership returns kv.ErrConflict if the area has an owner or fewer than blockCount free blocks.
-func (a *Allocator) takeOwnership(index, blockCount uint64) error {
+// takeOwnership returns kv.ErrConflict if the area has an owner or no free block.
+func (a *Allocator) takeOwnership(index uint64) error {
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassAreaOwner.Key(index), 0)
 	operation.Put(meta.ClassAreaOwner.Key(index), meta.AreaOwner{Incarnation: a.incarnation.ID}.Encode())
@@ -125,7 +151,7 @@ func (a *Allocator) takeOwnership(index, blockCount uint64) error {
 	}
 	area := &ownedArea{index: index}
 	err := a.loadFreeRuns(area)
-	if err == nil && area.freeBlocks < blockCount {
+	if err == nil && area.freeBlocks == 0 {
 		err = kv.ErrConflict
 	}
 	a.mutex.Lock()
@@ -135,8 +161,7 @@ func (a *Allocator) takeOwnership(index, blockCount uint64) error {
 		return err
 	}
 	a.areas[index] = area
-	a.active = append(a.active, area)
-	a.lastUsed = a.incarnation.Now()
+	a.active, a.freeBlocks, area.claimedAt = append(a.active, area), a.freeBlocks+area.freeBlocks, a.incarnation.Now()
 	return nil
 }
 
@@ -165,8 +190,8 @@ func (a *Allocator) loadFreeRuns(area *ownedArea) error {
 }
 
 // findCandidates returns unowned areas in random order: the first mostly empty ones, which keeps a
-// sparse disk file small, or else the emptiest.
-func (a *Allocator) findCandidates(ctx context.Context, blockCount uint64) ([]candidate, error) {
+// sparse disk file small, or else the emptiest. It returns errNoCandidate if they have fewer than minBlocks free.
+func (a *Allocator) findCandidates(ctx context.Context, minBlocks uint64) ([]candidate, error) {
 	snapshot, err := a.incarnation.Client.Read(ctx,
 		kv.Get(meta.ClassVolume.Key()), kv.Query{Span: kv.Prefix(meta.ClassAreaOwner.Key()), KeysOnly: true})
 	if err != nil {
@@ -183,7 +208,9 @@ func (a *Allocator) findCandidates(ctx context.Context, blockCount uint64) ([]ca
 	mostlyEmpty := volume.AreaBlocks * 3 / 4
 	var candidates []candidate
 	var pages []meta.UsagePage
-	for area, goodCount := uint64(0), 0; area < volume.AreaCount && goodCount < candidateCount; area++ {
+	var goodCount int
+	var area, totalBlocks uint64
+	for ; area < volume.AreaCount && goodCount < candidateCount; area++ {
 		pageIndex := area / meta.AreasPerUsagePage
 		if area%(meta.AreasPerUsagePage*usagePagesPerRead) == 0 {
 			if pages, err = a.readUsagePages(ctx, pageIndex); err != nil {
@@ -191,15 +218,24 @@ func (a *Allocator) findCandidates(ctx context.Context, blockCount uint64) ([]ca
 			}
 		}
 		freeBlocks := volume.AreaBlocks - min(pages[pageIndex%usagePagesPerRead].GetUsed(area), volume.AreaBlocks)
-		if !isOwned[area] && freeBlocks >= blockCount {
-			candidates = append(candidates, candidate{area, freeBlocks})
+		if !isOwned[area] && freeBlocks > 0 {
+			candidates, totalBlocks = append(candidates, candidate{area, freeBlocks}), totalBlocks+freeBlocks
 			if freeBlocks >= mostlyEmpty {
 				goodCount++
 			}
 		}
 	}
+	a.demandLimit.Store((totalBlocks + (volume.AreaCount-area)*volume.AreaBlocks) / demandShare)
+	if totalBlocks < minBlocks {
+		return nil, errNoCandidate
+	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Compare(y.freeBlocks, x.freeBlocks) })
-	candidates = candidates[:min(len(candidates), candidateCount)]
+	// A claim of an area costs the same whatever it yields, so those far below the best are left.
+	count := min(len(candidates), candidateCount)
+	for goodCount == 0 && count < min(len(candidates), fragmentedCandidateCount) && candidates[count].freeBlocks >= candidates[0].freeBlocks/2 {
+		count++
+	}
+	candidates = candidates[:count]
 	rand.Shuffle(len(candidates), func(x, y int) { candidates[x], candidates[y] = candidates[y], candidates[x] })
 	return candidates, nil
 }

@@ -17,6 +17,9 @@ import (
 const inodeCapacity = 1 << 40
 
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if err := o.waitForStalledRemoval(interruption(cancel), in.Pid); err != nil {
+		return toStatus(err)
+	}
 	attributes, err := o.fs.GetAttributes(interruption(cancel), o.getInode(in.NodeId))
 	if err != nil {
 		return toStatus(err)

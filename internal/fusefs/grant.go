@@ -58,7 +58,8 @@ type grantTracker struct {
 	byThread  map[uint32]*grant
 	names     map[*grant]struct{}
 	prunedAt  time.Duration
-	// removals counts the renames and removals in flight on this mount for each name.
+	// removals counts the renames and removals in flight on this mount for each name. The empty name
+	// counts the stalled ones in a directory.
 	removals map[entryName]int
 }
 
@@ -71,7 +72,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.removals[entry] > 0 {
+	if t.removals[entry] > 0 || t.removals[entryName{parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()

@@ -10,6 +10,9 @@ import (
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if err := o.waitForStalledRemoval(interruption(cancel), header.Pid); err != nil {
+		return toStatus(err)
+	}
 	entry := entryName{o.getInode(header.NodeId), name}
 	attributes, err := o.fs.Lookup(interruption(cancel), entry.parent, name)
 	status := o.fillEntry(header, name, attributes, err, out)
@@ -55,15 +58,19 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 }
 
 func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	entry := entryName{o.getInode(header.NodeId), name}
-	return toStatus(o.removeLookedUp(header.Pid, entry, func(victim uint64) error {
-		return o.fs.RemoveExpecting(interruption(cancel), entry.parent, name, false, victim)
-	}))
+	return o.removeEntry(cancel, header, name, false)
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	defer o.server.uncacheName(header.NodeId, name)()
-	return toStatus(o.fs.Remove(interruption(cancel), o.getInode(header.NodeId), name, true))
+	return o.removeEntry(cancel, header, name, true)
+}
+
+func (o *operations) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
+	entry := entryName{o.getInode(header.NodeId), name}
+	return toStatus(o.runRemoval(header.Pid, entry, entry, func(options vfs.RemovalOptions) error {
+		return o.fs.RemoveWithOptions(interruption(cancel), entry.parent, name, isDirectory, options)
+	}))
 }
 
 var renameModes = map[uint32]vfs.RenameMode{
@@ -77,12 +84,12 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	}
 	defer o.server.uncacheName(in.NodeId, oldName)()
 	defer o.server.uncacheName(in.Newdir, newName)()
-	target := entryName{o.getInode(in.Newdir), newName}
-	err := o.removeLookedUp(in.Pid, target, func(victim uint64) error {
+	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
+	err := o.runRemoval(in.Pid, source, target, func(options vfs.RemovalOptions) error {
 		if mode != vfs.RenameReplace {
-			victim = 0
+			options.Victim = 0
 		}
-		return o.fs.RenameExpecting(interruption(cancel), o.getInode(in.NodeId), oldName, target.parent, newName, mode, victim)
+		return o.fs.RenameWithOptions(interruption(cancel), source.parent, oldName, target.parent, newName, mode, options)
 	})
 	if err == nil {
 		o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange)

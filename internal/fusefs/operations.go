@@ -27,8 +27,10 @@ type operations struct {
 	listings handleTable[vfs.Listing]
 	// conflictedNames has the names for which a deferred create failed a moment ago.
 	conflictedNames sync.Map
-	// retriedRemovals has each threadEntry whose removal the kernel is about to retry.
+	// retriedRemovals has each threadName whose removal the kernel is about to retry.
 	retriedRemovals sync.Map
+	// stalledRemovals maps a thread to its *stalledRemoval.
+	stalledRemovals sync.Map
 }
 
 func newOperations(fs *vfs.FileSystem, server *Server) *operations {

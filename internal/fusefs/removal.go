@@ -1,31 +1,124 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-type threadEntry struct {
+const (
+	// stallTimeout is how long a removal waits for another node while the kernel locks its directories.
+	stallTimeout = 50 * time.Millisecond
+	// reservationTimeout is how long the kernel has to repeat a removal. It may not, or it may first need
+	// a kernel lock of a call that waits behind the reservation.
+	reservationTimeout = 250 * time.Millisecond
+)
+
+// threadName identifies a system call across the kernel's retry, whose path can lead to another parent.
+type threadName struct {
 	thread uint32
-	entry  entryName
+	name   string
 }
 
-// removeLookedUp calls remove with the file that the thread's last lookup found under entry, or 0.
+// stalledRemoval is a removal that was answered with ESTALE so that it waits outside the kernel's locks.
+type stalledRemoval struct {
+	source, target vfs.Name
+	// allowCaching ends the time in which the kernel gets no timeout for the source's directory.
+	allowCaching func()
+	isAwaited    atomic.Bool
+	outcome      atomic.Pointer[reservationOutcome]
+}
+
+type reservationOutcome struct {
+	reservation *vfs.Reservation
+	err         error
+}
+
+// runRemoval calls remove for a thread's request to remove target, or to rename source to it.
 //
-// The kernel checks sticky-directory permissions on that file, and afterwards lowers its link count,
-// on which a concurrent link(2) fails. So if another node has rebound the name since, the answer is
-// ESTALE and the kernel looks it up again. It retries only once, so the retry acts on the name alone.
-func (o *operations) removeLookedUp(thread uint32, entry entryName, remove func(victim uint64) error) error {
-	key, lookup := threadEntry{thread, entry}, o.server.lookups.take(thread)
-	if _, isRetry := o.retriedRemovals.LoadAndDelete(key); isRetry || lookup.entry != entry {
-		return remove(0)
+// On ESTALE the kernel drops its locks and repeats the call from the start of the path, but only once.
+// That is used in two cases:
+//   - The kernel checks sticky-directory permissions on the file of the thread's last lookup, and afterwards
+//     lowers its link count, on which a concurrent link(2) fails. So it must look again if another node has
+//     rebound the name. The retry acts on the name alone.
+//   - The kernel holds the directories' locks, and for some renames one of the whole mount, so a wait for a
+//     dead node would stall unrelated calls. The retry's first request holds none of them, and waits instead.
+func (o *operations) runRemoval(thread uint32, source, target entryName, remove func(vfs.RemovalOptions) error) error {
+	key, lookup := threadName{thread, target.name}, o.server.lookups.take(thread)
+	var options vfs.RemovalOptions
+	_, isRetry := o.retriedRemovals.LoadAndDelete(key)
+	if stalled := o.getStalledRemoval(thread); stalled != nil {
+		o.stalledRemovals.Delete(thread)
+		if outcome := stalled.outcome.Load(); isRetry && outcome != nil {
+			if options.Reservation = outcome.reservation; outcome.err != nil {
+				return outcome.err
+			}
+		}
 	}
-	err := remove(lookup.inode)
-	if errors.Is(err, vfs.ErrRebound) {
-		rememberConflict(&o.retriedRemovals, key)
-		return syscall.ESTALE
+	// Thread 0 stands for any caller outside this process's PID namespace.
+	if !isRetry && thread != 0 {
+		if options.StallTimeout = stallTimeout; lookup.entry == target {
+			options.Victim = lookup.inode
+		}
 	}
-	return err
+	switch err := remove(options); {
+	case errors.Is(err, vfs.ErrStalled):
+		o.registerStall(thread, source, target)
+	case !errors.Is(err, vfs.ErrRebound):
+		return err
+	}
+	rememberConflict(&o.retriedRemovals, key)
+	return syscall.ESTALE
+}
+
+// registerStall makes sure that the retry sends a request before it locks anything. It looks up each
+// directory of its path again, and checks the permissions of the last one, which must not be cached.
+func (o *operations) registerStall(thread uint32, source, target entryName) {
+	directory := entryName{parent: source.parent}
+	o.server.grants.countRemoval(directory, 1)
+	o.server.invalidateAttributes(source.parent)
+	stalled := &stalledRemoval{
+		source: vfs.Name{Parent: source.parent, Name: source.name}, target: vfs.Name{Parent: target.parent, Name: target.name},
+		allowCaching: func() { o.server.grants.countRemoval(directory, -1) },
+	}
+	o.stalledRemovals.Store(thread, stalled)
+	time.AfterFunc(conflictMemory, func() {
+		if stalled.isAwaited.CompareAndSwap(false, true) { // The thread was killed.
+			stalled.allowCaching()
+			o.stalledRemovals.CompareAndDelete(thread, stalled)
+		}
+	})
+}
+
+func (o *operations) getStalledRemoval(thread uint32) *stalledRemoval {
+	value, _ := o.stalledRemovals.Load(thread)
+	stalled, _ := value.(*stalledRemoval)
+	return stalled
+}
+
+// waitForStalledRemoval blocks the first request of a thread's retry until the removal needs no recall.
+// It fails only after an interrupt. The removal itself reports any other failure.
+func (o *operations) waitForStalledRemoval(ctx context.Context, thread uint32) error {
+	stalled := o.getStalledRemoval(thread)
+	if stalled == nil || !stalled.isAwaited.CompareAndSwap(false, true) {
+		return nil
+	}
+	stalled.allowCaching()
+	reservation, err := o.fs.Reserve(ctx, stalled.source, stalled.target)
+	key := threadName{thread, stalled.target.Name}
+	if errors.Is(err, errInterrupted) {
+		o.stalledRemovals.CompareAndDelete(thread, stalled)
+		o.retriedRemovals.Delete(key)
+		return err
+	}
+	rememberConflict(&o.retriedRemovals, key) // The wait can outlast conflictMemory.
+	time.AfterFunc(conflictMemory, func() { o.stalledRemovals.CompareAndDelete(thread, stalled) })
+	if stalled.outcome.Store(&reservationOutcome{reservation, err}); err == nil {
+		time.AfterFunc(reservationTimeout, reservation.Release)
+	}
+	return nil
 }

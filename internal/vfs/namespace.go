@@ -26,22 +26,22 @@ const (
 
 // Remove removes a name: of an empty directory if isDirectory, and of any other inode otherwise.
 func (fs *FileSystem) Remove(ctx context.Context, parent uint64, name string, isDirectory bool) error {
-	return fs.RemoveExpecting(ctx, parent, name, isDirectory, 0)
+	return fs.RemoveWithOptions(ctx, parent, name, isDirectory, RemovalOptions{})
 }
 
-// RemoveExpecting is Remove, but returns ErrRebound if victim is not 0 and the name leads to another inode.
-func (fs *FileSystem) RemoveExpecting(ctx context.Context, parent uint64, name string, isDirectory bool, victim uint64) error {
+// RemoveWithOptions is Remove under options.
+func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name string, isDirectory bool, options RemovalOptions) error {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return err
 	}
-	return s.transact(ctx, func(t *transaction) error {
+	return s.transactRemoval(ctx, options, func(t *transaction) error {
 		bindings, err := t.resolve(nameKey{parent, name})
 		if err != nil {
 			return err
 		} else if bindings[0].inode == nil {
 			return syscall.ENOENT
-		} else if err := t.checkVictim(bindings[0], victim); err != nil {
+		} else if err := t.checkVictim(bindings[0], options.Victim); err != nil {
 			return err
 		} else if err := t.requireRemovable(bindings[0], isDirectory); err != nil {
 			return err
@@ -129,16 +129,16 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 
 // Rename moves or exchanges names. It publishes the buffered writes of the files first.
 func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode) error {
-	return fs.RenameExpecting(ctx, oldParent, oldName, newParent, newName, mode, 0)
+	return fs.RenameWithOptions(ctx, oldParent, oldName, newParent, newName, mode, RemovalOptions{})
 }
 
-// RenameExpecting is Rename, but returns ErrRebound if victim is not 0 and is not the inode to be replaced.
-func (fs *FileSystem) RenameExpecting(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode, victim uint64) error {
+// RenameWithOptions is Rename under options. The removed name is the new one.
+func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode, options RemovalOptions) error {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return err
 	}
-	return s.transact(ctx, func(t *transaction) error {
+	return s.transactRemoval(ctx, options, func(t *transaction) error {
 		bindings, err := t.resolve(nameKey{oldParent, oldName}, nameKey{newParent, newName})
 		if err != nil {
 			return err
@@ -152,7 +152,7 @@ func (fs *FileSystem) RenameExpecting(ctx context.Context, oldParent uint64, old
 		case source.inode == target.inode:
 			return t.requireSameFile(source, target)
 		}
-		if err := t.checkVictim(target, victim); err != nil {
+		if err := t.checkVictim(target, options.Victim); err != nil {
 			return err
 		}
 		if err := t.requireValidMove(source, target, mode); err != nil {

@@ -1,13 +1,17 @@
 package vfs_test
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -24,11 +28,37 @@ func TestRemovalOfAReboundNameHasNoEffect(t *testing.T) {
 		}
 		require.NoError(t, other.Rename(ctx, root, "first", root, "second", vfs.RenameExchange))
 
-		require.ErrorIs(t, remover.RemoveExpecting(ctx, root, "first", false, inodes["first"]), vfs.ErrRebound)
-		require.ErrorIs(t, remover.RenameExpecting(ctx, root, "source", root, "first", vfs.RenameReplace, inodes["first"]), vfs.ErrRebound)
+		require.ErrorIs(t, remover.RemoveWithOptions(ctx, root, "first", false, vfs.RemovalOptions{Victim: inodes["first"]}), vfs.ErrRebound)
+		require.ErrorIs(t, remover.RenameWithOptions(ctx, root, "source", root, "first", vfs.RenameReplace, vfs.RemovalOptions{Victim: inodes["first"]}), vfs.ErrRebound)
 		attributes, err := other.Lookup(ctx, root, "first")
 		require.NoError(t, err)
 		require.Equal(t, inodes["second"], attributes.Inode)
-		require.NoError(t, remover.RemoveExpecting(ctx, root, "first", false, inodes["second"]))
+		require.NoError(t, remover.RemoveWithOptions(ctx, root, "first", false, vfs.RemovalOptions{Victim: inodes["second"]}))
+	})
+}
+
+func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		var isPartitioned atomic.Bool
+		holder := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
+		remover, rival := startNode(t, v, nil), startNode(t, v, nil)
+		_, file := createFile(t, holder, "file")
+		isPartitioned.Store(true)
+		start, name := time.Now(), vfs.Name{Parent: meta.RootInode, Name: "file"}
+		err := remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{StallTimeout: 50 * time.Millisecond})
+		require.ErrorIs(t, err, vfs.ErrStalled)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+
+		reservation, err := remover.Reserve(ctx, name, name)
+		require.NoError(t, err)
+		renamed := make(chan error)
+		go func() { renamed <- rival.Rename(ctx, name.Parent, name.Name, name.Parent, "other", vfs.RenameReplace) }()
+		time.Sleep(time.Second)
+		require.NoError(t, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file, Reservation: reservation}))
+		require.Equal(t, syscall.ENOENT, <-renamed)
+		isPartitioned.Store(false)
+		time.Sleep(time.Minute)
+		require.Zero(t, v.CountKeys(meta.ClassLock))
 	})
 }

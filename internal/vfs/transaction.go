@@ -117,11 +117,15 @@ func (t *transaction) touch(directory uint64) {
 	t.touched = append(t.touched, t.acquire(directory))
 }
 
+// sortInodes returns inodes in the order in which their mutexes and turns are taken.
+func sortInodes(inodes ...*inode) []*inode {
+	return slices.SortedFunc(slices.Values(inodes), func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
+}
+
 // edit returns copies of the records of distinct inodes, which are written at commit. It publishes
 // their buffered writes first. An attempt calls it at most once.
 func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
-	ordered := slices.SortedFunc(slices.Values(inodes), func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
-	for _, n := range ordered {
+	for _, n := range sortInodes(inodes...) {
 		if err := t.session.lockInode(t.ctx, n); err != nil {
 			return nil, err
 		}

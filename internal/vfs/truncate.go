@@ -45,7 +45,9 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 	if err := s.publish(n, release, &kv.Operation{}); err != nil || release == dropLock {
 		return err
 	}
-	_ = s.freeExcessPages(s.Lifetime, n) // The change has taken effect, and the next writer tries again.
+	if s.freeExcessPages(s.Lifetime, n) != nil {
+		s.orphans.add(orphan{number: n.number}) // The change has taken effect.
+	}
 	return nil
 }
 
@@ -120,8 +122,8 @@ func (s *session) emptySharedAppend(ctx context.Context, n *inode, change Attrib
 		}
 		return t.planEmptying(n, records[0], change)
 	})
-	if err == nil && n.record.Load().HasExcessPages() {
-		_ = s.modify(s.Lifetime, n, func() error { return nil }) // The next writer frees them otherwise.
+	if err == nil && n.record.Load().HasExcessPages() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
+		s.orphans.add(orphan{number: n.number})
 	}
 	return err
 }

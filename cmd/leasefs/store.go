@@ -86,6 +86,7 @@ func newStoreServeCommand() *cobra.Command {
 		if config.ServerTLS, err = tls.buildServerConfig(); err != nil {
 			return err
 		}
+		config.Config.ServerTLS = config.ServerTLS
 		if config.DialTLS, err = tls.buildClientConfig(); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	maxFrameBytes   = 64 << 20
 	dialTimeout     = time.Second
 )
@@ -34,7 +34,8 @@ type Purpose string
 
 // The purposes of a connection.
 const (
-	PurposeRaft     Purpose = "raft"
+	PurposeControl  Purpose = "control"
+	PurposeLog      Purpose = "log"
 	PurposeProbe    Purpose = "probe"
 	PurposeSnapshot Purpose = "snapshot"
 )
@@ -93,10 +94,14 @@ func newConnection(ctx context.Context, socket net.Conn) *Connection {
 
 // Dial connects to address and sends hello. The connection is closed when ctx ends.
 func Dial(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello) (*Connection, error) {
+	return dialSocket(ctx, address, tlsConfig, hello, rawio.WrapSocket)
+}
+
+func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, wrap func(*net.TCPConn) (net.Conn, error)) (*Connection, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Control: setUserTimeout}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err == nil {
-		socket, err = rawio.WrapSocket(socket.(*net.TCPConn))
+		socket, err = wrap(socket.(*net.TCPConn))
 	}
 	if err != nil {
 		return nil, err
@@ -118,12 +123,23 @@ func Dial(ctx context.Context, address string, tlsConfig *tls.Config, hello Hell
 }
 
 // Accept reads the Hello of an incoming connection. It closes socket on an error or when ctx ends.
-func Accept(ctx context.Context, socket net.Conn) (*Connection, Hello, error) {
+// socket must be a syscall.Conn. A connection for PurposeLog can only be read, without a Timeout.
+func Accept(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (*Connection, Hello, error) {
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn() // acceptedSocket must lie beneath TLS
+	}
+	accepted := &acceptedSocket{Conn: socket}
+	if socket = accepted; tlsConfig != nil {
+		socket = tls.Server(socket, tlsConfig)
+	}
 	connection := newConnection(ctx, socket)
 	var hello Hello
 	err := connection.ReadJSON(&hello)
 	if err == nil && hello.Version != protocolVersion {
 		err = fmt.Errorf("peer protocol version is %d, expected %d", hello.Version, protocolVersion)
+	}
+	if err == nil && hello.Purpose == PurposeLog {
+		err = accepted.switchToBlocking()
 	}
 	if err != nil {
 		return nil, hello, errors.Join(err, connection.Close())
@@ -192,6 +208,9 @@ func (connection *Connection) WriteMessage(message *raftpb.Message) (err error) 
 	}
 	return connection.writeFrame(connection.output)
 }
+
+// HasBufferedInput reports whether a further frame has begun to arrive.
+func (connection *Connection) HasBufferedInput() bool { return connection.reader.Buffered() > 0 }
 
 // ReadMessage returns the next Raft message.
 func (connection *Connection) ReadMessage() (*raftpb.Message, error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,73 +34,93 @@ func setUserTimeout(_, _ string, socket syscall.RawConn) (err error) {
 }
 
 // Sender delivers Raft messages to one replica in order, and drops them while it is unreachable.
+//
+// The goroutine that calls Flush writes to the socket, which never blocks. It does so without mutex,
+// and also for those that call Flush meanwhile.
 type Sender struct {
 	Address string
 	// Stop ends delivery.
 	Stop context.CancelFunc
 
-	queue chan *raftpb.Message
+	mutex        sync.Mutex
+	queue, spare []*raftpb.Message
+	connection   *Connection // nil while disconnected
+	isFlushing   bool
 }
 
-// NewSender returns a Sender and the function that runs it until ctx ends or Stop is called.
+// NewSender returns a Sender and the function that connects it until ctx ends or Stop is called.
 // That function calls reportLoss after messages may have been lost.
 func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, reportLoss func()) (*Sender, func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	sender := &Sender{Address: address, Stop: cancel, queue: make(chan *raftpb.Message, senderQueueLength)}
+	sender := &Sender{Address: address, Stop: cancel}
 	return sender, func() {
 		warnings := rate.Sometimes{Interval: warningInterval}
 		for ctx.Err() == nil {
-			connection, err := Dial(ctx, address, tlsConfig, hello)
+			connection, err := dialSocket(ctx, address, tlsConfig, hello, newSenderSocket)
 			if err == nil {
-				err = sender.writeQueued(ctx, connection)
+				err = sender.useConnection(connection)
 				_ = connection.Close() // err is the cause
 			}
 			if ctx.Err() != nil {
 				return
 			}
-			warnings.Do(func() { slog.Warn("replica is unreachable", "address", address, "error", err) })
-			time.Sleep(redialDelay)
-			for len(sender.queue) > 0 {
-				<-sender.queue
+			if hello.Purpose == PurposeControl {
+				warnings.Do(func() { slog.Warn("replica is unreachable", "address", address, "error", err) })
 			}
+			time.Sleep(redialDelay)
+			sender.mutex.Lock()
+			sender.queue = nil
+			sender.mutex.Unlock()
 			reportLoss()
 		}
 	}
 }
 
-// TrySend queues message and reports whether the queue had room.
-func (sender *Sender) TrySend(message *raftpb.Message) bool {
-	select {
-	case sender.queue <- message:
-		return true
-	default:
-		return false
-	}
+// useConnection returns when the connection fails. The receiver never writes, so a read returns only
+// then; without it, the first vote request to a restarted replica would be lost.
+func (sender *Sender) useConnection(connection *Connection) error {
+	connection.Timeout = 0
+	sender.setConnection(connection)
+	defer sender.setConnection(nil)
+	sender.Flush()
+	_, err := connection.readFrame()
+	return cmp.Or(err, io.ErrNoProgress)
 }
 
-// writeQueued returns when the connection fails. The receiver never writes, so a read returns only
-// then; without it, the first vote request to a restarted replica would be lost.
-func (sender *Sender) writeQueued(ctx context.Context, connection *Connection) error {
-	closed := make(chan error, 1)
-	connection.Timeout = 0
-	go func() {
-		_, err := connection.readFrame()
-		closed <- cmp.Or(err, io.ErrNoProgress)
-	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case err := <-closed:
-			return err
-		case message := <-sender.queue:
-			err := connection.WriteMessage(message)
-			if err == nil && len(sender.queue) == 0 {
-				err = connection.Flush()
-			}
-			if err != nil {
-				return err
-			}
+func (sender *Sender) setConnection(connection *Connection) {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	sender.connection = connection
+}
+
+// TryQueue queues message for the next Flush and reports whether the queue had room.
+func (sender *Sender) TryQueue(message *raftpb.Message) bool {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	if len(sender.queue) >= senderQueueLength {
+		return false
+	}
+	sender.queue = append(sender.queue, message)
+	return true
+}
+
+// Flush sends the queued messages without blocking.
+func (sender *Sender) Flush() {
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	for !sender.isFlushing && sender.connection != nil && len(sender.queue) > 0 {
+		connection, messages := sender.connection, sender.queue
+		sender.queue, sender.isFlushing = sender.spare, true
+		sender.mutex.Unlock()
+		var err error
+		for _, message := range messages {
+			err = cmp.Or(err, connection.WriteMessage(message))
 		}
+		if cmp.Or(err, connection.Flush()) != nil {
+			_ = connection.Close() // ends useConnection
+		}
+		clear(messages)
+		sender.mutex.Lock()
+		sender.spare, sender.isFlushing = messages[:0], false
 	}
 }

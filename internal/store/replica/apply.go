@@ -14,22 +14,20 @@ import (
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
-func (replica *Replica) runApplier() error {
-	return replica.applyQueue.consumeMessages(replica.ctx, func(messages []*raftpb.Message) error {
-		for _, message := range messages {
-			if err := replica.applyMessage(message); err != nil {
-				return err
-			}
-			for replica.uncheckpointedBytes.Load() > maxUnsavedBytes && replica.ctx.Err() == nil {
-				signalChannel(replica.checkpointRequests)
-				time.Sleep(time.Millisecond)
-			}
+func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
+	for index, message := range messages {
+		for replica.uncheckpointedBytes.Load() > maxUnsavedBytes && replica.ctx.Err() == nil {
+			signalChannel(replica.checkpointRequests)
+			time.Sleep(time.Millisecond)
 		}
-		return nil
-	})
+		if err := replica.applyMessage(message, index == len(messages)-1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (replica *Replica) applyMessage(message *raftpb.Message) error {
+func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) error {
 	start := time.Now()
 	entries := make([]state.Entry, len(message.Entries))
 	changes := map[int]*raftpb.ConfChange{}
@@ -57,6 +55,7 @@ func (replica *Replica) applyMessage(message *raftpb.Message) error {
 		signalChannel(replica.checkpointRequests)
 	}
 	replica.driveRaft(func() {
+		replica.applyQueue.isClaimed = !endsGroup
 		last := entries[len(entries)-1]
 		replica.advanceApplied(entryID{last.Term, last.Index})
 		for index, entry := range entries {

@@ -25,14 +25,14 @@ func findMember(members []state.Member, id uint64) int {
 // setMembers replaces the member list. The caller holds mutex and Raft is running.
 func (replica *Replica) setMembers(members []state.Member) {
 	for _, member := range replica.members {
-		if sender := replica.senders[member.ID]; sender != nil && findMember(members, member.ID) < 0 {
-			delete(replica.senders, member.ID)
-			time.AfterFunc(time.Second, sender.Stop) // the queued commit index tells the member of its removal
+		if link := replica.links[member.ID]; link != nil && findMember(members, member.ID) < 0 {
+			delete(replica.links, member.ID)
+			time.AfterFunc(time.Second, link.stopSenders) // the queued commit index tells the member of its removal
 		}
 	}
 	replica.members = members
 	for _, member := range members {
-		if member.ID != replica.id && replica.senders[member.ID] == nil {
+		if member.ID != replica.id && replica.links[member.ID] == nil {
 			replica.connectPeer(member.ID, member.PeerAddress)
 		}
 	}

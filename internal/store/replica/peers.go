@@ -8,29 +8,19 @@ import (
 	"net"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/leasefs/leasefs/internal/store/peer"
 )
+
+// maxMessagesPerStep bounds the messages of a peer that are stepped before their output is processed.
+const maxMessagesPerStep = 64
 
 func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
 		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Name: replica.config.Name,
 		PeerAddress: replica.config.InitialCluster[replica.config.Name], ClientAddress: replica.config.ClientAddress,
 	}
-}
-
-// connectPeer makes messages for id go to address. The caller holds mutex and Raft is running.
-func (replica *Replica) connectPeer(id uint64, address string) {
-	if existing := replica.senders[id]; existing != nil {
-		if existing.Address == address {
-			return
-		}
-		existing.Stop()
-	}
-	sender, run := peer.NewSender(replica.ctx, address, replica.config.DialTLS, replica.buildHello(peer.PurposeRaft, id), func() {
-		replica.driveRaft(func() { replica.raw.ReportUnreachable(id) })
-	})
-	replica.senders[id] = sender
-	replica.workers.Go(run)
 }
 
 func (replica *Replica) acceptPeers(listener net.Listener) {
@@ -51,13 +41,12 @@ func (replica *Replica) acceptPeers(listener net.Listener) {
 				case <-replica.ctx.Done():
 				}
 			}
-			_ = socket.Close()
 		})
 	}
 }
 
 func (replica *Replica) servePeer(socket net.Conn) error {
-	connection, hello, err := peer.Accept(replica.ctx, socket)
+	connection, hello, err := peer.Accept(replica.ctx, socket, replica.config.ServerTLS)
 	if err != nil {
 		return err
 	}
@@ -78,12 +67,23 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 	if hello.Purpose == peer.PurposeSnapshot {
 		return replica.receiveSnapshot(connection)
 	}
-	for connection.Timeout = 0; ; {
+	connection.Timeout = 0
+	var messages []*raftpb.Message
+	for {
 		message, err := connection.ReadMessage()
 		if err != nil {
 			return err
 		}
-		replica.driveRaft(func() { replica.stepPeerMessage(message) })
+		if messages = append(messages, message); connection.HasBufferedInput() && len(messages) < maxMessagesPerStep && hello.Purpose == peer.PurposeLog {
+			continue
+		}
+		replica.driveRaftAndWork(hello.Purpose == peer.PurposeLog, func() {
+			for _, message := range messages {
+				replica.stepPeerMessage(message)
+			}
+		})
+		clear(messages)
+		messages = messages[:0]
 	}
 }
 

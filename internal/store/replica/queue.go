@@ -1,44 +1,71 @@
 package replica
 
 import (
-	"context"
-	"sync"
-
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// messageQueue passes storage messages to one consumer. push never blocks, because its caller holds
-// Replica.mutex; Raft's flow control bounds the contents.
-type messageQueue struct {
-	mutex    sync.Mutex
+// maxInlineBytes is the largest group of storage messages that a peer's reader processes itself.
+const maxInlineBytes = 64 << 10
+
+// storageQueue holds Raft's messages for the log or for the state. Replica.mutex guards it, and
+// Raft's flow control bounds it.
+//
+// One goroutine at a time has claimed a group of messages. It processes the group itself or passes it
+// to the queue's worker, and process ends the claim when it delivers the last responses.
+type storageQueue struct {
+	messages  []*raftpb.Message
+	bytes     int
+	isClaimed bool
+	process   func([]*raftpb.Message) error
+	// worker has room for the claimed group, so a send does not block.
+	worker chan []*raftpb.Message
+}
+
+// claimedGroup is the result of a claim. It may be empty.
+type claimedGroup struct {
+	queue    *storageQueue
 	messages []*raftpb.Message
-	nonEmpty chan struct{}
+	isSmall  bool
 }
 
-func newMessageQueue() messageQueue { return messageQueue{nonEmpty: make(chan struct{}, 1)} }
-
-func (queue *messageQueue) push(message *raftpb.Message) {
-	queue.mutex.Lock()
+func (queue *storageQueue) pushMessage(message *raftpb.Message) {
 	queue.messages = append(queue.messages, message)
-	queue.mutex.Unlock()
-	signalChannel(queue.nonEmpty)
+	for _, entry := range message.Entries {
+		queue.bytes += len(entry.Data) + entryOverheadBytes
+	}
+	if message.Snapshot != nil {
+		queue.bytes += maxInlineBytes + 1 // receiveSnapshot waits for the worker
+	}
 }
 
-// consumeMessages calls process with all queued messages, until ctx ends or process fails.
-func (queue *messageQueue) consumeMessages(ctx context.Context, process func([]*raftpb.Message) error) error {
-	var messages []*raftpb.Message
+func (queue *storageQueue) claimGroup() (group claimedGroup) {
+	if !queue.isClaimed && len(queue.messages) > 0 {
+		group = claimedGroup{queue, queue.messages, queue.bytes <= maxInlineBytes}
+		queue.messages, queue.bytes, queue.isClaimed = nil, 0, true
+	}
+	return group
+}
+
+// processGroup processes a small group if mayBlock is set, and passes any other to the worker.
+func (replica *Replica) processGroup(group claimedGroup, mayBlock bool) {
+	switch {
+	case group.queue == nil:
+	case !mayBlock || !group.isSmall:
+		group.queue.worker <- group.messages
+	default:
+		if err := group.queue.process(group.messages); err != nil {
+			replica.fail(err)
+		}
+	}
+}
+
+func (replica *Replica) runQueueWorker(queue *storageQueue) error {
 	for {
 		select {
-		case <-ctx.Done():
+		case <-replica.ctx.Done():
 			return nil
-		case <-queue.nonEmpty:
-		}
-		clear(messages)
-		queue.mutex.Lock()
-		messages, queue.messages = queue.messages, messages[:0]
-		queue.mutex.Unlock()
-		if len(messages) > 0 {
-			if err := process(messages); err != nil {
+		case messages := <-queue.worker:
+			if err := queue.process(messages); err != nil {
 				return err
 			}
 		}

@@ -4,24 +4,51 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
 )
 
+// lazyApplyBytes of committed entries make a follower apply before its next tick.
+const lazyApplyBytes = 256 << 10
+
 // driveRaft calls action with mutex held, if Raft is running, and dispatches the resulting output.
-func (replica *Replica) driveRaft(action func()) bool {
+// It does not block.
+func (replica *Replica) driveRaft(action func()) bool { return replica.driveRaftAndWork(false, action) }
+
+// driveRaftAndWork is driveRaft. With mayBlock, the caller saves the hand-off that a client would wait
+// for: on a follower it writes the log, and on the leader it applies.
+func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
 	if replica.raw == nil {
+		replica.mutex.Unlock()
 		return false
 	}
 	action()
 	replica.dispatchReady(false)
 	for replica.flushProposals() {
 		replica.dispatchReady(false)
+	}
+	senders := append(make([]*peer.Sender, 0, 8), replica.unflushed...)
+	replica.unflushed = replica.unflushed[:0]
+	isLeader, toAppend, toApply := replica.isLeader(), replica.appendQueue.claimGroup(), claimedGroup{}
+	if isLeader || replica.isApplyDue || replica.applyQueue.bytes > lazyApplyBytes {
+		toApply, replica.isApplyDue = replica.applyQueue.claimGroup(), false
+	}
+	replica.mutex.Unlock()
+	for _, sender := range senders {
+		sender.Flush()
+	}
+	if isLeader {
+		replica.processGroup(toAppend, false)
+		replica.processGroup(toApply, mayBlock)
+	} else {
+		replica.processGroup(toApply, false)
+		replica.processGroup(toAppend, mayBlock)
 	}
 	return true
 }
@@ -32,14 +59,14 @@ func (replica *Replica) driveRaft(action func()) bool {
 func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 	for replica.raw.HasReady() {
 		ready := replica.raw.Ready()
-		wasLeader, previousTerm := replica.isLeader(), replica.hardState.Term
+		wasLeader, previous := replica.isLeader(), replica.hardState
 		if ready.SoftState != nil {
 			replica.leader = ready.Lead
 		}
 		if !raft.IsEmptyHardState(ready.HardState) {
 			replica.hardState = raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
 		}
-		if wasLeader && (!replica.isLeader() || replica.hardState.Term != previousTerm) {
+		if wasLeader && (!replica.isLeader() || replica.hardState.Term != previous.Term) {
 			replica.resignLeadership()
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
@@ -53,9 +80,9 @@ func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 		for _, message := range ready.Messages {
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
-				replica.appendQueue.push(message)
+				replica.queueAppend(message, previous)
 			case message.GetTo() == raft.LocalApplyThread:
-				replica.applyQueue.push(message)
+				replica.applyQueue.pushMessage(message)
 			case sendEmptyAppends || message.GetType() != raftpb.MsgApp || len(message.Entries) > 0:
 				replica.sendMessage(message)
 			}
@@ -63,10 +90,21 @@ func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 	}
 }
 
+// queueAppend drops a message that only advances the commit index, which the next write records. Its
+// response would repeat that of an earlier message in the same term.
+func (replica *Replica) queueAppend(message *raftpb.Message, previous raftlog.HardState) {
+	if len(message.Entries) == 0 && message.Snapshot == nil && replica.hardState.Term == previous.Term && replica.hardState.Vote == previous.Vote &&
+		!slices.ContainsFunc(message.Responses, func(response *raftpb.Message) bool { return response.GetType() != raftpb.MsgStorageAppendResp }) {
+		return
+	}
+	message.Commit = new(replica.hardState.Commit)
+	replica.appendQueue.pushMessage(message)
+}
+
 // sendMessage sends a message to a peer. The caller holds mutex.
 func (replica *Replica) sendMessage(message *raftpb.Message) {
-	sender := replica.senders[message.GetTo()]
-	if sender == nil {
+	link := replica.links[message.GetTo()]
+	if link == nil {
 		return
 	}
 	switch message.GetType() {
@@ -75,7 +113,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgSnap:
-		replica.startSnapshotTransfer(message, sender.Address)
+		replica.startSnapshotTransfer(message, link.control.Address)
 		return
 	case raftpb.MsgHeartbeat:
 		// The context returns the send time. Index, otherwise unused, keeps Raft's commit index.
@@ -89,9 +127,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	default:
 	}
-	if !sender.TrySend(message) {
-		replica.raw.ReportUnreachable(message.GetTo())
-	}
+	replica.queueMessage(link, message)
 }
 
 // stepPeerMessage processes a message from a peer. The caller holds mutex.

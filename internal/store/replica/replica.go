@@ -49,6 +49,8 @@ type Config struct {
 	// InitialCluster maps member names to peer addresses. It includes Name.
 	InitialCluster map[string]string
 	ClientAddress  string
+	// ServerTLS must require client certificates. It is nil without TLS.
+	ServerTLS *tls.Config
 	// DialTLS is the configuration for connections to other replicas, or nil.
 	DialTLS *tls.Config
 	// CheckpointInterval is the longest time between two checkpoints of the state.
@@ -81,9 +83,9 @@ type Status struct {
 // Replica is one Raft member.
 //
 // mutex guards the RawNode and is never held during I/O. Whichever goroutine has an event (a
-// proposal, a message, a tick, a finished write) steps the RawNode and dispatches its output to
-// queues, so there is no hand-off to a Raft goroutine. One goroutine appends to the log, one applies,
-// one writes checkpoints, and one per peer sends. Lock order: mutex is a leaf.
+// proposal, a message, a tick, a finished write) steps the RawNode and sends the resulting
+// messages, so there is no hand-off to a Raft goroutine. One goroutine at a time appends to the log and
+// one applies; see storageQueue. Another writes checkpoints. Lock order: mutex, then a Sender's.
 type Replica struct {
 	Engine *state.Engine
 
@@ -100,9 +102,10 @@ type Replica struct {
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
 	leaseExpiry atomic.Int64
 
-	appendQueue, applyQueue messageQueue
-	checkpointRequests      chan struct{}
-	uncheckpointedBytes     atomic.Int64
+	// loggedState belongs to the goroutine that has claimed appendQueue.
+	loggedState         raftlog.HardState
+	checkpointRequests  chan struct{}
+	uncheckpointedBytes atomic.Int64
 	transferLocks
 
 	mutex     sync.Mutex
@@ -121,7 +124,13 @@ type Replica struct {
 	stableIndex  uint64
 	stalledTicks int
 	hellos       map[uint64]peer.Hello
-	senders      map[uint64]*peer.Sender
+	links        map[uint64]*peerLink
+	unflushed    []*peer.Sender
+
+	appendQueue, applyQueue storageQueue
+	// isApplyDue makes a follower apply. It does so once per tick, while its caches are warm.
+	isApplyDue bool
+
 	recoveryState
 	leaseState
 	proposalState
@@ -154,8 +163,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	}
 	replica := &Replica{
 		Engine: engine, config: config, parent: ctx, checkpointRequests: make(chan struct{}, 1),
-		appendQueue: newMessageQueue(), applyQueue: newMessageQueue(),
-		hellos: map[uint64]peer.Hello{}, senders: map[uint64]*peer.Sender{},
+		hellos: map[uint64]peer.Hello{}, links: map[uint64]*peerLink{},
 	}
 	log, contents, err := raftlog.Open(filepath.Join(config.State.Directory, "log"), engine.GetMetadata().Index)
 	if err != nil {
@@ -230,12 +238,15 @@ func (replica *Replica) startRaft() error {
 	replica.batches = map[uint64][]*Proposal{}
 	replica.setMembers(replica.members)
 	replica.publishStatus()
+	replica.loggedState = hardState
+	replica.appendQueue = storageQueue{process: replica.appendGroup, worker: make(chan []*raftpb.Message, 1)}
+	replica.applyQueue = storageQueue{process: replica.applyGroup, worker: make(chan []*raftpb.Message, 1)}
 	replica.appenderStopped.Add(1)
 	replica.startWorker(func() error {
 		defer replica.appenderStopped.Done()
-		return replica.runAppender(hardState)
+		return replica.runQueueWorker(&replica.appendQueue)
 	})
-	replica.startWorker(replica.runApplier)
+	replica.startWorker(func() error { return replica.runQueueWorker(&replica.applyQueue) })
 	replica.startWorker(replica.runCheckpointer)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)
@@ -245,6 +256,7 @@ func (replica *Replica) startRaft() error {
 				if replica.stableIndex < replica.hardState.Commit {
 					replica.stalledTicks++
 				}
+				replica.isApplyDue = true
 				replica.raw.Tick()
 				replica.updateLease()
 				replica.reconcileMembers()

@@ -82,54 +82,56 @@ func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 	return replica.storage.Append(entries[1:])
 }
 
-// runAppender makes each group of queued messages durable with one write, and then delivers their
-// responses. A change of only the commit index is written with the next entries.
-func (replica *Replica) runAppender(hardState raftlog.HardState) error {
-	return replica.appendQueue.consumeMessages(replica.ctx, func(messages []*raftpb.Message) error {
-		var entries []*raftpb.Entry
-		mustWrite := false
-		writeLog := func() error {
-			if !mustWrite {
-				return nil
-			}
-			start := time.Now()
-			err := replica.appendToLog(hardState, entries)
-			logWriteSeconds.Observe(time.Since(start).Seconds())
-			entries, mustWrite = nil, false
-			return err
+// appendGroup makes a group of messages durable with one write, and then delivers their responses.
+func (replica *Replica) appendGroup(messages []*raftpb.Message) error {
+	hardState := &replica.loggedState
+	var entries []*raftpb.Entry
+	mustWrite := false
+	writeLog := func() error {
+		if !mustWrite {
+			return nil
 		}
-		for _, message := range messages {
-			if message.Term != nil {
-				mustWrite = mustWrite || message.GetTerm() != hardState.Term || message.GetVote() != hardState.Vote
-				hardState.Term, hardState.Vote = message.GetTerm(), message.GetVote()
-			}
-			if message.Snapshot != nil {
-				if err := writeLog(); err != nil {
-					return err
-				}
-				if err := replica.installSnapshot(message.Snapshot, hardState); err != nil {
-					return fmt.Errorf("install snapshot: %w", err)
-				}
-			}
-			// Raft reads entries from storage only after the response below marks them stable.
-			if err := replica.storage.Append(message.Entries); err != nil {
+		start := time.Now()
+		err := replica.appendToLog(*hardState, entries)
+		logWriteSeconds.Observe(time.Since(start).Seconds())
+		entries, mustWrite = nil, false
+		return err
+	}
+	for _, message := range messages {
+		if message.Term != nil {
+			mustWrite = mustWrite || message.GetTerm() != hardState.Term || message.GetVote() != hardState.Vote
+			hardState.Term, hardState.Vote = message.GetTerm(), message.GetVote()
+		}
+		if message.Snapshot != nil {
+			if err := writeLog(); err != nil {
 				return err
 			}
-			entries, mustWrite = append(entries, message.Entries...), mustWrite || len(message.Entries) > 0
-			hardState.Commit = max(hardState.Commit, message.GetCommit())
-		}
-		if err := writeLog(); err != nil {
-			return fmt.Errorf("append to the Raft log: %w", err)
-		}
-		replica.driveRaft(func() {
-			replica.stableIndex, _ = replica.storage.LastIndex() // never fails
-			replica.stalledTicks = 0
-			for _, message := range messages {
-				replica.deliverResponses(message)
+			if err := replica.installSnapshot(message.Snapshot, *hardState); err != nil {
+				return fmt.Errorf("install snapshot: %w", err)
 			}
-		})
-		return nil
+		}
+		// Raft reads entries from storage only after the response below marks them stable.
+		if err := replica.storage.Append(message.Entries); err != nil {
+			return err
+		}
+		entries, mustWrite = append(entries, message.Entries...), mustWrite || len(message.Entries) > 0
+		hardState.Commit = max(hardState.Commit, message.GetCommit())
+	}
+	if err := writeLog(); err != nil {
+		return fmt.Errorf("append to the Raft log: %w", err)
+	}
+	// A leader applies here, unless it is about to write the next entry. A follower must not recurse.
+	replica.mutex.Lock()
+	mayBlock := replica.isLeader() && len(replica.queued) == 0 && len(replica.appendQueue.messages) == 0
+	replica.mutex.Unlock()
+	replica.driveRaftAndWork(mayBlock, func() {
+		replica.stableIndex, _ = replica.storage.LastIndex() // never fails
+		replica.stalledTicks, replica.appendQueue.isClaimed = 0, false
+		for _, message := range messages {
+			replica.deliverResponses(message)
+		}
 	})
+	return nil
 }
 
 func (replica *Replica) runCheckpointer() error {

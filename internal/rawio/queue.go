@@ -64,7 +64,7 @@ func NewQueue() (*Queue, error) {
 		return nil, errors.Join(err, q.events.Close())
 	}
 	if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		return nil, errors.Join(fmt.Errorf("io_setup (see sysctl fs.aio-max-nr): %w", errno), q.events.Close())
+		return nil, errors.Join(describeSetupError(errno), q.events.Close())
 	}
 	for index := range q.slots {
 		q.slots[index] = slot{
@@ -81,6 +81,13 @@ func NewQueue() (*Queue, error) {
 		})
 	}()
 	return q, nil
+}
+
+func describeSetupError(errno syscall.Errno) error {
+	if errno == syscall.EAGAIN {
+		return fmt.Errorf("this host has fewer than %d free asynchronous I/O slots; raise the sysctl fs.aio-max-nr above fs.aio-nr: %w", queueDepth, errno)
+	}
+	return os.NewSyscallError("io_setup", errno)
 }
 
 func (q *Queue) deliverCompletions() {

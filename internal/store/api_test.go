@@ -161,3 +161,18 @@ func TestBenchRespectsTransactionRateLimit(t *testing.T) {
 	require.Less(t, report.WritesPerSecond, 205.0)
 	cluster.requireEqualStates()
 }
+
+func TestLeaseSurvivesAPauseOfTheWholeStore(t *testing.T) {
+	t.Parallel()
+	replica := startCluster(t, 1).replicas[0]
+	client := newStockClient(t, nil, replica.clientAddress)
+	lease, err := client.Grant(t.Context(), 5)
+	require.NoError(t, err)
+	_, err = client.KeepAliveOnce(t.Context(), lease.ID)
+	require.NoError(t, err)
+	replica.process.Pause()
+	time.Sleep(6 * time.Second)
+	replica.process.Resume()
+	_, err = client.KeepAliveOnce(t.Context(), lease.ID)
+	require.NoError(t, err)
+}

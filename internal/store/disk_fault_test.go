@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -97,4 +99,19 @@ func TestHistoryIsLinearizableAcrossPowerLoss(t *testing.T) {
 		cluster.waitUntilHealthy()
 	}
 	load.stopAndCheck()
+}
+
+func TestReplicaExitsWhenItCannotWriteItsState(t *testing.T) {
+	t.Parallel()
+	replica := startCluster(t, 1, stressEnvironment...).replicas[0]
+	directories, err := filepath.Glob(filepath.Join(replica.directory, "state-*"))
+	require.NoError(t, err)
+	require.Len(t, directories, 1)
+	require.NoError(t, os.Rename(directories[0], filepath.Join(replica.directory, "moved")))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	// An earlier entry can cause the checkpoint, and with it the exit, before this one is answered.
+	_, _ = newStockClient(t, nil, replica.clientAddress).Put(ctx, "key", "value")
+	replica.process.WaitForExit()
+	require.Contains(t, replica.process.ReadLog(), "cannot maintain the state")
 }

@@ -20,13 +20,17 @@ const (
 	minLeaseTTL         = 1
 	maxLeaseTTL         = 9_000_000_000 // etcd's limit; it fits a time.Duration
 	leaseExpiryInterval = 100 * time.Millisecond
+	// maxLeaseCheckGap is the time without a check or renewal after which the leader was out of service.
+	maxLeaseCheckGap = time.Second
 )
 
 // leaseDeadlines is the leader's record of when client leases expire. A lease without an entry has
-// its whole TTL left, so an election renews all leases. A deadline in the past is final.
+// its whole TTL left, so an election renews all leases. So does a pause of the leader without an
+// election, during which no client could renew. Otherwise a deadline in the past is final.
 type leaseDeadlines struct {
 	mutex     sync.Mutex
 	term      uint64
+	usedAt    time.Time
 	deadlines map[int64]time.Time
 }
 
@@ -34,10 +38,11 @@ type leaseDeadlines struct {
 func (leases *leaseDeadlines) getRemaining(term uint64, id, ttl int64, renew bool) time.Duration {
 	leases.mutex.Lock()
 	defer leases.mutex.Unlock()
-	if term > leases.term {
-		leases.term, leases.deadlines = term, map[int64]time.Time{}
-	}
 	now := time.Now()
+	if term > leases.term || now.Sub(leases.usedAt) > maxLeaseCheckGap {
+		leases.term, leases.deadlines = max(term, leases.term), map[int64]time.Time{}
+	}
+	leases.usedAt = now
 	if deadline, found := leases.deadlines[id]; !found || renew && deadline.After(now) {
 		leases.deadlines[id] = now.Add(time.Duration(ttl) * time.Second)
 	}

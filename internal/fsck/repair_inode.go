@@ -198,7 +198,7 @@ func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys
 		return r.reattachInode(ctx, inode, isInCycle)
 	}
 	inode.Parent, inode.Name = 0, ""
-	for keys := range slices.Chunk(entryKeys[:keptCount], kv.MaxWidth-1) {
+	for keys := range slices.Chunk(entryKeys[:keptCount], kv.MaxWidth-2) {
 		var operation kv.Operation
 		for _, key := range keys {
 			meta.PutLink(&operation, meta.GetKeyNumber(key, 0), meta.GetEntryName(key), inode)

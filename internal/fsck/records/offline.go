@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -10,13 +11,13 @@ import (
 )
 
 // ErrVolumeInUse reports that an offline change lost its exclusive access.
-var ErrVolumeInUse = errors.New("a node joined the volume, another command changed it, or the store failed over; run the command again")
+var ErrVolumeInUse = errors.New("a node joined the volume or another command changed it; run the command again")
 
 // Offline changes a volume that has no members. It is not safe for concurrent use.
 //
 // A node rewrites the incarnation counter before it joins. Every commit requires the counter's
 // revision and rewrites it too, so none takes effect after a join, after a commit of another Offline,
-// or twice.
+// or twice. A retry therefore conflicts with its own first attempt; a random token tells that case apart.
 type Offline struct {
 	// LastIncarnation is the value that each commit stores in the counter. It must never be lowered.
 	LastIncarnation uint64
@@ -41,16 +42,28 @@ func StartOffline(ctx context.Context, client *kv.Client) (*Offline, error) {
 	return &Offline{LastIncarnation: lastIncarnation, client: client, revision: counter.ModRevision}, nil
 }
 
-// Commit applies operation, which must leave room for two conditions and one write.
-func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) (err error) {
+// Commit applies operation, which must leave room for two conditions and two writes.
+func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) error {
+	token := rand.Text()
 	operation.RequireRevision(meta.ClassIncarnation.Key(), o.revision)
 	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 	operation.Put(meta.ClassIncarnation.Key(), meta.EncodeNumber(o.LastIncarnation))
+	operation.Put(meta.ClassCommitToken.Key(), []byte(token))
 	revision, err := o.client.Apply(ctx, operation)
 	if errors.Is(err, kv.ErrConflict) {
-		return ErrVolumeInUse
-	} else if err == nil {
+		revision, err = o.findCommit(ctx, token)
+	}
+	if err == nil {
 		o.revision = revision
 	}
 	return err
+}
+
+// findCommit returns the revision of the commit that stored token, or ErrVolumeInUse.
+func (o *Offline) findCommit(ctx context.Context, token string) (revision int64, err error) {
+	pair, err := o.client.ReadKey(ctx, meta.ClassCommitToken.Key())
+	if err == nil && string(pair.Value) != token {
+		err = ErrVolumeInUse
+	}
+	return pair.ModRevision, err
 }

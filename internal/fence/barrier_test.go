@@ -135,7 +135,8 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 				t.Skip(err)
 			}
 			loop := createStallableDevice(t)
-			runCommand(t, test.formatCommand, "-q", loop.path)
+			// Given a device, mkfs.xfs would stat every mount point, and block on the stopped nodes of other tests.
+			runCommand(t, test.formatCommand, "-q", loop.imagePath)
 			directory := mountFileSystem(t, "-o", test.mountOptions, loop.path)
 			if test.isOverlay {
 				t.Chdir(directory)

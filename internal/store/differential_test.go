@@ -182,19 +182,38 @@ func requireEqualMessages(t *testing.T, expected, actual, request proto.Message)
 	}
 }
 
-// collectEvents returns the events of a watch, whose last one must be at lastRevision.
-func collectEvents(t *testing.T, connection *grpc.ClientConn, request *pb.WatchCreateRequest, lastRevision int64) (events []*mvccpb.Event) {
+// startWatch receives in the background. Its result returns the events, whose last one must be at lastRevision.
+func startWatch(t *testing.T, connection *grpc.ClientConn, request *pb.WatchCreateRequest) (collectEvents func(lastRevision int64) *pb.WatchResponse) {
 	stream, err := pb.NewWatchClient(connection).Watch(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
-	for len(events) == 0 || events[len(events)-1].Kv.ModRevision < lastRevision {
-		response, err := stream.Recv()
-		require.NoError(t, err)
-		require.False(t, response.Canceled, "watch response: %v", response)
-		events = append(events, response.Events...)
+	responses := make(chan *pb.WatchResponse, 2*differentialCallCount)
+	var streamErr error
+	go func() {
+		defer close(responses)
+		for {
+			var response *pb.WatchResponse
+			if response, streamErr = stream.Recv(); streamErr != nil {
+				return
+			}
+			responses <- response
+		}
+	}()
+	return func(lastRevision int64) *pb.WatchResponse {
+		var events []*mvccpb.Event
+		for len(events) == 0 || events[len(events)-1].Kv.ModRevision < lastRevision {
+			response, isOpen := <-responses
+			if !isOpen {
+				require.NoError(t, streamErr)
+			}
+			require.False(t, response.Canceled, "watch response: %v", response)
+			events = append(events, response.Events...)
+		}
+		return &pb.WatchResponse{Events: events}
 	}
-	return events
 }
+
+const differentialCallCount = 1500
 
 func TestResponsesAndEventsEqualEtcd(t *testing.T) {
 	t.Parallel()
@@ -215,7 +234,16 @@ func TestResponsesAndEventsEqualEtcd(t *testing.T) {
 					generator.revision = txn.Header.Revision
 				}
 			}
-			for index := range 1500 {
+			// etcd's watches start first, because it compacts its history after a minute.
+			expectedWatches := map[*pb.WatchCreateRequest]func(int64) *pb.WatchResponse{}
+			for _, request := range []*pb.WatchCreateRequest{
+				{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: 1, PrevKv: true},
+				{Key: []byte("bb"), StartRevision: 2},
+				{Key: []byte("b"), RangeEnd: []byte("c"), StartRevision: 100, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}},
+			} {
+				expectedWatches[request] = startWatch(t, reference, request)
+			}
+			for index := range differentialCallCount {
 				method, request, response := generator.generateCall()
 				compareCall(cluster.replicas[index%3].connection, method, request, response)
 			}
@@ -226,14 +254,9 @@ func TestResponsesAndEventsEqualEtcd(t *testing.T) {
 			compareCall(cluster.replicas[0].connection, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: []byte("bb")}, &pb.DeleteRangeResponse{})
 			require.Greater(t, generator.revision, int64(300))
 			leader, _ := cluster.findRoles()
-			for _, request := range []*pb.WatchCreateRequest{
-				{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: 1, PrevKv: true},
-				{Key: []byte("bb"), StartRevision: 2},
-				{Key: []byte("b"), RangeEnd: []byte("c"), StartRevision: 100, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}},
-			} {
+			for request, collectExpected := range expectedWatches {
 				lastRevision := generator.revision + 1
-				expected, actual := collectEvents(t, reference, request, lastRevision), collectEvents(t, leader.connection, request, lastRevision)
-				requireEqualMessages(t, &pb.WatchResponse{Events: expected}, &pb.WatchResponse{Events: actual}, request)
+				requireEqualMessages(t, collectExpected(lastRevision), startWatch(t, leader.connection, request)(lastRevision), request)
 			}
 		})
 	}

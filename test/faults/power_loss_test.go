@@ -42,6 +42,7 @@ func TestPowerLoss(t *testing.T) {
 
 	c := startCluster(t, clusterOptions{nodeCount: 3, dataDirectory: mount})
 	r := c.startRound(c.buildHistoryCommand(), "round", *seedFlag)
+	r.waitForEveryWorkload()
 	for range 2 {
 		time.Sleep(4 * time.Second)
 		unsyncedPath := filepath.Join(mount, "unsynced")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -61,6 +62,18 @@ func (c *cluster) startRound(command, name string, seed uint64) *round {
 		}))
 	}
 	return r
+}
+
+// waitForEveryWorkload waits until each workload has had a successful operation, which a short round on a slow
+// machine might otherwise lack.
+func (r *round) waitForEveryWorkload() {
+	require.NoError(r.t, waitUntil("a successful operation of every workload", waitTimeout, func() bool {
+		operations, err := history.MergeRecords(r.listRecords(), 0)
+		require.NoError(r.t, err)
+		return !slices.ContainsFunc(history.Workloads, func(workload history.Workload) bool {
+			return !slices.ContainsFunc(operations, func(o history.Operation) bool { return o.Workload == workload && !o.HasFailed() })
+		})
+	}))
 }
 
 func (r *round) getRecordPath(source string) string {

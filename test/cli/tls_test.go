@@ -43,7 +43,7 @@ func startTLSStore(t *testing.T, command []string, certificateDirectory string) 
 	for index, endpoint := range endpoints {
 		name := fmt.Sprintf("store%d", index)
 		harness.StartProcess(t, nil, slices.Concat(command, issueCertificate(t, certificateDirectory, name), []string{
-			"--name", name, "--data-dir", filepath.Join(t.TempDir(), "data"), "--listen-client", endpoint,
+			"--name", name, "--data-dir", filepath.Join(harness.CreateDirectory(t), "data"), "--listen-client", endpoint,
 			"--listen-peer", peers[index], "--initial-cluster", strings.Join(members, ","),
 		})...)
 	}

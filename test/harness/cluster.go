@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -158,6 +159,18 @@ func CreateDirectory(t testing.TB) string {
 	t.Cleanup(func() {
 		require.NoError(t, mountpoint.DetachUnder(directory))
 		require.NoError(t, os.RemoveAll(directory))
+		removeWitnesses(t, directory)
 	})
 	return directory
+}
+
+// removeWitnesses removes the files that replicas with data under directory keep in their default --runtime-dir.
+func removeWitnesses(t testing.TB, directory string) {
+	paths, err := filepath.Glob("/dev/shm/leasefs-store-*/*.witness")
+	require.NoError(t, err)
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil && bytes.Contains(content, []byte(directory+"/")) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
 }

@@ -35,7 +35,7 @@ var operationNames = [...]string{
 	16: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
 	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
 	29: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
-	opRename2: "rename", 46: "lseek",
+	opRename2: "rename", 46: "lseek", 51: "create",
 }
 
 var durationObservers = func() (observers [len(operationNames)]prometheus.Observer) {

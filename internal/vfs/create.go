@@ -16,6 +16,7 @@ type Caller struct{ UID, GID, PID uint32 }
 // NewInode describes an inode to create.
 type NewInode struct {
 	Parent uint64
+	// Name is empty for a regular file that gets none until a Link, and is reclaimed after its last Close.
 	Name   string
 	Caller Caller
 	// Mode has the type and permission bits. Umask applies unless the parent has a default ACL.
@@ -126,18 +127,19 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 		if err != nil {
 			return err
 		}
-		if err := t.requireAbsent(nameKey{request.Parent, request.Name}); err != nil {
-			return err
-		}
 		record = newRecord(n.number, request, parent, t.now)
 		if record.Writer = writer; record.IsDirectory() {
 			// A new directory is about to be used, so it starts with a shared lock.
 			meta.PutDirectoryTime(&t.Operation, record)
 			t.Put(lock.GetSharedKey(n.number, s.ID), nil)
 		}
-		t.insert(n, record)
+		if t.insert(n, record); request.Name == "" {
+			n.open.isLinkable.Store(true)
+			t.dropLink(record)
+			return nil
+		}
 		t.touch(request.Parent)
-		return nil
+		return t.requireAbsent(nameKey{request.Parent, request.Name})
 	})
 	if err != nil {
 		return Attributes{}, err

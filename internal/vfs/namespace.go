@@ -104,6 +104,10 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		switch {
 		case record.IsDirectory():
 			return syscall.EPERM
+		case record.Links == 0 && n.open.isLinkable.Load():
+			if record.Parent, record.Name = parent, name; !record.HasExcessPages() {
+				t.Delete(meta.ClassOrphan.Key(number))
+			}
 		case record.Links == 0:
 			// The name that led here was removed or replaced, so the caller must resolve it again.
 			return errGone
@@ -124,6 +128,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 	if err != nil {
 		return Attributes{}, err
 	}
+	n.open.isLinkable.Store(false)
 	return s.getAttributesAfterChange(n)
 }
 

@@ -19,6 +19,8 @@ import (
 // replaces it if the file stays open. After a fence there is neither until the pin is written again.
 type openState struct {
 	isPinning atomic.Bool
+	// isLinkable means that the file was created without a name, and has not had one since.
+	isLinkable atomic.Bool
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -19,12 +21,13 @@ type fileLookup struct {
 	entry  entryName
 	inode  uint64
 	nodeID uint64
+	links  uint32
 	// preceding is the lookup before the first of this entry, if that found a file. A failed
 	// revalidation is followed by a second lookup of the entry, which can have another result.
 	preceding *fileLookup
 }
 
-// lastLookups has the last request of each thread, if that was a LOOKUP that found a file or follows one.
+// lastLookups has the last LOOKUP of each thread's current call, if that found a file or follows one that did.
 //
 // rename(2) looks up its source and then its target. If another node makes the same rename in
 // between, both lead to one node id. The kernel takes them for two links of a file, and returns
@@ -43,6 +46,20 @@ func (l *lastLookups) take(thread uint32) fileLookup {
 	delete(l.byThread, thread)
 	delete(l.older, thread)
 	return lookup
+}
+
+// noteRequest forgets a thread's lookup unless the request can belong to the same rename or unlink.
+// Between its lookups and its own request, such a call checks the permissions of its directories.
+func (l *lastLookups) noteRequest(header *fuse.InHeader) {
+	switch header.Opcode {
+	case opLookup, opUnlink, opRename, opRename2:
+	case opGetAttributes, opGetXattr:
+		if lookup := l.take(header.Pid); lookup.inode != 0 && lookup.nodeID != header.NodeId {
+			l.store(header.Pid, lookup)
+		}
+	default:
+		l.take(header.Pid)
+	}
 }
 
 // store ignores thread 0, which stands for any caller outside this process's PID namespace.
@@ -66,12 +83,9 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 	} else if previous.inode != 0 {
 		lookup.preceding = &fileLookup{entry: previous.entry, inode: previous.inode, nodeID: previous.nodeID}
 	}
-	switch {
-	case file == nil:
-	case previous.entry == entry && previous.inode == file.Inode:
-		lookup.inode, lookup.nodeID = file.Inode, previous.nodeID
-	default:
-		lookup.inode, lookup.nodeID = file.Inode, o.chooseFileNode(ctx, file, lookup.preceding)
+	if file != nil {
+		lookup.inode, lookup.links = file.Inode, file.Links
+		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT)
 	}
 	if lookup.inode != 0 || lookup.preceding != nil {
 		o.server.lookups.store(thread, lookup)
@@ -79,15 +93,25 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 	return lookup.nodeID
 }
 
-// chooseFileNode returns the node id for file, given the thread's preceding lookup of another name.
-// The kernel pairs the ends of a FIFO or socket by node id, so those keep theirs.
-func (o *operations) chooseFileNode(ctx context.Context, file *vfs.Attributes, preceding *fileLookup) uint64 {
-	fileType := file.Mode & syscall.S_IFMT
-	if preceding == nil || preceding.inode != file.Inode || fileType == syscall.S_IFIFO || fileType == syscall.S_IFSOCK {
-		return file.Inode
+// chooseFileNode returns the node id for the file that a thread's lookup has found.
+func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, fileType uint32) uint64 {
+	isRemoval := func() bool {
+		call, isKnown := readSystemCall(ctx, thread)
+		return isKnown && call.isRemoval()
 	}
-	if other, err := o.fs.Lookup(ctx, preceding.entry.parent, preceding.entry.name); err != nil || other.Inode != file.Inode {
+	preceding := lookup.preceding
+	if preceding == nil || preceding.inode != lookup.inode {
+		if _, isRetry := o.retriedRemovals.Load(threadName{thread, lookup.entry.name}); isRetry && isRemoval() {
+			return lookup.inode | movedBit // See runRemoval.
+		}
+		return lookup.inode
+	}
+	// The kernel pairs the ends of a FIFO or socket by node id, and opens them without a request.
+	if (fileType == syscall.S_IFIFO || fileType == syscall.S_IFSOCK) && !isRemoval() {
+		return lookup.inode
+	}
+	if other, err := o.fs.Lookup(ctx, preceding.entry.parent, preceding.entry.name); err != nil || other.Inode != lookup.inode {
 		return preceding.nodeID ^ movedBit
 	}
-	return file.Inode
+	return lookup.inode
 }

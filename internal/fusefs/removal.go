@@ -7,6 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -42,14 +45,15 @@ type reservationOutcome struct {
 //
 // On ESTALE the kernel drops its locks and repeats the call from the start of the path, but only once.
 // That is used in two cases:
-//   - The kernel checks sticky-directory permissions on the file of the thread's last lookup, and afterwards
-//     lowers its link count, on which a concurrent link(2) fails. So it must look again if another node has
-//     rebound the name. The retry acts on the name alone.
+//   - The kernel lowers the link count of the file of the thread's last lookup, and link(2) fails on a count
+//     of 0. So it must look again if another node has rebound the name or linked the file. The retry acts on
+//     the name alone, and its lookup gets a second node id, whose count does not matter.
 //   - The kernel holds the directories' locks, and for some renames one of the whole mount, so a wait for a
 //     dead node would stall unrelated calls. The retry's first request holds none of them, and waits instead.
-func (o *operations) runRemoval(thread uint32, source, target entryName, remove func(vfs.RemovalOptions) error) error {
+func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName, remove func(vfs.RemovalOptions) error) error {
+	thread := header.Pid
 	key, lookup := threadName{thread, target.name}, o.server.lookups.take(thread)
-	var options vfs.RemovalOptions
+	options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayOverrideOwner(thread) }}
 	_, isRetry := o.retriedRemovals.LoadAndDelete(key)
 	if stalled := o.getStalledRemoval(thread); stalled != nil {
 		o.stalledRemovals.Delete(thread)
@@ -62,7 +66,7 @@ func (o *operations) runRemoval(thread uint32, source, target entryName, remove 
 	// Thread 0 stands for any caller outside this process's PID namespace.
 	if !isRetry && thread != 0 {
 		if options.StallTimeout = stallTimeout; lookup.entry == target {
-			options.Victim = lookup.inode
+			options.Victim, options.VictimLinks = lookup.inode, lookup.links
 		}
 	}
 	switch err := remove(options); {
@@ -73,6 +77,13 @@ func (o *operations) runRemoval(thread uint32, source, target entryName, remove 
 	}
 	rememberConflict(&o.retriedRemovals, key)
 	return syscall.ESTALE
+}
+
+// mayOverrideOwner reports whether a thread has CAP_FOWNER, or is outside this process's PID namespace.
+func mayOverrideOwner(thread uint32) bool {
+	var sets [2]unix.CapUserData
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(thread)}
+	return thread == 0 || unix.Capget(&header, &sets[0]) != nil || sets[0].Effective&(1<<unix.CAP_FOWNER) != 0
 }
 
 // registerStall makes sure that the retry sends a request before it locks anything. It looks up each

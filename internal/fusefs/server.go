@@ -164,9 +164,7 @@ func (s *Server) dispatch(r request) {
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
 	}
-	if header.Opcode != opLookup && header.Opcode != opUnlink && header.Opcode != opRename && header.Opcode != opRename2 {
-		s.lookups.take(header.Pid)
-	}
+	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)
 	select {
 	case s.idleWorkers <- r:

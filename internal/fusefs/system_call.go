@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -101,6 +102,18 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
 		}
 	}
 	return systemCall{thread, values[0], [6]uint64(values[1:])}, true
+}
+
+// isRemoval reports whether the call is a rename or an unlink.
+func (c systemCall) isRemoval() bool {
+	const amd64Rename, amd64Unlink = 82, 87
+	switch c.number {
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT:
+		return true
+	case amd64Rename, amd64Unlink:
+		return runtime.GOARCH == "amd64"
+	}
+	return false
 }
 
 // getWriteFlags returns the RWF flags of the call.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -11,7 +12,8 @@ import (
 
 const maxLinks = 65000
 
-// ErrRebound reports that a name no longer leads to the inode that the caller looked up.
+// ErrRebound reports that a name no longer leads to the inode that the caller looked up, or that the
+// caller may not know of the inode's other links.
 var ErrRebound = errors.New("the name leads to another inode")
 
 // RenameMode selects what Rename does if the new name exists.
@@ -49,6 +51,8 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 		records, err := t.editBound(bindings...)
 		if err != nil {
 			return err
+		} else if err := t.checkRemoval(bindings[0], records[0], options); err != nil {
+			return err
 		}
 		t.Delete(bindings[0].getEntryKey())
 		t.dropLink(records[0])
@@ -65,6 +69,26 @@ func (t *transaction) checkVictim(b binding, victim uint64) error {
 		return ErrRebound
 	}
 	return kv.ErrConflict
+}
+
+// checkRemoval repeats the checks that the caller made before another node could change the name.
+// record is nil if the name is absent.
+func (t *transaction) checkRemoval(b binding, record *meta.Inode, options RemovalOptions) error {
+	if record == nil {
+		return nil
+	}
+	// The kernel ignores the link count of a lookup that overlaps a write.
+	if record.Number == options.Victim && record.Links > 1 && (options.VictimLinks < 2 || b.inode.open.countWriters() > 0) {
+		return ErrRebound
+	}
+	if options.IsPrivileged == nil || options.UID == record.UID {
+		return nil
+	}
+	parent := t.acquire(b.parent).record.Load()
+	if parent != nil && parent.Mode&syscall.S_ISVTX != 0 && options.UID != parent.UID && !options.IsPrivileged() {
+		return syscall.EPERM
+	}
+	return nil
 }
 
 func (t *transaction) requireRemovable(b binding, expectsDirectory bool) error {
@@ -172,6 +196,8 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		}
 		records, err := t.editBound(source, target)
 		if err != nil {
+			return err
+		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err
 		}
 		if t.bind(target.nameKey, records[0]); mode == RenameExchange {

@@ -19,6 +19,12 @@ var ErrStalled = errors.New("another node has not released a lock")
 type RemovalOptions struct {
 	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode.
 	Victim uint64
+	// VictimLinks is the link count that the caller saw. ErrRebound also reports that it was 1, and is not.
+	VictimLinks uint32
+	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
+	// reports true.
+	UID          uint32
+	IsPrivileged func() bool
 	// StallTimeout, if not 0, limits the wait for other nodes' locks.
 	StallTimeout time.Duration
 	// Reservation, if not nil, is consumed.

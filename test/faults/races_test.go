@@ -43,7 +43,9 @@ func TestOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 	a, b := c.nodes[0], c.nodes[1]
 	require.NoError(t, os.WriteFile(a.getPath("file"), nil, 0o644))
 	require.NoError(t, os.Mkdir(a.getPath("directory"), 0o755))
-	for _, source := range []string{"file", "directory"} {
+	require.NoError(t, unix.Mknod(a.getPath("fifo"), unix.S_IFIFO|0o644, 0))
+	require.NoError(t, unix.Mknod(a.getPath("socket"), unix.S_IFSOCK|0o644, 0))
+	for _, source := range []string{"file", "directory", "fifo", "socket"} {
 		target := newFileName()
 		renameOnA := sync.OnceValue(func() error { return unix.Rename(a.getPath(source), a.getPath(target)) })
 		remove := b.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {

@@ -20,6 +20,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err := o.waitForStalledRemoval(interruption(cancel), in.Pid); err != nil {
 		return toStatus(err)
 	}
+	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
+		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, in.NodeId)
+		out.Attr = convertAttributes(&attributes)
+		return toStatus(err)
+	}
 	attributes, err := o.fs.GetAttributes(interruption(cancel), o.getInode(in.NodeId))
 	if err != nil {
 		return toStatus(err)

@@ -6,6 +6,7 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,6 +51,7 @@ type Server struct {
 	connection  syscall.RawConn
 	mountPoint  string
 	protocol    *fuse.ProtocolServer
+	operations  *operations
 	grants      grantTracker
 	lookups     lastLookups
 	directories directoryNodes
@@ -90,7 +92,8 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
 	s.mountPoint = mountPoint
-	s.protocol = fuse.NewProtocolServer(newOperations(fs, s), &fuse.MountOptions{
+	s.operations = newOperations(fs, s)
+	s.protocol = fuse.NewProtocolServer(s.operations, &fuse.MountOptions{
 		MaxWrite: maxTransferBytes, MaxBackground: 1024, EnableLocks: true, EnableAcl: true,
 		// Attributes in a listing would have zero timeouts, so the kernel could not use them.
 		DisableReadDirPlus: true, ExplicitDataCacheControl: true,
@@ -120,6 +123,9 @@ func (s *Server) Close() error { return s.device.Close() }
 
 // Serve answers requests until the mount is removed or the server is closed.
 func (s *Server) Serve() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.operations.followOpenFiles(ctx)
 	buffer := chunkio.GetBuffer(maxTransferBytes + headerBytes)
 	var readErr error
 	err := s.connection.Read(func(descriptor uintptr) (isDone bool) {

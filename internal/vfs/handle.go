@@ -67,6 +67,26 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 	return h
 }
 
+// Identify returns the file's inode number and the thread that opened it.
+func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
+
+// PollSize returns a recent published size. It does not count as a use of the file, so it takes and
+// keeps no lock. It may overlap Close.
+func (h *Handle) PollSize(ctx context.Context) (uint64, error) {
+	if h.inode.getMode() != unlocked {
+		return h.inode.record.Load().Size, nil
+	}
+	v, err := h.fs.readView(ctx, h.inode, 0, 0)
+	if err != nil {
+		return 0, err
+	}
+	size := v.record.Size
+	for _, appended := range v.appends {
+		size += appended.CountBytes()
+	}
+	return size, nil
+}
+
 func (h *Handle) getFailure() error {
 	if failure := h.failure.Load(); failure != nil {
 		return *failure

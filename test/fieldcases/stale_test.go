@@ -99,15 +99,14 @@ func TestStaleCaches(t *testing.T) {
 		testfs.WriteFile(t, a+"/f", "")
 		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
 		testfs.RepeatDuring(t, func() error { return unix.Stat(b+"/f", new(unix.Stat_t)) }, func() error {
-			for size := 1; size <= 200; size++ {
+			for version := range 300 {
+				size := version * 37 % 100 // The file grows and shrinks.
 				if err := os.WriteFile(a+"/f", make([]byte, size), 0o644); err != nil {
 					return err
 				}
-				var stat unix.Stat_t
-				statErr := unix.Fstat(int(file.Fd()), &stat)
-				// Without the fstat, the kernel may prefer a concurrent, older reply; see docs/posix.md.
 				end, err := file.Seek(0, io.SeekEnd)
-				if err = errors.Join(err, statErr); err != nil || stat.Size != int64(size) || end != int64(size) {
+				var stat unix.Stat_t
+				if err = errors.Join(err, unix.Fstat(int(file.Fd()), &stat)); err != nil || stat.Size != int64(size) || end != int64(size) {
 					return errors.Join(fmt.Errorf("expected size %d, got %d from SEEK_END and %d from stat", size, end, stat.Size), err)
 				}
 			}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -51,8 +53,23 @@ func TestOpenDescriptors(t *testing.T) {
 	}
 }
 
+func TestSendfileFollowsAGrowingFile(t *testing.T) {
+	testfs.NewSuite(t, 2).Run("no fstat", func(t *testing.T, a, b string) {
+		runtime.LockOSThread() // The node finds the descriptor through the thread that opened it.
+		defer runtime.UnlockOSThread()
+		testfs.WriteFile(t, a+"/f", "")
+		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
+		for _, expected := range []string{"1", "12"} {
+			testfs.Append(t, a+"/f", expected[len(expected)-1:])
+			for deadline := time.Now().Add(testfs.Timeout); string(readBySendfile(t, file)) != expected; time.Sleep(100 * time.Millisecond) {
+				require.True(t, time.Now().Before(deadline), "sendfile still stops at the old size")
+			}
+		}
+	})
+}
+
 // sizeLimitedReaders stop at the size that the kernel last saw, and send no request for the current one.
-// After another mount has extended the file they need an fstat, as docs/posix.md states.
+// Right after another mount has extended the file they need an fstat, as docs/posix.md states.
 var sizeLimitedReaders = []string{"sendfile", "splice", "copy_file_range"}
 
 // readLimit exceeds the size of every version in TestOpenDescriptors.

@@ -33,7 +33,7 @@ type slowBackend struct {
 	random *rand.Rand
 }
 
-func (b *slowBackend) Txn(ctx context.Context, encoded []byte) ([]byte, error) {
+func (b *slowBackend) Txn(ctx context.Context, encoded []byte, _ time.Duration) ([]byte, error) {
 	b.mutex.Lock()
 	delay := time.Duration(b.random.ExpFloat64() * float64(10*time.Millisecond))
 	if b.random.IntN(60) == 0 {
@@ -53,6 +53,7 @@ func (b *slowBackend) Txn(ctx context.Context, encoded []byte) ([]byte, error) {
 }
 
 func (*slowBackend) Reroute(context.Context) {}
+func (*slowBackend) NoteTerm(uint64)         {}
 func (*slowBackend) Close()                  {}
 
 func connectSlowly(t *testing.T, config kv.Config, seed uint64) *kv.Client {

@@ -45,6 +45,7 @@ const (
 	SkipWatchResync       Name = "skip-watch-resync"
 	SkipOutcomeResolution Name = "skip-outcome-resolution"
 	SkipReplyDeadline     Name = "skip-reply-deadline"
+	SkipReadLeaseExpiry   Name = "skip-read-lease-expiry"
 	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.
 	SkipSync Name = "skip-sync"
 )

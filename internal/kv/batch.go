@@ -2,6 +2,9 @@ package kv
 
 import (
 	"slices"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // submission is an operation in a Committer's queue.
@@ -28,6 +31,19 @@ func (b *batch) reset() {
 	clear(b.writtenKeys)
 	clear(b.submissions)
 	*b = batch{submissions: b.submissions[:0], writtenKeys: b.writtenKeys}
+}
+
+// listWrittenKeys replaces the content of keys.
+func (b *batch) listWrittenKeys(keys *readlease.KeySet) {
+	keys.Reset()
+	for _, s := range b.submissions {
+		for _, w := range s.operation.writes {
+			keys.Add(wire.Span{Key: w.span.Start, End: w.span.End})
+		}
+	}
+	for _, touch := range b.touches {
+		keys.Add(wire.Span{Key: touch.span.Start})
+	}
 }
 
 func (b *batch) isWritten(span Span) bool {

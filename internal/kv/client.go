@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -58,7 +59,9 @@ type Config struct {
 // Backend sends one attempt of each request to the store, with absolute keys.
 type Backend interface {
 	// Txn takes an encoded TxnRequest, which it does not retain, and returns an encoded TxnResponse.
-	Txn(ctx context.Context, request []byte) ([]byte, error)
+	Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error)
+	// NoteTerm receives the Raft term of each response.
+	NoteTerm(term uint64)
 	GrantLease(ctx context.Context, ttl time.Duration) (int64, error)
 	// RenewLease and RevokeLease succeed if the lease no longer exists.
 	RenewLease(ctx context.Context, lease int64) error
@@ -80,6 +83,7 @@ type Client struct {
 	term       atomic.Uint64
 	rolledBack atomic.Bool
 	reads      readQueue
+	holder     leaseHolder
 }
 
 // Connect returns a client once an endpoint with a supported version answers, or fails within 10 s.
@@ -98,10 +102,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 func NewClient(backend Backend, volume string) *Client {
 	client := &Client{backend: backend, prefix: GetVolumePrefix(volume)}
 	client.lifetime, client.stop = context.WithCancel(context.Background())
-	client.reads.wakeup = make(chan struct{}, 1)
-	for range readConcurrency {
-		go client.serveReads()
-	}
+	client.reads.idleBuffers = make([][]byte, readConcurrency)
+	client.holder.writes = readlease.NewWriteTracker(writeBucketCount)
+	client.holder.replaceID()
 	return client
 }
 
@@ -142,7 +145,7 @@ func (c *Client) Apply(ctx context.Context, operation *Operation) (int64, error)
 
 // GrantLease creates a lease.
 func (c *Client) GrantLease(ctx context.Context, ttl time.Duration) (lease int64, err error) {
-	err = c.retry(ctx, func(ctx context.Context) error {
+	err = c.retryCall(ctx, func(ctx context.Context) error {
 		lease, err = c.backend.GrantLease(ctx, ttl)
 		return err
 	})
@@ -151,29 +154,29 @@ func (c *Client) GrantLease(ctx context.Context, ttl time.Duration) (lease int64
 
 // RenewLease restarts the time to live of a lease, if it still exists.
 func (c *Client) RenewLease(ctx context.Context, lease int64) error {
-	return c.retry(ctx, func(ctx context.Context) error { return c.backend.RenewLease(ctx, lease) })
+	return c.retryCall(ctx, func(ctx context.Context) error { return c.backend.RenewLease(ctx, lease) })
 }
 
 // RevokeLease ends a lease and deletes its keys.
 func (c *Client) RevokeLease(ctx context.Context, lease int64) error {
-	return c.retry(ctx, func(ctx context.Context) error { return c.backend.RevokeLease(ctx, lease) })
+	return c.retryCall(ctx, func(ctx context.Context) error { return c.backend.RevokeLease(ctx, lease) })
 }
 
 // transact retries request, which must be idempotent, until the store answers.
 func (c *Client) transact(ctx context.Context, request *txnEncoder) (response txnResponse, err error) {
-	err = c.retry(ctx, func(ctx context.Context) error {
-		response, err = c.attemptTransaction(ctx, request)
+	err = c.retry(ctx, func(ctx context.Context, timeout time.Duration) error {
+		response, err = c.attemptTransaction(ctx, request, timeout)
 		return err
 	})
 	return response, err
 }
 
-func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder) (txnResponse, error) {
+func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, timeout time.Duration) (txnResponse, error) {
 	knownRevision := c.revision.Load()
 	if c.rolledBack.Load() {
 		return txnResponse{}, ErrStoreRolledBack
 	}
-	encoded, err := c.backend.Txn(ctx, request.Buffer)
+	encoded, err := c.backend.Txn(ctx, request.Buffer, timeout)
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
 		return txnResponse{}, ErrStoreFull
 	} else if err != nil {
@@ -193,27 +196,45 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder) (t
 	if response.term > c.term.Load() {
 		c.term.Store(response.term)
 	}
+	c.backend.NoteTerm(response.term)
 	return response, nil
 }
 
-// retry calls attempt with a growing timeout until it succeeds, fails for good, or ctx ends.
-func (c *Client) retry(ctx context.Context, attempt func(context.Context) error) error {
-	for timeout := firstAttemptTimeout; ; {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err := attempt(attemptContext)
-		if attemptContext.Err() != nil {
+// retry calls attempt with a growing timeout until it succeeds, fails for good, or ctx ends. Only
+// the timeout ends the first attempt, because watching a context costs as much as the rest of a request.
+func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, timeout time.Duration) error) error {
+	if err := errors.Join(ctx.Err(), c.lifetime.Err()); err != nil {
+		return err
+	}
+	start := time.Now()
+	err := attempt(context.Background(), firstAttemptTimeout)
+	if err == nil || isPermanent(err) {
+		return err
+	}
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	for timeout := firstAttemptTimeout; err != nil && !isPermanent(err); err = attempt(attemptContext, timeout) {
+		if time.Since(start) > timeout/2 {
 			timeout = min(timeout*3/2, maxAttemptTimeout)
-		}
-		cancel()
-		if err == nil || isPermanent(err) {
-			return err
 		}
 		if stopErr := errors.Join(c.lifetime.Err(), wait.Sleep(ctx, retryDelay)); stopErr != nil {
 			return fmt.Errorf("%w (last store error: %s)", stopErr, err.Error())
 		}
 		metrics.StoreRetries.Inc()
 		c.backend.Reroute(ctx)
+		start = time.Now()
 	}
+	return err
+}
+
+// retryCall is retry for a call that takes its timeout from its context.
+func (c *Client) retryCall(ctx context.Context, call func(context.Context) error) error {
+	return c.retry(ctx, func(_ context.Context, timeout time.Duration) error {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return call(attemptContext)
+	})
 }
 
 // isPermanent reports whether err ended its attempt in a way that a retry would repeat.

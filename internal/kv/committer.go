@@ -5,9 +5,6 @@ import (
 	"errors"
 	"sync"
 	"time"
-
-	"github.com/leasefs/leasefs/internal/metrics"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -28,12 +25,16 @@ const (
 // waits for the first, or makes the second conditional. Completion reports the true outcome, except
 // that after ErrFenced the operation may or may not have taken effect.
 type Committer struct {
-	wakeup   chan struct{}
-	lanes    sync.WaitGroup
+	ctx context.Context
+	// running counts the lanes in use, and 1 until the committer has stopped.
+	running  sync.WaitGroup
 	deferral *time.Timer
 
-	mutex         sync.Mutex
-	queue         []submission
+	mutex sync.Mutex
+	queue []submission
+	// idleLanes is empty while isUrgent, which means that queue is to be sent without a delay.
+	idleLanes     []*lane
+	isUrgent      bool
 	deferralArmed bool
 	stopped       bool
 }
@@ -41,24 +42,36 @@ type Committer struct {
 // NewCommitter starts a committer that keeps its sequence keys under sequencePrefix, which must be
 // new. It runs until ctx ends, and calls onFenced if it learns that it cannot continue.
 func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix string, onFenced func()) *Committer {
-	c := &Committer{wakeup: make(chan struct{}, 1)}
-	c.deferral = time.AfterFunc(deferredDelay, func() { wait.Signal(c.wakeup) })
+	c := &Committer{ctx: ctx}
+	c.deferral = time.AfterFunc(time.Hour, c.sendDeferred)
+	c.deferral.Stop()
 	for index := range byte(laneCount) {
-		l := &lane{client: client, aliveKey: aliveKey, sequenceKey: sequencePrefix + string([]byte{index}), onFenced: onFenced}
-		c.lanes.Go(func() { c.serveLane(ctx, l) })
+		c.idleLanes = append(c.idleLanes, &lane{
+			client: client, aliveKey: aliveKey, sequenceKey: sequencePrefix + string([]byte{index}), onFenced: onFenced,
+			batch: batch{writtenKeys: map[string]struct{}{}},
+		})
 	}
+	c.running.Add(1)
+	context.AfterFunc(ctx, c.failQueue)
 	return c
 }
 
 // Commit runs the operation and returns its revision, or ErrConflict. It cannot be cancelled,
 // because a transaction that was sent may commit at any later time.
 func (c *Committer) Commit(operation *Operation) (revision int64, err error) {
-	done := make(chan struct{})
-	c.enqueue(submission{operation, func(committedRevision int64, outcome error) {
+	var done sync.WaitGroup
+	done.Add(1)
+	// The caller drives an idle lane itself, which saves two switches between goroutines.
+	l := c.enqueue(submission{operation, func(committedRevision int64, outcome error) {
 		revision, err = committedRevision, outcome
-		close(done)
+		done.Done()
 	}}, false)
-	<-done
+	if l != nil {
+		if l.commit(c.ctx); c.refillLane(l) {
+			go c.serveLane(l)
+		}
+	}
+	done.Wait()
 	return revision, err
 }
 
@@ -82,48 +95,69 @@ func (c *Committer) DeferRelease(operation *Operation) {
 }
 
 // Wait returns once the context has ended and every operation has completed.
-func (c *Committer) Wait() { c.lanes.Wait() }
+func (c *Committer) Wait() { c.running.Wait() }
 
-func (c *Committer) enqueue(s submission, isDeferred bool) {
+// enqueue returns a lane with a batch that the caller must commit, or nil.
+func (c *Committer) enqueue(s submission, isDeferred bool) *lane {
 	c.mutex.Lock()
 	if c.stopped {
 		c.mutex.Unlock()
 		s.complete(0, ErrFenced)
-		return
+		return nil
 	}
-	c.queue = append(c.queue, s)
-	if isDeferred && !c.deferralArmed {
+	defer c.mutex.Unlock()
+	if c.queue = append(c.queue, s); !isDeferred {
+		return c.takeLane()
+	}
+	if !c.deferralArmed {
 		c.deferralArmed = true
 		c.deferral.Reset(deferredDelay)
 	}
-	c.mutex.Unlock()
-	if !isDeferred {
-		wait.Signal(c.wakeup)
+	return nil
+}
+
+func (c *Committer) sendDeferred() {
+	c.mutex.Lock()
+	l := c.takeLane()
+	if c.mutex.Unlock(); l != nil {
+		c.serveLane(l)
 	}
 }
 
-func (c *Committer) serveLane(ctx context.Context, l *lane) {
-	next := &batch{writtenKeys: map[string]struct{}{}}
-	for {
-		select {
-		case <-c.wakeup:
-		case <-ctx.Done():
-			c.failQueue()
-			return
-		}
-		if c.fillBatch(next); len(next.submissions) > 0 {
-			start := time.Now()
-			l.commit(ctx, next)
-			metrics.StoreCommitDuration.Observe(time.Since(start).Seconds())
-			metrics.StoreOperations.Add(float64(len(next.submissions)))
-			next.reset()
-		}
+// takeLane makes the queue urgent, and returns an idle lane with a batch from it, or nil. It requires mutex.
+func (c *Committer) takeLane() *lane {
+	last := len(c.idleLanes) - 1
+	if c.isUrgent = len(c.queue) > 0; !c.isUrgent || last < 0 {
+		return nil
+	}
+	l := c.idleLanes[last]
+	c.idleLanes = c.idleLanes[:last]
+	c.running.Add(1)
+	c.fillBatch(&l.batch)
+	return l
+}
+
+func (c *Committer) serveLane(l *lane) {
+	for l.commit(c.ctx); c.refillLane(l); {
+		l.commit(c.ctx)
 	}
 }
 
-func (c *Committer) fillBatch(next *batch) {
+// refillLane reports whether it gave l another batch. Otherwise l is idle.
+func (c *Committer) refillLane(l *lane) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isUrgent {
+		c.fillBatch(&l.batch)
+		return true
+	}
+	c.idleLanes = append(c.idleLanes, l)
+	c.running.Done()
+	return false
+}
+
+// fillBatch requires mutex and a queue that is not empty.
+func (c *Committer) fillBatch(next *batch) {
 	remaining := c.queue[:0]
 	for _, s := range c.queue {
 		if len(remaining) >= maxRejections || !next.tryAdd(s) {
@@ -136,15 +170,16 @@ func (c *Committer) fillBatch(next *batch) {
 		c.deferralArmed = false
 		c.deferral.Stop()
 	}
-	if len(remaining) > 0 {
-		wait.Signal(c.wakeup)
+	if other := c.takeLane(); other != nil {
+		go c.serveLane(other)
 	}
 }
 
 func (c *Committer) failQueue() {
+	defer c.running.Done()
 	c.mutex.Lock()
 	abandoned := c.queue
-	c.queue, c.stopped = nil, true
+	c.queue, c.stopped, c.isUrgent = nil, true, false
 	c.mutex.Unlock()
 	for _, s := range abandoned {
 		s.complete(0, ErrFenced)

@@ -24,9 +24,9 @@ const aliveKey = "alive"
 
 type committerFixture struct {
 	*kv.Committer
-	store    *memstore.Store
-	observer *kv.Client
-	isFenced atomic.Bool
+	store            *memstore.Store
+	client, observer *kv.Client
+	isFenced         atomic.Bool
 }
 
 // startCommitter must run in a bubble.
@@ -37,6 +37,7 @@ func startCommitter(t *testing.T, planDelivery func() memstore.Delivery) *commit
 	_, err := f.observer.Apply(t.Context(), newPut(aliveKey, ""))
 	require.NoError(t, err)
 	client := kv.NewClient(&memstore.Connection{Store: f.store, PlanDelivery: planDelivery}, "")
+	f.client = client
 	ctx, stop := context.WithCancel(context.Background())
 	f.Committer = kv.NewCommitter(ctx, client, aliveKey, "sequence", func() { f.isFenced.Store(true) })
 	t.Cleanup(func() {

@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"strings"
+	"time"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -80,6 +81,7 @@ func (e *txnEncoder) appendQuery(branch byte, query Query) {
 		e.AppendInteger(rangeLimit, int64(query.Limit))
 		e.AppendInteger(rangeKeysOnly, int64(protowire.EncodeBool(query.KeysOnly)))
 		e.AppendInteger(rangeCountOnly, int64(protowire.EncodeBool(query.CountOnly)))
+		e.AppendInteger(wire.FieldReadLease, int64(protowire.EncodeBool(query.AsksForLease)))
 	})
 }
 
@@ -96,9 +98,10 @@ func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(da
 
 // txnResponse is the part of a TxnResponse that the client uses.
 type txnResponse struct {
-	revision  int64
-	term      uint64
-	succeeded bool
+	revision      int64
+	term          uint64
+	succeeded     bool
+	leaseDuration time.Duration
 	// results has the result of each query, and failed the index of each nested transaction whose
 	// conditions did not hold.
 	results []Result
@@ -132,22 +135,15 @@ func (d *txnDecoder) readInteger(message string, number uint64, value int64) int
 	return value
 }
 
-// readHeaderField returns a field of the response's header, which may arrive in several parts.
-func (d *txnDecoder) readHeaderField(response []byte, number uint64) (value int64) {
-	d.readFields(viewAsString(response), func(field wire.FieldReader) {
-		if field.Number == responseHeader {
-			value = d.readInteger(field.Bytes, number, value)
-		}
-	})
-	return value
-}
-
 func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
-	response.revision = d.readHeaderField(data, headerRevision)
-	response.term = uint64(d.readHeaderField(data, headerTerm))
 	operationIndex := 0
 	d.readFields(viewAsString(data), func(field wire.FieldReader) {
 		switch field.Number {
+		case responseHeader: // It may arrive in several parts.
+			response.revision = d.readInteger(field.Bytes, headerRevision, response.revision)
+			response.term = uint64(d.readInteger(field.Bytes, headerTerm, int64(response.term)))
+		case wire.FieldReadLease:
+			response.leaseDuration = time.Duration(field.Integer)
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

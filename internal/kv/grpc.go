@@ -181,16 +181,17 @@ func (b *grpcBackend) Reroute(ctx context.Context) {
 	}
 }
 
-func (b *grpcBackend) Txn(ctx context.Context, request []byte) ([]byte, error) {
-	current := b.route.Load()
-	response, err := b.transactions[current.connection].Call(ctx, request)
-	if uint64((&txnDecoder{}).readHeaderField(response, headerTerm)) > current.term && b.rerouting.TryLock() {
+func (b *grpcBackend) Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
+	return b.transactions[b.route.Load().connection].Call(ctx, request, timeout)
+}
+
+func (b *grpcBackend) NoteTerm(term uint64) {
+	if current := b.route.Load(); term > current.term && b.rerouting.TryLock() {
 		go func() {
 			defer b.rerouting.Unlock()
 			_ = b.chooseRoute(current.superseded, statusTimeout)
 		}()
 	}
-	return response, err
 }
 
 func (b *grpcBackend) GrantLease(ctx context.Context, ttl time.Duration) (int64, error) {

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // lane commits one batch at a time, exactly once.
@@ -27,22 +30,34 @@ type lane struct {
 	sequence         uint64
 	sequenceRevision int64
 	encoder          txnEncoder
+	batch            batch
+	writtenKeys      readlease.KeySet
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
 
-// commit completes every submission of the batch.
-func (l *lane) commit(ctx context.Context, b *batch) {
+// commit completes every submission of the lane's batch, and empties it.
+func (l *lane) commit(ctx context.Context) {
+	b, start := &l.batch, time.Now()
+	defer b.reset()
 	l.sequence++
 	sequenceValue := binary.AppendUvarint(nil, l.sequence)
 	request := l.encodeBatch(b, sequenceValue)
+	b.listWrittenKeys(&l.writtenKeys)
 	hook.Pause(hook.BeforeCommit)
+	holder := &l.client.holder
+	holder.writes.Begin(&l.writtenKeys)
+	request.AppendInteger(wire.FieldReadLease, int64(holder.id.Load()))
 	conflicts, err := l.settle(ctx, request, sequenceValue)
 	if errors.Is(err, ErrFenced) {
+		holder.replaceID() // An attempt may still commit.
 		l.onFenced()
 	} else if err != nil {
 		slog.Error("the key store rejected a transaction", "error", err)
 	}
+	holder.writes.End(&l.writtenKeys)
+	metrics.StoreCommitDuration.Observe(time.Since(start).Seconds())
+	metrics.StoreOperations.Add(float64(len(b.submissions)))
 	for index, s := range b.submissions {
 		switch {
 		case err != nil:
@@ -85,8 +100,8 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
 func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []byte) (map[int]bool, error) {
 	var response txnResponse
 	hasUnansweredAttempt := false
-	err := l.client.retry(ctx, func(ctx context.Context) (err error) {
-		response, err = l.client.attemptTransaction(ctx, request)
+	err := l.client.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
+		response, err = l.client.attemptTransaction(ctx, request, timeout)
 		hasUnansweredAttempt = hasUnansweredAttempt || (err != nil && !isPermanent(err))
 		return err
 	})

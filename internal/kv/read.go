@@ -10,7 +10,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/wire"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -24,6 +23,8 @@ type Query struct {
 	Limit     int
 	KeysOnly  bool
 	CountOnly bool
+	// AsksForLease asks for a ReadLease on a single key.
+	AsksForLease bool
 }
 
 // Get returns the query for one key.
@@ -62,6 +63,7 @@ func (r Result) GetFirst() Pair {
 type Snapshot struct {
 	Results  []Result
 	Revision int64
+	Lease    ReadLease
 }
 
 type pendingRead struct {
@@ -71,21 +73,26 @@ type pendingRead struct {
 	done     chan struct{}
 }
 
-// readQueue holds the reads that are not yet sent. A worker removes reads before it sends them, so
+// readQueue holds the reads that are not yet sent. A sender removes reads before it sends them, so
 // a read never joins a request that is already in flight.
 type readQueue struct {
-	wakeup  chan struct{}
 	mutex   sync.Mutex
 	pending []*pendingRead
+	// idleBuffers has a buffer for each further request that may be in flight. While it has any,
+	// pending is empty.
+	idleBuffers [][]byte
 }
 
 // Read answers up to MaxWidth queries atomically, in a request shared with concurrent callers.
 func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
-	read := &pendingRead{queries: queries, done: make(chan struct{})}
-	c.reads.mutex.Lock()
-	c.reads.pending = append(c.reads.pending, read)
-	c.reads.mutex.Unlock()
-	wait.Signal(c.reads.wakeup)
+	read := &pendingRead{queries: queries}
+	if buffer, isIdle := c.reads.takeBufferOrEnqueue(read); isIdle {
+		buffer = c.sendReads(ctx, []*pendingRead{read}, buffer)
+		if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
+			go c.serveReads(batch, buffer)
+		}
+		return read.snapshot, read.err
+	}
 	select {
 	case <-read.done:
 		return read.snapshot, read.err
@@ -138,26 +145,34 @@ func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 	}
 }
 
-func (c *Client) serveReads() {
-	var buffer []byte
-	for {
-		select {
-		case <-c.reads.wakeup:
-		case <-c.lifetime.Done():
-			return
-		}
-		for batch := c.reads.takeBatch(); len(batch) > 0; batch = c.reads.takeBatch() {
-			buffer = c.sendReads(c.lifetime, batch, buffer)
-			for _, read := range batch {
-				close(read.done)
-			}
+func (c *Client) serveReads(batch []*pendingRead, buffer []byte) {
+	for ; len(batch) > 0; batch = c.reads.takeBatchOrReturn(buffer) {
+		buffer = c.sendReads(c.lifetime, batch, buffer)
+		for _, read := range batch {
+			close(read.done)
 		}
 	}
 }
 
-func (q *readQueue) takeBatch() []*pendingRead {
+func (q *readQueue) takeBufferOrEnqueue(read *pendingRead) (buffer []byte, isIdle bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if last := len(q.idleBuffers) - 1; last >= 0 {
+		buffer, q.idleBuffers = q.idleBuffers[last], q.idleBuffers[:last]
+		return buffer, true
+	}
+	read.done, q.pending = make(chan struct{}), append(q.pending, read)
+	return nil, false
+}
+
+// takeBatchOrReturn takes buffer back if no read is pending.
+func (q *readQueue) takeBatchOrReturn(buffer []byte) []*pendingRead {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) == 0 {
+		q.idleBuffers = append(q.idleBuffers, buffer)
+		return nil
+	}
 	readCount, queryCount := 0, 0
 	for _, read := range q.pending {
 		if queryCount += len(read.queries); queryCount > maxTransactionWidth && readCount > 0 {
@@ -180,7 +195,8 @@ func (c *Client) sendReads(ctx context.Context, batch []*pendingRead, buffer []b
 		}
 		queryCount += len(read.queries)
 	}
-	start := time.Now()
+	start, mark := time.Now(), c.holder.writes.GetMark()
+	request.AppendInteger(wire.FieldReadLease, int64(c.holder.id.Load()))
 	response, err := c.transact(ctx, &request)
 	metrics.StoreReadDuration.Observe(time.Since(start).Seconds())
 	metrics.StoreQueries.Add(float64(queryCount))
@@ -189,7 +205,7 @@ func (c *Client) sendReads(ctx context.Context, batch []*pendingRead, buffer []b
 	}
 	for _, read := range batch {
 		if read.err = err; err == nil {
-			read.snapshot = Snapshot{Results: response.results[:len(read.queries)], Revision: response.revision}
+			read.snapshot = Snapshot{Results: response.results[:len(read.queries)], Revision: response.revision, Lease: ReadLease{response.leaseDuration, mark}}
 			response.results = response.results[len(read.queries):]
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
@@ -71,6 +72,7 @@ func recycleResponse(response *wire.Encoder) {
 // tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
 // or submits a write. It leaves all other cases, including errors, to serveKV.
 func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
+	mark := current.readLeases.GetMark()
 	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
 		return false
 	}
@@ -84,13 +86,23 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 	if !parser.HasWrites {
 		defer recycleResponse(response)
 		if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err == nil {
-			inlineReads.Inc()
+			if inlineReads.Inc(); current.readLeases.Grant(operation, mark, response.Buffer[rpc.PrefixSize:]) {
+				response.Buffer = readlease.AppendGrant(response.Buffer)
+			}
 			response.Buffer = current.appendIdentity(response.Buffer)
 			call.Respond(response.Buffer, nil)
 		}
 		return err == nil
 	}
-	start, proposal := time.Now(), &replica.Proposal{Command: command, Result: state.Result{Response: response.Buffer}}
+	start := time.Now()
+	proposal, delay := current.beginWrite(command, operation)
+	if proposal == nil {
+		return false
+	} else if delay > 0 {
+		proposal.Release()
+		return false
+	}
+	proposal.Response = response.Buffer
 	respond := func() {
 		defer recycleResponse(response)
 		if errors.Is(proposal.Err, replica.ErrNotLeader) {
@@ -103,6 +115,20 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 	}
 	proposal.Finish = func() { call.Defer(respond) } // keeps the encoding off the serial apply loop
 	return current.replica.Submit(proposal) == nil
+}
+
+// beginWrite returns the proposal for a write, and how long read leases delay it. No lease is granted
+// on its keys until Release, which the caller must call unless it submits the proposal. It
+// returns nil if this replica does not lead.
+func (current *server) beginWrite(command state.Command, operation *wire.Operation) (*replica.Proposal, time.Duration) {
+	replicaStatus := current.replica.GetStatus()
+	if !replicaStatus.Serving {
+		return nil, 0
+	}
+	keys, term := &readlease.KeySet{}, replicaStatus.Term
+	keys.AddWrites(operation)
+	proposal := &replica.Proposal{Command: command, Term: term, Release: func() { current.readLeases.EndWrite(keys) }}
+	return proposal, current.readLeases.BeginWrite(term, operation.Holder, keys)
 }
 
 func (current *server) serveKV(ctx context.Context, method string, command state.Command) (*rawMessage, error) {
@@ -126,9 +152,15 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 	} else {
 		err = current.routeRequest(ctx, func() (err error) {
 			if parser.HasWrites {
-				response.data, err = current.proposeWrite(ctx, command)
-			} else if err = current.replica.ConfirmLeadership(ctx); err == nil {
+				response.data, err = current.proposeWrite(ctx, command, operation)
+				return err
+			}
+			mark := current.readLeases.GetMark()
+			if err = current.replica.ConfirmLeadership(ctx); err == nil {
 				err = readLocally()
+			}
+			if err == nil && current.readLeases.Grant(operation, mark, response.data) {
+				response.data = readlease.AppendGrant(response.data)
 			}
 			return err
 		}, func(ctx context.Context, leader *grpc.ClientConn) error {
@@ -139,14 +171,20 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 	return response, err
 }
 
-func (current *server) proposeWrite(ctx context.Context, command state.Command) ([]byte, error) {
+func (current *server) proposeWrite(ctx context.Context, command state.Command, operation *wire.Operation) ([]byte, error) {
 	start := time.Now()
 	if current.limiter != nil {
 		if err := current.limiter.Wait(ctx); err != nil {
 			return nil, err
 		}
 	}
-	proposal := &replica.Proposal{Command: command}
+	proposal, delay := current.beginWrite(command, operation)
+	if proposal == nil {
+		return nil, replica.ErrNotLeader
+	} else if delay > 0 {
+		delayedWrites.Inc()
+		time.Sleep(delay)
+	}
 	if err := current.replica.Propose(ctx, proposal); err != nil {
 		return nil, err
 	}

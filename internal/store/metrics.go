@@ -18,6 +18,7 @@ var (
 	inlineReads       = readRequests.WithLabelValues("inline")
 	handlerReads      = readRequests.WithLabelValues("handler")
 	forwardedRequests = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
+	delayedWrites     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_delayed_writes_total", Help: "Writes that waited for a read lease."})
 	writeSeconds      = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "leasefs_store_write_seconds", Help: "Duration of write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
 	})

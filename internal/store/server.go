@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
 )
@@ -47,11 +48,12 @@ type server struct {
 	pb.UnimplementedMaintenanceServer
 	pb.UnimplementedWatchServer
 
-	config  Config
-	replica *replica.Replica
-	limiter *rate.Limiter
-	leases  leaseDeadlines
-	leader  leaderConnection
+	config     Config
+	replica    *replica.Replica
+	limiter    *rate.Limiter
+	leases     leaseDeadlines
+	readLeases *readlease.Table
+	leader     leaderConnection
 }
 
 // Serve runs a replica until ctx ends or a fatal error occurs.
@@ -133,7 +135,7 @@ func serveReplica(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	current := &server{config: config, replica: member}
+	current := &server{config: config, replica: member, readLeases: readlease.NewTable()}
 	if config.MaxTxnRate > 0 {
 		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
 	}

@@ -33,6 +33,7 @@ type inode struct {
 
 	// record is the newest version seen. It is current while a lock is held.
 	record atomic.Pointer[meta.Inode]
+	leased atomic.Pointer[leasedEntry]
 	// linkedRevision is a revision at which the inode is known to have had a name.
 	linkedRevision atomic.Int64
 	// freshReadCount and lockRetryAt decide when to take a shared lock.
@@ -49,16 +50,16 @@ type inode struct {
 	lockedAt       atomic.Int64
 	bufferedSince  atomic.Int64
 	// Guarded by mutex, and valid only while a lock is held.
-	pages         map[uint64]meta.Page
-	buffer        *writeBuffer
-	directoryTime cachedDirectoryTime
+	pages  map[uint64]meta.Page
+	buffer *writeBuffer
 	// isMapped means that the kernel may hold pages that were filled under the current lock.
 	isMapped bool
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
 	refilledPages map[uint64]bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
-	lastTouch atomic.Int64
+	lastTouch     atomic.Int64
+	directoryTime atomic.Pointer[cachedDirectoryTime]
 	// scan is set once the directory has been listed.
 	scan atomic.Pointer[directoryScan]
 	// cachedChunks is guarded by dataCache.mutex.

@@ -38,7 +38,6 @@ func (s *session) setMode(n *inode, mode lockMode) {
 		n.lockGeneration.Add(1)
 		n.refilledPages = nil
 		s.dropPages(n)
-		n.directoryTime.expiresAt = 0
 		n.freshReadCount.Store(0)
 		s.fs.cache.dropInode(n)
 	}

@@ -53,6 +53,9 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 			return s.getCachedAttributesAndUnlock(ctx, n)
 		} else if isCached {
 			n.mutex.Unlock()
+		} else if v := s.getLeasedView(n); v != nil && key.isNameOf(v.record) {
+			s.countFreshRead(n, v.record)
+			return getAttributesOf(v.record), nil
 		} else if n.prefersSharedAppend() {
 			// The entry lacks the size, but the inode's own record confirms the name.
 			if attributes, err := s.getAttributes(ctx, n); err == nil && key.isNameOf(n.record.Load()) {
@@ -68,7 +71,8 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 }
 
 func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, error) {
-	snapshot, err := s.Client.Read(ctx, kv.Get(key.getEntryKey()))
+	start, entryKey := s.Now(), key.getEntryKey()
+	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(entryKey), AsksForLease: true})
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -89,6 +93,9 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.
 		if record := s.fs.observe(n, entry.Inode, snapshot.Revision); !record.IsDirectory() && !record.SharedAppend {
+			if snapshot.Lease.Duration > 0 && record.Revision == entry.Inode.Revision {
+				n.leased.Store(&leasedEntry{view{revision: snapshot.Revision, record: record}, entryKey, snapshot.Lease, start + snapshot.Lease.Duration})
+			}
 			s.countFreshRead(n, record)
 			return getAttributesOf(record), nil
 		}
@@ -162,7 +169,7 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 	} else if isCached {
 		return s.getCachedAttributesAndUnlock(ctx, n)
 	}
-	v, err := s.fs.readView(ctx, n, 0, 0)
+	v, err := s.getView(ctx, n, 0, 0)
 	if err != nil {
 		return Attributes{}, err
 	}

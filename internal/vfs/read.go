@@ -39,7 +39,7 @@ func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (i
 	if isCached {
 		return s.readCachedAndUnlock(ctx, h, offset, destination)
 	}
-	v, err := h.fs.readView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
+	v, err := s.getView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
 	if err != nil {
 		return 0, err
 	}

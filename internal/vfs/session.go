@@ -37,6 +37,8 @@ type session struct {
 	writer    *chunkio.Writer
 	orphans   orphanQueue
 
+	recentDirectories recentDirectories
+
 	inodeSequence   atomic.Uint64
 	appendSequence  atomic.Uint64
 	lockCount       atomic.Int64

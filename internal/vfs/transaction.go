@@ -227,7 +227,7 @@ func (t *transaction) commit() error {
 		s.fs.observe(n, record, revision)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.
 		s.fs.table.setName(n, nameKey{record.Parent, record.Name})
-		if n.directoryTime.expiresAt = 0; record.Writer == s.ID {
+		if record.Writer == s.ID {
 			s.setMode(n, exclusive)
 		}
 		if t.turns[n] != nil {

@@ -6,14 +6,10 @@ import (
 	"errors"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
-
-// directoryTimeLifetime is how long a locked directory's mtime may lag in this node's memory.
-const directoryTimeLifetime = 250 * time.Millisecond
 
 // errGone reports that an inode no longer exists.
 const errGone = syscall.ESTALE
@@ -143,38 +139,10 @@ func (s *session) getRecord(ctx context.Context, n *inode) (*meta.Inode, error) 
 		defer n.mutex.Unlock()
 		return n.getWorkingRecord().Clone(), nil
 	}
-	v, err := s.fs.readView(ctx, n, 0, 0)
+	v, err := s.getView(ctx, n, 0, 0)
 	if err != nil {
 		return nil, err
 	}
 	s.countFreshRead(n, v.record)
 	return v.record, nil
-}
-
-type cachedDirectoryTime struct {
-	meta.DirectoryTime
-	expiresAt time.Duration
-	// lastTouch is inode.lastTouch from before the read.
-	lastTouch int64
-}
-
-// getCachedDirectoryTime requires the inode's mutex and a lock. Other nodes change a directory's
-// times without a recall, so the copy expires.
-func (s *session) getCachedDirectoryTime(ctx context.Context, n *inode) (meta.DirectoryTime, error) {
-	now, lastTouch := s.Now(), n.lastTouch.Load()
-	if cached := &n.directoryTime; now < cached.expiresAt {
-		if lastTouch != cached.lastTouch {
-			cached.DirectoryTime, cached.lastTouch = meta.DirectoryTime{ModifyTime: lastTouch, ChangeTime: lastTouch}, lastTouch
-		}
-		return cached.DirectoryTime, nil
-	}
-	pair, err := s.Client.ReadKey(ctx, meta.ClassDirectoryTime.Key(n.number))
-	if err != nil || !pair.Exists() {
-		return n.directoryTime.DirectoryTime, err
-	}
-	times, err := meta.DecodeDirectoryTime(pair)
-	if err == nil {
-		n.directoryTime = cachedDirectoryTime{times, now + directoryTimeLifetime, lastTouch}
-	}
-	return times, err
 }

@@ -77,7 +77,7 @@ func TestSeedsWithRaceDetector(t *testing.T) {
 func TestRemovedMechanismIsDetected(t *testing.T) {
 	const maxSeedCount = 20_000
 	for _, name := range []hook.Name{
-		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync,
+		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync, hook.SkipReadLeaseExpiry,
 		hook.SkipOutcomeResolution, hook.SkipSync,
 	} {
 		t.Run(string(name), func(t *testing.T) {

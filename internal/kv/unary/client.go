@@ -42,13 +42,22 @@ func NewClient(address, method string, tlsConfig *tls.Config) *Client {
 }
 
 // Call sends an encoded request and returns the encoded response. A failure that the server reports
-// is a gRPC status error; any other leaves the outcome unknown.
-func (c *Client) Call(ctx context.Context, request []byte) ([]byte, error) {
-	connection, err := c.takeConnection(ctx)
+// is a gRPC status error; any other leaves the outcome unknown. It may give up an eighth before timeout.
+func (c *Client) Call(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
+	deadline := time.Now().Add(timeout)
+	connection, err := c.takeConnection(ctx, deadline)
 	if err != nil {
 		return nil, err
 	}
-	stop := context.AfterFunc(ctx, func() { _ = connection.socket.SetDeadline(time.Unix(1, 0)) })
+	// Consecutive calls share a deadline, which saves an update of the runtime's timers.
+	if advance := deadline.Sub(connection.deadline); advance < 0 || advance > timeout/8 {
+		connection.deadline = deadline
+		_ = connection.socket.SetDeadline(deadline) // A closed socket also fails the call.
+	}
+	stop := func() bool { return true }
+	if ctx.Done() != nil {
+		stop = context.AfterFunc(ctx, func() { _ = connection.socket.SetDeadline(time.Unix(1, 0)) })
+	}
 	response, callErr, err := connection.call(request)
 	isInterrupted := !stop()
 	if err != nil {
@@ -59,7 +68,7 @@ func (c *Client) Call(ctx context.Context, request []byte) ([]byte, error) {
 	return response, callErr
 }
 
-func (c *Client) takeConnection(ctx context.Context) (*connection, error) {
+func (c *Client) takeConnection(ctx context.Context, deadline time.Time) (*connection, error) {
 	c.mutex.Lock()
 	if last := len(c.idle) - 1; last >= 0 {
 		defer c.mutex.Unlock()
@@ -71,7 +80,7 @@ func (c *Client) takeConnection(ctx context.Context) (*connection, error) {
 	if c.mutex.Unlock(); isClosed {
 		return nil, net.ErrClosed
 	}
-	dialed, err := (&net.Dialer{}).DialContext(ctx, "tcp", c.address)
+	dialed, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", c.address)
 	if err != nil {
 		return nil, err
 	}

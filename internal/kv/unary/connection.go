@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"strconv"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -32,6 +33,7 @@ const (
 // connection is an HTTP/2 connection with at most one open stream.
 type connection struct {
 	socket         net.Conn
+	deadline       time.Time
 	output         bytes.Buffer
 	framer         *http2.Framer // Its write methods go to output, and cannot fail.
 	decoder        *hpack.Decoder

@@ -30,6 +30,9 @@ type Proposal struct {
 	Term uint64
 	// Finish is called once Result is set. It must not block or call the Replica.
 	Finish func()
+	// Release, if set, is called once this replica has applied the command, has rejected it, or has
+	// stopped leading. It precedes Finish, and has the same restrictions.
+	Release func()
 }
 
 // proposalState groups proposals into batches. A batch is one log entry: a random ID, then commands.
@@ -69,6 +72,9 @@ func (replica *Replica) Submit(proposal *Proposal) error {
 			replica.outstandingBytes += len(proposal.Payload)
 		}
 	})
+	if err != nil && proposal.Release != nil {
+		proposal.Release()
+	}
 	return err
 }
 
@@ -115,6 +121,9 @@ func finishProposals(proposals []*Proposal, err error) {
 	for _, proposal := range proposals {
 		if err != nil {
 			proposal.Err = err
+		}
+		if proposal.Release != nil {
+			proposal.Release()
 		}
 		proposal.Finish()
 	}

@@ -66,6 +66,9 @@ type Operation struct {
 	Success, Failure []Operation
 	// Selection is nil for a range in key order without revision filters.
 	Selection *Selection
+	// Holder and AsksForLease are the values of FieldReadLease in a transaction and in a range.
+	Holder       uint64
+	AsksForLease bool
 
 	Kind                                      Kind
 	PrevKV, KeysOnly, CountOnly, Serializable bool
@@ -103,8 +106,10 @@ func (parser *Parser) Parse(kind Kind, request []byte) (*Operation, error) {
 	parser.HasWrites = false
 	parser.operations, parser.compares = parser.operations[:0], parser.compares[:0]
 	operation := &reserveElements(&parser.operations, 1)[0]
-	return operation, parser.parseOperation(operation, kind, unsafe.String(unsafe.SliceData(request), len(request)), 0)
+	return operation, parser.parseOperation(operation, kind, viewAsString(request), 0)
 }
+
+func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // reserveElements returns count zeroed elements. Elements returned earlier do not move.
 func reserveElements[T any](arena *[]T, count int) []T {
@@ -173,6 +178,8 @@ func parseRange(operation *Operation, message string) error {
 			selection.MinCreate = field.Integer
 		case 13:
 			selection.MaxCreate = field.Integer
+		case FieldReadLease:
+			operation.AsksForLease = field.Integer != 0
 		}
 	}
 	if operation.Key != "" && (uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE)) {
@@ -271,6 +278,8 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			err, success = parser.parseRequestOp(&success[0], field.Bytes, depth), success[1:]
 		case 3:
 			err, failure = parser.parseRequestOp(&failure[0], field.Bytes, depth), failure[1:]
+		case FieldReadLease:
+			txn.Holder = uint64(field.Integer)
 		}
 	}
 	return err

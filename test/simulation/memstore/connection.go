@@ -2,13 +2,12 @@ package memstore
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -74,20 +73,16 @@ func (c *Connection) send(ctx context.Context, apply func()) error {
 }
 
 // Txn implements kv.Backend.
-func (c *Connection) Txn(ctx context.Context, encoded []byte) ([]byte, error) {
-	request := &pb.TxnRequest{}
-	if err := proto.Unmarshal(encoded, request); err != nil {
-		return nil, err
-	}
-	var response *pb.TxnResponse
+func (c *Connection) Txn(ctx context.Context, encoded []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request := slices.Clone(encoded)
+	var response []byte
 	var storeErr error
-	if err := c.send(ctx, func() { response, storeErr = c.Store.Txn(request) }); err != nil {
+	if err := c.send(ctx, func() { response, storeErr = c.Store.serveTxn(request) }); err != nil {
 		return nil, err
 	}
-	if storeErr != nil {
-		return nil, storeErr
-	}
-	return proto.Marshal(response)
+	return response, storeErr
 }
 
 // GrantLease implements kv.Backend.
@@ -142,6 +137,9 @@ func (c *Connection) WatchPuts(ctx context.Context, start, end []byte, revision 
 
 // Reroute implements kv.Backend.
 func (c *Connection) Reroute(ctx context.Context) { _ = wait.Sleep(ctx, 50*time.Millisecond) }
+
+// NoteTerm implements kv.Backend.
+func (c *Connection) NoteTerm(uint64) {}
 
 // Close implements kv.Backend.
 func (c *Connection) Close() {}

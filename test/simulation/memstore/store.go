@@ -13,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // Change is the put or deletion of a key.
@@ -27,6 +29,8 @@ type Store struct {
 	OnCommit func(revision int64, changes []Change)
 	// OnInvalidRequest, if set, receives the error for a request that breaks one of etcd's rules.
 	OnInvalidRequest func(error)
+
+	readLeases *readlease.Table
 
 	mutex    sync.Mutex
 	revision int64
@@ -46,7 +50,9 @@ type Store struct {
 }
 
 // New returns an empty store.
-func New() *Store { return &Store{revision: 1, leases: map[int64]*lease{}} }
+func New() *Store {
+	return &Store{readLeases: readlease.NewTable(), revision: 1, leases: map[int64]*lease{}}
+}
 
 // List returns the pairs whose key starts with prefix.
 func (s *Store) List(prefix string) []*mvccpb.KeyValue {

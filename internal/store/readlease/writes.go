@@ -1,0 +1,145 @@
+package readlease
+
+import (
+	"hash/fnv"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+// maxEndedRanges is how many completed range deletions a WriteTracker remembers one by one.
+const maxEndedRanges = 16
+
+// KeySet identifies the keys that one request may write. It does not refer to the request's memory.
+type KeySet struct {
+	hashes []uint32
+	ranges []wire.Span
+}
+
+// Add adds the keys of span.
+func (set *KeySet) Add(span wire.Span) {
+	if span.End == "" {
+		set.hashes = append(set.hashes, hashKey(span.Key))
+	} else {
+		set.ranges = append(set.ranges, wire.Span{Key: strings.Clone(span.Key), End: strings.Clone(span.End)})
+	}
+}
+
+// AddWrites adds what any branch of request writes.
+func (set *KeySet) AddWrites(request *wire.Operation) {
+	if request.Kind == wire.KindPut || request.Kind == wire.KindDeleteRange {
+		set.Add(request.Span)
+	}
+	for _, branch := range [...][]wire.Operation{request.Success, request.Failure} {
+		for index := range branch {
+			set.AddWrites(&branch[index])
+		}
+	}
+}
+
+// Reset empties the set and keeps its memory.
+func (set *KeySet) Reset() { set.hashes, set.ranges = set.hashes[:0], nil }
+
+func hashKey(key string) uint32 {
+	hash := fnv.New32a()
+	_, _ = hash.Write([]byte(key))
+	return hash.Sum32()
+}
+
+func isInRanges(key string, ranges []wire.Span) bool {
+	return slices.ContainsFunc(ranges, func(span wire.Span) bool {
+		start, end := span.Bounds()
+		return key >= start && (end == "" || key < end)
+	})
+}
+
+// Mark is a position in the order in which writes end.
+type Mark uint64
+
+type bucket struct {
+	pendingCount int
+	lastEnd      Mark
+}
+
+type endedRanges struct {
+	ranges []wire.Span
+	end    Mark
+}
+
+// WriteTracker tells whether a key may have been written since a Mark. Keys share buckets, so it can
+// report a write that was for another key, but it never misses one. It is safe for concurrent use.
+type WriteTracker struct {
+	mutex         sync.Mutex
+	now           Mark
+	buckets       []bucket
+	pendingRanges []*KeySet
+	endedRanges   []endedRanges
+	// forgottenEnd is the end of the latest element that has left endedRanges.
+	forgottenEnd Mark
+}
+
+// NewWriteTracker returns a tracker with bucketCount buckets.
+func NewWriteTracker(bucketCount int) *WriteTracker {
+	return &WriteTracker{buckets: make([]bucket, bucketCount)}
+}
+
+func (tracker *WriteTracker) getBucket(hash uint32) *bucket {
+	return &tracker.buckets[hash%uint32(len(tracker.buckets))]
+}
+
+// Begin must precede the earliest instant at which the write can take effect.
+func (tracker *WriteTracker) Begin(keys *KeySet) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	for _, hash := range keys.hashes {
+		tracker.getBucket(hash).pendingCount++
+	}
+	if len(keys.ranges) > 0 {
+		tracker.pendingRanges = append(tracker.pendingRanges, keys)
+	}
+}
+
+// End must follow the latest instant at which the write can take effect. keys is as in Begin.
+func (tracker *WriteTracker) End(keys *KeySet) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.now++
+	for _, hash := range keys.hashes {
+		shared := tracker.getBucket(hash)
+		*shared = bucket{shared.pendingCount - 1, tracker.now}
+	}
+	if len(keys.ranges) == 0 {
+		return
+	}
+	tracker.pendingRanges = slices.DeleteFunc(tracker.pendingRanges, func(other *KeySet) bool { return other == keys })
+	if tracker.endedRanges = append(tracker.endedRanges, endedRanges{keys.ranges, tracker.now}); len(tracker.endedRanges) > maxEndedRanges {
+		tracker.forgottenEnd, tracker.endedRanges = tracker.endedRanges[0].end, tracker.endedRanges[1:]
+	}
+}
+
+// GetMark returns the current position.
+func (tracker *WriteTracker) GetMark() Mark {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.now
+}
+
+// IsUnwrittenSince reports whether no write of key was pending at any time from mark until now.
+func (tracker *WriteTracker) IsUnwrittenSince(key string, mark Mark) bool {
+	hash := hashKey(key)
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if shared := tracker.getBucket(hash); shared.pendingCount > 0 || max(shared.lastEnd, tracker.forgottenEnd) > mark {
+		return false
+	}
+	for _, ended := range slices.Backward(tracker.endedRanges) {
+		if ended.end <= mark {
+			break
+		} else if isInRanges(key, ended.ranges) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(tracker.pendingRanges, func(keys *KeySet) bool { return isInRanges(key, keys.ranges) })
+}

@@ -1,0 +1,40 @@
+package memstore
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+// serveTxn is Txn for encoded messages, with the read leases of the bundled store.
+func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
+	var parser wire.Parser
+	operation, err := parser.Parse(wire.KindTxn, encoded)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.TxnRequest{}
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return nil, err
+	}
+	if parser.HasWrites {
+		var keys readlease.KeySet
+		keys.AddWrites(operation)
+		defer s.readLeases.EndWrite(&keys)
+		time.Sleep(s.readLeases.BeginWrite(0, operation.Holder, &keys))
+	}
+	mark := s.readLeases.GetMark()
+	response, err := s.Txn(request)
+	if err != nil {
+		return nil, err
+	}
+	encodedResponse, err := proto.Marshal(response)
+	if err == nil && !parser.HasWrites && s.readLeases.Grant(operation, mark, encodedResponse) {
+		encodedResponse = readlease.AppendGrant(encodedResponse)
+	}
+	return encodedResponse, err
+}

@@ -3,10 +3,6 @@ package fence
 import (
 	"bytes"
 	"context"
-	"errors"
-	"flag"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -18,73 +14,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 )
-
-var isInGuest = flag.Bool("in-guest", false, "configure this kernel's SCSI target; set by testdata/guest-init.sh")
-
-const (
-	targetRoot     = "/sys/kernel/config/target"
-	initiatorCount = 3
-)
-
-var logicalUnitCount int
-
-// logicalUnit is an LIO logical unit. Each of its devices is a separate initiator, like a host.
-type logicalUnit struct {
-	backend stallableDevice
-	devices []*disk.Device
-}
-
-func createLogicalUnit(t *testing.T, sectorSize int) logicalUnit {
-	if !*isInGuest {
-		t.Skip("runs inside TestReservationInVirtualMachine")
-	}
-	setAttribute := func(directory, name, value string) {
-		require.NoError(t, os.MkdirAll(directory, 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(value), 0o600))
-	}
-	logicalUnitCount++
-	unit := logicalUnit{backend: createStallableDevice(t)}
-	// LIO saves persistent reservations under its database root.
-	require.NoError(t, os.MkdirAll("/var/target/pr", 0o700))
-	backstore := fmt.Sprintf("%s/core/iblock_0/unit%d", targetRoot, logicalUnitCount)
-	setAttribute(backstore, "control", "udev_path="+unit.backend.path)
-	setAttribute(backstore, "enable", "1")
-	setAttribute(backstore, "wwn/vpd_unit_serial", uuid.NewString())
-	setAttribute(backstore, "attrib/block_size", fmt.Sprint(sectorSize))
-	for index := range initiatorCount {
-		// tcm_loop would be simpler, but PREEMPT AND ABORT deadlocks it in Linux 6.1.
-		targetName := fmt.Sprintf("iqn.2027-01.test:unit%d-port%d", logicalUnitCount, index)
-		initiatorName := fmt.Sprintf("iqn.2027-01.test:host%d", index)
-		group := fmt.Sprintf("%s/iscsi/%s/tpgt_1", targetRoot, targetName)
-		mappedUnit := group + "/acls/" + initiatorName + "/lun_0"
-		setAttribute(group, "attrib/authentication", "0")
-		require.NoError(t, errors.Join(
-			os.Mkdir(group+"/lun/lun_0", 0o700), os.Symlink(backstore, group+"/lun/lun_0/unit"),
-			os.MkdirAll(mappedUnit, 0o700), os.Symlink(group+"/lun/lun_0", mappedUnit+"/unit"),
-			os.Mkdir(group+"/np/127.0.0.1:3260", 0o700)))
-		setAttribute(group, "enable", "1")
-		previousPaths := listDisks(t)
-		runCommand(t, "iscsistart", "-i", initiatorName, "-t", targetName, "-g", "1", "-a", "127.0.0.1")
-		var device *disk.Device
-		require.Eventually(t, func() bool {
-			for _, path := range listDisks(t) {
-				if !slices.Contains(previousPaths, path) {
-					device, _ = disk.Open(path)
-				}
-			}
-			return device != nil
-		}, 20*time.Second, 10*time.Millisecond)
-		t.Cleanup(func() { require.NoError(t, device.Close()) })
-		unit.devices = append(unit.devices, device)
-	}
-	return unit
-}
-
-func listDisks(t *testing.T) []string {
-	paths, err := filepath.Glob("/dev/sd*[a-z]")
-	require.NoError(t, err)
-	return paths
-}
 
 func (u logicalUnit) attachAll(t *testing.T, config Config) (methods []Method, writers []Writer) {
 	for index, device := range u.devices {
@@ -176,11 +105,25 @@ func TestGuestFenceDrainsStalledWrite(t *testing.T) {
 			t.Logf("skipReset=%t, victim=%d: Fence returned with the write in flight: %t; victim's write: %v",
 				skipReset, victim, hasReturned, victimWrite.Wait())
 			require.NoError(t, survivorWrite.Wait())
-			if !skipReset {
+			if !skipReset || *guestTarget == targetNVMe {
 				require.False(t, hasReturned)
 			}
 		}
 	}
+}
+
+// The second fencer finds the key gone while the first one still waits for the write.
+func TestGuestSecondFenceDrainsStalledWrite(t *testing.T) {
+	unit := createLogicalUnit(t, 512)
+	methods, writers := unit.attachAll(t, Config{})
+	resume := unit.backend.stallWrites(t)
+	var background errgroup.Group
+	background.Go(func() error { return writeText(writers[0], "stalled") })
+	unit.backend.waitForStalledWrites(t, 1)
+	background.Go(func() error { return methods[1].Fence(t.Context(), writers[0].Identity()) })
+	time.Sleep(time.Second)
+	require.False(t, returnsDuringStall(t, resume, func() error { return methods[2].Fence(t.Context(), writers[0].Identity()) }))
+	t.Logf("first error of the write and the first fence: %v", background.Wait())
 }
 
 func TestGuestSurvivorWritesThroughConcurrentFences(t *testing.T) {
@@ -225,6 +168,8 @@ func TestGuestUnsupportedDevices(t *testing.T) {
 	require.ErrorContains(t, err, "needs a regular file")
 
 	runCommand(t, "sh", "-c", `printf 'n\np\n1\n\n\nw\n' | fdisk "$0"`, unit.devices[0].Path())
-	_, err = New(Config{}, openDisk(t, unit.devices[0].Path()+"1"), uuid.Nil)
+	partitions, err := filepath.Glob(unit.devices[0].Path() + "*1")
+	require.NoError(t, err)
+	_, err = New(Config{}, openDisk(t, partitions[0]), uuid.Nil)
 	require.ErrorContains(t, err, "needs a whole disk")
 }

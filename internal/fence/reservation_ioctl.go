@@ -12,12 +12,14 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 )
 
-// From <linux/pr.h> and <scsi/sg.h>, with the ioctl encoding of amd64 and arm64.
+// From <linux/pr.h>, <linux/nvme_ioctl.h> and <scsi/sg.h>, with the ioctl encoding of amd64 and arm64.
 const (
 	ioctlRegister     = 0x401870c8
 	ioctlReserve      = 0x401070c9
 	ioctlPreemptAbort = 0x401870cc
 	ioctlSCSIReset    = 0x2284
+
+	ioctlNVMeNamespaceID = 0x4e40
 
 	flagIgnoreKey                = 1
 	writeExclusiveAllRegistrants = 5
@@ -66,8 +68,20 @@ func registerKey(device *disk.Device, key uint64) error {
 
 // acquireReservation creates the reservation if necessary. It fails unless key is registered.
 func acquireReservation(device *disk.Device, key uint64) error {
-	return callIoctl(device, "acquire the reservation", ioctlReserve,
+	err := callIoctl(device, "acquire the reservation", ioctlReserve,
 		&reservationArgument{key: key, reservationType: writeExclusiveAllRegistrants})
+	if !errors.Is(err, errReservationConflict) || !isNVMe(device) {
+		return err
+	}
+	// Linux's NVMe target lets only one registrant acquire an all-registrants reservation. If key is
+	// still registered, the conflict proves that a reservation exists, and every type of it excludes
+	// unregistered hosts.
+	return callIoctl(device, "confirm the reservation key", ioctlRegister, &registrationArgument{oldKey: key, newKey: key})
+}
+
+func isNVMe(device *disk.Device) bool {
+	_, err := unix.IoctlRetInt(device.Descriptor(), ioctlNVMeNamespaceID)
+	return err == nil
 }
 
 func preemptKey(device *disk.Device, ownKey, victimKey uint64) error {
@@ -100,7 +114,7 @@ func callIoctl[Argument registrationArgument | reservationArgument | preemptArgu
 	}
 	var err error
 	switch {
-	case errno == unix.EOPNOTSUPP:
+	case errno == unix.EOPNOTSUPP, errno == unix.EINVAL && request == ioctlRegister: // NVMe: invalid opcode.
 		err = fmt.Errorf("the device has no persistent reservations; use a fence agent: %w", errno)
 	case errno == unix.EPERM, errno == unix.EACCES:
 		err = fmt.Errorf("the reservation fence needs CAP_SYS_ADMIN and CAP_SYS_RAWIO: %w", errno)

@@ -21,7 +21,7 @@ var (
 )
 
 // TestReservationInVirtualMachine runs the TestGuest tests in QEMU, against the guest kernel's LIO
-// iSCSI target. It uses software emulation, which also works where nested KVM does not. It needs
+// iSCSI target and its NVMe over TCP target, which has reservations since Linux 6.13. It uses software emulation, which also works where nested KVM does not. It needs
 // qemu-system-x86_64, modprobe, open-iscsi's iscsistart and a statically linked busybox.
 func TestReservationInVirtualMachine(t *testing.T) {
 	if *guestKernelPath == "" || *guestModulesPath == "" {
@@ -44,7 +44,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 
 	dependencies := runCommand(t, "modprobe", "--show-depends", "--all",
 		"--dirname", filepath.Join(*guestModulesPath, "../../.."), "--set-version", filepath.Base(*guestModulesPath),
-		"crc32c_generic", "ext4", "fuse", "loop", "sd_mod", "target_core_iblock", "iscsi_target_mod", "iscsi_tcp")
+		"ext4", "fuse", "loop", "sd_mod", "target_core_iblock", "iscsi_target_mod", "iscsi_tcp", "nvmet_tcp", "nvme_tcp")
 	var moduleNames []string
 	for line := range strings.Lines(dependencies) {
 		if fields := strings.Fields(line); fields[0] == "insmod" && !slices.Contains(moduleNames, filepath.Base(fields[1])) {
@@ -56,11 +56,18 @@ func TestReservationInVirtualMachine(t *testing.T) {
 	initramfsPath := filepath.Join(t.TempDir(), "initramfs")
 	runCommand(t, "sh", "-c", `cd "$0" && find . | busybox cpio -o -H newc >"$1"`, root, initramfsPath)
 
+	for _, target := range []string{targetSCSI, targetNVMe} {
+		t.Run(target, func(t *testing.T) { runGuest(t, initramfsPath, target) })
+	}
+}
+
+func runGuest(t *testing.T, initramfsPath, target string) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, "qemu-system-x86_64", "-accel", "tcg", "-m", "2048", "-smp", "2",
 		"-nographic", "-no-reboot", "-nic", "none", "-kernel", *guestKernelPath, "-initrd", initramfsPath,
-		"-append", "console=ttyS0 loglevel=1 panic=-1").CombinedOutput()
+		"-append", "console=ttyS0 loglevel=1 panic=-1 GUEST_TARGET="+target).CombinedOutput()
 	t.Logf("%s", output[max(0, bytes.Index(output, []byte("=== RUN"))):])
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(output, []byte("guest tests passed")))

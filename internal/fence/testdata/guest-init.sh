@@ -9,9 +9,9 @@ mount -t devtmpfs devtmpfs /dev
 mount -t tmpfs tmpfs /tmp
 for module in $(cat /module-order); do
 	# A module that is optimized for an absent CPU feature does not load.
-	insmod "/modules/$module" || true
+	insmod "/modules/$module" $(case $module in nvme-core.*) echo multipath=N ;; esac) || true
 done
 mount -t configfs configfs /sys/kernel/config
 ip link set lo up
-PATH=/bin LD_LIBRARY_PATH=/lib64 /fence.test -test.v -test.run '^TestGuest' -test.timeout 7m -in-guest && echo 'guest tests passed'
+PATH=/bin LD_LIBRARY_PATH=/lib64 /fence.test -test.v -test.run '^TestGuest' -test.timeout 7m -guest-target "$GUEST_TARGET" && echo 'guest tests passed'
 poweroff -f

@@ -23,6 +23,8 @@ const (
 	maxUnsavedBytes = 320 << 20
 	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
 	maxCatchUpBytes = 768 << 20
+	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
+	scanEntryCount = 512
 )
 
 // logStorage is the part of the log that Raft reads. It is in memory; package raftlog is only read
@@ -148,7 +150,12 @@ func (replica *Replica) runCheckpointer() error {
 		if savedBytes == 0 {
 			continue
 		}
-		index, err := replica.Engine.WriteCheckpoint(func() { replica.uncheckpointedBytes.Add(-savedBytes) })
+		index, err := replica.Engine.WriteCheckpoint(state.CheckpointHooks{
+			ReportDurable: func() { replica.uncheckpointedBytes.Add(-savedBytes) },
+			HasTime: func() bool {
+				return replica.uncheckpointedBytes.Load() < checkpointBytes*3/4 && time.Since(start) < replica.config.CheckpointInterval/2 && replica.ctx.Err() == nil
+			},
+		})
 		if err != nil {
 			return fmt.Errorf("write checkpoint: %w", err)
 		}
@@ -182,15 +189,23 @@ func (replica *Replica) compactStorage(checkpointIndex uint64) error {
 	if lastIndex, _ := replica.storage.LastIndex(); checkpointIndex < firstIndex || checkpointIndex > lastIndex {
 		return nil // a snapshot is replacing the log
 	}
-	entries, err := replica.storage.Entries(firstIndex, checkpointIndex+1, math.MaxUint64)
-	retainedBytes := 0
-	for _, entry := range slices.Backward(entries) {
-		retainedBytes += len(entry.Data) + entryOverheadBytes
-		if retainedBytes > maxCatchUpBytes || retainedBytes > replica.config.RetainedLogBytes && entry.GetIndex() <= neededIndex {
-			err = replica.storage.Compact(entry.GetIndex())
-			break
+	for end, retainedBytes := checkpointIndex+1, 0; end > firstIndex; end -= min(end, scanEntryCount) {
+		entries, err := replica.storage.Entries(max(end-min(end, scanEntryCount), firstIndex), end, math.MaxUint64)
+		if err != nil {
+			return ignoreCompacted(err)
+		}
+		for _, entry := range slices.Backward(entries) {
+			retainedBytes += len(entry.Data) + entryOverheadBytes
+			if retainedBytes > maxCatchUpBytes || retainedBytes > replica.config.RetainedLogBytes && entry.GetIndex() <= neededIndex {
+				return ignoreCompacted(replica.storage.Compact(entry.GetIndex()))
+			}
 		}
 	}
+	return nil
+}
+
+// ignoreCompacted drops the error that a concurrently installed snapshot causes.
+func ignoreCompacted(err error) error {
 	if errors.Is(err, raft.ErrCompacted) {
 		return nil
 	}

@@ -153,19 +153,19 @@ func (engine *Engine) putKey(put *wire.Operation) *record {
 	written, previous := engine.cache.putKey(put.Key, put.Value, put.Lease, engine.writer.writeRevision)
 	engine.detachLease(previous)
 	if put.Lease != 0 {
-		engine.metadata.Leases[put.Lease].keys[written.key] = struct{}{}
+		engine.metadata.Leases[put.Lease].keys[written.getKey()] = struct{}{}
 	}
 	engine.events = append(engine.events, event{revision: written.modRevision, subject: written, previous: previous})
 	return previous
 }
 
 func (engine *Engine) deleteKey(previous *record) {
-	engine.cache.deleteKey(previous.key, engine.writer.writeRevision)
+	engine.cache.deleteKey(previous.getKey(), engine.writer.writeRevision)
 	engine.detachLease(previous)
 	deletion := event{revision: engine.writer.writeRevision, subject: previous, previous: previous, isDelete: true}
 	if previous.modRevision == deletion.revision { // this transaction has put the key
 		for _, earlier := range slices.Backward(engine.events) {
-			if earlier.revision == deletion.revision && earlier.subject.key == previous.key {
+			if earlier.revision == deletion.revision && earlier.subject.getKey() == previous.getKey() {
 				deletion.previous = earlier.previous
 			}
 		}
@@ -175,7 +175,7 @@ func (engine *Engine) deleteKey(previous *record) {
 
 func (engine *Engine) detachLease(previous *record) {
 	if previous != nil && previous.lease != 0 {
-		delete(engine.metadata.Leases[previous.lease].keys, previous.key)
+		delete(engine.metadata.Leases[previous.lease].keys, previous.getKey())
 	}
 }
 

@@ -20,7 +20,7 @@ type cache struct {
 // resolveKey seeks the floor of key, after loading whatever is needed to know the state of key.
 func (current *cache) resolveKey(key string) *record {
 	floor := current.seekFloor(key)
-	if floor.key == key || floor.gapKnown {
+	if floor.getKey() == key || floor.gapKnown {
 		return floor
 	}
 	current.loadRange(key, key)
@@ -33,20 +33,20 @@ func (current *cache) loadRange(start, end string) {
 	current.missCount++
 	gapEnd := ""
 	current.root.ascendFromFloor(start, func(cached *record) bool {
-		if cached.key > start {
-			gapEnd = cached.key
+		if cached.getKey() > start {
+			gapEnd = cached.getKey()
 		}
 		return gapEnd == ""
 	})
 	loaded := []*record{newRecord(start, "")}
 	reachedGapEnd := current.disk.scanRecords(start, gapEnd, func(stored *record) bool {
-		if stored.key == start {
+		if stored.getKey() == start {
 			loaded[0] = stored
 		} else {
 			loaded[len(loaded)-1].gapKnown = true
 			loaded = append(loaded, stored)
 		}
-		return (end == "" || stored.key < end) && len(loaded) < maxLoadCount
+		return (end == "" || stored.getKey() < end) && len(loaded) < maxLoadCount
 	})
 	loaded[len(loaded)-1].gapKnown = reachedGapEnd
 	for _, item := range loaded {
@@ -61,7 +61,7 @@ func (current *cache) putKey(key, value string, lease, revision int64) (written,
 	written = newRecord(key, value)
 	written.createRevision, written.modRevision, written.firstRevision = revision, revision, revision
 	written.version, written.lease, written.epoch, written.gapKnown = 1, lease, current.epoch, floor.gapKnown
-	if floor.key == key {
+	if floor.getKey() == key {
 		written.firstRevision = floor.firstRevision
 		if floor.exists() {
 			previous = floor
@@ -89,7 +89,7 @@ func (current *cache) deleteKey(key string, revision int64) {
 // redundant tombstone or older than minimumEpoch.
 func (current *cache) evictKey(key string, cleanRevision int64, minimumEpoch uint32) {
 	victim := current.seekFloor(key)
-	if victim.key != key || victim.modRevision > cleanRevision {
+	if victim.getKey() != key || victim.modRevision > cleanRevision {
 		return
 	}
 	predecessor := current.getPredecessor()
@@ -98,7 +98,7 @@ func (current *cache) evictKey(key string, cleanRevision int64, minimumEpoch uin
 			return
 		}
 		if predecessor.gapKnown {
-			predecessor = new(*predecessor) // shares the key and the value
+			predecessor = predecessor.cloneRecord()
 			predecessor.gapKnown = false
 			current.setRecord(predecessor)
 			current.seekFloor(key)

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// An eviction holds Engine.mutex for at least one group of keys and about maxEvictionHold at most.
-	evictionGroupSize = 64
+	// An eviction holds Engine.mutex for at least one group of keys. It normally holds it for
+	// pacedEvictionHold and then pauses; an urgent one holds it for up to maxEvictionHold.
+	evictionGroupSize = 32
+	pacedEvictionHold = 250 * time.Microsecond
+	evictionPause     = time.Millisecond
 	maxEvictionHold   = 2 * time.Millisecond
 	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
 	maxTrackedAge = 255
@@ -26,20 +29,33 @@ func (engine *Engine) Bootstrap(clusterID uint64, members []Member) error {
 	if err := engine.Apply([]Entry{{Index: 1, Term: 1, Members: members}}); err != nil {
 		return err
 	}
-	_, err := engine.WriteCheckpoint(func() {})
+	_, err := engine.WriteCheckpoint(CheckpointHooks{})
 	return err
 }
 
-// WriteCheckpoint makes the applied state durable, calls reportDurable, shrinks the cache to its
+// CheckpointHooks connect a checkpoint to its caller. Each may be nil.
+type CheckpointHooks struct {
+	// ReportDurable is called before the cache is shrunk.
+	ReportDurable func()
+	// HasTime reports whether shrinking the cache may still be slow, which spares Apply.
+	HasTime func() bool
+}
+
+// WriteCheckpoint makes the applied state durable, shrinks the cache to its
 // budget, and returns the index of the last durable entry. Apply and Read continue meanwhile.
-func (engine *Engine) WriteCheckpoint(reportDurable func()) (uint64, error) {
+func (engine *Engine) WriteCheckpoint(hooks CheckpointHooks) (uint64, error) {
 	engine.checkpointMutex.Lock()
 	defer engine.checkpointMutex.Unlock()
-	err := engine.writeCheckpointLocked(reportDurable)
+	err := engine.writeCheckpointLocked(hooks)
 	return engine.checkpointIndex, err
 }
 
-func (engine *Engine) writeCheckpointLocked(reportDurable func()) error {
+func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
+	reportDurable := func() {
+		if hooks.ReportDurable != nil {
+			hooks.ReportDurable()
+		}
+	}
 	engine.mutex.Lock()
 	if failure := engine.failure; failure != nil || engine.metadata.Index == engine.checkpointIndex {
 		engine.mutex.Unlock()
@@ -68,7 +84,7 @@ func (engine *Engine) writeCheckpointLocked(reportDurable func()) error {
 	engine.mutex.Unlock()
 	if err == nil {
 		reportDurable()
-		engine.evictRecords(root, revision, selectMinimumEpoch(root, epoch, engine.options.RecordCacheBytes))
+		engine.evictRecords(root, revision, selectMinimumEpoch(root, epoch, engine.options.RecordCacheBytes), hooks.HasTime)
 	}
 	return err
 }
@@ -80,7 +96,7 @@ func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte
 	size := len(metadata) + 1024
 	root.ascendFromFloor("", func(item *record) bool {
 		if item.modRevision > cleanRevision {
-			modified, size = append(modified, item), size+len(item.key)+len(item.value)+batchOverheadBytes
+			modified, size = append(modified, item), size+len(item.getKey())+len(item.getValue())+batchOverheadBytes
 		}
 		return true
 	})
@@ -88,7 +104,7 @@ func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte
 	err := batch.Set([]byte(metadataKey), metadata, nil)
 	var key, value []byte
 	for _, item := range modified {
-		if key = appendDiskKey(key[:0], item.key); item.exists() {
+		if key = appendDiskKey(key[:0], item.getKey()); item.exists() {
 			value = appendDiskValue(value[:0], item)
 			err = errors.Join(err, batch.Set(key, value, nil))
 		} else {
@@ -118,20 +134,23 @@ func selectMinimumEpoch(root *node, epoch uint32, budgetBytes int) uint32 {
 	return 0
 }
 
-func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch uint32) {
+func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch uint32, hasTime func() bool) {
 	var keys []string
 	root.ascendFromFloor("", func(item *record) bool {
-		if item.key != "" && (!item.exists() || item.epoch < minimumEpoch) {
-			keys = append(keys, item.key)
+		if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {
+			keys = append(keys, item.getKey())
 		}
 		return true
 	})
-	// The mutex is held for as long as it was awaited, so that a saturated Apply cannot starve the
-	// eviction and with it the next checkpoint.
 	for len(keys) > 0 {
-		start := time.Now()
+		start, hold, isPaced := time.Now(), pacedEvictionHold, hasTime != nil && hasTime()
 		engine.mutex.Lock()
-		deadline := time.Now().Add(min(time.Since(start), maxEvictionHold))
+		if !isPaced {
+			// Holding the mutex for as long as it was awaited keeps a saturated Apply from starving
+			// the eviction and with it the next checkpoint.
+			hold = min(time.Since(start), maxEvictionHold)
+		}
+		deadline := time.Now().Add(hold)
 		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
 			count := min(len(keys), evictionGroupSize)
 			for _, key := range keys[:count] {
@@ -140,6 +159,10 @@ func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch
 			keys = keys[count:]
 		}
 		engine.mutex.Unlock()
-		runtime.Gosched() // lets a waiting Apply take the mutex
+		if isPaced && len(keys) > 0 {
+			time.Sleep(evictionPause)
+		} else {
+			runtime.Gosched() // lets a waiting Apply take the mutex
+		}
 	}
 }

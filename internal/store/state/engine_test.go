@@ -79,7 +79,7 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 					if step%300 == 0 {
 						checkpoints.Wait()
 						checkpoints.Go(func() {
-							_, err := engine.WriteCheckpoint(func() {})
+							_, err := engine.WriteCheckpoint(CheckpointHooks{HasTime: func() bool { return round%2 == 0 }})
 							assert.NoError(t, err)
 						})
 					}
@@ -135,7 +135,7 @@ func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 	})
 	var checkpointCount atomic.Int64
 	repeatUntilDone(func() bool {
-		_, err := engine.WriteCheckpoint(func() {})
+		_, err := engine.WriteCheckpoint(CheckpointHooks{})
 		checkpointCount.Add(1)
 		time.Sleep(time.Millisecond)
 		return assert.NoError(t, err)

@@ -53,10 +53,10 @@ func (current *executor) getRecord(key string) *record {
 	var floor *record
 	if current.engine != nil {
 		floor = current.engine.cache.resolveKey(key)
-	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.key != key {
+	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.getKey() != key {
 		return current.disk.getRecord(key)
 	}
-	if floor.exists() && floor.key == key {
+	if floor.exists() && floor.getKey() == key {
 		return floor
 	}
 	return nil
@@ -121,7 +121,7 @@ func compareRecord(compare *wire.Compare, item *record) bool {
 	case pb.Compare_MOD:
 		order = cmp.Compare(item.modRevision, compare.Number)
 	case pb.Compare_VALUE:
-		order = strings.Compare(item.value, compare.Value)
+		order = strings.Compare(item.getValue(), compare.Value)
 	case pb.Compare_LEASE:
 		order = cmp.Compare(item.lease, compare.Number)
 	}
@@ -252,21 +252,21 @@ func sortRecords(records []*record, selection *wire.Selection) {
 		case pb.RangeRequest_MOD:
 			return cmp.Compare(left.modRevision, right.modRevision)
 		case pb.RangeRequest_VALUE:
-			return strings.Compare(left.value, right.value)
+			return strings.Compare(left.getValue(), right.getValue())
 		default:
-			return strings.Compare(left.key, right.key)
+			return strings.Compare(left.getKey(), right.getKey())
 		}
 	})
 }
 
 func (current *executor) appendKeyValue(field byte, item *record, keysOnly bool) {
 	offset := current.BeginMessage(field)
-	current.AppendBytes(1, item.key)
+	current.AppendBytes(1, item.getKey())
 	current.AppendInteger(2, item.createRevision)
 	current.AppendInteger(3, item.modRevision)
 	current.AppendInteger(4, item.version)
 	if !keysOnly {
-		current.AppendBytes(5, item.value)
+		current.AppendBytes(5, item.getValue())
 		current.AppendInteger(6, item.lease)
 	}
 	current.EndMessage(offset)

@@ -19,7 +19,7 @@ func (current event) estimateSize() int { return current.subject.estimateSize() 
 
 func convertRecord(item *record) *mvccpb.KeyValue {
 	return &mvccpb.KeyValue{
-		Key: []byte(item.key), Value: []byte(item.value), Lease: item.lease,
+		Key: []byte(item.getKey()), Value: []byte(item.getValue()), Lease: item.lease,
 		CreateRevision: item.createRevision, ModRevision: item.modRevision, Version: item.version,
 	}
 }
@@ -142,7 +142,7 @@ func (history *History) appendEvents(events []event, revision int64) {
 	size := 0
 	for _, current := range events {
 		size += current.estimateSize()
-		for _, watch := range history.matching[history.findInterval(current.subject.key)] {
+		for _, watch := range history.matching[history.findInterval(current.subject.getKey())] {
 			history.queueEvent(watch, current)
 		}
 	}
@@ -176,7 +176,7 @@ func (history *History) AddWatch(watch *Watch) int64 {
 			continue
 		}
 		for _, current := range chunk.events {
-			if watch.containsKey(current.subject.key) {
+			if watch.containsKey(current.subject.getKey()) {
 				history.queueEvent(watch, current)
 			}
 		}
@@ -213,7 +213,7 @@ func (history *History) TakeEvents(watch *Watch) (events []*mvccpb.Event, revisi
 			converted.Kv = convertRecord(current.subject)
 		} else {
 			converted.Type = mvccpb.Event_DELETE
-			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.subject.key), ModRevision: current.revision}
+			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.subject.getKey()), ModRevision: current.revision}
 		}
 		if watch.PrevKV && current.previous != nil {
 			converted.PrevKv = convertRecord(current.previous)

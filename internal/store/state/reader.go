@@ -98,7 +98,7 @@ func (reader *diskReader) scanRecords(start, end string, visit func(*record) boo
 func (reader *diskReader) scanMerged(root *node, start, end string, visit func(*record) bool) (firstMiss string) {
 	var beforeGap *record // the previous record, if an unknown gap follows it
 	scanGap := func(gapEnd string) bool {
-		gapStart := max(start, beforeGap.key+"\x00")
+		gapStart := max(start, beforeGap.getKey()+"\x00")
 		if firstMiss == "" && (gapEnd == "" || gapStart < gapEnd) {
 			firstMiss = gapStart
 		}
@@ -106,10 +106,10 @@ func (reader *diskReader) scanMerged(root *node, start, end string, visit func(*
 	}
 	stopped := false
 	root.ascendFromFloor(start, func(cached *record) bool {
-		if reader.visitCount++; end != "" && cached.key >= end || reader.visitCount > maxInlineVisits && reader.rejectInline() {
+		if reader.visitCount++; end != "" && cached.getKey() >= end || reader.visitCount > maxInlineVisits && reader.rejectInline() {
 			return false
 		}
-		stopped = beforeGap != nil && !scanGap(cached.key) || cached.exists() && cached.key >= start && !visit(cached)
+		stopped = beforeGap != nil && !scanGap(cached.getKey()) || cached.exists() && cached.getKey() >= start && !visit(cached)
 		if beforeGap = cached; cached.gapKnown {
 			beforeGap = nil
 		}

@@ -7,59 +7,62 @@ import (
 )
 
 // record is the cached state of one key. It is immutable once it is in a tree.
+//
+// The key and the value follow it in the same allocation, which saves a cache miss at each access. It
+// has no pointers, so the garbage collector does not read it.
 type record struct {
-	key, value                  string
 	createRevision, modRevision int64
 	version                     int64 // 0 marks a tombstone: the key does not exist
 	lease                       int64
 	// firstRevision is the lowest revision whose checkpoint may have written this key to Pebble.
 	firstRevision int64
 	// epoch is the number of checkpoints started before this record was cached. It orders eviction.
-	epoch uint32
+	epoch                  uint32
+	keyLength, valueLength uint32
 	// gapKnown means that no key exists between this record and the next one in the tree.
 	gapKnown bool
 }
 
-const recordOverheadBytes = int(unsafe.Sizeof(record{})) + 24
+const (
+	recordHeaderBytes = int(unsafe.Sizeof(record{}))
+	// recordOverheadBytes adds a share of a leaf, and the rounding to a size class.
+	recordOverheadBytes = recordHeaderBytes + 48
+)
 
 func (current *record) exists() bool { return current.version != 0 }
 
 func (current *record) estimateSize() int {
-	return recordOverheadBytes + len(current.key) + len(current.value)
+	return recordOverheadBytes + int(current.keyLength+current.valueLength)
 }
 
-// allocateInline returns a record and a byte array that follows it in the same allocation.
-func allocateInline[Array any]() (*record, []byte) {
-	allocation := new(struct {
-		record
-		data Array
-	})
-	return &allocation.record, unsafe.Slice((*byte)(unsafe.Pointer(&allocation.data)), unsafe.Sizeof(allocation.data))
-}
-
-// newRecord copies key and value. Small ones share the record's allocation, which saves a cache miss
-// at each access and halves the objects that the garbage collector marks.
-func newRecord(key, value string) (created *record) {
-	var buffer []byte
-	size := len(key) + len(value)
-	switch {
-	case size <= 48:
-		created, buffer = allocateInline[[48]byte]()
-	case size <= 112:
-		created, buffer = allocateInline[[112]byte]()
-	case size <= 144:
-		created, buffer = allocateInline[[144]byte]()
-	case size <= 176:
-		created, buffer = allocateInline[[176]byte]()
-	case size <= 240:
-		created, buffer = allocateInline[[240]byte]()
-	default:
-		created, buffer = &record{}, make([]byte, size)
+func (current *record) getKey() string {
+	if current.keyLength == 0 {
+		return ""
 	}
-	copy(buffer[copy(buffer, key):], value)
-	data := aliasString(buffer)
-	created.key, created.value = data[:len(key)], data[len(key):size]
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(current), recordHeaderBytes)), current.keyLength)
+}
+
+func (current *record) getValue() string {
+	if current.valueLength == 0 {
+		return ""
+	}
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(current), recordHeaderBytes+int(current.keyLength))), current.valueLength)
+}
+
+// newRecord copies key and value.
+func newRecord(key, value string) *record {
+	words := make([]uint64, (recordHeaderBytes+len(key)+len(value)+7)/8)
+	created := (*record)(unsafe.Pointer(&words[0]))
+	created.keyLength, created.valueLength = uint32(len(key)), uint32(len(value))
+	data := unsafe.Slice((*byte)(unsafe.Pointer(created)), 8*len(words))[recordHeaderBytes:]
+	copy(data[copy(data, key):], value)
 	return created
+}
+
+func (current *record) cloneRecord() *record {
+	clone := newRecord(current.getKey(), current.getValue())
+	*clone = *current
+	return clone
 }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
@@ -78,7 +81,7 @@ func appendDiskValue(buffer []byte, current *record) []byte {
 	for _, number := range [...]int64{current.createRevision, current.modRevision - current.createRevision, current.version, current.lease} {
 		buffer = binary.AppendUvarint(buffer, uint64(number))
 	}
-	return append(buffer, current.value...)
+	return append(buffer, current.getValue()...)
 }
 
 // decodeDiskRecord returns a record that does not alias its arguments.

@@ -14,7 +14,7 @@ type recycler struct {
 }
 
 func (current *recycler) selectFreeList(like *node) *[]*node {
-	if like.children == nil {
+	if like.isLeaf() {
 		return &current.freeLeaves
 	}
 	return &current.freeInner
@@ -27,12 +27,12 @@ func (current *recycler) copyNode(original *node) (clone *node) {
 	}
 	if free := current.selectFreeList(original); len(*free) > 0 {
 		clone, *free = (*free)[len(*free)-1], (*free)[:len(*free)-1]
-	} else if clone = new(node); original.children != nil {
-		clone.children = new([maxNodeWidth]*node)
+	} else {
+		clone = newNode(original.isLeaf(), 0)
 	}
-	children := clone.children
-	if *clone = *original; children != nil {
-		*children, clone.children = *original.children, children
+	slots := clone.innerSlots
+	if *clone = *original; slots != nil {
+		*slots, clone.innerSlots = *original.innerSlots, slots
 	}
 	return clone
 }

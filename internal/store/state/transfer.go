@@ -19,7 +19,7 @@ import (
 func (engine *Engine) Export(directory string) (Metadata, error) {
 	engine.checkpointMutex.Lock()
 	defer engine.checkpointMutex.Unlock()
-	if err := engine.writeCheckpointLocked(func() {}); err != nil {
+	if err := engine.writeCheckpointLocked(CheckpointHooks{}); err != nil {
 		return Metadata{}, err
 	}
 	metadata, err := readMetadata(engine.db)
@@ -122,6 +122,6 @@ func (engine *Engine) resetCluster(clusterID uint64, members []Member) error {
 	if err := engine.Apply([]Entry{entry}); err != nil {
 		return err
 	}
-	_, err := engine.WriteCheckpoint(func() {})
+	_, err := engine.WriteCheckpoint(CheckpointHooks{})
 	return err
 }

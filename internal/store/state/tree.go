@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
 	"unsafe"
@@ -10,7 +11,7 @@ import (
 const (
 	maxNodeWidth = 16
 	mergeWidth   = maxNodeWidth / 2
-	// maxPrefixLength makes a node fill the allocator's 320-byte size class.
+	// maxPrefixLength makes a leaf fill the allocator's 320-byte size class.
 	maxPrefixLength = 39
 )
 
@@ -22,7 +23,8 @@ const (
 type tree struct {
 	root       *node
 	generation uint64
-	// path has the slot at each level that the last seekFloor chose, and leaf is its last node.
+	// path has the slot at each level that the last seekFloor chose, and leaf is its last node, or
+	// nil after a write.
 	path     []int
 	leaf     *node
 	recycler recycler
@@ -30,22 +32,44 @@ type tree struct {
 
 // node holds up to maxNodeWidth slots. In a leaf, records are the items. In an inner node,
 // records[i] has the lowest key under children[i], and only that key is meaningful.
+//
+// A search never compares slot 0, because the parent has done so. prefix is common to the keys of all
+// other slots, and abbreviations[i] is the next 8 bytes of key i.
 type node struct {
-	records    [maxNodeWidth]*record
-	children   *[maxNodeWidth]*node
-	generation uint64
-	width      int
-	// prefix is common to all keys in records, and abbreviations[i] is the next 8 bytes of key i.
+	*innerSlots   // nil in a leaf
+	generation    uint64
+	width         int
 	prefixLength  uint8
 	prefix        [maxPrefixLength]byte
 	abbreviations [maxNodeWidth]uint64
+	records       [maxNodeWidth]*record
 }
+
+// innerSlots shares the allocation of its node. tails[i] is the 8 bytes after abbreviations[i].
+type innerSlots struct {
+	children [maxNodeWidth]*node
+	tails    [maxNodeWidth]uint64
+}
+
+func newNode(isLeaf bool, generation uint64) *node {
+	if isLeaf {
+		return &node{generation: generation}
+	}
+	allocation := new(struct {
+		node
+		slots innerSlots
+	})
+	allocation.innerSlots, allocation.generation = &allocation.slots, generation
+	return &allocation.node
+}
+
+func (current *node) isLeaf() bool { return current.innerSlots == nil }
 
 func (current *node) getPrefix() string { return aliasString(current.prefix[:current.prefixLength]) }
 
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {
-	current.root = &node{generation: current.generation, width: 1}
+	current.root, current.leaf = &node{generation: current.generation, width: 1}, nil
 	current.root.records[0] = sentinel
 }
 
@@ -55,46 +79,55 @@ func (current *tree) takeSnapshot() *node {
 	return current.root
 }
 
-func abbreviateKey(suffix string) uint64 {
-	if len(suffix) >= 8 {
-		return binary.BigEndian.Uint64(unsafe.Slice(unsafe.StringData(suffix), 8))
+// abbreviateKey returns the 8 bytes of key from offset on, padded with zeros.
+func abbreviateKey(key string, offset int) uint64 {
+	data := unsafe.Slice(unsafe.StringData(key), len(key))
+	switch excess := offset + 8 - len(data); {
+	case excess <= 0:
+		return binary.BigEndian.Uint64(data[offset:])
+	case len(data) >= 8:
+		return binary.BigEndian.Uint64(data[len(data)-8:]) << (8 * uint(excess))
 	}
-	var abbreviation uint64
-	for index := range len(suffix) {
-		abbreviation |= uint64(suffix[index]) << (56 - 8*uint(index))
-	}
-	return abbreviation
+	var padded [8]byte
+	copy(padded[:], data[min(offset, len(data)):])
+	return binary.BigEndian.Uint64(padded[:])
 }
 
-// findTies returns the slots [low, high) that the abbreviations cannot order relative to key.
-func (current *node) findTies(key string) (low, high int) {
+// countBelow returns how many of numbers are below limit. It has no branch to mispredict.
+func countBelow(numbers []uint64, limit uint64) int {
+	var count uint64
+	for _, number := range numbers {
+		_, borrow := bits.Sub64(number, limit, 0)
+		count += borrow
+	}
+	return int(count)
+}
+
+// narrowSlots returns the part of [low, high) in which the sorted numbers equal number.
+func narrowSlots(numbers *[maxNodeWidth]uint64, low, high int, number uint64) (int, int) {
+	low += countBelow(numbers[low:high], number)
+	end := low
+	for end < high && numbers[end] == number {
+		end++
+	}
+	return low, end
+}
+
+// findFloorIndex returns the last slot whose key is at most key, or 0 if there is none.
+func (current *node) findFloorIndex(key string) int {
 	prefix := current.getPrefix()
 	if !strings.HasPrefix(key, prefix) {
 		if key < prefix {
-			return 0, 0
+			return 0
 		}
-		return current.width, current.width
+		return current.width - 1
 	}
-	abbreviation, abbreviations := abbreviateKey(key[len(prefix):]), current.abbreviations[:current.width]
-	for high < len(abbreviations) && abbreviations[high] <= abbreviation {
-		high++
+	low, high := narrowSlots(&current.abbreviations, 1, current.width, abbreviateKey(key, len(prefix)))
+	if low < high && !current.isLeaf() {
+		low, high = narrowSlots(&current.tails, low, high, abbreviateKey(key, len(prefix)+8))
 	}
-	low = high
-	for low > 0 && abbreviations[low-1] == abbreviation {
-		low--
-	}
-	return low, high
-}
-
-// findFloorIndex returns the last slot whose key is at most key, or -1.
-func (current *node) findFloorIndex(key string) int {
-	low, high := current.findTies(key)
-	return current.resolveTies(key, low, high)
-}
-
-func (current *node) resolveTies(key string, low, high int) int {
 	for low < high {
-		if middle := (low + high) / 2; current.records[middle].key <= key {
+		if middle := (low + high) / 2; current.records[middle].getKey() <= key {
 			low = middle + 1
 		} else {
 			high = middle
@@ -105,7 +138,7 @@ func (current *node) resolveTies(key string, low, high int) int {
 
 // findFloor returns the record with the highest key that is at most key.
 func (current *node) findFloor(key string) *record {
-	for current.children != nil {
+	for !current.isLeaf() {
 		current = current.children[current.findFloorIndex(key)]
 	}
 	return current.records[current.findFloorIndex(key)]
@@ -115,10 +148,10 @@ func (current *node) findFloor(key string) *record {
 func (current *node) findPredecessor(key string) *record {
 	for {
 		index := current.findFloorIndex(key)
-		if current.records[index].key == key {
+		if current.records[index].getKey() == key {
 			index--
 		}
-		if current.children == nil {
+		if current.isLeaf() {
 			return current.records[index]
 		}
 		current = current.children[index]
@@ -127,8 +160,12 @@ func (current *node) findPredecessor(key string) *record {
 
 // ascendFromFloor visits the floor of key and all later records until visit returns false.
 func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool {
-	for index := max(current.findFloorIndex(key), 0); index < current.width; index++ {
-		if current.children == nil {
+	index := 0
+	if key != "" {
+		index = current.findFloorIndex(key)
+	}
+	for ; index < current.width; index, key = index+1, "" {
+		if current.isLeaf() {
 			if !visit(current.records[index]) {
 				return false
 			}
@@ -139,23 +176,31 @@ func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool 
 	return true
 }
 
+func (current *node) abbreviateSlot(index int) {
+	key := current.records[index].getKey()
+	if current.abbreviations[index] = abbreviateKey(key, int(current.prefixLength)); !current.isLeaf() {
+		current.tails[index] = abbreviateKey(key, int(current.prefixLength)+8)
+	}
+}
+
 func (current *node) recomputeAbbreviations() {
-	first, last := current.records[0].key, current.records[current.width-1].key
+	first, last := current.records[min(1, current.width-1)].getKey(), current.records[current.width-1].getKey()
 	length := 0
 	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
 		length++
 	}
 	current.prefixLength = uint8(copy(current.prefix[:], first[:length]))
-	for index, item := range current.records[:current.width] {
-		current.abbreviations[index] = abbreviateKey(item.key[length:])
+	for index := 1; index < current.width; index++ {
+		current.abbreviateSlot(index)
 	}
 }
 
 func (current *node) setSlot(index int, item *record) {
-	current.records[index] = item
-	if strings.HasPrefix(item.key, current.getPrefix()) {
-		current.abbreviations[index] = abbreviateKey(item.key[current.prefixLength:])
-	} else {
+	switch current.records[index] = item; {
+	case index == 0:
+	case strings.HasPrefix(item.getKey(), current.getPrefix()):
+		current.abbreviateSlot(index)
+	default:
 		current.recomputeAbbreviations()
 	}
 }
@@ -164,6 +209,7 @@ func (current *node) insertSlot(index int, item *record, child *node) {
 	copy(current.records[index+1:], current.records[index:current.width])
 	copy(current.abbreviations[index+1:], current.abbreviations[index:current.width])
 	if child != nil {
+		copy(current.tails[index+1:], current.tails[index:current.width])
 		_ = slices.Insert(current.children[:current.width], index, child)
 	}
 	current.width++
@@ -172,8 +218,9 @@ func (current *node) insertSlot(index int, item *record, child *node) {
 
 func (current *node) removeSlots(start, end int) {
 	_ = slices.Delete(current.records[:current.width], start, end)
-	_ = slices.Delete(current.abbreviations[:current.width], start, end)
-	if current.children != nil {
+	copy(current.abbreviations[start:], current.abbreviations[end:current.width])
+	if !current.isLeaf() {
+		copy(current.tails[start:], current.tails[end:current.width])
 		_ = slices.Delete(current.children[:current.width], start, end)
 	}
 	current.width -= end - start
@@ -181,10 +228,7 @@ func (current *node) removeSlots(start, end int) {
 
 // appendSlots appends the slots of source from start on.
 func (current *node) appendSlots(source *node, start int) {
-	if source.children != nil {
-		if current.children == nil {
-			current.children = new([maxNodeWidth]*node)
-		}
+	if !source.isLeaf() {
 		copy(current.children[current.width:], source.children[start:source.width])
 	}
 	current.width += copy(current.records[current.width:], source.records[start:source.width])
@@ -203,10 +247,15 @@ func (current *tree) makeWritable(link **node) *node {
 
 // seekFloor returns the floor of key and positions the tree there until the next write.
 func (current *tree) seekFloor(key string) *record {
+	if current.leaf != nil {
+		if found := current.leaf.records[current.path[len(current.path)-1]]; found.getKey() == key {
+			return found
+		}
+	}
 	path, visited := current.path[:0], current.root
 	for {
 		index := visited.findFloorIndex(key)
-		if path = append(path, index); visited.children == nil {
+		if path = append(path, index); visited.isLeaf() {
 			current.path, current.leaf = path, visited
 			return visited.records[index]
 		}
@@ -219,19 +268,20 @@ func (current *tree) getPredecessor() *record {
 	if index := current.path[len(current.path)-1]; index > 0 {
 		return current.leaf.records[index-1]
 	}
-	return current.root.findPredecessor(current.leaf.records[0].key)
+	return current.root.findPredecessor(current.leaf.records[0].getKey())
 }
 
 // setRecord inserts item or replaces the record with its key.
 func (current *tree) setRecord(item *record) {
-	current.seekFloor(item.key)
+	current.seekFloor(item.getKey())
 	current.setAtPosition(item)
 }
 
 // setAtPosition is setRecord for a tree that is positioned at the floor of item's key.
 func (current *tree) setAtPosition(item *record) {
+	current.leaf = nil
 	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
-		root := &node{generation: current.generation, children: new([maxNodeWidth]*node)}
+		root := newNode(false, current.generation)
 		root.insertSlot(0, current.root.records[0], current.root)
 		root.insertSlot(1, sibling.records[0], sibling)
 		current.root = root
@@ -242,13 +292,13 @@ func (current *tree) setAtPosition(item *record) {
 func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	target := current.makeWritable(link)
 	index := path[0]
-	if target.children != nil {
+	if !target.isLeaf() {
 		sibling := current.setBelow(&target.children[index], path[1:], item)
 		if sibling == nil {
 			return nil
 		}
 		target.insertSlot(index+1, sibling.records[0], sibling)
-	} else if target.records[index].key == item.key {
+	} else if target.records[index].getKey() == item.getKey() {
 		target.records[index] = item
 	} else {
 		target.insertSlot(index+1, item, nil)
@@ -256,17 +306,21 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	if target.width < maxNodeWidth {
 		return nil
 	}
-	sibling := &node{generation: current.generation}
-	sibling.appendSlots(target, maxNodeWidth/2)
-	target.removeSlots(maxNodeWidth/2, maxNodeWidth)
+	sibling, splitIndex := newNode(target.isLeaf(), current.generation), maxNodeWidth/2
+	if index+1 == maxNodeWidth-1 {
+		splitIndex = maxNodeWidth - 2 // ascending keys leave full nodes behind
+	}
+	sibling.appendSlots(target, splitIndex)
+	target.removeSlots(splitIndex, maxNodeWidth)
 	target.recomputeAbbreviations()
 	return sibling
 }
 
 // removeAtPosition removes the record at the position, which must not be the empty key.
 func (current *tree) removeAtPosition() {
+	current.leaf = nil
 	current.removeBelow(&current.root, current.path)
-	for current.root.children != nil && current.root.width == 1 {
+	for !current.root.isLeaf() && current.root.width == 1 {
 		current.root = current.root.children[0]
 	}
 }
@@ -274,7 +328,7 @@ func (current *tree) removeAtPosition() {
 func (current *tree) removeBelow(link **node, path []int) {
 	target := current.makeWritable(link)
 	index := path[0]
-	if target.children == nil {
+	if target.isLeaf() {
 		target.removeSlots(index, index+1)
 		return
 	}

@@ -16,6 +16,20 @@ func (reader *FieldReader) ReadNext() bool {
 	if reader.Remaining == "" {
 		return false
 	}
+	// Most fields have a one-byte tag, and a one-byte value or length.
+	if data := reader.Remaining; len(data) >= 2 && data[0]|data[1] < 0x80 {
+		switch value := int(data[1]); protowire.Type(data[0] & 7) {
+		case protowire.VarintType:
+			reader.Number, reader.Integer, reader.Bytes, reader.Remaining = uint64(data[0]>>3), int64(value), "", data[2:]
+			return true
+		case protowire.BytesType:
+			if data = data[2:]; value <= len(data) {
+				reader.Number, reader.Integer, reader.Bytes, reader.Remaining = uint64(reader.Remaining[0]>>3), 0, data[:value], data[value:]
+				return true
+			}
+		default:
+		}
+	}
 	tag := reader.readVarint()
 	reader.Number, reader.Integer, reader.Bytes = tag>>3, 0, ""
 	switch protowire.Type(tag & 7) {

@@ -86,7 +86,6 @@ func newStoreServeCommand() *cobra.Command {
 		if config.ServerTLS, err = tls.buildServerConfig(); err != nil {
 			return err
 		}
-		config.Config.ServerTLS = config.ServerTLS
 		if config.DialTLS, err = tls.buildClientConfig(); err != nil {
 			return err
 		}

@@ -33,8 +33,6 @@ const maxRequestBytes = 10 << 20
 type Config struct {
 	replica.Config
 	ListenClient, ListenPeer string
-	// ServerTLS must require client certificates. It is nil without TLS.
-	ServerTLS *tls.Config
 	// AllowInsecure permits listening beyond loopback without TLS.
 	AllowInsecure bool
 	// MaxTxnRate, if not 0, delays write requests beyond this many per second.
@@ -127,7 +125,7 @@ func serveReplica(ctx context.Context, config Config) error {
 	if config.ServerTLS != nil {
 		clientTLS := config.ServerTLS.Clone()
 		clientTLS.NextProtos = []string{"h2"}
-		clientListener, peerListener = tls.NewListener(clientListener, clientTLS), tls.NewListener(peerListener, config.ServerTLS)
+		clientListener = tls.NewListener(clientListener, clientTLS)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -125,9 +125,6 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hell
 // Accept reads the Hello of an incoming connection. It closes socket on an error or when ctx ends.
 // socket must be a syscall.Conn. A connection for PurposeLog can only be read, without a Timeout.
 func Accept(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (*Connection, Hello, error) {
-	if secured, isTLS := socket.(*tls.Conn); isTLS {
-		socket = secured.NetConn() // acceptedSocket must lie beneath TLS
-	}
 	accepted := &acceptedSocket{Conn: socket}
 	if socket = accepted; tlsConfig != nil {
 		socket = tls.Server(socket, tlsConfig)

@@ -70,6 +70,34 @@ Other findings:
   have meant that the victim's key was gone.
 - Nested KVM hung at boot on the test machine. Software emulation runs the suite in about 90 s.
 
+## NVMe
+
+The first run against Linux's NVMe target (7.3, NVMe over TCP, in QEMU) failed 7 of 8 tests: no second host could
+attach. The specification makes every registrant a holder of an all-registrants reservation, but `nvmet_pr_acquire`
+knows one holder and answers all others with a conflict. The same command was the fencer's proof that its own key is valid.
+
+| Option | Outcome |
+|---|---|
+| Read the reservation with a pass-through Reservation Report | Not built: two report formats and a second ioctl interface |
+| After a conflict, replace the own key with itself | Chosen. It succeeds only if the key is registered, and then the conflict proves that a reservation exists |
+
+The second option does not notice another program's exclusive reservation at attach time; writes then fail. It is
+limited to NVMe so that SCSI keeps that error. The target holds `pr_sem` until a preempted host's requests have
+ended, so a second fencer that finds the key gone also waits. Nothing obliges a hardware array to do so.
+
+## A late "off"
+
+After 48 nodes restarted at once, 16 had one EIO. A restarted node records its predecessor's departure without the
+agent, and attaches, while another node's "off" for that predecessor is still running.
+
+| Option | Outcome |
+|---|---|
+| Ask the agent for the status some seconds after attaching | Rejected on paper: any delay is a guess, and writes in between fail |
+| Switch on again after a failed write if the lease is alive | Rejected on paper: the "on" can overtake a real fence |
+| A leased key for each running fence, written only while the member exists; a successor waits for it | Chosen. With simulated fences of 1 to 19 s, the successor ended up off from 3 s on before, and never after |
+
+It was not repeated on 48 machines.
+
 ## NBD agent
 
 | Option | Outcome |

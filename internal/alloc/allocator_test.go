@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -56,4 +57,19 @@ func TestASlowWriterGivesUpItsAreaOnlyOnANearlyFullVolume(t *testing.T) {
 			require.Equal(t, meta.AreaOwner{Incarnation: writer.ID, Released: isNearlyFull}, owner)
 		})
 	}
+}
+
+func TestAnAreaThatIsClaimedAheadHasItsHolesFilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 2)
+		writer := joinMember(t, v)
+		usedArea := v.GetArea(writer.publishBlocks(memvolume.AreaBlocks/2 + 1)[0].Runs[0].Block)
+		time.Sleep(time.Second)
+		countStoredBlocks := func(area uint64) int64 {
+			start := int64(v.GetFirstBlock(area)) * disk.BlockSize
+			return (writer.Writer.FindHole(start) - start) / disk.BlockSize
+		}
+		require.Zero(t, countStoredBlocks(usedArea))
+		require.EqualValues(t, memvolume.AreaBlocks, countStoredBlocks(1-usedArea))
+	})
 }

@@ -49,7 +49,7 @@ type areaSearch struct {
 // claimAhead claims areas before the active ones run out. On a full volume it searches only once
 // in each candidateLifetime.
 func (a *Allocator) claimAhead() {
-	if err := a.claimAreas(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize)); err != nil {
+	if err := a.claimAreas(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize), true); err != nil {
 		a.search.candidates = nil
 		a.mutex.Lock()
 		a.nextClaimAhead = a.incarnation.Now() + candidateLifetime
@@ -63,7 +63,7 @@ func (a *Allocator) claimAhead() {
 func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start, writeStart time.Duration) error {
 	claim := func() error {
 		if freeBlocks, _ := a.getSupply(); freeBlocks < blockCount {
-			return a.claimAreas(ctx, blockCount-freeBlocks)
+			return a.claimAreas(ctx, blockCount-freeBlocks, false)
 		}
 		return nil
 	}
@@ -111,7 +111,7 @@ func (a *Allocator) getShortageTimeout(ctx context.Context) (time.Duration, erro
 
 // claimAreas claims at least one area, and as many as cover the recent demand. The claims share a
 // commit. It returns errNoCandidate if all claimable areas together have fewer than minBlocks free.
-func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64) error {
+func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64, isAhead bool) error {
 	for {
 		if len(a.search.candidates) == 0 || a.incarnation.Now()-a.search.searchedAt > candidateLifetime {
 			candidates, err := a.findCandidates(ctx, minBlocks)
@@ -127,7 +127,7 @@ func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64) error {
 			next := a.search.candidates[0]
 			a.search.candidates, blockCount = a.search.candidates[1:], blockCount+next.freeBlocks
 			claims.Go(func() error {
-				err := a.takeOwnership(next.area)
+				err := a.takeOwnership(next.area, isAhead && demandBlocks < maxFillDemand)
 				hasClaimed.CompareAndSwap(false, err == nil)
 				return err
 			})
@@ -142,7 +142,7 @@ func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64) error {
 }
 
 // takeOwnership returns kv.ErrConflict if the area has an owner or no free block.
-func (a *Allocator) takeOwnership(index uint64) error {
+func (a *Allocator) takeOwnership(index uint64, fillsHoles bool) error {
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassAreaOwner.Key(index), 0)
 	operation.Put(meta.ClassAreaOwner.Key(index), meta.AreaOwner{Incarnation: a.incarnation.ID}.Encode())
@@ -153,6 +153,8 @@ func (a *Allocator) takeOwnership(index uint64) error {
 	err := a.loadFreeRuns(area)
 	if err == nil && area.freeBlocks == 0 {
 		err = kv.ErrConflict
+	} else if err == nil && fillsHoles {
+		err = a.fillHoles(area)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

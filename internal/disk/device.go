@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"sync"
 
@@ -190,6 +191,17 @@ func (d *Device) Size() (int64, error) {
 		return 0, fmt.Errorf("get the disk size: %w", err)
 	}
 	return size, nil
+}
+
+// FindHole returns the first offset from offset on that a sparse file has never stored, or a value
+// that is not below the size of the disk.
+func (d *Device) FindHole(offset int64) int64 {
+	if !d.isBlockDevice {
+		if hole, err := d.file.Seek(offset, unix.SEEK_HOLE); err == nil {
+			return hole
+		}
+	}
+	return math.MaxInt64
 }
 
 // Path returns the path that was passed to Open.

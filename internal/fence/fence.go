@@ -79,6 +79,8 @@ type Writer interface {
 	// of disk.BlockSize. After an error any part of the range may have been written. The error wraps
 	// ErrFenced if the method can tell that the Writer was fenced, and after Close.
 	Write(offset int64, segments [][]byte) error
+	// FindHole is disk.Device.FindHole.
+	FindHole(offset int64) int64
 	// Close waits for in-flight writes and gives up disk access. It is idempotent.
 	Close() error
 }

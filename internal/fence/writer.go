@@ -42,6 +42,8 @@ func newWriter(ownDevice *disk.Device, bufferName string) (*writer, error) {
 
 func (w *writer) Identity() Identity { return w.identity }
 
+func (w *writer) FindHole(offset int64) int64 { return w.device.FindHole(offset) }
+
 func (w *writer) Write(offset int64, segments [][]byte) error {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()

@@ -171,6 +171,16 @@ type writer struct {
 
 func (w *writer) Identity() fence.Identity { return strconv.AppendUint(nil, w.incarnation, 10) }
 
+func (w *writer) FindHole(offset int64) int64 {
+	d := w.port.Disk
+	d.lock()
+	defer d.mutex.Unlock()
+	for d.blocks[uint64(offset/disk.BlockSize)] != nil {
+		offset += disk.BlockSize
+	}
+	return offset
+}
+
 func (w *writer) Write(offset int64, segments [][]byte) (err error) {
 	plan := w.port.planRequest(Write)
 	if plan.IsRefused {

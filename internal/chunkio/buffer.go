@@ -16,20 +16,37 @@ var pools [16]sync.Pool
 func getSizeClass(length int) int { return bits.Len(uint(max(length, 1)-1) / disk.BlockSize) }
 
 // GetBufferCapacity returns the memory that a buffer of length bytes occupies.
-func GetBufferCapacity(length int) int { return disk.BlockSize << getSizeClass(length) }
-
-// GetBuffer returns a block-aligned buffer with arbitrary content. Its capacity is a power of two.
-func GetBuffer(length int) []byte {
-	class := getSizeClass(length)
-	if first, isPooled := pools[class].Get().(*byte); isPooled {
-		return unsafe.Slice(first, disk.BlockSize<<class)[:length]
+func GetBufferCapacity(length int) int {
+	if isMessageLength(length) {
+		return MessageBytes
 	}
-	return disk.AllocateAligned(disk.BlockSize << class)[: length : disk.BlockSize<<class]
+	return disk.BlockSize << getSizeClass(length)
+}
+
+// GetBuffer returns a block-aligned buffer with arbitrary content.
+func GetBuffer(length int) []byte {
+	capacity := GetBufferCapacity(length)
+	if capacity == MessageBytes {
+		if buffer := getMessageSlab().take(); buffer != nil {
+			return buffer[:length]
+		}
+	}
+	if first, isPooled := getPool(capacity).Get().(*byte); isPooled {
+		return unsafe.Slice(first, capacity)[:length]
+	}
+	return disk.AllocateAligned(capacity)[:length]
 }
 
 // PutBuffer recycles a buffer from GetBuffer. It ignores nil.
 func PutBuffer(buffer []byte) {
-	if buffer != nil {
-		pools[getSizeClass(cap(buffer))].Put(unsafe.SliceData(buffer))
+	if buffer != nil && (cap(buffer) != MessageBytes || !getMessageSlab().put(buffer)) {
+		getPool(cap(buffer)).Put(unsafe.SliceData(buffer))
 	}
+}
+
+func getPool(capacity int) *sync.Pool {
+	if capacity == MessageBytes {
+		return &messagePool
+	}
+	return &pools[getSizeClass(capacity)]
 }

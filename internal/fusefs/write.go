@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,6 +15,9 @@ import (
 
 // fullRequestBytes is the least length of a WRITE that the kernel has cut from one larger buffer.
 var fullRequestBytes = maxTransferBytes - unix.Getpagesize()
+
+// earlyReplyBytes is the length from which the copy of a WRITE takes longer than a second reply.
+const earlyReplyBytes = 32 << 10
 
 var callSeed = maphash.MakeSeed()
 
@@ -29,6 +33,9 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
 	}
+	if len(data) >= earlyReplyBytes {
+		options.Acknowledge = func() { o.server.acknowledgeWrite(in.Unique, len(data)) }
+	}
 	if !options.IsAppend && len(data) < fullRequestBytes {
 		options.MayBeAppend = true
 		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
@@ -40,6 +47,18 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 		return 0, toStatus(err)
 	}
 	return uint32(len(data)), toStatus(handle.Write(ctx, in.Offset, data, options))
+}
+
+// acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one
+// meanwhile. The kernel rejects the ordinary reply that follows, because it never reuses a request's id.
+func (s *Server) acknowledgeWrite(unique uint64, byteCount int) {
+	type writeReply struct {
+		fuse.OutHeader
+		fuse.WriteOut
+	}
+	reply := make([]byte, unsafe.Sizeof(writeReply{}))
+	*castPrefix[writeReply](reply) = writeReply{fuse.OutHeader{Length: uint32(len(reply)), Unique: unique}, fuse.WriteOut{Size: uint32(byteCount)}}
+	s.writeReply(reply)
 }
 
 func applySystemCall(ctx context.Context, thread uint32, options *vfs.WriteOptions) error {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -35,8 +36,9 @@ type appendBuffer struct {
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
-	// uncheckedChunks is guarded by publishing.
+	// These two are guarded by publishing.
 	uncheckedChunks int
+	gateOpenUntil   time.Duration
 
 	mutex sync.Mutex
 	data  []byte
@@ -129,21 +131,20 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 	if err := s.limitUnfoldedAppends(ctx, n); err != nil {
 		return err
 	}
-	chunks, err := s.writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize)))
-	if err != nil {
-		return err
-	}
-	defer s.allocator.Settle(chunks)
-	n.appends.uncheckedChunks += len(chunks)
-	for {
+	var chunks []meta.Chunk
+	defer func() { s.allocator.Settle(chunks) }()
+	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
 		mayShare := !hasPrivileges(n.record.Load())
-		if mayShare {
-			var operation kv.Operation
-			operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
-			operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
-			s.allocator.LogAllocated(&operation, chunks)
-			if _, err := s.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
+		if mayShare && isGateOpen {
+			var err error
+			if chunks == nil {
+				if chunks, err = s.writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
+					return err
+				}
+				n.appends.uncheckedChunks += len(chunks)
+			}
+			if err = s.commitAppendRecord(n, chunks); !errors.Is(err, kv.ErrConflict) {
 				return err
 			}
 		}
@@ -151,6 +152,32 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 			return err
 		}
 	}
+}
+
+// isGateLikelyOpen requires publishing. Chunks of an append record are not aligned to the file's
+// chunks, so they are written in vain if the gate is closed. It asks the store unless this node has
+// appended so recently that the folder keeps the gate open.
+func (s *session) isGateLikelyOpen(ctx context.Context, n *inode) bool {
+	if !n.record.Load().SharedAppend {
+		return false
+	} else if s.Now() < n.appends.gateOpenUntil {
+		return true
+	}
+	gate, err := s.Client.ReadKey(ctx, meta.ClassAppendGate.Key(n.number))
+	return err == nil && gate.Exists()
+}
+
+// commitAppendRecord requires publishing. It returns kv.ErrConflict if the gate is closed.
+func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
+	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
+	s.allocator.LogAllocated(&operation, chunks)
+	_, err := s.Committer.Commit(&operation)
+	if n.appends.gateOpenUntil = 0; err == nil {
+		n.appends.gateOpenUntil = s.Now() + sharedAppendTimeout/2
+	}
+	return err
 }
 
 func hasPrivileges(record *meta.Inode) bool {
@@ -163,7 +190,7 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 		return err
 	}
 	defer n.mutex.Unlock()
-	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, true); err != nil || n.buffer == nil {
+	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true}); err != nil || n.buffer == nil {
 		return err
 	}
 	return s.publish(n, keepLock, &kv.Operation{})

@@ -136,7 +136,7 @@ func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) err
 	if offset >= size {
 		return nil
 	}
-	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], false)
+	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], WriteOptions{})
 }
 
 // dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.

@@ -80,7 +80,8 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	} else if previous != nil {
 		remainingBytes = previous.remainingBytes
 	}
-	if err = s.bufferWrite(ctx, n, size, data, options.ClearsPrivileges); err == nil && remainingBytes > length {
+	options.Acknowledge = nil // The next piece looks for this one before it takes the mutex.
+	if err = s.bufferWrite(ctx, n, size, data, options); err == nil && remainingBytes > length {
 		n.open.splitAppend.Store(&splitAppend{
 			callID: options.Call.ID, nextOffset: offset + length, size: size + length,
 			remainingBytes: remainingBytes - length, expiresAt: s.Now() + pieceTimeout,

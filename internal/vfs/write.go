@@ -40,6 +40,9 @@ type WriteOptions struct {
 	// IsSynchronous publishes before Write returns.
 	IsSynchronous    bool
 	ClearsPrivileges bool
+	// Acknowledge, if set, may be called before data is copied, once the write counts as done: later
+	// calls wait for it, and a failure fails the handle. It must not block.
+	Acknowledge func()
 }
 
 // Write buffers all of data, atomically with respect to other writers.
@@ -88,12 +91,12 @@ func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, 
 	}
 	size := n.getWorkingRecord().Size
 	if options.IsAppend {
-		return s.bufferWrite(ctx, n, size, data, options.ClearsPrivileges)
+		return s.bufferWrite(ctx, n, size, data, options)
 	}
 	if options.MayBeAppend && offset != size && (n.buffer == nil || offset >= n.buffer.minKernelSize) {
 		return ErrAmbiguousOffset
 	}
-	err := s.bufferWrite(ctx, n, offset, data, options.ClearsPrivileges)
+	err := s.bufferWrite(ctx, n, offset, data, options)
 	if b := n.buffer; b != nil && err == nil {
 		b.minKernelSize = max(b.minKernelSize, offset+uint64(len(data)))
 	}
@@ -113,20 +116,25 @@ func (s *session) getBuffer(n *inode) *writeBuffer {
 }
 
 // bufferWrite requires the inode's mutex and the exclusive lock.
-func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data []byte, clearsPrivileges bool) error {
+func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data []byte, options WriteOptions) error {
 	if offset > meta.MaxFileSize || offset+uint64(len(data)) > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
 	b := s.getBuffer(n)
-	err := b.write(ctx, offset, data)
+	err := b.prepareWrite(ctx, offset, len(data))
 	if err == nil {
-		s.markModified(b.record, clearsPrivileges)
+		if options.Acknowledge != nil && !options.IsSynchronous {
+			options.Acknowledge()
+		}
+		b.applyWrite(offset, data)
+		s.markModified(b.record, options.ClearsPrivileges)
 		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/4 {
-			err = b.writeOut()
+			_ = b.writeOut() // The error is writeErr.
 		}
 	}
 	if b.writeErr != nil {
-		s.discardBuffer(n, b.writeErr)
+		err = b.writeErr
+		s.discardBuffer(n, err)
 	} else if err == nil && b.isFull() {
 		err = s.publish(n, keepLock, &kv.Operation{})
 	}

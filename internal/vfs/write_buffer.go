@@ -13,7 +13,8 @@ import (
 const (
 	chunksPerFlight = 16
 	maxFlights      = 8
-	// A buffer is published when it reaches these limits, so that it always fits one transaction.
+	// A buffer is published when it reaches these limits, so that it always fits one transaction. A
+	// chunk that fills a hole with one run frees nothing and has a short record, so only its page counts.
 	maxDirtyChunks = 1024
 	maxDirtyPages  = 64
 )
@@ -26,6 +27,8 @@ type dirtyChunk struct {
 	patch  patch
 	// isStaged means that stored was written for this buffer, and is in no extent map yet.
 	isStaged bool
+	// isCompact means that stored has one run and replaces a hole. It is cleared by the next change.
+	isCompact bool
 	// flight is the disk write that is using data.
 	flight *flight
 }
@@ -57,6 +60,8 @@ type writeBuffer struct {
 	flights    []*flight
 	// staged has every chunk that was written, for the allocator.
 	staged []meta.Chunk
+	// compactCount is the number of chunks with isCompact.
+	compactCount int
 	// writeErr is the first failure of a disk write, or of the read for a patch.
 	writeErr error
 }
@@ -69,7 +74,7 @@ func (s *session) newWriteBuffer(published *meta.Inode, getPage func(context.Con
 }
 
 func (b *writeBuffer) isFull() bool {
-	return max(len(b.chunks), len(b.staged)) >= maxDirtyChunks || len(b.dirtyPages) >= maxDirtyPages
+	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || len(b.dirtyPages) >= maxDirtyPages
 }
 
 // estimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
@@ -89,6 +94,9 @@ func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, 
 	if chunk := b.chunks[index]; chunk != nil {
 		for chunk.flight != nil {
 			b.finishOldestFlight()
+		}
+		if chunk.isCompact {
+			chunk.isCompact, b.compactCount = false, b.compactCount-1
 		}
 		return chunk, b.writeErr
 	}
@@ -123,24 +131,41 @@ func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data
 
 // write has no effect on the file's content if it fails to read a chunk that it partly covers.
 func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) error {
-	first, end := getChunkRange(offset, len(data))
-	endOffset := offset + uint64(len(data))
-	getBounds := func(index uint64) (from, to int) {
-		start := index * meta.ChunkSize
-		return int(max(offset, start) - start), int(min(endOffset-start, meta.ChunkSize))
+	if err := b.prepareWrite(ctx, offset, len(data)); err != nil {
+		return err
 	}
+	b.applyWrite(offset, data)
+	return b.writeErr
+}
+
+// getChunkBounds returns the part of the chunk at index that lies between two offsets of the file.
+func getChunkBounds(index, offset, endOffset uint64) (from, to int) {
+	start := index * meta.ChunkSize
+	return int(max(offset, start) - start), int(min(endOffset-start, meta.ChunkSize))
+}
+
+// prepareWrite does every read that a write needs, and leaves the file's content unchanged.
+func (b *writeBuffer) prepareWrite(ctx context.Context, offset uint64, length int) error {
+	first, end := getChunkRange(offset, length)
 	for index := first; index < end; index++ {
 		_, err := b.getChunk(ctx, index)
-		if from, to := getBounds(index); err == nil {
+		if from, to := getChunkBounds(index, offset, offset+uint64(length)); err == nil {
 			err = b.prepareOverwrite(ctx, index, from, to)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// applyWrite follows prepareWrite. A failed disk write is recorded in writeErr.
+func (b *writeBuffer) applyWrite(offset uint64, data []byte) {
+	first, end := getChunkRange(offset, len(data))
+	endOffset := offset + uint64(len(data))
 	for index := first; index < end; index++ {
 		chunk := b.chunks[index]
-		from, to := getBounds(index)
+		from, to := getChunkBounds(index, offset, endOffset)
 		if chunk.needsStoredContent(from, to) {
 			b.setPatch(chunk, from, data[:to-from])
 		} else {
@@ -154,7 +179,6 @@ func (b *writeBuffer) write(ctx context.Context, offset uint64, data []byte) err
 		b.startFlight(b.filled)
 		b.filled = b.filled[:0]
 	}
-	return b.writeErr
 }
 
 // copyToChunk writes into the chunk's memory, which it extends with zeros up to from.
@@ -238,6 +262,9 @@ func (b *writeBuffer) finishOldestFlight() {
 	for position, chunk := range f.members {
 		if chunk.flight = nil; f.err == nil {
 			b.setData(chunk, nil)
+			if chunk.isCompact = chunk.stored.IsHole() && len(f.chunks[position].Runs) == 1; chunk.isCompact {
+				b.compactCount++
+			}
 			chunk.stored, chunk.isStaged = f.chunks[position], true
 		}
 	}

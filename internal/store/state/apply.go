@@ -128,7 +128,6 @@ func (engine *Engine) applyCommand(command Command) error {
 		if err != nil {
 			return err
 		}
-		engine.prefetcher.prefetchRequest(&engine.cache.tree, operation)
 		return engine.writer.executeRequest(operation)
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))

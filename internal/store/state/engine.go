@@ -58,7 +58,6 @@ type Engine struct {
 	replacedViews        []*view
 	checkpointGeneration uint64
 	parser               wire.Parser
-	prefetcher           prefetcher
 	writer               executor
 	events               []event
 }

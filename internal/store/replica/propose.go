@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// maxUncommittedEntries makes proposals that arrive during a disk write share the next one.
-	maxUncommittedEntries = 1
+	maxUncommittedEntries = 2
 	// maxOutstandingBytes bounds the proposals that are accepted but not applied.
 	maxOutstandingBytes = 64 << 20
 	batchIDSize         = 8
@@ -78,6 +77,12 @@ func (replica *Replica) Submit(proposal *Proposal) error {
 	return err
 }
 
+// hasPipelineRoom makes proposals that arrive during a log write share the next one. That write starts
+// when the previous one ends, and so overlaps the round trip to the followers. The caller holds mutex.
+func (replica *Replica) hasPipelineRoom() bool {
+	return replica.stableIndex >= replica.lastEntry.Index && replica.lastEntry.Index < replica.hardState.Commit+maxUncommittedEntries
+}
+
 // flushProposals proposes one batch if the pipeline has room. The caller holds mutex.
 func (replica *Replica) flushProposals() bool {
 	if len(replica.queued) == 0 {
@@ -87,7 +92,7 @@ func (replica *Replica) flushProposals() bool {
 	for ; count < len(replica.queued) && size < maxMessageBytes; count++ {
 		size += len(replica.queued[count].Payload) + 1 + binary.MaxVarintLen32
 	}
-	if replica.lastEntry.Index >= replica.hardState.Commit+maxUncommittedEntries && size < maxMessageBytes {
+	if !replica.hasPipelineRoom() && size < maxMessageBytes {
 		return false
 	}
 	batch, batchID := replica.queued[:count:count], rand.Uint64()

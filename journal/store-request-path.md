@@ -32,14 +32,14 @@ in overload rose by 8% in one run each.
 ## Processors and garbage collection
 
 Each hand-off between goroutines wakes an idle processor. With `GOMAXPROCS` 4 in place of 8 the leader
-had about 30% fewer context switches per call. With 2, throughput fell by a third. The default is 6,
+had about 30% fewer context switches per call. With 2, throughput fell by a third. The default is 6, plus 2 for the readers that block,
 so that a checkpoint and two compactions leave processors for requests. `GOGC=150`, a 64 MiB ballast
 and a soft limit near 3 GiB were chosen from the memory target and not compared with other values.
 
 ## Replication
 
-- One log entry holds all requests that arrived during the previous commit. Allowing two uncommitted
-  entries made 1.75 times as many disk writes with no gain above the noise (three runs each), so it is one.
+- One log entry holds all requests that arrived during the previous log write; see
+  [store-commit-path.md](store-commit-path.md).
 - Raft sends an empty append after each commit. Dropping those halves the messages; the next append
   or heartbeat carries the commit index.
 - There is no Raft goroutine: whichever goroutine has an event steps the RawNode under a mutex.

@@ -34,6 +34,19 @@ at 256 MB. Differences below 30% were visible only when the variants alternated 
 | Transparent huge pages for the Go heap | Apply time 4.33 s to 4.31 s; a first touch took up to 8 ms | No |
 | Reuse the nodes that copy-on-write replaces | Leader 36, 49, 50 to 25, 26, 35 side by side; 10.1 kB to 2.9 kB allocated per file | Yes |
 
+A second round, on an idle 8-core VM:
+
+| Change | Result | Kept |
+|---|---|---|
+| Records without pointers; children and 16 key bytes inside inner nodes; slot 0 left out of a node's prefix; full leaves after ascending inserts; one descent for a delete; a fast path for short protobuf fields. Not measured apart | Follower 16.8 to 12.9, leader 19.7 to 14.5, side by side | Yes |
+| Transparent huge pages again | Leader 14.5 to 15.3 | No |
+| Lockstep descent with prefetch instructions, alternated within a replica | Mix 0 to 5% slower; `bench publish` the same | No |
+| Remember the paths of recent searches, and check them at the leaf | Mix the same; `bench publish` 10% slower | No |
+| Both, with the prefetch leaving its paths as hints (commit 56c1c7c) | Mix 8 to 15% faster; `bench publish` 3% slower | No: only the generator gains |
+
+The empty key in slot 0 had left the root and the leftmost path without a common prefix, so all their
+abbreviations were equal and each search there compared whole keys.
+
 Wrong guesses:
 
 - The profile showed the time in loads, so overlapping the cache misses looked like a 2x gain. The

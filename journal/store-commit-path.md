@@ -1,0 +1,60 @@
+# The path of a small commit
+
+**Problem.** Under `bench publish` the three replicas used about 1 ms of CPU for each file, and one client's
+commit took 1.0 ms where the disk needs 0.15 ms. The cause is the one in [wake-ups.md](wake-ups.md): a commit
+passed through 9 goroutines in turn (reader, sender, follower's reader, appender and sender, leader's reader,
+applier, flusher, and the leader's appender beside them), and a follower switched context 11 times for each entry.
+
+All figures are from an otherwise idle 8-core VM whose speed drifted by 40% within minutes. Small differences
+were therefore measured inside one process, which switched variants every 100 ms.
+
+## What a commit costs now
+
+| Step | Thread wake-ups | System calls |
+|---|---|---|
+| The leader reads the request and sends the entry | 2 (poller, and the runtime's spinning thread) | epoll, 2 reads, 1 write |
+| The leader writes its log, in parallel | 2 (write, flush) | 1 pwrite |
+| One follower reads, writes its log and answers | 3 | read, pwrite, write |
+| The leader reads the answer, applies and responds | 2 | read, write |
+
+The disk has no FUA, so a log write is a write and a flush: 150 µs alone, and 265 µs when two replicas share the
+disk. The floor for one client is that write, a round trip between replicas (about 100 µs) and the client's own
+round trip (230 µs with grpc-go): 0.6 ms.
+
+## Changes
+
+`store bench --clients 1 --batch 1 --retention 0 --reads 1`, one run each, cumulative:
+
+| Step | Write p50, ms | CPU of all replicas per write and read, ms | Follower switches per entry |
+|---|---|---|---|
+| Before | 1.02 | 1.9 | 11 |
+| Whoever has a message sends it; a follower's reader writes the log; the leader's reader applies; followers apply once per tick; no appender wake-up for a commit index | 0.90 | 1.5 | 8.4 |
+| The reader of appends blocks in read(2), outside the poller | 0.87 | 1.0 | 3.9 |
+| The follower that the quorum does not need gets its entries every 4 ms | 0.76 | 0.8 | 3.8 and 1.4 |
+
+Under `bench publish --rate 1500` with 12 mounts, three alternating runs, the two followers fell from 1.02 to 0.44
+cores. The leader stayed at 1.5, since client calls dominate it.
+
+- **Two connections for each peer.** A reader that waits for its disk would also delay heartbeats, so a stall of a
+  shared disk would have ended the leader's lease. Heartbeats and votes have their own connection.
+- **A blocked reader yields every 6 ms.** Otherwise the runtime takes its processor after 10 ms, and each such retake
+  makes the monitor thread poll at 20 µs again. This is from the runtime's source and was not measured alone.
+- **Deferring the third replica** gives up the faster of two followers: if the chosen one stalls, a commit waits
+  up to 4 ms. The follower with the highest match index is chosen, so a slow one loses the role at once.
+
+Variants of the leader, switched within one process. Mean write latency in the leader, and its cores:
+
+| Variant | `bench publish --rate 2600`, four periods | One client, two periods | Kept |
+|---|---|---|---|
+| One uncommitted entry | 1,253 µs, 1.64 | 540 µs | |
+| The next entry starts when the leader's log write ends | 1,117 µs, 1.74 | 545 µs | Yes |
+| Two uncommitted entries at any time | 1,224 µs, 1.76 | 528 µs | No: the second queues behind the first at the disk |
+| Yield after an inline apply, so that the same thread sends the responses | 1,262 µs, 1.65 | 495 µs | Yes |
+| No deferral of the third replica | 1,229 µs, 1.68, and 0.18 more in the followers | 575 µs | No |
+| A 100 µs scheduler slice (`sched_setattr`), for wake-up preemption | 1,262 µs, 1.74 | 554 µs | No |
+
+## What is left
+
+In the leader's profile under `bench publish`, the Go scheduler has 26%, socket writes to clients 17%, apply 12% and
+the log write 8%. The first two belong to the client transport: each call wakes the poller's thread and a spinning
+one, and each response wakes its connection's flusher.

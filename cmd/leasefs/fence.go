@@ -47,21 +47,18 @@ func newFenceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		client, err := kv.Connect(ctx, target.getStoreConfig())
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		config := membership.Config{Client: client, Fence: manualFence{}, Now: wait.GetBootTime}
-		if *force {
-			return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
-		}
-		return runWithFenceMethod(target.Disk, fenceConfig, func(device *disk.Device, method fence.Method) error {
-			if _, err := meta.LoadVolume(ctx, client, device); err != nil {
-				return err
+		return runWithStore(ctx, volumeSettings, func(client *kv.Client) error {
+			config := membership.Config{Client: client, Fence: manualFence{}, Now: wait.GetBootTime}
+			if *force {
+				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
 			}
-			config.Fence = method
-			return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
+			return runWithFenceMethod(target.Disk, fenceConfig, func(device *disk.Device, method fence.Method) error {
+				if _, err := meta.LoadVolume(ctx, client, device); err != nil {
+					return err
+				}
+				config.Fence = method
+				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
+			})
 		})
 	}
 	command.AddCommand(newFenceCheckCommand(), newNBDServerCommand(), newNBDAgentCommand())

@@ -38,9 +38,19 @@ func init() {
 	Install(source)
 	go func() {
 		for range time.Tick(pollInterval) {
-			source.readFiles()
+			source.pollDirectory()
 		}
 	}()
+}
+
+// pollDirectory removes each file in <directory>/<pid>.sync once it has read all hooks that were set before it.
+func (s *directorySource) pollDirectory() {
+	syncDirectory := filepath.Join(s.directory, s.pid+".sync")
+	requests, _ := os.ReadDir(syncDirectory)
+	s.readFiles()
+	for _, request := range requests {
+		_ = os.Remove(filepath.Join(syncDirectory, request.Name()))
+	}
 }
 
 func (s *directorySource) readFiles() {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
 )
 
 // hookDelay is ten times the interval at which a node polls its hooks.
@@ -33,13 +34,26 @@ func (c *cluster) setHook(n *node, name hook.Name, value string) (unset func(), 
 	path := filepath.Join(c.hookDirectory, scope, string(name))
 	temporaryPath := filepath.Join(c.hookDirectory, scope+"."+string(name)+".new")
 	err = cmp.Or(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(temporaryPath, []byte(value), 0o644), os.Rename(temporaryPath, path))
-	time.Sleep(hookDelay)
+	c.waitForHooks(n)
 	return func() {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			c.t.Error(err)
 		}
-		time.Sleep(hookDelay)
+		c.waitForHooks(n)
 	}, err
+}
+
+// waitForHooks sleeps for hookDelay, and longer until n, or every node if n is nil, has read its hooks. The
+// timeout is no error, because a node in a frozen cgroup reads nothing.
+func (c *cluster) waitForHooks(n *node) {
+	time.Sleep(hookDelay)
+	for _, other := range c.nodes {
+		if n == nil || n == other {
+			if _, err := harness.WaitForHooks(c.hookDirectory, other.getProcess(), 2*time.Second); err != nil {
+				c.t.Error(err)
+			}
+		}
+	}
 }
 
 // waitForPause returns the first of nodes that reaches point, or nil after timeout.

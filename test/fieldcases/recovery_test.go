@@ -28,12 +28,14 @@ func startHookedCluster(t *testing.T, nodeCount int) hookedCluster {
 	return hookedCluster{Cluster: harness.StartCluster(t, options), t: t, hookDirectory: directory}
 }
 
-// setHook returns the path of the hook's file, after the node has had time to read it.
+// setHook returns the path of the hook's file, after the node has read it.
 func (c hookedCluster) setHook(node *harness.Process, name hook.Name, content string) string {
 	path := filepath.Join(testfs.MakeDirectory(c.t, fmt.Sprint(c.hookDirectory, "/", node.PID)), string(name))
 	testfs.WriteFile(c.t, path+".new", content)
 	require.NoError(c.t, os.Rename(path+".new", path))
-	time.Sleep(300 * time.Millisecond)
+	hasRead, err := harness.WaitForHooks(c.hookDirectory, &node.Process, testfs.Timeout)
+	require.NoError(c.t, err)
+	require.True(c.t, hasRead, "%s has not read its hooks", node.Name)
 	return path
 }
 

@@ -12,7 +12,8 @@ import (
 
 // Lock is something that a member holds or waits for on an inode.
 type Lock struct {
-	// Kind is inode for the locks that keep caches coherent, pin for a file that is open, flock or fcntl.
+	// Kind is inode for the locks that keep caches coherent, children for such a lock on all inodes in
+	// the parent directory, pin for a file that is open, flock or fcntl.
 	Kind string `json:"kind"`
 	// Mode is shared or exclusive. It is empty for a pin, and for a wait for the inode lock.
 	Mode      string `json:"mode,omitempty"`
@@ -51,6 +52,14 @@ func ReadLocks(ctx context.Context, client *kv.Client, volumePath string) (*File
 	if err != nil {
 		return nil, err
 	}
+	lockNumbers := map[string]uint64{"inode": number, "children": meta.GetChildrenLock(inode.Parent)}
+	if inode.IsCoverable() {
+		children, err := client.Read(ctx, kv.List(meta.ClassLock.Key(lockNumbers["children"])))
+		if err != nil {
+			return nil, err
+		}
+		snapshot.Results[1].Pairs = append(snapshot.Results[1].Pairs, children.Results[0].Pairs...)
+	}
 	locks, err := decodeLocks(inode, snapshot.Results[1:])
 	if err != nil {
 		return nil, err
@@ -65,8 +74,8 @@ func ReadLocks(ctx context.Context, client *kv.Client, volumePath string) (*File
 		if index < 0 {
 			continue
 		}
-		if lock.Holder = describeMember(members[index]); lock.Kind == "inode" && !lock.IsWaiting {
-			recall, err := client.ReadKey(ctx, meta.ClassRecall.Key(lock.Holder.Incarnation, number))
+		if lock.Holder = describeMember(members[index]); lockNumbers[lock.Kind] != 0 && !lock.IsWaiting {
+			recall, err := client.ReadKey(ctx, meta.ClassRecall.Key(lock.Holder.Incarnation, lockNumbers[lock.Kind]))
 			if lock.IsRecalled = recall.Exists(); err != nil {
 				return nil, err
 			}
@@ -83,11 +92,15 @@ func decodeLocks(inode *meta.Inode, results []kv.Result) ([]Lock, error) {
 	pairs := slices.Concat(results[0].Pairs, results[1].Pairs, results[2].Pairs, results[3].Pairs)
 	slices.SortStableFunc(pairs, func(x, y kv.Pair) int { return cmp.Compare(x.CreateRevision, y.CreateRevision) })
 	for _, pair := range pairs {
+		kind := "inode"
+		if meta.GetKeyNumber(pair.Key, 0) != inode.Number {
+			kind = "children"
+		}
 		switch class, second := meta.Class(pair.Key[:1]), meta.GetKeyNumber(pair.Key, 1); {
 		case class == meta.ClassLock && second == meta.LockShared:
-			held = append(held, Lock{Kind: "inode", Mode: "shared", Holder: Member{Incarnation: meta.GetKeyNumber(pair.Key, 2)}})
+			held = append(held, Lock{Kind: kind, Mode: "shared", Holder: Member{Incarnation: meta.GetKeyNumber(pair.Key, 2)}})
 		case class == meta.ClassLock:
-			waiting = append(waiting, Lock{Kind: "inode", IsWaiting: true, Holder: Member{Incarnation: meta.GetKeyNumber(pair.Key, 2)}})
+			waiting = append(waiting, Lock{Kind: kind, IsWaiting: true, Holder: Member{Incarnation: meta.GetKeyNumber(pair.Key, 2)}})
 		case class == meta.ClassPin:
 			held = append(held, Lock{Kind: "pin", Holder: Member{Incarnation: second}})
 		default:

@@ -30,7 +30,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	out.Attr = convertAttributes(&attributes)
-	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, entryName{}))
+	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
 	return fuse.OK
 }
 
@@ -88,6 +88,8 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
 	if index < 0 {
 		return 0, fuse.ENODATA
+	} else if name == accessACLXattr {
+		o.server.grants.servedACLs.getSlot(o.getInode(header.NodeId)).Store(true)
 	}
 	return copyXattrReply(destination, xattrs[index].Value)
 }

@@ -29,9 +29,12 @@ const (
 	grantPoll      = 2 * time.Millisecond
 )
 
-// grant is a reply that lets the kernel cache a directory.
+// grant is a reply that lets the kernel cache a directory, or the attributes of a covered inode.
 type grant struct {
-	inode uint64
+	// node is the id under which the kernel knows inode.
+	inode, node uint64
+	// coveringDirectory is the directory whose children lock allows the grant, or 0.
+	coveringDirectory uint64
 	// entry has the inode number of the parent, and parentNode its node id. They are zero for attributes alone.
 	entry      entryName
 	parentNode uint64
@@ -52,12 +55,14 @@ type grant struct {
 type grantTracker struct {
 	// threadCount is len(byThread), which most requests need not lock for.
 	threadCount atomic.Int32
+	servedACLs  servedACLs
 
 	mutex     sync.Mutex
 	byRequest map[uint64]*grant
 	byThread  map[uint32]*grant
-	names     map[*grant]struct{}
-	prunedAt  time.Duration
+	// names has the grants with a name, and those under a children lock.
+	names    map[*grant]struct{}
+	prunedAt time.Duration
 	// removals counts the renames and removals in flight on this mount for each name. The empty name
 	// counts the stalled ones in a directory.
 	removals map[entryName]int
@@ -65,9 +70,12 @@ type grantTracker struct {
 
 // start returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
 // the reply has no name.
-func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, entry entryName) time.Duration {
-	if !attributes.Lease.IsOffered() {
+func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
+	coveringDirectory, longestTimeout := attributes.Lease.GetCoveringDirectory(), maxTimeout
+	if !attributes.Lease.IsOffered() || getTimeoutsOffset(header.Opcode) == 0 || (coveringDirectory != 0 && !t.mayCacheCovered(attributes, node)) {
 		return 0
+	} else if coveringDirectory != 0 {
+		entry, longestTimeout = entryName{}, minTimeout
 	}
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
@@ -78,15 +86,15 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - kernelDelay - tickSlack
-	g := &grant{inode: attributes.Inode, thread: header.Pid, entry: entry, parentNode: header.NodeId}
-	if g.timeout = min(max(now-lockedAt, minTimeout), maxTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
+	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, thread: header.Pid, entry: entry, parentNode: header.NodeId}
+	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
 	if t.byRequest == nil {
 		t.byRequest, t.byThread, t.names = map[uint64]*grant{}, map[uint32]*grant{}, map[*grant]struct{}{}
 	}
 	g.writeBy, t.byRequest[header.Unique] = latestExpiry-g.timeout, g
-	if entry != (entryName{}) {
+	if entry != (entryName{}) || coveringDirectory != 0 {
 		t.names[g] = struct{}{}
 	}
 	return g.timeout
@@ -148,16 +156,22 @@ func (t *grantTracker) noteRequest(thread uint32) {
 	}
 }
 
-// waitForExpiry returns once every matching grant of a name so far has expired.
-func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
+func (t *grantTracker) listGrants(matches func(*grant) bool) (grants []*grant) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var grants []*grant
 	for g := range t.names {
 		if matches(g) {
 			grants = append(grants, g)
 		}
 	}
+	return grants
+}
+
+// waitForExpiry returns once every matching grant of a name so far has expired.
+func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
+	grants := t.listGrants(matches)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, g := range grants {
 		for !g.hasExpired(wait.GetBootTime()) {
 			t.mutex.Unlock()
@@ -198,18 +212,21 @@ func (s *Server) invalidateOtherNodes(node uint64) {
 	}
 }
 
-// findTimeouts returns the 8 bytes of a reply that hold its timeouts, or nil if they are zero.
-func findTimeouts(opcode uint32, reply []byte) *uint64 {
-	offset := int(unsafe.Sizeof(fuse.OutHeader{}))
+// getTimeoutsOffset returns the position of the timeouts in a reply, or 0 if it may have none.
+func getTimeoutsOffset(opcode uint32) int {
 	switch opcode {
 	case opLookup, opMakeDirectory:
-		offset += int(unsafe.Offsetof(fuse.EntryOut{}.EntryValidNsec))
+		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.EntryOut{}.EntryValidNsec))
 	case opGetAttributes:
-		offset += int(unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
-	default:
-		return nil
+		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
 	}
-	if len(reply) <= offset || *castPrefix[uint64](reply[offset:]) == 0 {
+	return 0
+}
+
+// findTimeouts returns the 8 bytes of a reply that hold its timeouts, or nil if they are zero.
+func findTimeouts(opcode uint32, reply []byte) *uint64 {
+	offset := getTimeoutsOffset(opcode)
+	if offset == 0 || len(reply) <= offset || *castPrefix[uint64](reply[offset:]) == 0 {
 		return nil
 	}
 	return castPrefix[uint64](reply[offset:])
@@ -229,7 +246,7 @@ func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
 
 // InvalidateDirectory implements vfs.Kernel.
 func (s *Server) InvalidateDirectory(inode uint64) {
-	s.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode })
+	s.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode && g.coveringDirectory == 0 })
 	s.invalidateAttributes(inode)
 }
 
@@ -242,10 +259,14 @@ func (s *Server) invalidateAttributes(inode uint64) {
 }
 
 // InvalidatePages implements vfs.Kernel.
-func (s *Server) InvalidatePages(inode uint64) { s.invalidateInode(inode, 0) }
+func (s *Server) InvalidatePages(inode uint64) {
+
+	s.invalidateInode(inode, 0)
+}
 
 // invalidateInode drops an inode's attributes, and its pages from offset on unless that is negative.
-func (s *Server) invalidateInode(inode uint64, offset int64) {
+// It reports whether the kernel has the inode.
+func (s *Server) invalidateInode(inode uint64, offset int64) (isKnown bool) {
 	type notification struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
@@ -257,5 +278,9 @@ func (s *Server) invalidateInode(inode uint64, offset int64) {
 	}
 	// The write can block on pages, so it must not hold the lock of os.File.Write, for which the
 	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.
-	_ = s.connection.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), message) })
+	_ = s.connection.Control(func(descriptor uintptr) {
+		_, err := syscall.Write(int(descriptor), message)
+		isKnown = err == nil
+	})
+	return isKnown
 }

@@ -15,13 +15,12 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	entry := entryName{o.getInode(header.NodeId), name}
 	attributes, err := o.fs.Lookup(interruption(cancel), entry.parent, name)
-	status := o.fillEntry(header, name, attributes, err, out)
-	if status.Ok() && !out.IsDir() {
+	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes)
 	} else {
 		o.rememberLookup(interruption(cancel), header.Pid, entry, nil)
 	}
-	return status
+	return o.fillEntry(header, name, attributes, err, out)
 }
 
 func (o *operations) describeNewInode(header *fuse.InHeader, name string, mode, umask uint32) vfs.NewInode {

@@ -18,6 +18,7 @@ const (
 	opUnlink        = 10
 	opRename        = 12
 	opRead          = 15
+	opWrite         = 16
 	opGetXattr      = 22
 	opListXattr     = 23
 	opInit          = 26
@@ -32,7 +33,7 @@ const (
 var operationNames = [...]string{
 	opLookup: "lookup", opGetAttributes: "getattr", 4: "setattr", opReadLink: "readlink", 6: "symlink", 8: "mknod",
 	opMakeDirectory: "mkdir", opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", 14: "open", opRead: "read",
-	16: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
+	opWrite: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
 	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
 	29: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
 	opRename2: "rename", 46: "lseek", 51: "create",

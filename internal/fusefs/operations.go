@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -127,17 +128,19 @@ func convertAttributes(a *vfs.Attributes) fuse.Attr {
 	return out
 }
 
-// fillEntry completes the reply to a request that returns a name's inode.
+// fillEntry completes the reply to a request that returns a name's inode. A file gets the node id
+// that is already in out, or else its inode number.
 func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
 	if err != nil {
 		return toStatus(err)
 	}
-	out.NodeId, out.Attr = attributes.Inode, convertAttributes(&attributes)
+	out.NodeId, out.Attr = cmp.Or(out.NodeId, attributes.Inode), convertAttributes(&attributes)
 	if out.IsDir() {
 		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
 	}
-	timeout := o.server.grants.start(header, &attributes, entryName{o.getInode(header.NodeId), name})
-	out.SetEntryTimeout(timeout)
-	out.SetAttrTimeout(timeout)
+	timeout := o.server.grants.start(header, &attributes, out.NodeId, entryName{o.getInode(header.NodeId), name})
+	if out.SetAttrTimeout(timeout); attributes.Lease.GetCoveringDirectory() == 0 {
+		out.SetEntryTimeout(timeout)
+	}
 	return fuse.OK
 }

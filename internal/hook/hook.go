@@ -36,16 +36,20 @@ const (
 	ClockOffset    Name = "clock-offset"
 )
 
+// LockChildrenEagerly makes a node take the children lock of any directory at its first lookup there.
+const LockChildrenEagerly Name = "lock-children-eagerly"
+
 // Switches that remove a safety mechanism, to show that a test detects its absence.
 const (
-	SkipFence             Name = "skip-fence"
-	SkipIncarnationGuard  Name = "skip-incarnation-guard"
-	SkipRecallWait        Name = "skip-recall-wait"
-	SkipReadHorizon       Name = "skip-read-horizon"
-	SkipWatchResync       Name = "skip-watch-resync"
-	SkipOutcomeResolution Name = "skip-outcome-resolution"
-	SkipReplyDeadline     Name = "skip-reply-deadline"
-	SkipReadLeaseExpiry   Name = "skip-read-lease-expiry"
+	SkipFence              Name = "skip-fence"
+	SkipIncarnationGuard   Name = "skip-incarnation-guard"
+	SkipRecallWait         Name = "skip-recall-wait"
+	SkipChildrenLockRecall Name = "skip-children-lock-recall"
+	SkipReadHorizon        Name = "skip-read-horizon"
+	SkipWatchResync        Name = "skip-watch-resync"
+	SkipOutcomeResolution  Name = "skip-outcome-resolution"
+	SkipReplyDeadline      Name = "skip-reply-deadline"
+	SkipReadLeaseExpiry    Name = "skip-read-lease-expiry"
 	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.
 	SkipSync Name = "skip-sync"
 )

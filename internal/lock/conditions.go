@@ -22,6 +22,11 @@ func ListKeys(inode uint64) kv.Query {
 	return kv.Query{Span: kv.Prefix(meta.ClassLock.Key(inode)), KeysOnly: true}
 }
 
+// ListSharedKeys returns the query for the shared locks of an inode.
+func ListSharedKeys(inode uint64) kv.Query {
+	return kv.Query{Span: kv.Prefix(meta.ClassLock.Key(inode, meta.LockShared)), KeysOnly: true}
+}
+
 // RequireNoWaiter adds the condition under which a shared lock may be granted without a turn.
 func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 	operation.RequireEmpty(kv.Prefix(meta.ClassLock.Key(inode, meta.LockWaiting)))
@@ -30,7 +35,15 @@ func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 // RequireUncontended adds the condition that the inode has no waiter, and no shared lock except
 // that of sharedHolder, which may be 0.
 func RequireUncontended(operation *kv.Operation, inode, sharedHolder uint64) {
-	all := kv.Prefix(meta.ClassLock.Key(inode))
+	requireNoOtherKey(operation, kv.Prefix(meta.ClassLock.Key(inode)), inode, sharedHolder)
+}
+
+// RequireNoSharedHolder is RequireUncontended, except that it allows waiters.
+func RequireNoSharedHolder(operation *kv.Operation, inode, sharedHolder uint64) {
+	requireNoOtherKey(operation, ListSharedKeys(inode).Span, inode, sharedHolder)
+}
+
+func requireNoOtherKey(operation *kv.Operation, all kv.Span, inode, sharedHolder uint64) {
 	if sharedHolder == 0 {
 		operation.RequireEmpty(all)
 		return

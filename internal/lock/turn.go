@@ -67,13 +67,18 @@ func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode
 	return t, nil
 }
 
-// Consume adds the condition that no other node was granted a shared lock since the wait began, and
-// ends the turn when the operation commits. This node's own lock is exempt, because nobody recalls it.
+// Consume is RequireNoLaterHolder, and ends the turn when the operation commits.
 func (t *Turn) Consume(operation *kv.Operation) {
-	all, ownKey := kv.Prefix(meta.ClassLock.Key(t.inode, meta.LockShared)), GetSharedKey(t.inode, t.incarnation.ID)
+	t.RequireNoLaterHolder(operation)
+	operation.Delete(t.key)
+}
+
+// RequireNoLaterHolder adds the condition that no other node was granted a shared lock since the wait
+// began. This node's own lock is exempt, because nobody recalls it.
+func (t *Turn) RequireNoLaterHolder(operation *kv.Operation) {
+	all, ownKey := ListSharedKeys(t.inode).Span, GetSharedKey(t.inode, t.incarnation.ID)
 	operation.RequireNoneNewer(kv.Span{Start: all.Start, End: ownKey}, t.revision)
 	operation.RequireNoneNewer(all.After(ownKey), t.revision)
-	operation.Delete(t.key)
 }
 
 // Release ends the turn without a change.

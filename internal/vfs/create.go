@@ -147,7 +147,7 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 	attributes := getAttributesOf(record)
 	if record.IsDirectory() {
 		s.setMode(n, shared)
-		attributes.Lease = CacheLease{s, n, n.lockGeneration.Load()}
+		attributes.Lease = s.offerLease(n)
 	}
 	return attributes, nil
 }

@@ -22,9 +22,10 @@ const (
 type cachedDirectoryTime struct {
 	meta.DirectoryTime
 	// The other fields are from before the read.
-	expiresAt      time.Duration
-	lockGeneration uint64
-	lastTouch      int64
+	expiresAt time.Duration
+	// record is replaced when the times are set explicitly, which has to be visible at once.
+	record    *meta.Inode
+	lastTouch int64
 }
 
 // recentDirectories has the locked directories whose times were asked for a moment ago. It only
@@ -35,7 +36,7 @@ type recentDirectories struct {
 }
 
 func (n *inode) getValidDirectoryTime(now time.Duration) *cachedDirectoryTime {
-	if cached := n.directoryTime.Load(); cached != nil && now < cached.expiresAt && cached.lockGeneration == n.lockGeneration.Load() {
+	if cached := n.directoryTime.Load(); cached != nil && now < cached.expiresAt && cached.record == n.record.Load() {
 		return cached
 	}
 	return nil
@@ -63,7 +64,7 @@ func (r *recentDirectories) listExpired(n *inode, now time.Duration) []*inode {
 	return expired
 }
 
-// getCachedDirectoryTime requires the inode's mutex and a lock.
+// getCachedDirectoryTime is up to directoryTimeLifetime old if the remembered record is current.
 func (s *session) getCachedDirectoryTime(ctx context.Context, n *inode) (meta.DirectoryTime, error) {
 	now := s.Now()
 	cached := n.getValidDirectoryTime(now)
@@ -81,10 +82,7 @@ func (s *session) readDirectoryTimes(ctx context.Context, directories []*inode, 
 	queries, copies := make([]kv.Query, len(directories)), make([]*cachedDirectoryTime, len(directories))
 	for index, n := range directories {
 		queries[index] = kv.Get(meta.ClassDirectoryTime.Key(n.number))
-		copies[index] = &cachedDirectoryTime{lockGeneration: n.lockGeneration.Load(), lastTouch: n.lastTouch.Load()}
-		if n.getMode() != unlocked {
-			copies[index].expiresAt = now + directoryTimeLifetime
-		}
+		copies[index] = &cachedDirectoryTime{expiresAt: now + directoryTimeLifetime, record: n.record.Load(), lastTouch: n.lastTouch.Load()}
 	}
 	snapshot, err := s.Client.Read(ctx, queries...)
 	if err != nil {

@@ -35,6 +35,10 @@ type Kernel interface {
 	// InvalidateDirectory returns once the kernel caches neither the attributes nor the name of a
 	// directory under any CacheLease.
 	InvalidateDirectory(inode uint64)
+	// InvalidateChildren returns once the kernel caches no attributes under a CacheLease of the children
+	// lock of a directory, and InvalidateChild once it caches none of one inode. Neither waits for a request.
+	InvalidateChildren(directory uint64)
+	InvalidateChild(inode uint64)
 	// InvalidatePages writes back and drops the mapped pages of a file.
 	InvalidatePages(inode uint64)
 }
@@ -110,6 +114,9 @@ func (fs *FileSystem) CheckHealth() error {
 	}
 	return nil
 }
+
+// GetMemoryLimit returns Config.MemoryLimit, or its default.
+func (fs *FileSystem) GetMemoryLimit() int64 { return fs.config.MemoryLimit }
 
 // GetUsage returns the capacity and use of the volume.
 func (fs *FileSystem) GetUsage(ctx context.Context) (alloc.Usage, error) {

@@ -60,7 +60,7 @@ type inode struct {
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch     atomic.Int64
 	directoryTime atomic.Pointer[cachedDirectoryTime]
-	// scan is set once the directory has been listed.
+	// scan is set once the directory has been listed or searched.
 	scan atomic.Pointer[directoryScan]
 	// cachedChunks is guarded by dataCache.mutex.
 	cachedChunks map[uint64]cachedChunk
@@ -81,8 +81,9 @@ type inode struct {
 	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
 	isBeingOpened atomic.Bool
 
-	open    openState
-	appends appendBuffer
+	coverage coverage
+	open     openState
+	appends  appendBuffer
 }
 
 func newInode(number uint64) *inode {
@@ -105,6 +106,7 @@ func (n *inode) getWorkingRecord() *meta.Inode {
 
 // observe notes that record was current at revision, and returns the newest version seen.
 func (fs *FileSystem) observe(n *inode, record *meta.Inode, revision int64) *meta.Inode {
+	defer n.coverage.noteObservation(revision)
 	fs.clock.observe(record.ChangeTime)
 	if record.Links > 0 {
 		raiseTo(&n.linkedRevision, revision)

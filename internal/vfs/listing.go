@@ -32,9 +32,10 @@ type Listing struct {
 
 	mutex wait.Mutex
 	// page holds the entries from pageOffset on.
-	page       []meta.Entry
-	pageOffset uint64
-	isLastPage bool
+	page         []meta.Entry
+	pageOffset   uint64
+	pageRevision int64
+	isLastPage   bool
 	// previousNames has, for some offsets, the name of the entry before.
 	previousNames map[uint64]string
 }
@@ -50,7 +51,7 @@ func (l *Listing) Close() { l.fs.table.release(l.directory) }
 // Read passes the entries from offset on to add, until it returns false or a page ends. Offset 0
 // starts afresh, and each entry advances the offset by 1.
 func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEntry) bool) error {
-	_, err := l.fs.getSession(ctx)
+	s, err := l.fs.getSession(ctx)
 	if err != nil {
 		return err
 	}
@@ -60,10 +61,10 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	defer l.mutex.Unlock()
 	if offset == 0 || l.previousNames == nil {
 		l.previousNames = map[uint64]string{}
-		l.directory.scan.Store(new(directoryScan))
 		if err := l.readPage(ctx, dotEntryCount); err != nil {
 			return err
 		}
+		s.noteListing(l.directory, l.page, l.pageRevision)
 	}
 	for dots := l.getDotEntries(); offset < dotEntryCount; offset++ {
 		if !add(dots[offset]) {
@@ -120,15 +121,15 @@ func (l *Listing) readPage(ctx context.Context, offset uint64) error {
 		return err
 	}
 	l.fs.observe(l.directory, record, snapshot.Revision)
-	page := make([]meta.Entry, len(snapshot.Results[1].Pairs))
-	for index, pair := range snapshot.Results[1].Pairs {
-		if page[index], err = meta.DecodeEntry(pair); err != nil {
-			return err
-		}
+	page, err := decodeEntries(snapshot.Results[1].Pairs)
+	if err != nil {
+		return err
+	}
+	for index := range page {
 		if next := offset + uint64(index) + 1; next < exactOffsetLimit || index == len(page)-1 {
 			l.previousNames[next] = page[index].Name
 		}
 	}
-	l.page, l.pageOffset, l.isLastPage = page, offset, !snapshot.Results[1].More
+	l.page, l.pageOffset, l.pageRevision, l.isLastPage = page, offset, snapshot.Revision, !snapshot.Results[1].More
 	return nil
 }

@@ -48,7 +48,7 @@ func (s *session) isLockIdle(n *inode) bool {
 		return false
 	}
 	timeout := fileLockIdleTimeout
-	if record := n.record.Load(); record.Links > 0 && (record.IsDirectory() || n.open.countHandles() > 0) {
+	if record := n.record.Load(); record != nil && record.Links > 0 && (record.IsDirectory() || n.open.countHandles() > 0) {
 		timeout = reusedLockIdleTimeout
 	}
 	// Accesses to mapped pages are invisible here, so an open file with a mapping is never idle.
@@ -57,8 +57,11 @@ func (s *session) isLockIdle(n *inode) bool {
 
 func (s *session) isLockWorthTrying(n *inode, record *meta.Inode) bool {
 	hasWriter := record.Writer != 0 && !s.IsKnownVoid(record.Writer)
-	return !record.SharedAppend && s.Now() >= time.Duration(n.lockRetryAt.Load()) &&
-		s.lockCount.Load() < s.fs.config.MemoryLimit/memoryPerLock && (!hasWriter || n.freshReadCount.Load() >= fileReadsBeforeLock)
+	return !record.SharedAppend && s.mayTakeLock(n) && (!hasWriter || n.freshReadCount.Load() >= fileReadsBeforeLock)
+}
+
+func (s *session) mayTakeLock(n *inode) bool {
+	return s.Now() >= time.Duration(n.lockRetryAt.Load()) && s.lockCount.Load() < s.fs.config.MemoryLimit/memoryPerLock
 }
 
 // countFreshRead starts to take a shared lock once the inode is being reused.

@@ -53,9 +53,8 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 			return s.getCachedAttributesAndUnlock(ctx, n)
 		} else if isCached {
 			n.mutex.Unlock()
-		} else if v := s.getLeasedView(n); v != nil && key.isNameOf(v.record) {
-			s.countFreshRead(n, v.record)
-			return getAttributesOf(v.record), nil
+		} else if v := s.getRememberedView(ctx, n); v != nil && key.isNameOf(v.record) {
+			return s.getViewAttributes(ctx, n, v)
 		} else if n.prefersSharedAppend() {
 			// The entry lacks the size, but the inode's own record confirms the name.
 			if attributes, err := s.getAttributes(ctx, n); err == nil && key.isNameOf(n.record.Load()) {
@@ -88,7 +87,7 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 	n := s.fs.table.acquire(entry.Number)
 	defer s.fs.table.release(n)
 	s.fs.table.setName(n, key)
-	s.lockAheadOfScan(key, entry.Type)
+	s.lockAheadOfScan(key, &entry)
 	raiseTo(&n.linkedRevision, snapshot.Revision)
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.
@@ -173,10 +172,22 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 	if err != nil {
 		return Attributes{}, err
 	}
-	s.countFreshRead(n, v.record)
-	attributes := getAttributesOf(v.record)
-	if v.record.IsDirectory() {
-		attributes.applyDirectoryTime(v.directoryTime)
+	return s.getViewAttributes(ctx, n, v)
+}
+
+func (s *session) getViewAttributes(ctx context.Context, n *inode, v *view) (_ Attributes, err error) {
+	attributes, isCovered := getAttributesOf(v.record), v.lease.IsOffered()
+	// Only its own lock lets the kernel cache the name of a directory.
+	if attributes.Lease = v.lease; !isCovered || v.record.IsDirectory() {
+		s.countFreshRead(n, v.record)
+	}
+	if times := v.directoryTime; v.record.IsDirectory() {
+		if isCovered {
+			if times, err = s.getCachedDirectoryTime(ctx, n); err != nil {
+				return Attributes{}, err
+			}
+		}
+		attributes.applyDirectoryTime(times)
 	}
 	for _, appended := range v.appends {
 		attributes.Size += appended.CountBytes()
@@ -200,7 +211,7 @@ func (s *session) getCachedAttributesAndUnlock(ctx context.Context, n *inode) (A
 			return Attributes{}, err
 		}
 		attributes.applyDirectoryTime(times)
-		attributes.Lease = CacheLease{s, n, n.lockGeneration.Load()}
+		attributes.Lease = s.offerLease(n)
 	}
 	return attributes, nil
 }

@@ -29,9 +29,17 @@ func (s *session) getLeasedView(n *inode) *view {
 	return &leased.view
 }
 
-// getView is readView, without a request to the store while the file is under a read lease.
+// getRememberedView returns the state of an inode under a children lock or a read lease, or nil.
+func (s *session) getRememberedView(ctx context.Context, n *inode) *view {
+	if v := s.getCoveredView(ctx, n); v != nil {
+		return v
+	}
+	return s.getLeasedView(n)
+}
+
+// getView is readView, without a request to the store if getRememberedView suffices.
 func (s *session) getView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
-	if v := s.getLeasedView(n); v != nil && min(endPage, meta.CountPages(v.record.Size)) <= 1 {
+	if v := s.getRememberedView(ctx, n); v != nil && min(endPage, meta.CountPages(v.record.Size)) <= 1 {
 		return v, nil
 	}
 	return s.fs.readView(ctx, n, firstPage, endPage)

@@ -19,6 +19,8 @@ type table struct {
 	// names has the name by which each inode was last reached. It is a hint until the inode's own
 	// record confirms it.
 	names map[nameKey]*inode
+	// evictedRevision is the highest revision of a record that has left the table.
+	evictedRevision int64
 }
 
 func (t *table) initialize() {
@@ -32,7 +34,7 @@ func (t *table) acquire(number uint64) *inode {
 	n := t.inodes[number]
 	if n == nil {
 		n = newInode(number)
-		t.inodes[number] = n
+		n.coverage.minRevision, t.inodes[number] = t.evictedRevision, n
 	}
 	n.references++
 	n.markUsed()
@@ -109,6 +111,9 @@ func (t *table) evictAndListBusy() (busy []*inode) {
 		} else if idleTicks > int32(hintIdleTimeout/maintenanceInterval) {
 			t.removeName(n)
 			delete(t.inodes, number)
+			if record := n.record.Load(); record != nil {
+				t.evictedRevision = max(t.evictedRevision, record.Revision)
+			}
 		}
 	}
 	return busy

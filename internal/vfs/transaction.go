@@ -44,6 +44,8 @@ type transaction struct {
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
 	locked, referenced []*inode
+	// uncovered count this attempt in their editCount, and childrenLocks need a turn.
+	uncovered, childrenLocks []*inode
 
 	attempt int
 	turns   map[*inode]*lock.Turn
@@ -67,7 +69,8 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		if err == nil {
 			err = t.commit()
 		}
-		contended := t.unlockInodes(err == nil)
+		childrenLocks := t.endUncovering()
+		contended := append(t.unlockInodes(err == nil), childrenLocks...)
 		var errno syscall.Errno
 		switch {
 		case errors.Is(err, errNeedsTurn):
@@ -137,6 +140,9 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 			_ = t.session.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
 		}
 		record, err := t.requireUnlocked(n)
+		if err == nil {
+			err = t.requireUncovered(n, record)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -28,6 +28,8 @@ var writable = vfs.OpenOptions{IsWritable: true}
 type cachelessKernel struct{}
 
 func (cachelessKernel) InvalidateDirectory(uint64) {}
+func (cachelessKernel) InvalidateChildren(uint64)  {}
+func (cachelessKernel) InvalidateChild(uint64)     {}
 func (cachelessKernel) InvalidatePages(uint64)     {}
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {

@@ -25,6 +25,8 @@ type view struct {
 	directoryTime meta.DirectoryTime
 	// isGateOpen means that more appends can commit.
 	isGateOpen bool
+	// lease is offered if the view comes from a children lock.
+	lease CacheLease
 }
 
 func (v *view) getPage(index uint64) meta.Page {
@@ -143,6 +145,8 @@ func (s *session) getRecord(ctx context.Context, n *inode) (*meta.Inode, error) 
 	if err != nil {
 		return nil, err
 	}
-	s.countFreshRead(n, v.record)
+	if !v.lease.IsOffered() {
+		s.countFreshRead(n, v.record)
+	}
 	return v.record, nil
 }

@@ -30,6 +30,8 @@ type Node struct {
 type absentKernel struct{}
 
 func (absentKernel) InvalidateDirectory(uint64) {}
+func (absentKernel) InvalidateChildren(uint64)  {}
+func (absentKernel) InvalidateChild(uint64)     {}
 func (absentKernel) InvalidatePages(uint64)     {}
 
 // Join joins the volume on device, with its own connections to the store.

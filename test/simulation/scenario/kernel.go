@@ -44,7 +44,9 @@ type kernel struct {
 
 	mutex sync.Mutex
 	names map[model.Path]cachedName
-	pages map[pageKey]cleanPage
+	// covered has the attributes under children locks, by inode. Local changes leave them to the node.
+	covered map[uint64]cachedName
+	pages   map[pageKey]cleanPage
 	// pageLocks stand for the locks of all pages of a file. A fill or writeback holds one.
 	pageLocks  map[uint64]wait.Mutex
 	dirtyPages []*dirtyPage
@@ -53,7 +55,10 @@ type kernel struct {
 }
 
 func newKernel(p *process) *kernel {
-	return &kernel{process: p, names: map[model.Path]cachedName{}, pages: map[pageKey]cleanPage{}, pageLocks: map[uint64]wait.Mutex{}}
+	return &kernel{
+		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{},
+		pages: map[pageKey]cleanPage{}, pageLocks: map[uint64]wait.Mutex{},
+	}
 }
 
 func (k *kernel) startLocalChange() (finish func()) {
@@ -83,11 +88,39 @@ func (k *kernel) lookUp(ctx context.Context, path model.Path) (vfs.Attributes, e
 	attributes, err := k.process.fs.Lookup(ctx, path.Parent, path.Name)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if err == nil && attributes.Lease.IsOffered() && k.isUnchangedSince(changeCount) {
+	if err == nil && attributes.Lease.GetCoveringDirectory() != 0 {
+		validUntil, _ := attributes.Lease.Confirm()
+		k.covered[attributes.Inode] = cachedName{attributes, validUntil}
+	} else if err == nil && attributes.Lease.IsOffered() && k.isUnchangedSince(changeCount) {
 		validUntil, _ := attributes.Lease.Confirm()
 		k.names[path] = cachedName{attributes, validUntil}
 	}
 	return attributes, err
+}
+
+func (k *kernel) getAttributes(ctx context.Context, inode uint64) (vfs.Attributes, error) {
+	k.mutex.Lock()
+	cached := k.covered[inode]
+	k.mutex.Unlock()
+	if k.process.getBootTime() < cached.validUntil {
+		return cached.attributes, nil
+	}
+	return k.process.fs.GetAttributes(ctx, inode)
+}
+
+func (k *kernel) InvalidateChildren(directory uint64) {
+	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 10*time.Millisecond))
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	maps.DeleteFunc(k.covered, func(_ uint64, cached cachedName) bool {
+		return cached.attributes.Lease.GetCoveringDirectory() == directory
+	})
+}
+
+func (k *kernel) InvalidateChild(inode uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	delete(k.covered, inode)
 }
 
 func (k *kernel) InvalidateDirectory(inode uint64) {

@@ -71,8 +71,8 @@ func (c *client) lookUp(path model.Path) (attributes vfs.Attributes, exists bool
 
 func (c *client) statInode(inode uint64) (attributes vfs.Attributes, exists bool) {
 	operation := &model.NameOperation{Kind: model.Stat, Inode: inode}
-	exists = c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) (err error) {
-		attributes, err = fs.GetAttributes(ctx, inode)
+	exists = c.callNamespace(operation, func(ctx context.Context, _ *vfs.FileSystem) (err error) {
+		attributes, err = c.current.kernel.getAttributes(ctx, inode)
 		operation.Mode, operation.Links = attributes.Mode, attributes.Links
 		return err
 	})
@@ -152,7 +152,7 @@ func (c *client) listDirectory(directory uint64) []model.Entry {
 	return operation.Entries
 }
 
-// scanDirectory looks up the listed names in order, which makes the node lock the files ahead. The
+// scanDirectory looks up the listed names in order, which makes the node take the children lock. The
 // first scans create enough names for that, which sort before those that other actions use.
 func (c *client) scanDirectory() {
 	const scanNameCount = 9

@@ -27,18 +27,18 @@ var (
 // memoryLimit is far above what a seed allocates, unless it livelocks.
 const memoryLimit = 2 << 30
 
-type hookSource struct{}
+type hookSource struct{ seed uint64 }
 
 func (hookSource) Pause(point hook.Name)   { scenario.EnterHook(string(point)) }
 func (hookSource) Trace(hook.Name, uint64) {}
 
-func (hookSource) GetValue(name hook.Name) (string, bool) {
-	return "", string(name) == *removedMechanism
+// The clients seldom leave a directory quiet, so a third of the seeds take children locks regardless.
+func (s hookSource) GetValue(name hook.Name) (string, bool) {
+	return "", string(name) == *removedMechanism || (name == hook.LockChildrenEagerly && s.seed%3 == 0)
 }
 
 // TestWorker is the process that the tests of the parent directory start for each batch of seeds.
 func TestWorker(t *testing.T) {
-	hook.Install(hookSource{})
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	model.GetData(0, 0)
 	var traceOutput io.Writer
@@ -49,6 +49,7 @@ func TestWorker(t *testing.T) {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(memoryLimit)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		hook.Install(hookSource{seed})
 		runtime.GC()
 		runtime.GC()
 		result := scenario.Run(t, seed, traceOutput)

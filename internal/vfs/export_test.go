@@ -1,0 +1,23 @@
+package vfs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// ReadEntriesForLater is a read ahead of all entries that pauses until the result is called.
+func (fs *FileSystem) ReadEntriesForLater(t *testing.T, directory uint64) (remember func()) {
+	snapshot, err := fs.client.Read(t.Context(), kv.List(meta.ClassEntry.Key(directory)))
+	require.NoError(t, err)
+	entries, err := decodeEntries(snapshot.Results[0].Pairs)
+	require.NoError(t, err)
+	return func() {
+		n := fs.table.acquire(directory)
+		defer fs.table.release(n)
+		fs.session.Load().rememberEntries(n, entries, snapshot.Revision)
+	}
+}

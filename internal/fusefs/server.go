@@ -33,9 +33,10 @@ const (
 	copyLimitBytes = 64 << 10
 	maxIdleWorkers = 64
 
-	// interruptDelay is how long a call continues after a signal. Programs do not expect EINTR from
-	// a disk, so it is kept for calls that are stuck behind a lock or a lost quorum.
-	interruptDelay = 3 * time.Second
+	// Programs do not expect EINTR from a disk, so a call continues after a signal: for interruptDelay if
+	// the node has no quorum then, and otherwise for healthyInterruptDelay, which outlasts another node's fence.
+	interruptDelay        = 3 * time.Second
+	healthyInterruptDelay = 20 * time.Second
 
 	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 |
 		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
@@ -192,7 +193,7 @@ func (s *Server) runWorker(r request) {
 	}
 }
 
-// forwardInterrupt cancels a blocking lock request at once, and any other request after interruptDelay.
+// forwardInterrupt cancels a blocking lock request at once, and any other request after a delay.
 func (s *Server) forwardInterrupt(r request) {
 	target := castPrefix[fuse.InterruptIn](r).Unique
 	var forward func()
@@ -206,7 +207,13 @@ func (s *Server) forwardInterrupt(r request) {
 	if _, isWaiting := s.lockWaits.Load(target); isWaiting {
 		forward()
 	} else {
-		time.AfterFunc(interruptDelay, forward)
+		time.AfterFunc(interruptDelay, func() {
+			if s.operations.fs.CheckHealth() != nil {
+				forward()
+			} else {
+				time.AfterFunc(healthyInterruptDelay-interruptDelay, forward)
+			}
+		})
 	}
 }
 

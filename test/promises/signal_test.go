@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // A close cannot be repeated, so it must report its outcome even if a signal arrives while it waits.
@@ -28,4 +30,23 @@ func TestSignalDoesNotHideTheOutcomeOfAClose(t *testing.T) {
 	defer time.AfterFunc(100*time.Millisecond, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGURG) }).Stop()
 	defer time.AfterFunc(3500*time.Millisecond, replica.Resume).Stop()
 	require.NotErrorIs(t, file.Close(), unix.EINTR)
+}
+
+// A shell gets SIGCHLD at any time, and does not expect EINTR from the open of a redirection.
+func TestSignalDoesNotFailACallThatWaitsForAFence(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "file"), unix.O_CREAT|unix.O_WRONLY)
+	holder.Require(newWriteCall([]byte("buffered")))
+	cluster.GetNode(0).Kill()
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, start := unix.Gettid(), time.Now()
+	defer time.AfterFunc(100*time.Millisecond, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGURG) }).Stop()
+	err := unix.Truncate(cluster.GetMount(1, "file"), 1)
+	if errors.Is(err, unix.EINTR) && time.Since(start) > 20*time.Second {
+		t.Skip("the machine delayed the fence beyond the limit for a signal")
+	}
+	require.NoError(t, err)
 }

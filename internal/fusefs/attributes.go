@@ -21,6 +21,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
+		o.files.get(in.Fh()).StartInvalidatingCall(in.Pid)
 		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, in.NodeId)
 		out.Attr = convertAttributes(&attributes)
 		return toStatus(err)
@@ -29,6 +30,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err != nil {
 		return toStatus(err)
 	}
+	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
 	out.Attr = convertAttributes(&attributes)
 	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
 	return fuse.OK

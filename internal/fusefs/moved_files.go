@@ -21,7 +21,6 @@ type fileLookup struct {
 	entry  entryName
 	inode  uint64
 	nodeID uint64
-	links  uint32
 	// preceding is the lookup before the first of this entry, if that found a file. A failed
 	// revalidation is followed by a second lookup of the entry, which can have another result.
 	preceding *fileLookup
@@ -84,7 +83,7 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 		lookup.preceding = &fileLookup{entry: previous.entry, inode: previous.inode, nodeID: previous.nodeID}
 	}
 	if file != nil {
-		lookup.inode, lookup.links = file.Inode, file.Links
+		lookup.inode = file.Inode
 		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT)
 	}
 	if lookup.inode != 0 || lookup.preceding != nil {

@@ -66,7 +66,7 @@ func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName,
 	// Thread 0 stands for any caller outside this process's PID namespace.
 	if !isRetry && thread != 0 {
 		if options.StallTimeout = stallTimeout; lookup.entry == target {
-			options.Victim, options.VictimLinks = lookup.inode, lookup.links
+			options.Victim = lookup.inode
 		}
 	}
 	switch err := remove(options); {

@@ -48,14 +48,15 @@ const (
 // caching need a deadline around the write, and one reader on the runtime's poller costs much less
 // CPU than a blocked thread for each request.
 type Server struct {
-	device      *os.File
-	connection  syscall.RawConn
-	mountPoint  string
-	protocol    *fuse.ProtocolServer
-	operations  *operations
-	grants      grantTracker
-	lookups     lastLookups
-	directories directoryNodes
+	device       *os.File
+	connection   syscall.RawConn
+	mountPoint   string
+	deviceNumber uint64
+	protocol     *fuse.ProtocolServer
+	operations   *operations
+	grants       grantTracker
+	lookups      lastLookups
+	directories  directoryNodes
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers     chan request
 	idleWorkerSlots chan struct{}
@@ -93,6 +94,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
 	s.mountPoint = mountPoint
+	s.deviceNumber = readKernelCopy(mountPoint).device
 	s.operations = newOperations(fs, s)
 	s.protocol = fuse.NewProtocolServer(s.operations, &fuse.MountOptions{
 		MaxWrite: maxTransferBytes, MaxBackground: 1024, EnableLocks: true, EnableAcl: true,

@@ -116,6 +116,11 @@ func (c systemCall) isRemoval() bool {
 	return false
 }
 
+// getDescriptorPath returns a path to the file whose descriptor is the first argument.
+func (c systemCall) getDescriptorPath() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", c.thread, int32(c.arguments[0]))
+}
+
 // getWriteFlags returns the RWF flags of the call.
 func (c systemCall) getWriteFlags() uint32 {
 	if c.number != unix.SYS_PWRITEV2 {

@@ -29,6 +29,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
+	handle.StartInvalidatingCall(in.Pid)
 	options := vfs.WriteOptions{
 		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,

@@ -81,6 +81,7 @@ type inode struct {
 	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
 	isBeingOpened atomic.Bool
 
+	kernel   kernelAttributes
 	coverage coverage
 	open     openState
 	appends  appendBuffer
@@ -113,7 +114,7 @@ func (fs *FileSystem) observe(n *inode, record *meta.Inode, revision int64) *met
 	}
 	for {
 		known := n.record.Load()
-		if known != nil && known.Revision >= record.Revision {
+		if n.noteDifferences(known, record); known != nil && known.Revision >= record.Revision {
 			return known
 		}
 		if n.record.CompareAndSwap(known, record) {

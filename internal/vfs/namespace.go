@@ -77,8 +77,7 @@ func (t *transaction) checkRemoval(b binding, record *meta.Inode, options Remova
 	if record == nil {
 		return nil
 	}
-	// The kernel ignores the link count of a lookup that overlaps a write.
-	if record.Number == options.Victim && record.Links > 1 && (options.VictimLinks < 2 || b.inode.open.countWriters() > 0) {
+	if record.Number == options.Victim && record.Links > 1 && b.inode.kernel.mayLackLink.Load() {
 		return ErrRebound
 	}
 	if options.IsPrivileged == nil || options.UID == record.UID {
@@ -153,6 +152,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		return Attributes{}, err
 	}
 	n.open.isLinkable.Store(false)
+	n.kernel.mayLackLink.Store(false) // The kernel always applies the reply to a link.
 	return s.getAttributesAfterChange(n)
 }
 

@@ -17,10 +17,9 @@ var ErrStalled = errors.New("another node has not released a lock")
 
 // RemovalOptions adapt an unlink, rmdir or rename to the kernel. The zero value changes nothing.
 type RemovalOptions struct {
-	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode.
+	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode,
+	// or if the inode has gained a link that the caller may not know of.
 	Victim uint64
-	// VictimLinks is the link count that the caller saw. ErrRebound also reports that it was 1, and is not.
-	VictimLinks uint32
 	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
 	// reports true.
 	UID          uint32

@@ -16,10 +16,7 @@ import (
 
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
 	for index, message := range messages {
-		for replica.uncheckpointedBytes.Load() > maxUnsavedBytes && replica.ctx.Err() == nil {
-			signalChannel(replica.checkpointRequests)
-			time.Sleep(time.Millisecond)
-		}
+		replica.throttleApply(message)
 		if err := replica.applyMessage(message, index == len(messages)-1); err != nil {
 			return err
 		}
@@ -27,14 +24,26 @@ func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
 	return nil
 }
 
+// throttleApply delays message while checkpoints lag, at a rate that falls with the remaining room.
+func (replica *Replica) throttleApply(message *raftpb.Message) {
+	if replica.uncheckpointedBytes.Load() <= throttledBytes {
+		return
+	}
+	for start, size := time.Now(), float64(countEntryBytes(message)); replica.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		room := float64(maxUnsavedBytes-replica.uncheckpointedBytes.Load()) / (maxUnsavedBytes - throttledBytes)
+		if room >= 1 || time.Since(start).Seconds()*maxThrottledRate*room >= size {
+			return
+		}
+		signalChannel(replica.checkpointRequests)
+	}
+}
+
 func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) error {
 	start := time.Now()
 	entries := make([]state.Entry, len(message.Entries))
 	changes := map[int]*raftpb.ConfChange{}
-	size := 0
 	for index, committed := range message.Entries {
 		entries[index] = state.Entry{Index: committed.GetIndex(), Term: committed.GetTerm()}
-		size += len(committed.Data) + entryOverheadBytes
 		if committed.GetType() == raftpb.EntryConfChange {
 			changes[index] = &raftpb.ConfChange{}
 			if err := errors.Join(proto.Unmarshal(committed.Data, changes[index]), json.Unmarshal(changes[index].Context, &entries[index].Members)); err != nil {
@@ -51,7 +60,7 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	}
 	finishProposals(proposals, nil)
 	applySeconds.Observe(time.Since(start).Seconds())
-	if replica.uncheckpointedBytes.Add(int64(size)) > checkpointBytes {
+	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes {
 		signalChannel(replica.checkpointRequests)
 	}
 	replica.driveRaft(func() {

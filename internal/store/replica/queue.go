@@ -28,11 +28,15 @@ type claimedGroup struct {
 	isSmall  bool
 }
 
-func (queue *storageQueue) pushMessage(message *raftpb.Message) {
-	queue.messages = append(queue.messages, message)
+func countEntryBytes(message *raftpb.Message) (size int) {
 	for _, entry := range message.Entries {
-		queue.bytes += len(entry.Data) + entryOverheadBytes
+		size += len(entry.Data) + entryOverheadBytes
 	}
+	return size
+}
+
+func (queue *storageQueue) pushMessage(message *raftpb.Message) {
+	queue.messages, queue.bytes = append(queue.messages, message), queue.bytes+countEntryBytes(message)
 	if message.Snapshot != nil {
 		queue.bytes += maxInlineBytes + 1 // receiveSnapshot waits for the worker
 	}

@@ -17,10 +17,13 @@ import (
 )
 
 const (
-	// checkpointBytes of applied entries trigger a checkpoint. At maxUnsavedBytes, apply waits for it.
-	// This bounds the unsaved records in memory and the replay after a restart.
-	checkpointBytes = 192 << 20
-	maxUnsavedBytes = 320 << 20
+	// checkpointBytes of applied entries trigger a checkpoint. From throttledBytes on, apply slows down
+	// from maxThrottledRate in bytes/s, and at maxUnsavedBytes it waits. This bounds the unsaved records
+	// in memory and the replay after a restart, without a long stall.
+	checkpointBytes  = 192 << 20
+	throttledBytes   = 240 << 20
+	maxUnsavedBytes  = 368 << 20
+	maxThrottledRate = 64 << 20
 	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
 	maxCatchUpBytes = 768 << 20
 	// scanEntryCount bounds one read of the in-memory log, which holds its lock.

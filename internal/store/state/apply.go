@@ -128,6 +128,9 @@ func (engine *Engine) applyCommand(command Command) error {
 		if err != nil {
 			return err
 		}
+		if engine.cache.hints.isEnabled = len(command.Payload) >= minHintedBytes; engine.cache.hints.isEnabled {
+			engine.prefetcher.prefetchRequest(&engine.cache.tree, operation)
+		}
 		return engine.writer.executeRequest(operation)
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))

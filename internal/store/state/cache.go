@@ -27,6 +27,16 @@ func (current *cache) resolveKey(key string) *record {
 	return current.seekFloor(key)
 }
 
+// isKnownEmpty reports whether one search shows that no key exists in [start, end).
+func (current *cache) isKnownEmpty(start, end string) bool {
+	floor := current.seekFloor(start)
+	if !floor.gapKnown || floor.exists() && floor.getKey() == start {
+		return false
+	}
+	successor := current.getSuccessorKey()
+	return successor == "" || end != "" && successor >= end
+}
+
 // loadRange caches the stored state from start, which is in an unknown gap, up to the first key
 // that is at least end, the next cached record, or maxLoadCount records.
 func (current *cache) loadRange(start, end string) {

@@ -151,6 +151,7 @@ func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch
 			hold = min(time.Since(start), maxEvictionHold)
 		}
 		deadline := time.Now().Add(hold)
+		engine.cache.hints.isEnabled = true // the keys are in order
 		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
 			count := min(len(keys), evictionGroupSize)
 			for _, key := range keys[:count] {

@@ -58,6 +58,7 @@ type Engine struct {
 	replacedViews        []*view
 	checkpointGeneration uint64
 	parser               wire.Parser
+	prefetcher           prefetcher
 	writer               executor
 	events               []event
 }

@@ -111,6 +111,44 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 	}
 }
 
+// Requests of this size use hints and prefetching, and those of the other tests do not.
+func TestLargeTransactionsMatchModel(t *testing.T) {
+	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 100 << 10, BlockCacheBytes: 1 << 20})
+	require.NoError(t, err)
+	random, model := rand.New(rand.NewPCG(1, 0)), map[string]string{}
+	for index := range uint64(150) {
+		// Each nested transaction writes only if its span is empty. All compares precede all writes.
+		request, before := &pb.TxnRequest{}, maps.Clone(model)
+		for range 100 {
+			compared, key := generateSpan(random, random.IntN(4) == 0), generateSpan(random, false).Key
+			write := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: fmt.Append(nil, index)}}}
+			isDelete := random.IntN(4) < int(index/25%2*3)
+			if isDelete {
+				write.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}
+			}
+			request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+				Compare: []*pb.Compare{{Key: []byte(compared.Key), RangeEnd: []byte(compared.End)}}, Success: []*pb.RequestOp{write},
+			}}})
+			if keys, _ := listModelSpan(before, compared); len(keys) == 0 && isDelete {
+				delete(model, key)
+			} else if len(keys) == 0 {
+				model[key] = fmt.Sprint(index)
+			}
+		}
+		commands := encodeCommand(t, wire.KindTxn, request)
+		require.Greater(t, len(commands), 2*minHintedBytes)
+		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Commands: commands}}))
+		if index%20 == 0 {
+			_, err := engine.WriteCheckpoint(CheckpointHooks{})
+			require.NoError(t, err)
+		}
+		_, expected := listModelSpan(model, wire.Span{Key: "\x00", End: "\x00"})
+		actual, _ := readSpan(t, engine, wire.Span{Key: "\x00", End: "\x00"})
+		require.Equal(t, expected, actual, "entry %d", index)
+	}
+	require.NoError(t, engine.Close())
+}
+
 // The entry that creates revision r+1 moves the only key to formatKey(r).
 func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 	engine, err := Open(Options{Directory: t.TempDir(), BlockCacheBytes: 1 << 20})

@@ -44,6 +44,8 @@ func (current *executor) visitSpan(span wire.Span, visit func(*record) bool) {
 	start, end := span.Bounds()
 	if current.engine == nil {
 		current.disk.scanMerged(current.root, start, end, visit)
+	} else if current.engine.cache.isKnownEmpty(start, end) {
+		return
 	} else if firstMiss := current.disk.scanMerged(current.engine.cache.root, start, end, visit); firstMiss != "" {
 		current.engine.cache.loadRange(firstMiss, end)
 	}

@@ -23,11 +23,13 @@ const (
 type tree struct {
 	root       *node
 	generation uint64
-	// path has the slot at each level that the last seekFloor chose, and leaf is its last node, or
-	// nil after a write.
-	path     []int
-	leaf     *node
-	recycler recycler
+	// path has the slot at each level that the last seekFloor chose, and leaf is its last node.
+	// leafBound has the lowest key after leaf, or is nil.
+	path      []int
+	leaf      *node
+	leafBound *record
+	hints     pathHints
+	recycler  recycler
 }
 
 // node holds up to maxNodeWidth slots. In a leaf, records are the items. In an inner node,
@@ -69,7 +71,7 @@ func (current *node) getPrefix() string { return aliasString(current.prefix[:cur
 
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {
-	current.root, current.leaf = &node{generation: current.generation, width: 1}, nil
+	current.root = &node{generation: current.generation, width: 1}
 	current.root.records[0] = sentinel
 }
 
@@ -113,19 +115,25 @@ func narrowSlots(numbers *[maxNodeWidth]uint64, low, high int, number uint64) (i
 	return low, end
 }
 
-// findFloorIndex returns the last slot whose key is at most key, or 0 if there is none.
-func (current *node) findFloorIndex(key string) int {
+// findTies returns the slots [low, high) that the abbreviations cannot order relative to key.
+func (current *node) findTies(key string) (low, high int) {
 	prefix := current.getPrefix()
 	if !strings.HasPrefix(key, prefix) {
 		if key < prefix {
-			return 0
+			return 1, 1
 		}
-		return current.width - 1
+		return current.width, current.width
 	}
-	low, high := narrowSlots(&current.abbreviations, 1, current.width, abbreviateKey(key, len(prefix)))
+	low, high = narrowSlots(&current.abbreviations, 1, current.width, abbreviateKey(key, len(prefix)))
 	if low < high && !current.isLeaf() {
 		low, high = narrowSlots(&current.tails, low, high, abbreviateKey(key, len(prefix)+8))
 	}
+	return low, high
+}
+
+// findFloorIndex returns the last slot whose key is at most key, or 0 if there is none.
+func (current *node) findFloorIndex(key string) int {
+	low, high := current.findTies(key)
 	for low < high {
 		if middle := (low + high) / 2; current.records[middle].getKey() <= key {
 			low = middle + 1
@@ -163,6 +171,10 @@ func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool 
 	index := 0
 	if key != "" {
 		index = current.findFloorIndex(key)
+	} else if current.isLeaf() { // the scan has crossed a leaf, so it is likely to be long
+		for _, item := range current.records[:current.width] {
+			prefetchRecord(item)
+		}
 	}
 	for ; index < current.width; index, key = index+1, "" {
 		if current.isLeaf() {
@@ -245,24 +257,6 @@ func (current *tree) makeWritable(link **node) *node {
 	return *link
 }
 
-// seekFloor returns the floor of key and positions the tree there until the next write.
-func (current *tree) seekFloor(key string) *record {
-	if current.leaf != nil {
-		if found := current.leaf.records[current.path[len(current.path)-1]]; found.getKey() == key {
-			return found
-		}
-	}
-	path, visited := current.path[:0], current.root
-	for {
-		index := visited.findFloorIndex(key)
-		if path = append(path, index); visited.isLeaf() {
-			current.path, current.leaf = path, visited
-			return visited.records[index]
-		}
-		visited = visited.children[index]
-	}
-}
-
 // getPredecessor returns the record before the position, which must not be the empty key.
 func (current *tree) getPredecessor() *record {
 	if index := current.path[len(current.path)-1]; index > 0 {
@@ -279,7 +273,6 @@ func (current *tree) setRecord(item *record) {
 
 // setAtPosition is setRecord for a tree that is positioned at the floor of item's key.
 func (current *tree) setAtPosition(item *record) {
-	current.leaf = nil
 	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
 		root := newNode(false, current.generation)
 		root.insertSlot(0, current.root.records[0], current.root)
@@ -318,7 +311,6 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 
 // removeAtPosition removes the record at the position, which must not be the empty key.
 func (current *tree) removeAtPosition() {
-	current.leaf = nil
 	current.removeBelow(&current.root, current.path)
 	for !current.root.isLeaf() && current.root.width == 1 {
 		current.root = current.root.children[0]

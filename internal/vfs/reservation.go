@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 // ErrStalled reports that a removal has had no effect, because a lock stayed with another node for
@@ -75,6 +76,7 @@ func (t *transaction) reserveNames(source, target nameKey) error {
 	if other := bindings[1].inode; other != nil && other != inodes[0] {
 		inodes = sortInodes(inodes[0], other)
 	}
+	inodes = slices.Compact(sortInodes(append(inodes, t.acquire(meta.GetChildrenLock(source.parent)), t.acquire(meta.GetChildrenLock(target.parent)))...))
 	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
 		return nil
 	}

@@ -260,7 +260,7 @@ func (s *Server) invalidateAttributes(inode uint64) {
 
 // InvalidatePages implements vfs.Kernel.
 func (s *Server) InvalidatePages(inode uint64) {
-
+	defer s.memory.suspendLimit()()
 	s.invalidateInode(inode, 0)
 }
 

@@ -57,6 +57,7 @@ type Server struct {
 	grants       grantTracker
 	lookups      lastLookups
 	directories  directoryNodes
+	memory       *requestMemory
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers     chan request
 	idleWorkerSlots chan struct{}
@@ -80,7 +81,7 @@ func castPrefix[Message any](data []byte) *Message {
 func NewServer() *Server {
 	return &Server{
 		idleWorkers: make(chan request), idleWorkerSlots: make(chan struct{}, maxIdleWorkers),
-		ready: make(chan struct{}),
+		ready: make(chan struct{}), memory: &requestMemory{changed: make(chan struct{}, 1)},
 	}
 }
 
@@ -95,6 +96,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	}
 	s.mountPoint = mountPoint
 	s.deviceNumber = readKernelCopy(mountPoint).device
+	s.memory.limitBytes = fs.GetMemoryLimit() / requestMemoryShare
 	s.operations = newOperations(fs, s)
 	s.protocol = fuse.NewProtocolServer(s.operations, &fuse.MountOptions{
 		MaxWrite: maxTransferBytes, MaxBackground: 1024, EnableLocks: true, EnableAcl: true,
@@ -175,10 +177,15 @@ func (s *Server) dispatch(r request) {
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)
+	byteCount := countDataBytes(r)
+	s.memory.add(byteCount)
 	select {
 	case s.idleWorkers <- r:
 	default:
 		go s.runWorker(r)
+	}
+	if byteCount > 0 {
+		s.memory.waitForRoom()
 	}
 }
 
@@ -220,6 +227,7 @@ func (s *Server) forwardInterrupt(r request) {
 }
 
 func (s *Server) answer(r request) {
+	defer s.memory.release(countDataBytes(r))
 	bypassReservedName(r)
 	start, header := time.Now(), *r.getHeader()
 	reply := chunkio.GetBuffer(headerBytes + getPayloadLimit(r))

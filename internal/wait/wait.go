@@ -21,6 +21,10 @@ func GetBootTime() time.Duration {
 
 // Sleep blocks for duration, or returns the error of ctx when it ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	// Under synctest, an expired timer can crash the race detector; see journal/flaky-tests.md.
+	if duration <= 0 {
+		return ctx.Err()
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

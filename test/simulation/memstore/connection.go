@@ -45,13 +45,23 @@ func (c *Connection) waitUntilRunning() {
 	}
 }
 
+// runAfter is time.AfterFunc without an expired timer, which can crash the race detector under synctest; see
+// journal/flaky-tests.md.
+func runAfter(delay time.Duration, task func()) {
+	if delay <= 0 {
+		go task()
+	} else {
+		time.AfterFunc(delay, task)
+	}
+}
+
 // send returns nil if apply has run and its reply has arrived.
 func (c *Connection) send(ctx context.Context, apply func()) error {
 	delivery := c.planDelivery()
 	defer c.waitUntilRunning()
 	replied := make(chan struct{})
 	if !delivery.DropsRequest {
-		time.AfterFunc(delivery.RequestDelay, func() {
+		runAfter(delivery.RequestDelay, func() {
 			if !c.Store.isAvailable() {
 				return
 			}

@@ -1,0 +1,46 @@
+# Tests that fail by chance
+
+## Problem
+
+Three of four full test runs failed, each in another test, and each of those tests passed when it ran alone.
+
+## Method
+
+The race-detector binary of every package ran in a loop on 8-core VMs, two packages at a time, in three ways:
+
+| Load | How |
+|---|---|
+| None | Only the other package |
+| Disk stalls | The temporary directory is on a loop device, whose backing file system is frozen for 0.1 to 0.9 s every 1 to 5 s |
+| CPU stalls | Real-time processes occupy all cores for 0.1 to 0.6 s every 1 to 5 s |
+
+The first pass with disk stalls found three causes. Steady CPU load only made the runs slow.
+
+## Causes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "address already in use" | Ports were not reserved, and could lie in the ephemeral range | [Reservations](local-cluster.md#ports) |
+| `fsck --repair`: "a node joined the volume" | A product bug. A commit that took over 400 ms was sent again, and conflicted with its first attempt | Each offline commit stores a random token, and reads it after a conflict. A longer timeout was rejected, since a failover would still fail |
+| SIGSEGV in the race detector's `StackDepotBase::Put` | See below | No expired timers under `synctest` |
+| The differential test's watch was compacted | etcd keeps one minute of history | Its watches start before the requests |
+| `TestPowerLoss`: a workload had no successful operation | 8 s of load was too short on a stalling disk | The round first waits for one success of each workload |
+| `mkfs.xfs` blocked for minutes | Given a device, it calls `stat` on every mount point, including another test's stopped node | Format the image file |
+
+These came from reading the tests, and were not seen to fail: windows of 300 ms in the load generator's tests, a fixed
+sleep after setting a hook, and `losetup -f` apart from the command that attaches the device.
+
+## The race detector under synctest
+
+In Go 1.26, all timers of a bubble share one race detector context (`unlockAndRun` in `runtime/time.go`). Normally only
+the bubble's root goroutine runs timers. But a timer that has already expired runs on the thread that creates or reads
+it, so two threads can use that context at once and corrupt it. `wait.Sleep(ctx, 0)` and the in-memory store's requests
+without a delay did that.
+
+The callers were found with a build overlay that throws in both of the runtime's paths for an expired timer (`modify`
+and `maybeRunChan`). `GOMAXPROCS=1` would also avoid the crash, but gives up real parallelism.
+
+## Overload
+
+With 32 parallel fault tests on 8 cores, the load average passed 160, a store had 90 elections in about two minutes, and
+several tests timed out. CI therefore runs half as many parallel tests as there are cores.

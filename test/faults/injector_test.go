@@ -17,6 +17,8 @@ type faultKind struct {
 	// affectsAllNodes is set if calls may fail on nodes other than the target. The loss of a minority
 	// of the store has no target, so it explains no failure at all.
 	affectsAllNodes bool
+	// causesNoError is set if no call may fail because of the fault, not even on the target.
+	causesNoError bool
 }
 
 // errNotInjected marks a fault that did not happen, and so is not counted.

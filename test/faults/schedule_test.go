@@ -103,6 +103,8 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 	}
 	if kind.affectsAllNodes {
 		nodeIndex = history.AllNodes
+	} else if kind.causesNoError {
+		nodeIndex = history.NoNode
 	}
 	startedAt := time.Now()
 	err := in.recordFault(kind.name, nodeIndex, func() error {

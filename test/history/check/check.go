@@ -5,6 +5,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"runtime"
@@ -60,7 +61,8 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	objects := map[string][]operation{}
 	for _, o := range operations {
 		// Callers repeat an interrupted call, so a change of names must not have taken effect.
-		isVoid := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree)
+		isRename := o.Workload == history.Publish && o.Action == history.Write
+		isVoid := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename)
 		if objectCheckers[o.Workload] != nil && o.Object != "" && !isVoid {
 			objects[o.Object] = append(objects[o.Object], o)
 		}
@@ -125,15 +127,19 @@ func selectSuccesses(operations []operation, actions ...history.Action) []operat
 	return slices.DeleteFunc(selectOperations(operations, actions...), operation.HasFailed)
 }
 
-// selectReads returns the successful reads of a file's data or size, except each lseek that overlaps
-// another call of its node on the file. The kernel answers SEEK_END from its own copy of the size,
-// and discards the daemon's fresh value if another reply arrived meanwhile. P2 does not cover lseek.
+// selectReads returns the successful reads of a file's data or size, in call order. An lseek starts
+// with the earliest call of its node that it overlaps: the kernel answers SEEK_END from its own copy
+// of the size, and discards the daemon's fresh value if the reply to such a call arrived meanwhile.
 func selectReads(operations []operation) []operation {
-	return slices.DeleteFunc(selectSuccesses(operations, history.Read, history.Stat), func(read operation) bool {
-		return read.Name == "lseek" && slices.ContainsFunc(operations, func(o operation) bool {
-			return o.Node == read.Node && o.ID != read.ID && o.Call <= read.Return && read.Call <= o.Return
-		})
-	})
+	reads := selectSuccesses(operations, history.Read, history.Stat)
+	for index, read := range reads {
+		if read.Name == "lseek" {
+			first := slices.IndexFunc(operations, func(o operation) bool { return o.Node == read.Node && read.Call <= o.Return })
+			reads[index].Call = operations[first].Call
+		}
+	}
+	slices.SortStableFunc(reads, func(a, b operation) int { return cmp.Compare(a.Call, b.Call) })
+	return reads
 }
 
 // indexWrites returns the Write operations by stamp.

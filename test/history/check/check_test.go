@@ -146,6 +146,7 @@ func TestCheckVersions(t *testing.T) {
 	runScenarios(t, checkVersions, map[string]scenario{
 		"stale lseek":                {[]operation{base, commit, staleSeek}, "stale"},
 		"stale lseek beside a stat":  {[]operation{withLateReturn(newSize(0)), base, commit, staleSeek}, ""},
+		"lseek older than that stat": {[]operation{base, commit, withLateReturn(newSize(24)), staleSeek}, "stale"},
 		"unpublished data":           {[]operation{base, commit, overwrite, withNode(newer, 0), older}, ""},
 		"failed commit":              {[]operation{base, commit, overwrite, withFailure(commit), older}, ""},
 		"hole":                       {[]operation{base, shrink, extend, commit, newRead(64, 2, 8, history.HoleStamp, 16)}, ""},
@@ -238,17 +239,20 @@ func TestCheckErrors(t *testing.T) {
 		}
 		return nil
 	}, map[string]scenario{
-		"after a fault":          {[]operation{fault, failure}, ""},
-		"descriptor of a fault":  {[]operation{fault, {}, retained}, ""},
-		"long after a fault":     {[]operation{fault, {}, failure}, "no such fault"},
-		"fault of another node":  {[]operation{fault, withNode(failure, 1)}, "no such fault"},
-		"ENOSPC with free space": {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
-		"ESTALE":                 {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
-		"EINTR without a wait":   {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
-		"ESTALE after a fence":   {[]operation{fault, staleRead}, ""},
-		"ESTALE without a fence": {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
-		"call never returns":     {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
-		"audit":                  {[]operation{fault, withAudit(failure)}, "audit"},
+		"after a fault":           {[]operation{fault, failure}, ""},
+		"descriptor of a fault":   {[]operation{fault, {}, retained}, ""},
+		"long after a fault":      {[]operation{fault, {}, failure}, "no such fault"},
+		"fault of another node":   {[]operation{fault, withNode(failure, 1)}, "no such fault"},
+		"ENOSPC with free space":  {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
+		"ESTALE":                  {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
+		"EINTR without a wait":    {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
+		"EINTR of a blocked call": {[]operation{{Error: interrupted}}, ""},
+		"early EINTR of a close":  {[]operation{{Action: history.Close, Error: interrupted}}, "no fault may cause"},
+		"EIO on a full volume":    {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
+		"ESTALE after a fence":    {[]operation{fault, staleRead}, ""},
+		"ESTALE without a fence":  {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
+		"call never returns":      {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
+		"audit":                   {[]operation{fault, withAudit(failure)}, "audit"},
 	})
 }
 

@@ -9,19 +9,24 @@ import (
 	"github.com/leasefs/leasefs/test/history"
 )
 
-// FullVolume is the Action of the only fault that may cause ENOSPC.
+// FullVolume is the Action of the only fault that may cause ENOSPC. It may cause no other error.
 const FullVolume history.Action = "full_volume"
 
 // recoveryTimeout is the time after the end of a fault in which calls may still fail: the lease
 // can expire that late, and the node then has to be fenced and to join again.
 const recoveryTimeout = 15 * time.Second
 
-// A signal may interrupt a lock request, and any call that has been blocked for interruptDelay. The
-// Go runtime sends signals to the recorder.
-const (
-	interrupted    = "EINTR"
-	interruptDelay = time.Second
-)
+// The Go runtime sends signals to the recorder.
+const interrupted = "EINTR"
+
+// mayBeInterrupted reports whether failure lasted as long as docs/consistency.md requires for EINTR.
+func mayBeInterrupted(failure operation) bool {
+	minDuration := 3 * time.Second
+	if failure.Action == history.Close {
+		minDuration = 30 * time.Second
+	}
+	return failure.Action == history.LockShared || failure.Action == history.LockExclusive || failure.Return-failure.Call >= int64(minDuration)
+}
 
 // isFaultError reports whether a fault may cause the error of failure, as docs/consistency.md lists
 // them. ESTALE needs an open file that another node removes while this one is fenced.
@@ -61,7 +66,7 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 	switch {
 	case failure.IsAudit:
 		return "in the audit"
-	case failure.Error == interrupted && (failure.Workload == history.Locks || failure.Return-failure.Call > int64(interruptDelay)):
+	case failure.Error == interrupted && mayBeInterrupted(failure):
 		return ""
 	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || isFaultError(failure)):
 		return ""
@@ -69,7 +74,7 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 		return "although no fault may cause that error"
 	case slices.ContainsFunc(faults, func(fault operation) bool {
 		return (fault.Node == history.AllNodes || fault.Node == failure.Node) &&
-			(failure.Error != "ENOSPC" || fault.Action == FullVolume) &&
+			(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
 			fault.Call <= failure.Return && failure.GetStart() <= fault.Return+int64(recoveryTimeout)
 	}):
 		return ""

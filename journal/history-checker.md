@@ -23,6 +23,21 @@ not and which may be lost. One writer per file makes the sequence of states know
 is the check that found the truncate bug below. Porcupine covers the multi-writer ranges, without
 reads of a node's own unpublished data.
 
+**Registers need no search.** With 16 mounts, dozens of calls on one range wait behind one stall, and Porcupine
+timed out on 306 operations. Fewer nodes for each file would have hidden that, at the price of less contention. Every
+write has its own stamp, though, so the write and its reads are consecutive in any legal order, and comparing such
+spans in pairs decides linearizability exactly. A test compares both checks on 5,000 random histories.
+
+**The exemptions, reviewed** by a model that had written neither the checker nor the file system:
+
+| Exemption | Finding | Now |
+|---|---|---|
+| EINTR | Accepted after 1 s, and at once for every call of the `locks` workload, against the documented 3 s and 30 s | As documented. An interrupted rename of `publish` must have no effect either |
+| ESTALE | Confined to open files on a faulted node. That the file was removed is not checked; in these workloads it nearly always is | Unchanged |
+| Overlapping lseek | Not checked at all, so it could have returned any number | It must be a real size, as fresh as the overlapping call |
+| A resumed etcd leader | A bug, not a necessity | Fixed, and the exemption is gone |
+| Not on the list | A full volume excused EIO on every node, and clock jumps, watch faults and corrupted blocks did on their target | None of them does |
+
 **Rounds.** Porcupine's memory is quadratic in the history, so a long run is rounds of one minute on
 one volume, each in a new directory.
 

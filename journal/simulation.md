@@ -34,10 +34,19 @@ nodes, for which the model allows exactly one result.
 | A build overlay that gives each bubble one random sequence, with one thread, no preemption and no collection during a seed | Seed 59 ran differently alone and after other seeds |
 | Also make map order and `math/rand` a function of simulated time, on the guess that lazy initializations consumed draws | Seed 59 still differed |
 | Also empty each `sync.Pool` between seeds. A pooled buffer takes another path through `GetBuffer`, which shifted the pauses | Equal event digests in a small sample, but a later run found a seed that diverged |
-| Also cancel a context's children in order of creation, on the guess that the address order of that map was the cause | 3 of 1,000 seeds still diverge between two runs. The cause is not known |
+| Also cancel a context's children in order of creation, on the guess that the address order of that map was the cause | 11 of 3,000 seeds diverged |
+| Also reset `lock.waiterSequence`, a process-wide counter that shows in keys and was the first difference between two traces | 47 of 10,000. The counter stays reset, so that traces can be compared |
+| Draw a timer's tie-breaker when it is set, on the guess that a `select` adds its timers in address order | 6 of 1,300; removed |
+| Never serve the global run queue early, on the guess that the count of context switches mattered | 62 of 10,000; removed |
+| Sort the channels of a `select` by creation instead of by address | **0 of 10,000**, with three processes for each core |
 
-So 997 of 1,000 seeds replay exactly, for the same source, Go version and architecture, and the test
-requires about 95%. Any change to the core can give a seed another schedule, so a seed is no
+The cause showed once each statement was traced with its goroutine. `WaitUntilValid` selects on the incarnation's
+context and on the caller's, which can be the same one. The runtime queues the cases in the order of an unstable sort by
+channel address, so the address of the third channel decided which of the two won. The hint had been that such a seed
+has exactly two outcomes.
+
+Seeds replay exactly for the same source, Go version and architecture, and `TestSeedsReplay` allows no exception.
+Any change to the core can give a seed another schedule, so a seed is no
 regression test. The overlay is a dozen text edits of `runtime` and `context`, and fails with a clear message when a Go release moves one.
 
 The same overlay puts a pause point before every statement of `vfs`, `lock`, `alloc`, `chunkio`,

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
@@ -39,12 +40,17 @@ func TestSafetyMechanisms(t *testing.T) {
 		hook.SkipWatchResync:        recallAfterCompaction,
 		hook.SkipOutcomeResolution:  loseReplyToMkdir,
 		hook.SkipChildrenLockRecall: extendCoveredFile,
+		hook.SkipReadLeaseExpiry:    changeLeasedFiles,
 	} {
 		t.Run(string(removal), func(t *testing.T) {
 			if runInOwnProcess(t) {
 				return
 			}
-			c := startCluster(t, clusterOptions{nodeCount: 2, diskSize: 128 << 20})
+			options := clusterOptions{nodeCount: 2, diskSize: 128 << 20}
+			if removal == hook.SkipReadLeaseExpiry {
+				options.store = localcluster.StoreBuiltin // etcd grants no read lease.
+			}
+			c := startCluster(t, options)
 			require.NoError(t, run(c, c.nodes[0], c.nodes[1]))
 			require.NoError(t, c.recoverAll())
 			c.runFsck()
@@ -159,6 +165,29 @@ func overwriteCachedFile(c *cluster, a, b *node) error {
 		return fmt.Errorf("%w: %s read old data after the close on %s", errViolation, b.name, a.name)
 	}
 	return err
+}
+
+// changeLeasedFiles changes files right after b has looked them up, and so has a read lease on them.
+func changeLeasedFiles(c *cluster, a, b *node) error {
+	for _, change := range []func(path string) error{
+		os.Remove,
+		func(path string) error { return os.Rename(path, path+".renamed") },
+		func(path string) error { return os.Truncate(path, 0) },
+		func(path string) error { return os.WriteFile(path, []byte("short"), 0o644) },
+	} {
+		name := newFileName()
+		require.NoError(c.t, os.WriteFile(a.getPath(name), newMarker(), 0o644))
+		time.Sleep(2100 * time.Millisecond) // A node gets no lease for 2 s after one has delayed a write.
+		_, err := os.Stat(b.getPath(name))
+		require.NoError(c.t, err)
+		require.NoError(c.t, change(a.getPath(name)))
+		if info, err := os.Stat(b.getPath(name)); err == nil && info.Size() == markerLength {
+			return fmt.Errorf("%w: %s saw the old state of %q after its change on %s", errViolation, b.name, name, a.name)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // reuseSpaceUnderReader holds b between reading a file's extents and reading the disk, while a

@@ -9,12 +9,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // instrumentedPackages get a pause point before every statement.
 var instrumentedPackages = []string{"alloc", "chunkio", "kv", "lock", "membership", "vfs"}
+
+// counterPattern matches the declaration of a process-wide counter.
+var counterPattern = regexp.MustCompile(`(?m)^var (\w+) atomic\.Uint64$`)
 
 // runtimeEdits each replace text that occurs once in a file of the standard library.
 var runtimeEdits = []struct{ file, original, replacement string }{
@@ -38,6 +42,11 @@ var runtimeEdits = []struct{ file, original, replacement string }{
 	// The choice of a select and the order of simultaneous timers are a sequence for each bubble.
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "drawInBubble() % uint32(norder+1)"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = drawInBubble()"},
+	// A select sorts its channels by creation, not by address. The sort is unstable, and decides which
+	// case wins if two have the same channel.
+	{"runtime/chan.go", "lock mutex\n}", "lock mutex; serial uintptr }\nvar lastChannelSerial atomic.Uintptr"},
+	{"runtime/chan.go", "c.dataqsiz = uint(size)", "c.dataqsiz, c.serial = uint(size), lastChannelSerial.Add(1)"},
+	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.serial"},
 	// Neither preemption nor the fairness of a mutex depends on real time.
 	{"runtime/proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "func internal_sync_nanotime() int64 { if b := getg().bubble; b != nil { return b.now }"},
@@ -144,7 +153,11 @@ func instrumentFile(path string, statementCount *int) (string, error) {
 		offset = position.Offset
 		*statementCount++
 	}
-	return string(output) + string(source[offset:]), nil
+	output = append(output, source[offset:]...)
+	for _, match := range counterPattern.FindAllSubmatch(source, -1) {
+		output = fmt.Appendf(output, "func init() { simulatedstatement.Counters = append(simulatedstatement.Counters, &%s) }\n", match[1])
+	}
+	return string(output), nil
 }
 
 func listStatements(file *ast.File) (starts []token.Pos) {

@@ -50,8 +50,7 @@ func TestSeeds(t *testing.T) {
 }
 
 // The second run has other batch boundaries, so a seed must not depend on its predecessors either.
-// A few seeds diverge for a reason that is not known; see journal/simulation.md.
-func TestNearlyAllSeedsReplay(t *testing.T) {
+func TestSeedsReplay(t *testing.T) {
 	w, count := getDeterministicWorker(t), 8*uint64(*coreCount)
 	count = max(count, *seedCount)
 	first, second := w.runSeeds(1, count+3, 1), w.runSeeds(4, count, 1)
@@ -62,8 +61,7 @@ func TestNearlyAllSeedsReplay(t *testing.T) {
 			divergedSeeds = append(divergedSeeds, seed)
 		}
 	}
-	t.Logf("%d of %d seeds diverged: %v", len(divergedSeeds), count, divergedSeeds)
-	require.LessOrEqual(t, len(divergedSeeds), 2+int(count)/20)
+	require.Empty(t, divergedSeeds)
 }
 
 // This build has the stock runtime and real parallelism, so its seeds do not replay.

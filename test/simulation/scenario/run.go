@@ -41,6 +41,9 @@ type Result struct {
 // Run simulates one seed, and writes its events to traceOutput unless that is nil. A violation ends
 // the process, because the goroutines of a hung node cannot be stopped. Runs must not overlap.
 func Run(t *testing.T, seed uint64, traceOutput io.Writer) Result {
+	for _, counter := range statement.Counters {
+		counter.Store(0)
+	}
 	s := newSimulation(seed)
 	printTrace := func() {
 		if traceOutput != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/history"
 )
 
@@ -51,7 +52,14 @@ func runRounds(c *cluster, s *schedule, seed uint64) {
 	operationCount := 0
 	for index := 0; time.Duration(index)**roundFlag < *durationFlag; index++ {
 		r := c.startRound(command, fmt.Sprint("round", index), seed<<20+uint64(index))
+		unsetHook := func() {}
+		if index%3 == 1 { // The workloads seldom leave a directory quiet enough for a children lock.
+			var err error
+			unsetHook, err = c.setHook(nil, hook.LockChildrenEagerly, "")
+			require.NoError(c.t, err)
+		}
 		s.injectFaults(r.injector, time.Now().Add(min(*roundFlag, *durationFlag)))
+		unsetHook()
 		if index%2 == 0 {
 			r.restartEverything(func() error { return nil })
 			s.counts[killEverything]++

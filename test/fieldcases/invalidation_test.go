@@ -1,6 +1,7 @@
 package fieldcases
 
 import (
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -41,4 +42,31 @@ func TestBlockedInvalidationDelaysNoOtherRecall(t *testing.T) {
 	require.NoError(t, os.Remove(hookPath))
 	require.NoError(t, <-loaded)
 	require.Zero(t, slowWriter.WaitResult().Errno)
+}
+
+// For SEEK_END a node may stat its own mount. That thread cannot be killed while it waits for the reply.
+func TestNodeThatWaitsForItsOwnReplyCanBeKilled(t *testing.T) {
+	t.Parallel()
+	cluster := startHookedCluster(t, 2)
+	node := cluster.GetNode(1)
+	testfs.WriteFile(t, cluster.GetMount(0, "f"), "1")
+	file, err := os.Open(cluster.GetMount(1, "f"))
+	require.NoError(t, err)
+	defer file.Close()
+	testfs.Append(t, cluster.GetMount(0, "f"), "2")
+	cluster.setHook(node, hook.BeforeReply, "block")
+	returned := make(chan error, 1)
+	go func() {
+		_, err := file.Seek(0, io.SeekEnd)
+		returned <- err
+	}()
+	cluster.waitForPausePoint(node, hook.BeforeReply)
+	require.NoError(t, node.Signal(unix.SIGKILL)) // Kill would abort a mount that hangs.
+	select {
+	case err := <-returned:
+		require.Error(t, err)
+	case <-time.After(testfs.Timeout):
+		node.Kill()
+		t.Fatal("the mount of the killed node hangs")
+	}
 }

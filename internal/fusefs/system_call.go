@@ -3,7 +3,10 @@ package fusefs
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"runtime"
 	"strconv"
 	"sync"
@@ -32,12 +35,16 @@ type systemCall struct {
 // thread is outside this process's PID namespace, or may not be traced by it.
 func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
 	if thread == 0 {
+		warnOfHiddenCaller()
 		return systemCall{}, false
 	}
 	var line [256]byte
 	for attempt := 0; ; attempt++ {
 		length, err := threadFiles[thread%uint32(len(threadFiles))].read(thread, line[:])
 		switch {
+		case errors.Is(err, os.ErrPermission):
+			warnOfHiddenCaller()
+			return systemCall{}, false
 		case err != nil:
 			return systemCall{}, false
 		case !bytes.HasPrefix(line[:length], []byte("running")):
@@ -49,6 +56,11 @@ func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
 		}
 	}
 }
+
+var warnOfHiddenCaller = sync.OnceFunc(func() {
+	slog.Warn("cannot read a caller's system call from /proc, so some of its calls are not coherent; " +
+		"run the node as root in the host's PID namespace, and see docs/consistency.md")
+})
 
 // threadFile keeps /proc/TID/syscall of one thread open, because an open costs more than a read.
 type threadFile struct {
@@ -90,7 +102,7 @@ func (f *threadFile) readFromStart(line []byte) (int, error) {
 }
 
 func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
-	var values [7]uint64
+	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
 	fields := bytes.Fields(line)
 	if len(fields) < len(values) {
 		return systemCall{}, false
@@ -101,7 +113,8 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
 			return systemCall{}, false
 		}
 	}
-	return systemCall{thread, values[0], [6]uint64(values[1:])}, true
+	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
+	return systemCall{thread, values[0], [6]uint64(values[1:])}, values[7] != 0
 }
 
 // isRemoval reports whether the call is a rename or an unlink.

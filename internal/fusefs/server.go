@@ -133,12 +133,18 @@ func (s *Server) Serve() error {
 	go s.operations.followOpenFiles(ctx)
 	buffer := chunkio.GetBuffer(maxTransferBytes + headerBytes)
 	var readErr error
+	var poller devicePoller
 	err := s.connection.Read(func(descriptor uintptr) (isDone bool) {
 		for {
 			length, errno := rawio.Transfer(syscall.SYS_READ, descriptor, buffer)
+			if errno == 0 {
+				poller.noteRequest(request(buffer).getHeader().Pid)
+			}
 			switch {
 			case errno == syscall.EAGAIN:
-				return false
+				if !poller.yield() {
+					return false
+				}
 			case errno == syscall.ENOENT:
 			case errno != 0:
 				readErr = errno

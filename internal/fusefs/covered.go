@@ -13,6 +13,10 @@ import (
 // kernel discards those of every earlier request. That needs the inode to be in the kernel, which
 // it is not until the caller of the first LOOKUP has run.
 
+// evictionTrackingMinor is the protocol version of Linux 6.14. An older kernel forgets a withdrawal if it
+// evicts the inode before it applies the reply, so a recall waits until the reply has been applied.
+const evictionTrackingMinor = 42
+
 const accessACLXattr = "system.posix_acl_access"
 
 // servedACLs is a set, with false positives, of the inodes whose access ACL the kernel may have cached.
@@ -44,7 +48,7 @@ func (s *Server) withdrawGrants(matches func(*grant) bool) {
 	for _, g := range s.grants.listGrants(matches) {
 		for {
 			now, startedBy := wait.GetBootTime(), s.grants.getStartedBy(g)
-			if startedBy != 0 && (now > startedBy+g.timeout+tickSlack || s.invalidateInode(g.node, -1) || now >= startedBy) {
+			if startedBy != 0 && (now > startedBy+g.timeout+tickSlack || (s.invalidateInode(g.node, -1) && s.tracksEvictions.Load()) || now >= startedBy) {
 				break
 			}
 			time.Sleep(grantPoll)

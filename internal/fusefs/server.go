@@ -1,7 +1,7 @@
 // Package fusefs serves a vfs.FileSystem to the Linux kernel, and controls what the kernel caches.
 //
-// Regular files use direct I/O and zero timeouts, so every call on them reaches this process.
-// Only locked directories are cached by the kernel, for a time that ends within the node's validity.
+// Regular files use direct I/O, so every read and write reaches this process. The kernel caches only
+// locked directories and the attributes under a children lock, for a time that ends within the node's validity.
 // FUSE node ids are inode numbers, which are never reused, except as directoryNodes describes.
 package fusefs
 
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -58,6 +59,8 @@ type Server struct {
 	lookups      lastLookups
 	directories  directoryNodes
 	memory       *requestMemory
+	// tracksEvictions means that the kernel's protocol has at least evictionTrackingMinor.
+	tracksEvictions atomic.Bool
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers     chan request
 	idleWorkerSlots chan struct{}
@@ -176,6 +179,7 @@ func (s *Server) dispatch(r request) {
 		s.forwardInterrupt(r)
 		return
 	case opInit: // Every later request reads the settings that this one stores.
+		s.tracksEvictions.Store(castPrefix[fuse.InitIn](r).Minor >= evictionTrackingMinor)
 		s.answer(r)
 		return
 	case opSetLockWait:

@@ -3,6 +3,8 @@ package fusefs
 import (
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -36,11 +38,12 @@ func (p *devicePoller) noteRequest(thread uint32) {
 	p.lastReadAt = now
 }
 
-// yield lets other goroutines run and reports true if the device is to be read again without a wait.
+// yield lets other goroutines and processes run, and reports true if the device is to be read again without a wait.
 func (p *devicePoller) yield() bool {
 	if p.serialCount < requestsBeforePolling || time.Since(p.lastReadAt) >= pollWindow {
 		return false
 	}
 	runtime.Gosched()
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	return true
 }

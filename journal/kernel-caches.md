@@ -44,11 +44,7 @@ directories, the timeout equals the age of the lock, from 20 ms up.
 They use direct I/O. `sendfile` and page faults use cached pages without revalidating, so no timeout
 protects them from a pause.
 
-The kernel's own copy of the size remains a gap, for `SEEK_END` beside a concurrent `stat` and for
-`sendfile` and `copy_file_range` on an old descriptor. FUSE_NOTIFY_STORE can raise that size, but not
-lower it. It must store a real byte, which could land on a dirty mapped page, and the second case sends
-no request to attach it to. Reporting a huge size would break `SEEK_END` and mappings. Both cases are in
-docs/consistency.md.
+The kernel's own copy of the attributes is the subject of [kernel-attributes.md](kernel-attributes.md).
 
 ## Second node ids and a node's own changes
 

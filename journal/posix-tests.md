@@ -20,16 +20,12 @@ trylock of the old parent, and retries only once.
 An append record cannot change the mode, and the appender checked a stale copy of it. Gaining a privilege bit now
 ends shared append mode.
 
-## The kernel's own file size (open)
+## The kernel's own file size (partly fixed)
 
 sendfile, splice and copy_file_range on a descriptor that was opened before another node extended the file stop
 at the old size, also on Linux 7.3. They send no request that the daemon could answer. SEEK_END does send a
 GETATTR, but the kernel discards the reply if an older concurrent one is applied first; with a stat loop beside
-it, that happened by the 8th version. An fstat first corrects both, so the tests make one and
-`docs/posix.md` says so. Without that fstat, both tests still fail.
-
-FUSE_NOTIFY_STORE can raise the kernel's size, but it needs a byte of page cache and cannot lower it, and for
-sendfile the node would have to hear of every remote write to every open file. It was not built.
+it, that happened by the 8th version. [kernel-attributes.md](kernel-attributes.md) has the fixes.
 
 ## Wrong guesses in the tests
 
@@ -39,3 +35,13 @@ tested no cache. The compacted-watch test showed it, because it asserts that the
 fsx with `-c` drops the whole machine's page cache at each reopen. A 19-minute run with it disturbed every other
 measurement on the machine, and its four processes failed when all nodes lost their leases at the same moment,
 for a reason that the logs do not show. The option is no longer used.
+
+fsstress with 10,000 operations a process finished without an error, but left 163 GB of sparse files with 1.8 GB of
+data. Comparing their checksums on four mounts would have taken over half an hour, so that run was stopped there.
+
+## Directory link counts (not built)
+
+A count of subdirectories needs either a read-modify-write of the parent in each mkdir, or a key for each subdirectory
+that stat counts. The second would lag like the directory's times, because the kernel caches both. `find` and `fts`
+skip the remaining entries once they have seen `st_nlink - 2` subdirectories, so a count that is too low loses files,
+while 1 means "unknown" to them. The four assertions of pjdfstest's `rename/24.t` keep failing for this reason.

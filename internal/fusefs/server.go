@@ -32,7 +32,6 @@ const (
 	headerBytes = 4096
 	// copyLimitBytes is the largest request that is copied out of the device buffer.
 	copyLimitBytes = 64 << 10
-	maxIdleWorkers = 64
 
 	// Programs do not expect EINTR from a disk, so a call continues after a signal: for interruptDelay if
 	// the node has no quorum then, and otherwise for healthyInterruptDelay, which outlasts another node's fence.
@@ -61,9 +60,7 @@ type Server struct {
 	memory       *requestMemory
 	// tracksEvictions means that the kernel's protocol has at least evictionTrackingMinor.
 	tracksEvictions atomic.Bool
-	// idleWorkers hands a request to a goroutine whose stack has already grown.
-	idleWorkers     chan request
-	idleWorkerSlots chan struct{}
+	workers         workerPool
 	// lockWaits has the ids of the blocking lock requests in flight.
 	lockWaits sync.Map
 	ready     chan struct{}
@@ -82,10 +79,9 @@ func castPrefix[Message any](data []byte) *Message {
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
-	return &Server{
-		idleWorkers: make(chan request), idleWorkerSlots: make(chan struct{}, maxIdleWorkers),
-		ready: make(chan struct{}), memory: &requestMemory{changed: make(chan struct{}, 1)},
-	}
+	s := &Server{ready: make(chan struct{}), memory: &requestMemory{changed: make(chan struct{}, 1)}}
+	s.workers.answer = s.answer
+	return s
 }
 
 // Mount attaches fs at mountPoint. Calls block until Serve runs.
@@ -189,26 +185,9 @@ func (s *Server) dispatch(r request) {
 	s.grants.noteRequest(header.Pid)
 	byteCount := countDataBytes(r)
 	s.memory.add(byteCount)
-	select {
-	case s.idleWorkers <- r:
-	default:
-		go s.runWorker(r)
-	}
+	s.workers.start(r)
 	if byteCount > 0 {
 		s.memory.waitForRoom()
-	}
-}
-
-func (s *Server) runWorker(r request) {
-	for {
-		s.answer(r)
-		select {
-		case s.idleWorkerSlots <- struct{}{}:
-			r = <-s.idleWorkers
-			<-s.idleWorkerSlots
-		default:
-			return
-		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -68,7 +70,7 @@ func (c *Committer) Commit(operation *Operation) (revision int64, err error) {
 	}}, false)
 	if l != nil {
 		if l.commit(c.ctx); c.refillLane(l) {
-			go c.serveLane(l)
+			wait.Go(func() { c.serveLane(l) })
 		}
 	}
 	done.Wait()
@@ -171,7 +173,7 @@ func (c *Committer) fillBatch(next *batch) {
 		c.deferral.Stop()
 	}
 	if other := c.takeLane(); other != nil {
-		go c.serveLane(other)
+		wait.Go(func() { c.serveLane(other) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
 	if buffer, isIdle := c.reads.takeBufferOrEnqueue(read); isIdle {
 		buffer = c.sendReads(ctx, []*pendingRead{read}, buffer)
 		if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
-			go c.serveReads(batch, buffer)
+			wait.Go(func() { c.serveReads(batch, buffer) })
 		}
 		return read.snapshot, read.err
 	}

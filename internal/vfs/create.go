@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Caller is the process that makes a call.
@@ -86,7 +87,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	n.creation.Store(pending)
 	fs.table.setName(n, nameKey{request.Parent, request.Name})
 	handle := s.openNew(n, options)
-	go func() {
+	wait.Go(func() {
 		defer fs.table.release(n)
 		defer close(pending.done)
 		defer n.mutex.Unlock()
@@ -97,7 +98,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 			pending.err = syscall.ESTALE
 			onFailure()
 		}
-	}()
+	})
 	return handle, Attributes{Inode: n.number, Mode: request.Mode, UID: request.Caller.UID, GID: request.Caller.GID, Links: 1}, nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // OpenOptions describes how a file is opened.
@@ -135,10 +137,10 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 	}
 	done := make(chan error, 1)
 	h.fs.table.retain(h.inode)
-	go func() {
+	wait.Go(func() {
 		defer h.fs.table.release(h.inode)
 		done <- s.sync(s.Lifetime, h.inode, release)
-	}()
+	})
 	select {
 	case err := <-done:
 		if failure := h.getFailure(); failure != nil {

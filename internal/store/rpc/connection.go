@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,10 +27,12 @@ const (
 	maxFramePayload = 16384
 	headerTableSize = 4096
 
-	receiveWindow    = 16 << 20
-	maxCalls         = 16384
-	maxHeaderBytes   = 64 << 10
-	maxQueuedBytes   = 4 << 20
+	receiveWindow  = 16 << 20
+	maxCalls       = 16384
+	maxHeaderBytes = 64 << 10
+	maxQueuedBytes = 4 << 20
+	// maxReservedBytes bounds the memory for a message whose data has not arrived.
+	maxReservedBytes = 128 << 10
 	handshakeTimeout = 10 * time.Second
 )
 
@@ -269,6 +273,10 @@ func (current *connection) handleData(frame *http2.DataFrame) error {
 	}
 	call.input, call.inputEnded = append(call.input, frame.Data()...), frame.StreamEnded()
 	request, _, err := call.peekMessage()
+	if request == nil && err == nil && len(call.input) >= PrefixSize {
+		length := PrefixSize + int(binary.BigEndian.Uint32(call.input[1:]))
+		call.input = slices.Grow(call.input, min(length, maxReservedBytes)-min(len(call.input), maxReservedBytes))
+	}
 	switch {
 	case len(call.input) > receiveWindow:
 		current.mutex.Unlock()

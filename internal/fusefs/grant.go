@@ -260,6 +260,7 @@ func (s *Server) invalidateAttributes(inode uint64) {
 
 // InvalidatePages implements vfs.Kernel.
 func (s *Server) InvalidatePages(inode uint64) {
+	s.operations.watchdog.start(s.deviceNumber)
 	defer s.memory.suspendLimit()()
 	s.invalidateInode(inode, 0)
 }

@@ -71,7 +71,7 @@ func mount(source, mountPoint string, options []string) (int, error) {
 	}
 	superblockOptions = append(superblockOptions, "source="+source[:min(len(source), maxSourceLength)], fmt.Sprintf("fd=%d", descriptor),
 		fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", fmt.Sprintf("group_id=%d", os.Getegid()))
-	detached, err := createDetachedMount(superblockOptions, attributes)
+	detached, err := createDetachedMount("fuse", superblockOptions, attributes)
 	if err == nil {
 		err = errors.Join(attachMount(detached, mountPoint), unix.Close(detached))
 	}
@@ -81,9 +81,9 @@ func mount(source, mountPoint string, options []string) (int, error) {
 	return descriptor, nil
 }
 
-// createDetachedMount returns the descriptor of a FUSE mount that has no mount point yet.
-func createDetachedMount(superblockOptions []string, attributes int) (int, error) {
-	configuration, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+// createDetachedMount returns the descriptor of a mount that has no mount point yet.
+func createDetachedMount(fileSystemType string, superblockOptions []string, attributes int) (int, error) {
+	configuration, err := unix.Fsopen(fileSystemType, unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return 0, os.NewSyscallError("fsopen", err)
 	}

@@ -32,6 +32,7 @@ type operations struct {
 	retriedRemovals sync.Map
 	// stalledRemovals maps a thread to its *stalledRemoval.
 	stalledRemovals sync.Map
+	watchdog        watchdog
 }
 
 func newOperations(fs *vfs.FileSystem, server *Server) *operations {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -69,4 +70,32 @@ func TestNodeThatWaitsForItsOwnReplyCanBeKilled(t *testing.T) {
 		node.Kill()
 		t.Fatal("the mount of the killed node hangs")
 	}
+}
+
+// The thread that waits for the page cannot be killed, and would keep the node's mount and disk open.
+func TestNodeThatIsKilledDuringAnInvalidationExits(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t) // Another user needs fusectl mounted.
+	cluster := startHookedCluster(t, 2)
+	a, b, node := cluster.GetMount(0), cluster.GetMount(1), cluster.GetNode(1)
+	testfs.WriteFile(t, a+"/file", "old")
+	file, writer := testfs.OpenFile(t, b+"/file", unix.O_RDONLY), testfs.StartProcess(t)
+	sink := testfs.OpenFile(t, t.TempDir()+"/sink", unix.O_CREAT|unix.O_WRONLY)
+	t.Cleanup(func() { require.NoError(t, mountpoint.DetachUnder(b)) }) // After a failure, closing file would hang.
+	cluster.setHook(node, hook.BeforeDiskRead, "block")
+	loaded := make(chan error, 1)
+	go func() {
+		_, err := unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, 1)
+		loaded <- err
+	}()
+	cluster.waitForPausePoint(node, hook.BeforeDiskRead)
+	writer.Start(testfs.Call{Operation: testfs.Open, Path: a + "/file", Flags: unix.O_WRONLY | unix.O_TRUNC})
+	writer.RequireBlocked(time.Second)
+
+	require.NoError(t, node.Signal(unix.SIGKILL))
+	node.WaitForExit()
+	require.Error(t, <-loaded)
+	require.Zero(t, writer.WaitResult().Errno)
+	cluster.Up()
+	testfs.RequireContent(t, b+"/file", "")
 }

@@ -1,0 +1,100 @@
+# Review against the sources, and robustness faults
+
+The code was read against etcd 3.7.4, etcd-io/raft 3.7.0, Pebble 2.1.7 and parts of Linux (`fs/fuse/dir.c`,
+`drivers/nvme`). go-fuse was not read again. The NVMe fence and the late "off" are in [fencing.md](fencing.md).
+
+## Assumptions checked
+
+| Assumption | Source | Result |
+|---|---|---|
+| All comparisons of a transaction, nested ones too, precede its first write | etcd `txn.compareToPath` | Holds |
+| A comparison on an empty range uses revision 0, and on other ranges must hold for every key | etcd `applyCompare` | Holds |
+| The limit of 128 counts the outer width plus the widest nested one | etcd `checkTxnRequest` | Holds |
+| Two puts of a key, or a put after a delete, reject the whole batch | etcd `checkIntervals` | Holds; `batch.admits` is stricter |
+| A transaction of only reads is linearizable, and its header has the revision that it read | etcd `EtcdServer.Txn` | Holds |
+| The transaction that exceeds the quota is applied although it reports an error | etcd `quotaApplierV3.Txn` | Holds; `lane.settle` reads the outcome |
+| A lease ends only if its holder stops renewing it | etcd `ensureLeadership`, `lessor` | **Wrong**; see below |
+| A failed lease grant is worth retrying | etcd `applierV3Capped.LeaseGrant` | **Wrong** under the quota alarm: a mount retried every 10 ms. It now fails |
+| `Propose` copies its data | raft `appendEntry` | Holds in 3.7.0. The clone has a TODO to remove it, so check it at each upgrade |
+| `Flush` returns an error if the flush fails | Pebble `DB.flush`, `DB.Flush` | **Wrong**; see below |
+| Without a WAL, `Flush` and `Checkpoint` give a durable and complete state | Pebble `AsyncFlush`, `Checkpoint` | Holds, because the state is flushed first |
+| `SetBounds` copies its arguments; a failed `Value` shows in `Error` | Pebble `iterator.go` | Holds |
+| A corrupt block is never returned | Pebble `DataCorruption` | Holds: the default listener exits |
+| Each component is looked up again on the retry after ESTALE, without its parent's lock | Linux `fuse_dentry_revalidate` | Holds |
+| Every registrant may acquire an all-registrants reservation | Linux `nvmet_pr_acquire` | **Wrong** on that target |
+| SIGKILL ends a node | Experiment | **Wrong** during an invalidation; see below |
+
+## A replica that cannot flush
+
+Pebble logs a failed flush and schedules it again, and `Flush` waits for it. With its directory removed, a checkpoint
+never returned. A leader in that state keeps sending heartbeats and stops applying at 320 MiB of unsaved entries. The first
+fix selected on the flush and on the background error. It passed its test and was dropped: with a large batch
+`AsyncFlush` itself waits for room, under a mutex that `Close` needs. The replica now exits on any background error.
+
+## Leases that end although their nodes are healthy
+
+A resumed etcd leader skips its leadership check if it has ticked recently, and it ticks as soon as it resumes. It then
+proposes to revoke every lease that it knows, and its successor commits that.
+
+| Option | Outcome |
+|---|---|
+| Separate the leased key from the alive key, and let a node restore a lost lease until a peer condemns it | Not built: it adds a grace period to every takeover, and changes what a revocation means everywhere |
+| Replace the lease every 2 s | Not built: two more writes for each node in that time |
+| Replace the lease after each change of the Raft term | Chosen |
+
+`TestRandomFaults -faults.stores etcd -faults.kinds '^stop_leader'` with 4 mounts: 60 EIO within the first 6 stops
+before, none in 35 stops after. A fencer cannot know the current lease, so it deletes the alive key. The first lease
+must still be revoked before the departure is recorded, or a late duplicate of the join could revive the member.
+
+The bundled store had a related fault: a leader that resumed in the same term, as when all replicas were stopped,
+expired every lease. It now restarts all deadlines after a gap of 1 s in its own checks.
+
+## Removals that wait under the kernel's directory lock
+
+An unlink of a file that a dead node had locked held the parent's `i_rwsem` for the whole fence. Only ESTALE makes the
+kernel drop that lock and try again. The retry's first request is outside the lock if the parent's attributes are not
+cached, so the wait moved there.
+
+The first design only waited for the holder and then let go. It would have used up the kernel's one retry, which also
+protects against a rebound name, at the moment when all queued calls are released together. So the wait keeps its turns
+for the retry, for up to 250 ms. The children lock arrived later and had to be added to those turns.
+
+`bench publish --rate 800 --duration 16s --retention 4s`, 8 mounts on one 8-core VM, one node failing after 5 s. Each
+figure is the worst of the 7 other mounts, in ms, for three alternating runs. The new binary also has read leases and a
+faster commit, which explain the lower values without a fault but not the seconds.
+
+| Case | Writer p99 | Reader p99 | Slowest write |
+|---|---|---|---|
+| Before, killed | 2,621, 2,376, 4,522 | 2,163, 358, 3,637 | 4,751, 4,850, 5,014 |
+| After, killed | 10.6, 10.9, 12.0 | 3.9, 4.8, 4.7 | 32, 34, 56 |
+| After, stopped for 11 s | 9.9, 11.5, 23.6 | 3.9, 4.4, 8.4 | 28, 61, 67 |
+| After, no fault | 10.4, 10.8, 20.5 | 4.8, 4.6, 7.5 | 22, 22, 43 |
+
+`link` was left out, because it needs its one retry for a source that was replaced. `fchmod` has no retry at all.
+
+## A dead mount
+
+`mount` and `up` detached a dead mount before the new node joined, which can take 7 s. A loop of `stat` saw ENOENT.
+
+| Option | Outcome |
+|---|---|
+| Mount on top | Not built: a covered mount cannot be removed, so each crash would leave one |
+| Make the underlying directory unusable | Not built: `fusermount3` requires that the user can write to it |
+| `MOVE_MOUNT_BENEATH`, then detach the dead mount | Chosen for root. Other users detach just before `fusermount3` |
+
+## A node that SIGKILL does not end
+
+An invalidation of pages waits in `folio_wait_bit_common` for a read that only the node answers. After SIGKILL that
+thread kept the descriptor table open. The mount hung, and the file fence failed 17 times in 3 minutes, because a zombie
+leader has no `/proc/PID/fd`. The test harness hid this: its `Kill` forced an unmount.
+
+| Option | Outcome |
+|---|---|
+| Invalidate on a thread with its own descriptor table and a cloned FUSE device | Not built: it frees the disk, but requests that are still queued keep their pages locked |
+| The kernel's request timeout | Not built: it would also end waits for advisory locks |
+| A shell that writes to the connection's `abort` file on its parent's death signal | Chosen. It starts before the first invalidation |
+
+## A leak after a failed trim
+
+The lease change shifted the simulation's random draws, and 2 of 1,800 seeds then found an old leak: if the store
+rejected the commit that frees a truncated file's pages, nothing retried it. It is now queued as an orphan.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -234,8 +235,26 @@ func (c *client) removeEntry(path model.Path, expectsDirectory bool) {
 		operation.Kind = model.RemoveDirectory
 	}
 	c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) error {
-		return fs.Remove(ctx, path.Parent, path.Name, expectsDirectory)
+		return c.runRemoval(ctx, fs, path, path, func(options vfs.RemovalOptions) error {
+			return fs.RemoveWithOptions(ctx, path.Parent, path.Name, expectsDirectory, options)
+		})
 	})
+}
+
+// runRemoval continues a stalled removal from a reservation, as package fusefs does. The reservation
+// can expire before the retry.
+func (c *client) runRemoval(ctx context.Context, fs *vfs.FileSystem, source, target model.Path, remove func(vfs.RemovalOptions) error) error {
+	err := remove(vfs.RemovalOptions{StallTimeout: c.random.DrawDuration(time.Millisecond, time.Second)})
+	if !errors.Is(err, vfs.ErrStalled) {
+		return err
+	}
+	reservation, err := fs.Reserve(ctx, vfs.Name(source), vfs.Name(target))
+	if err != nil {
+		return err
+	}
+	time.AfterFunc(250*time.Millisecond, reservation.Release)
+	time.Sleep(c.random.DrawDuration(time.Microsecond, 500*time.Millisecond))
+	return remove(vfs.RemovalOptions{Reservation: reservation})
 }
 
 func (c *client) renamePath() {
@@ -244,7 +263,9 @@ func (c *client) renamePath() {
 	mode := random.Choose(c.random, vfs.RenameReplace, vfs.RenameReplace, vfs.RenameNoReplace, vfs.RenameExchange)
 	kind := [...]model.NameKind{vfs.RenameReplace: model.Rename, vfs.RenameNoReplace: model.RenameNoReplace, vfs.RenameExchange: model.RenameExchange}[mode]
 	c.callNamespace(&model.NameOperation{Kind: kind, Path: source, NewPath: target}, func(ctx context.Context, fs *vfs.FileSystem) error {
-		return fs.Rename(ctx, source.Parent, source.Name, target.Parent, target.Name, mode)
+		return c.runRemoval(ctx, fs, source, target, func(options vfs.RemovalOptions) error {
+			return fs.RenameWithOptions(ctx, source.Parent, source.Name, target.Parent, target.Name, mode, options)
+		})
 	})
 }
 

@@ -42,7 +42,7 @@ A second round, on an idle 8-core VM:
 | Transparent huge pages again | Leader 14.5 to 15.3 | No |
 | Lockstep descent with prefetch instructions, alternated within a replica | Mix 0 to 5% slower; `bench publish` the same | No |
 | Remember the paths of recent searches, and check them at the leaf | Mix the same; `bench publish` 10% slower | No |
-| Both, with the prefetch leaving its paths as hints (commit 56c1c7c) | Mix 8 to 15% faster; `bench publish` 3% slower | No: only the generator gains |
+| Both, with the prefetch leaving its paths as hints (commit 56c1c7c) | Mix 8 to 15% faster, batched creates 22%; `bench publish` 3% slower | For requests of 2 KiB or more |
 
 The empty key in slot 0 had left the root and the leftmost path without a common prefix, so all their
 abbreviations were equal and each search there compared whole keys.
@@ -61,8 +61,12 @@ The loop costs about 1.2 µs per operation in the benchmark and up to 1.7 µs in
 saturates below 30,000 files/s of the full mix on this machine: six runs at that rate reached 18,000 to
 29,000. In the one that was sampled, the applier was busy 98% of the time and no log write took over
 33 ms. Under `bench publish` at 7,000 files/s it used 80 µs per file, before node reuse.
-The next step would be to apply disjoint key classes in
-parallel, or to replicate the outcome of compares in place of the compares.
+
+After the second round it sustains 30,000 files/s on 8 cores, but is busy about 80% of the time. A file takes 14 µs
+in the benchmark and 20 to 25 µs in a cluster, where other threads evict its cache lines. Before prefetching, searches had
+40% of the loop, node copies 10%, parsing 9% and allocation 6%. Compares were 27%, but each warms the path of the write
+that follows it, so moving them to another thread would gain less than that. A p99 of 10 ms needs about twice the speed,
+which means applying disjoint key ranges in parallel. That was not built.
 
 ## Cold keys
 
@@ -88,3 +92,24 @@ Stalls of 3.7 and 6.2 s remained when the apply loop was saturated: eviction got
 per applied group, and the next checkpoint waited for it. It now holds the mutex for as long as it
 waited, up to 2 ms. At 84 M keys the mean checkpoint fell from 5.9 to 2.7 s, and the longest stall of
 closed-loop creates to 0.45 s.
+
+Two later changes. Eviction holds the mutex for 250 µs and pauses for 1 ms, unless the next checkpoint is near; this was
+not measured alone. And the limit of unsaved log was a cliff: apply ran at full speed and then stopped until the
+checkpoint was written. The longest write of closed-loop creates was 0.6 s in 240 s and 2.1 s in 60 s. Apply now slows
+down linearly over the last 128 MiB, and the longest was 0.27 s in 170 s. `L0CompactionThreshold` 12 in place of 4 showed
+no gain above the noise in one run.
+
+## Memory in a soak
+
+In a 54-minute soak a replica's resident memory rose from 640 to 750 MiB. To expose a leak, two runs shrank the retained
+log and the watch history to 4 MiB each, so that they filled at once, and took a heap profile after a collection every 25 s.
+
+| Run | Live heap | Resident |
+|---|---|---|
+| No faults, 250 files/s, a checkpoint every 2 s, 9 minutes | 84 to 89 MiB | Level after 4 minutes |
+| 36 kills and pauses, 200 files/s, 14 minutes | 84 to 95 MiB | 141 MiB as a follower, 204 MiB as the leader |
+
+The difference between early and late profiles was 5 MiB of buffers that keep their largest size: the log's frame buffer
+and those of peer connections. Goroutines did not accumulate. So no leak was found. Resident memory follows 2.5 times the
+peak of the live heap, and a replica's peak rises when it first leads or catches up. That fits the soak, whose log
+directory also rose in steps, but the soak itself was not repeated with profiles.

@@ -59,6 +59,9 @@ The first design only waited for the holder and then let go. It would have used 
 protects against a rebound name, at the moment when all queued calls are released together. So the wait keeps its turns
 for the retry, for up to 250 ms. The children lock arrived later and had to be added to those turns.
 
+The first version saved a failure of that wait for the retry. If the retry ended in a failed lookup, the thread's next
+rename to the same name got the saved EIO. The 16-mount fault run found it. No error is saved now.
+
 `bench publish --rate 800 --duration 16s --retention 4s`, 8 mounts on one 8-core VM, one node failing after 5 s. Each
 figure is the worst of the 7 other mounts, in ms, for three alternating runs. The new binary also has read leases and a
 faster commit, which explain the lower values without a fault but not the seconds.

@@ -33,13 +33,10 @@ type stalledRemoval struct {
 	// allowCaching ends the time in which the kernel gets no timeout for the source's directory.
 	allowCaching func()
 	isAwaited    atomic.Bool
-	outcome      atomic.Pointer[reservationOutcome]
+	reservation  atomic.Pointer[vfs.Reservation]
 }
 
-type reservationOutcome struct {
-	reservation *vfs.Reservation
-	err         error
-}
+func (e entryName) toName() vfs.Name { return vfs.Name{Parent: e.parent, Name: e.name} }
 
 // runRemoval calls remove for a thread's request to remove target, or to rename source to it.
 //
@@ -57,10 +54,8 @@ func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName,
 	_, isRetry := o.retriedRemovals.LoadAndDelete(key)
 	if stalled := o.getStalledRemoval(thread); stalled != nil {
 		o.stalledRemovals.Delete(thread)
-		if outcome := stalled.outcome.Load(); isRetry && outcome != nil {
-			if options.Reservation = outcome.reservation; outcome.err != nil {
-				return outcome.err
-			}
+		if isRetry && stalled.source == source.toName() && stalled.target == target.toName() {
+			options.Reservation = stalled.reservation.Load()
 		}
 	}
 	// Thread 0 stands for any caller outside this process's PID namespace.
@@ -93,7 +88,7 @@ func (o *operations) registerStall(thread uint32, source, target entryName) {
 	o.server.grants.countRemoval(directory, 1)
 	o.server.invalidateAttributes(source.parent)
 	stalled := &stalledRemoval{
-		source: vfs.Name{Parent: source.parent, Name: source.name}, target: vfs.Name{Parent: target.parent, Name: target.name},
+		source: source.toName(), target: target.toName(),
 		allowCaching: func() { o.server.grants.countRemoval(directory, -1) },
 	}
 	o.stalledRemovals.Store(thread, stalled)
@@ -112,7 +107,8 @@ func (o *operations) getStalledRemoval(thread uint32) *stalledRemoval {
 }
 
 // waitForStalledRemoval blocks the first request of a thread's retry until the removal needs no recall.
-// It fails only after an interrupt. The removal itself reports any other failure.
+// It fails only after an interrupt. After any other failure the removal runs without a reservation: the
+// retry may never arrive, so an error that was saved for it could reach a later call.
 func (o *operations) waitForStalledRemoval(ctx context.Context, thread uint32) error {
 	stalled := o.getStalledRemoval(thread)
 	if stalled == nil || !stalled.isAwaited.CompareAndSwap(false, true) {
@@ -127,9 +123,11 @@ func (o *operations) waitForStalledRemoval(ctx context.Context, thread uint32) e
 		return err
 	}
 	rememberConflict(&o.retriedRemovals, key) // The wait can outlast conflictMemory.
-	time.AfterFunc(conflictMemory, func() { o.stalledRemovals.CompareAndDelete(thread, stalled) })
-	if stalled.outcome.Store(&reservationOutcome{reservation, err}); err == nil {
-		time.AfterFunc(reservationTimeout, reservation.Release)
-	}
+	stalled.reservation.Store(reservation)
+	time.AfterFunc(reservationTimeout, func() {
+		if o.stalledRemovals.CompareAndDelete(thread, stalled); reservation != nil {
+			reservation.Release()
+		}
+	})
 	return nil
 }

@@ -55,7 +55,59 @@ call, and removing it means that chunks own FUSE request buffers, so it stays. A
 buffer is two requests. With 64 KiB calls, GOMAXPROCS=1 was faster than 10 (484 against 268 MB/s written), because
 no second thread is woken.
 
+### Shortening the caller's path
+
+The caller's path of a 1 MiB write was a wake-up of the node, 0.32 ms in the read of /dev/fuse, 0.17 ms of copying,
+a wake-up of the caller, and a 5 ms stall for every 64th call. Half of the read was `gup_fast`, which the device calls
+for each page of the node's buffer. MB/s on 8 cores with two nodes, as lowest, median and highest of nine alternating
+runs. Each row includes those above it. The raw disk wrote 1,356, 1,614 and 1,949.
+
+| Change | `bench stream` | `dd bs=1M`, whose buffer is aligned |
+|---|---|---|
+| Before | 907, 1,041, 1,318 | 1,066, 1,245, 1,482 |
+| Reply before the copy | 1,084, 1,223, 1,534 | 1,365, 1,624, 2,378 |
+| Request buffers in huge pages | 1,112, 1,290, 1,823 | 1,551, 1,758, 2,327 |
+| New contiguous data is published every 256 MiB | 1,144, 1,307, 1,654 | 1,398, 1,867, 2,244 |
+
+The last step is within the noise for the rate, but took the p99 of a call from 4.6 to 1.4 ms. Three alternating runs
+had shown no gain from the early reply at all: the host's noise was larger than the gain. The early reply also broke
+appends of several pieces, because the next piece looked for its predecessor before taking the mutex. A test caught
+it, and those are answered after the copy.
+
+### Polling for one busy thread
+
+A request of a single thread cost two wake-ups of idle cores. After 32 prompt requests from one thread the reader now
+polls the device for 250 µs before it sleeps. Three alternating runs:
+
+| | Sleeping | Polling |
+|---|---|---|
+| `stream --call-size 64KiB`, MB/s written | 386, 267, 183 | 607, 581, 414 |
+| The same, read | 375, 225, 210 | 540, 585, 354 |
+| `ls -lR` of 2,081 files, ms | 1,738, 2,265, 3,479 | 1,358, 1,192, 1,856 |
+| `du` of those, ms | 584, 1,027, 797 | 748, 723, 939 |
+| 4 KiB rereads/s, GOMAXPROCS=1 | 5,121, 5,231, 6,978 | 12,899, 18,182, 23,279 |
+| `bench publish`, 12 mounts, files/s | 1,798, 1,627, 1,557 | 1,361, 1,704, 1,559 |
+
+`du` gains nothing, probably because the store reads of its small directories keep ending the series. The
+`sched_yield` in the loop came later and was not measured alone.
+
+## Requests in flight
+
+A thousand threads with 1 MB calls on a thousand files took the writer to 697 MiB and the reader to 1,875 MiB, under
+a limit of 512. With the limit on requests they took 396 and 257 MiB, and ran faster: 1,720 against 1,065 MB/s written,
+and 2,291 against 656 read (one run each). The device is one queue, so the only back-pressure is not to read it.
+
+| Option | Verdict |
+|---|---|
+| A short write | The kernel passes it on to the program |
+| Spill payloads to a local file | File data would leave the shared disk, and on tmpfs it is memory anyway |
+| A hard limit | Deadlocks: a recall waits for page writeback, which is behind the limit. So it is suspended during invalidations |
+| One more read each second while nothing moves | Keeps interrupts working, but 60 writes behind a dead node's locks would slow the whole mount |
+| **The same, after the limit has grown fourfold** | Chosen |
+
 ## Trees
+
+The [children lock](directory-scans.md) has since replaced the first of these and its conclusions.
 
 | Change | Before | After |
 |---|---|---|
@@ -74,6 +126,13 @@ Not built. With cached pages, read() revalidates when the attributes expire, and
 safe under a pause. sendfile and splice do not revalidate, and a stopped daemon cannot invalidate, so they would
 return old data after another node's close. A watchdog process can be stopped too. Files keep direct I/O.
 
+That was later tried, on Linux 7.3, with cached read-only opens and FUSE_AUTO_INVAL_DATA. A node read a file and was
+stopped, and another node overwrote and closed the file after the fence. On the old descriptor `read` blocked, but
+`sendfile` and `splice` returned the old bytes. With direct I/O all three block. `fuse_splice_read` goes straight to
+`filemap_splice_read`, and neither an open flag nor a timeout changes that. A kill timer does not help, because a dead
+node's pages still answer, and FUSE passthrough does not revalidate even for `read`. Until a patch of May 2026 that
+function used the page cache for direct I/O too.
+
 FUSE_ASYNC_DIO would give libaio a queue depth above 1, but the kernel then cuts reads at its own stale file size.
 
 ## An aged volume
@@ -83,3 +142,31 @@ kept their rate (1,100 to 1,700/s, p99 37 to 60 ms, against 1,200/s and 47 ms on
 however, a stream ran at 56 MB/s and `bench publish --rate 300` was overloaded, with a p99 of 2 s. Areas are 1 MiB
 on so small a volume, so a claim, which is a commit, yields about 50 KiB. An area of a volume of 128 GiB or more
 yields 6 MiB at the same occupancy. No volume of that size was filled.
+
+### Claims by demand
+
+A harder test filled the volume to 95%, removed a quarter, filled it to 99% and removed 4%. The old allocator failed it
+with ENOSPC and left 27 MB unused, for three reasons: a chunk had to fit one area, a claim took one area, and a slow
+writer never gave its area up. Now a chunk spans areas, and a claim takes up to 32 in one commit. The first run
+afterwards wrote a stream at 621 MB/s in the last 5%, ran `bench publish --rate 300` with a p99 of 10 ms in place
+of 7.7 s, and left 308 KiB.
+
+The first version claimed as much as the last 50 ms had used. After one burst a node held half of a small volume for 2 s,
+which a unit test showed. A node now claims ahead at most a sixteenth of what is unclaimed.
+
+Twelve mounts overwrote, appended to and removed each other's files on a full 1 GiB volume for 90 s. There were 135 ENOSPC
+errors, no node lost its lease, and no block leaked.
+
+## Holes in a sparse disk file
+
+`bench publish` without deletes, so that every write is a first write; 8 mounts on 8 cores, ext4 without a journal:
+
+| Files/s, three alternating runs | | | |
+|---|---|---|---|
+| Sparse | 2,376 | 2,717 | 2,472 |
+| Sparse, with the next area filled with zeros | 3,204 | 3,294 | 2,874 |
+| Written before | 3,351 | 3,241 | 3,252 |
+
+The fill doubles the bytes of a first write, so a node above 80 MB/s skips it, and a stream into holes still ran at three
+quarters of the rate. Preferring written areas was not built: the search already starts at the lowest area, so a volume of
+constant size stops meeting holes.

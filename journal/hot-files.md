@@ -35,6 +35,10 @@ sparse. On a preallocated one the same build gave 10,300.
 Small records in the store would remove the disk write and the folder's reads. That was not built, because file
 data must live only on the shared disk.
 
+An append used to write its chunks and then find the gate closed, after which the exclusive path wrote the data
+again, aligned to the file's chunks. A node that has not appended for a second now reads the gate first. Only an append
+that races with the closing still writes twice.
+
 ## The lock queue
 
 A hand-over of a contended flock took seven commits in a row: grant, queue for the inode, recall, release, lock,

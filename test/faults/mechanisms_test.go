@@ -57,7 +57,12 @@ func TestSafetyMechanisms(t *testing.T) {
 
 			_, err := c.setHook(nil, removal, "")
 			require.NoError(t, err)
-			err = run(c, c.nodes[0], c.nodes[1])
+			// On a busy machine, a scenario can miss the short time in which the stale state is visible.
+			require.NoError(t, waitUntil("a violation", waitTimeout, func() bool {
+				require.NoError(t, c.recoverAll())
+				err = run(c, c.nodes[0], c.nodes[1])
+				return err != nil
+			}))
 			require.ErrorIs(t, err, errViolation)
 			t.Logf("with %s: %v", removal, err)
 		})

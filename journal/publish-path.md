@@ -49,13 +49,53 @@ access. With `default_permissions` there is a better place: after CREATE the ker
 permissions on the new inode, and for that sends a GETATTR that `open` must wait for. ESTALE from it restarts
 the walk once.
 
+## Second round
+
+[Read leases](read-leases.md) and batched directory times halved the store reads, and the store's own commit path got
+shorter. The rest of the profile is flat: no function of a node has more than 3%, and what stands out is the first touch of
+anything after a wake-up.
+
+Separate runs differ by more than these changes do, so I used two methods that cancel the host's drift. For code, the nodes
+of one cluster run different builds, and their CPU times are compared. For settings, one long run switches between them
+every 2 s, and the medians of the seconds are compared. Both ran on 20 cores with 30 mounts.
+
+| Change | Result | Kept |
+|---|---|---|
+| Reuse the latest worker, not the oldest; grow a new goroutine's stack in one step | Node CPU -2.2% and -4.4% | Yes |
+| No request metrics | -0.5% and -1.8% | No |
+| GOGC 50, for a heap that stays warmer | +2.5% and +0.5% | No |
+| Huge pages for the heap, by `madvise` at start | -2%, and 23 MiB more | No |
+| Huge pages for heap and text, collapsed from outside (separate runs) | -7% for the heap, nothing for the text | No |
+| Each node pinned to a core, at 4,000 files/s | Writer p50 / p99 7.4 / 21.0, against 7.8 / 17.2 | No |
+| The same at 5,500 | 25 / 73, against 26 to 31 / 76 to 83 | No |
+| Pinned nodes, and five cores for the replicas | 7.2 / 19.6 | No |
+| Replicas with 100 µs time slices; at nice -15 | 7.4 / 18.9; 7.8 / 20.1 | No |
+
+Single runs on 32 cores with 48 mounts, at 7,000 files/s and then saturated:
+
+| Change | Writer p50 / p99 | Transactions for each file | Saturated files/s, and transactions for each file |
+|---|---|---|---|
+| None | 12.9 / 34.3 | 2.6 | 10,070; 1.1 |
+| 1 lane | 14.9 / 35.8 | 1.8 | 10,140; 0.7 |
+| The kernel's `fuse.wake_here=Y` | 11.0 / 28.6 | 2.8 | 10,250; 1.1 |
+| Replicas and nodes at a higher priority than the generator | 13.6 / 36.0 | 2.6 | 10,220; 1.0 |
+
+A single run had shown 22% less node CPU with pinning, and I nearly built it into `up`; the switching runs did not confirm
+any gain in latency.
+
+At saturation the processes use only 24 of the 32 cores, so the earlier "CPU is the limit" was too simple. Three things meet
+there. A node is runnable but waiting for a core for longer than it runs. A synchronous write takes 1.4 to 3 ms on the one
+virtio queue that the data and three Raft logs share, and a commit waits for up to two of them. And an unlink holds the
+kernel's lock of its directory for a whole commit, so the hottest directory's lock is held for over half of the time
+(estimated from those latencies).
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |
 |---|---|---|
 | A create delegation on a directory, so that create and close are one commit | One of 2.4 commits; most for one thread, as in `tar -x` | Every other node's miss must check for it, and a reader that follows at once recalls it |
-| A read lease of a few ms on files unchanged since their first close, which the first writer waits out | 2 of 8.6 reads, about 7% | It needs a format flag and a new timing argument |
-| Refresh the times of many directories in one read | 1.3 reads, about 6% | Small beside the noise |
 | Answer the permission GETATTR from the LOOKUP before it | 1 read | Wrong: an `fstat` after `open(O_PATH)` looks the same |
 | FOPEN_NOFLUSH for readers | 1 request | `close` would no longer release fcntl locks |
-| FUSE over io_uring, which answers on the caller's core | Most of the cost of 14.5 requests | Off by default in the kernel, and go-fuse lacks it. This is the only idea with room for 2x |
+| FUSE over io_uring, which answers on the caller's core | Most of the cost of 14.5 requests | Off by default in the kernel, so it would not help default installations, and go-fuse lacks it. I had guessed 2x, but the kernel's `wake_here` switch, which has a similar effect, gave about 10% |
+| Move an unlink's commit out of the directory lock, through the kernel's retry after ESTALE | Up to 20% of p99 near saturation; most with one directory | Five more requests for each unlink, and a retry that dies leaves a removal that took effect but reported an error |
+| Skip the store read of a create's LOOKUP by reading the caller's system call | 1 read | The probe is needed in all three lookups of a file, which costs about what it saves |

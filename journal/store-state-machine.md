@@ -62,8 +62,8 @@ saturates below 30,000 files/s of the full mix on this machine: six runs at that
 29,000. In the one that was sampled, the applier was busy 98% of the time and no log write took over
 33 ms. Under `bench publish` at 7,000 files/s it used 80 µs per file, before node reuse.
 
-After the second round it sustains 30,000 files/s on 8 cores, but is busy about 80% of the time. A file takes 14 µs
-in the benchmark and 20 to 25 µs in a cluster, where other threads evict its cache lines. Before prefetching, searches had
+After the second round, on 8 cores, it reached 29,400 and 30,000 files/s for 30 and 50 s on an empty store, and 27,700 for
+10 minutes at 100 million keys, where it was busy 98% of the time. A file takes 14 µs in the benchmark and 20 to 35 µs in a cluster, where other threads evict its cache lines. Before prefetching, searches had
 40% of the loop, node copies 10%, parsing 9% and allocation 6%. Compares were 27%, but each warms the path of the write
 that follows it, so moving them to another thread would gain less than that. A p99 of 10 ms needs about twice the speed,
 which means applying disjoint key ranges in parallel. That was not built.

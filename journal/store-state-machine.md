@@ -63,7 +63,7 @@ saturates below 30,000 files/s of the full mix on this machine: six runs at that
 33 ms. Under `bench publish` at 7,000 files/s it used 80 µs per file, before node reuse.
 
 After the second round, on 8 cores, it reached 29,400 and 30,000 files/s for 30 and 50 s on an empty store, and 27,700 for
-10 minutes at 100 million keys, where it was busy 98% of the time. A file takes 14 µs in the benchmark and 20 to 35 µs in a cluster, where other threads evict its cache lines. Before prefetching, searches had
+10 minutes at 100 million keys, where it was busy 98% of the time (two short runs there: 26,600 and 28,100). A file takes 14 µs in the benchmark and 20 to 35 µs in a cluster, where other threads evict its cache lines. Before prefetching, searches had
 40% of the loop, node copies 10%, parsing 9% and allocation 6%. Compares were 27%, but each warms the path of the write
 that follows it, so moving them to another thread would gain less than that. A p99 of 10 ms needs about twice the speed,
 which means applying disjoint key ranges in parallel. That was not built.
@@ -97,7 +97,8 @@ Two later changes. Eviction holds the mutex for 250 µs and pauses for 1 ms, unl
 not measured alone. And the limit of unsaved log was a cliff: apply ran at full speed and then stopped until the
 checkpoint was written. The longest write of closed-loop creates was 0.6 s in 240 s and 2.1 s in 60 s. Apply now slows
 down linearly over the last 128 MiB, and the longest was 0.27 s in 170 s. `L0CompactionThreshold` 12 in place of 4 showed
-no gain above the noise in one run.
+no gain above the noise in one run. Under the mix at 30,000 files/s, evicting 340,000 tombstones holds the mutex for 0.4 s
+of each 5 s. Prefetching their leaves and neighbors cut that by only a tenth, so it was not kept.
 
 ## Memory in a soak
 

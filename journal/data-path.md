@@ -69,7 +69,8 @@ runs. Each row includes those above it. The raw disk wrote 1,356, 1,614 and 1,94
 | Request buffers in huge pages | 1,112, 1,290, 1,823 | 1,551, 1,758, 2,327 |
 | New contiguous data is published every 256 MiB | 1,144, 1,307, 1,654 | 1,398, 1,867, 2,244 |
 
-The last step is within the noise for the rate, but took the p99 of a call from 4.6 to 1.4 ms. Three alternating runs
+The median of the last row is 81% of the raw disk. Later runs, with three nodes and `bench disk` as the reference, gave 57
+to 75%, so the target of 80% is met only with aligned buffers. The last step is within the noise for the rate, but took the p99 of a call from 4.6 to 1.4 ms. Three alternating runs
 had shown no gain from the early reply at all: the host's noise was larger than the gain. The early reply also broke
 appends of several pieces, because the next piece looked for its predecessor before taking the mutex. A test caught
 it, and those are answered after the copy.
@@ -90,6 +91,18 @@ polls the device for 250 µs before it sleeps. Three alternating runs:
 
 `du` gains nothing, probably because the store reads of its small directories keep ending the series. The
 `sched_yield` in the loop came later and was not measured alone.
+
+Those nodes had one or two threads. With GOMAXPROCS=8 the gain is smaller, because each `Gosched` and each hand-off to a
+worker wakes another thread: 22% of a profile of `du`. Yielding only once for each request did not help. Medians of seven
+alternating runs, whose ranges all overlap:
+
+| GOMAXPROCS=8 | Sleeping | Polling | Polling with one `Gosched` (not kept) |
+|---|---|---|---|
+| 64 KiB calls, MB/s written | 315 | 365 | 401 |
+| The same, read | 273 | 365 | 319 |
+| 4 KiB rereads/s | 5,916 | 9,850 | 7,573 |
+
+The next step would be to answer requests that cannot block on the reader's own goroutine.
 
 ## Requests in flight
 

@@ -108,9 +108,15 @@ func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
 	}
 	// Pebble would retry a failed flush or compaction without end, while Commit, Flush and Close wait for
 	// it. A leader with a full disk would then keep its role and apply nothing.
-	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+	exitWithError := func(err error) {
 		options.Logger.Fatalf("cannot maintain the state in %q: %v", directory, err)
-	}}
+	}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: exitWithError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			exitWithError(fmt.Errorf("file %q is damaged or missing: %w", info.Path, info.Details))
+		},
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(directory, options)

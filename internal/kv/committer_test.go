@@ -215,3 +215,23 @@ func TestFollowReportsKeysAfterAWatchFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreThatFillsDuringARetry(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstAttempt  memstore.Delivery
+		expectedError error
+	}{
+		"the first attempt has committed": {memstore.Delivery{DropsReply: true}, nil},
+		"the first attempt is in flight":  {memstore.Delivery{RequestDelay: time.Minute}, kv.ErrFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startCommitter(t, planDeliveries(test.firstAttempt))
+				time.AfterFunc(100*time.Millisecond, func() { f.store.SetFull(true) })
+				_, err := f.Commit(newPut("key", "value"))
+				require.ErrorIs(t, err, test.expectedError)
+				require.Equal(t, err != nil, f.isFenced.Load())
+			})
+		})
+	}
+}

@@ -111,13 +111,15 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 		return response.failed, nil
 	case err == nil && len(response.results) == 1:
 		return l.recoverOutcome(response.results[0], sequenceValue, ErrFenced)
+	case hasUnansweredAttempt && errors.Is(err, ErrStoreFull):
+		err = ErrFenced // Unless that attempt has committed, it still can.
 	case err == nil || ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
 		// The outcome cannot be settled. Ending the incarnation keeps its space and locks until
 		// its alive key is gone, after which no attempt can commit.
 		return nil, fmt.Errorf("%w: %v", ErrFenced, err) //nolint:errorlint // The cause must not match.
 	}
-	// etcd applies the transaction that exceeds its quota and still reports an error. No attempt is
-	// outstanding here, so a read settles the outcome.
+	// etcd applies the transaction that exceeds its quota and still reports an error. A read tells whether
+	// an attempt has committed.
 	snapshot, readErr := l.client.ReadAlone(ctx, List(l.sequenceKey))
 	if readErr != nil {
 		return nil, fmt.Errorf("%w: %s", ErrFenced, readErr.Error())

@@ -89,13 +89,14 @@ func TestDeferredCreateWithALostOutcomeIsUsableAfterTheRejoin(t *testing.T) {
 		dropsReplies.Store(true)
 		_, attributes, err := fs.StartCreate(t.Context(), describeFile("second"), writable, func() {})
 		require.NoError(t, err)
-		time.Sleep(100 * time.Millisecond)
-		// The rejection of the retry leaves the outcome of the first attempt unknown.
-		v.Store.SetFull(true)
+		// The node learns of the end of its lease while the commit still waits for a reply to a late retry.
+		time.Sleep(30 * time.Second)
+		for _, pair := range v.Store.List(kv.GetVolumePrefix("") + meta.ClassAlive.Key()) {
+			v.Store.RevokeLease(pair.Lease)
+		}
 		dropsReplies.Store(false)
 		_, err = fs.GetAttributes(t.Context(), attributes.Inode)
 		require.ErrorIs(t, err, kv.ErrFenced)
-		v.Store.SetFull(false)
 		time.Sleep(10 * time.Second)
 		_, err = fs.GetAttributes(t.Context(), attributes.Inode)
 		require.NoError(t, err)

@@ -23,6 +23,9 @@ The first pass with disk stalls found three causes. Steady CPU load only made th
 | "address already in use" | Ports were not reserved, and could lie in the ephemeral range | [Reservations](local-cluster.md#ports) |
 | `fsck --repair`: "a node joined the volume" | A product bug. A commit that took over 400 ms was sent again, and conflicted with its first attempt | Each offline commit stores a random token, and reads it after a conflict. A longer timeout was rejected, since a failover would still fail |
 | SIGSEGV in the race detector's `StackDepotBase::Put` | See below | No expired timers under `synctest` |
+| `link` returned ENOENT in the random fault test | A product bug. The kernel lowered its link count twice | [The removal is retried](kernel-attributes.md#the-mechanisms-for-names) |
+| EIO instead of ENOSPC from a full etcd | A slow commit was sent again and rejected, and the node gave up its incarnation without reading the outcome | It reads the outcome first. If the first attempt has not committed, it still has to give up |
+| A replica without its state directory exited with another message | Pebble reports a missing file to a reader as corruption | Both paths use one handler |
 | The differential test's watch was compacted | etcd keeps one minute of history | Its watches start before the requests |
 | `TestPowerLoss`: a workload had no successful operation | 8 s of load was too short on a stalling disk | The round first waits for one success of each workload |
 | `mkfs.xfs` blocked for minutes | Given a device, it calls `stat` on every mount point, including another test's stopped node | Format the image file |

@@ -60,6 +60,12 @@ for each name would replace the first two, but the page cache, FIFOs and file lo
 for every removal would replace the third, but a failed revalidation detaches bind mounts and loses inotify events.
 So only the retry of a removal gets one.
 
+At first a removal was retried only if another node had added a link. But a reply to a concurrent call on the same node can
+lower the kernel's count before the unlink does so again: two threads that linked and unlinked one file got ENOENT within
+40 rounds. Now every removal of one of several names is retried. Reporting the old count during an unlink was rejected
+on paper, because the node cannot tell when the kernel has applied its reply. The cost is that such a removal sends no inotify
+event to a watch on the file itself, and waits for a dead node under the directory's lock.
+
 The review found that removal.go did nothing under an uncached directory: the GETATTR of `may_delete` made the node
 forget the thread's lookup. It also found no check of a sticky directory for a name that changed after the lookup.
 

@@ -86,7 +86,7 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
 	err := o.runRemoval(&in.InHeader, source, target, func(options vfs.RemovalOptions) error {
 		if mode != vfs.RenameReplace {
-			options.Victim = 0
+			options.Victim, options.RejectsLinkedFile = 0, false
 		}
 		return o.fs.RenameWithOptions(interruption(cancel), source.parent, oldName, target.parent, newName, mode, options)
 	})

@@ -43,8 +43,9 @@ func (e entryName) toName() vfs.Name { return vfs.Name{Parent: e.parent, Name: e
 // On ESTALE the kernel drops its locks and repeats the call from the start of the path, but only once.
 // That is used in two cases:
 //   - The kernel lowers the link count of the file of the thread's last lookup, and link(2) fails on a count
-//     of 0. So it must look again if another node has rebound the name or linked the file. The retry acts on
-//     the name alone, and its lookup gets a second node id, whose count does not matter.
+//     of 0. So it must look again if another node has rebound the name, or if the file has another name: the
+//     kernel's count may lack that link, or a concurrent reply may lower it first. The retry acts on the name
+//     alone, and its lookup gets a second node id, whose count does not matter.
 //   - The kernel holds the directories' locks, and for some renames one of the whole mount, so a wait for a
 //     dead node would stall unrelated calls. The retry's first request holds none of them, and waits instead.
 func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName, remove func(vfs.RemovalOptions) error) error {
@@ -60,7 +61,8 @@ func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName,
 	}
 	// Thread 0 stands for any caller outside this process's PID namespace.
 	if !isRetry && thread != 0 {
-		if options.StallTimeout = stallTimeout; lookup.entry == target {
+		options.StallTimeout, options.RejectsLinkedFile = stallTimeout, true
+		if lookup.entry == target {
 			options.Victim = lookup.inode
 		}
 	}

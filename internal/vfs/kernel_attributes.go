@@ -12,8 +12,6 @@ import (
 type kernelAttributes struct {
 	// changedPermissions is a record with a new mode or owner that the kernel may not have applied.
 	changedPermissions atomic.Pointer[meta.Inode]
-	// mayLackLink means that the link count has grown since this node's last link.
-	mayLackLink atomic.Bool
 	// invalidator is the last thread that called StartInvalidatingCall.
 	invalidator atomic.Uint32
 	// updating is held without any other lock.
@@ -28,9 +26,6 @@ func (n *inode) noteDifferences(known, record *meta.Inode) {
 	older, newer := known, record
 	if older.Revision > newer.Revision {
 		older, newer = newer, older
-	}
-	if newer.Links > older.Links {
-		n.kernel.mayLackLink.Store(true)
 	}
 	if newer.Mode != older.Mode || newer.UID != older.UID || newer.GID != older.GID {
 		n.kernel.changedPermissions.Store(newer)

@@ -51,7 +51,7 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 		records, err := t.editBound(bindings...)
 		if err != nil {
 			return err
-		} else if err := t.checkRemoval(bindings[0], records[0], options); err != nil {
+		} else if err := cmp.Or(checkLinkCount(records[0], options), t.checkRemoval(bindings[0], records[0], options)); err != nil {
 			return err
 		}
 		t.Delete(bindings[0].getEntryKey())
@@ -71,14 +71,19 @@ func (t *transaction) checkVictim(b binding, victim uint64) error {
 	return kv.ErrConflict
 }
 
+// checkLinkCount applies RejectsLinkedFile to the record that loses a link, which is nil if the name is absent.
+func checkLinkCount(record *meta.Inode, options RemovalOptions) error {
+	if options.RejectsLinkedFile && record != nil && record.Links > 1 {
+		return ErrRebound
+	}
+	return nil
+}
+
 // checkRemoval repeats the checks that the caller made before another node could change the name.
 // record is nil if the name is absent.
 func (t *transaction) checkRemoval(b binding, record *meta.Inode, options RemovalOptions) error {
 	if record == nil {
 		return nil
-	}
-	if record.Number == options.Victim && record.Links > 1 && b.inode.kernel.mayLackLink.Load() {
-		return ErrRebound
 	}
 	if options.IsPrivileged == nil || options.UID == record.UID {
 		return nil
@@ -152,7 +157,6 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		return Attributes{}, err
 	}
 	n.open.isLinkable.Store(false)
-	n.kernel.mayLackLink.Store(false) // The kernel always applies the reply to a link.
 	return s.getAttributesAfterChange(n)
 }
 
@@ -196,6 +200,8 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		}
 		records, err := t.editBound(source, target)
 		if err != nil {
+			return err
+		} else if err := checkLinkCount(records[1], options); err != nil {
 			return err
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err

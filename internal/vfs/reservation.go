@@ -18,9 +18,10 @@ var ErrStalled = errors.New("another node has not released a lock")
 
 // RemovalOptions adapt an unlink, rmdir or rename to the kernel. The zero value changes nothing.
 type RemovalOptions struct {
-	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode,
-	// or if the inode has gained a link that the caller may not know of.
+	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode.
 	Victim uint64
+	// RejectsLinkedFile makes the call fail with ErrRebound if the removed name is not the inode's only one.
+	RejectsLinkedFile bool
 	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
 	// reports true.
 	UID          uint32

@@ -45,3 +45,17 @@ A count of subdirectories needs either a read-modify-write of the parent in each
 that stat counts. The second would lag like the directory's times, because the kernel caches both. `find` and `fts`
 skip the remaining entries once they have seen `st_nlink - 2` subdirectories, so a count that is too low loses files,
 while 1 means "unknown" to them. The four assertions of pjdfstest's `rename/24.t` keep failing for this reason.
+
+## Cost for `bench publish`
+
+The comparison is a build without the mount flags for locks, ACLs and mappings, and without the lookup tracking, size
+polling and permission updates. The VM's own noise was larger than the difference, in saturated files/s:
+
+| Method | Without | With | Difference of the means |
+|---|---|---|---|
+| 5 alternating runs | 1,062-1,632 | 1,198-1,456 | -11% |
+| 12 runs each in random order | 1,095-1,540 | 1,097-1,996 | -4.3% |
+| 8 pairs, both clusters at once | 620-1,001 | 634-1,032 | -2.0%; the pairs' ratios are 0.88 to 1.08, and 0.984 in the mean |
+
+Both builds send the same kinds and about the same numbers of requests for each file. None of the three series is
+precise enough to prove the limit of 5%.

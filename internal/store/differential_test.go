@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -220,44 +221,69 @@ func TestResponsesAndEventsEqualEtcd(t *testing.T) {
 	for seed, environment := range [][]string{nil, {"LEASEFS_CHECKPOINT_INTERVAL=5ms", "LEASEFS_STORE_CACHE=0"}, stressEnvironment} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			reference := dialStore(t, harness.StartCluster(t, harness.Options{StoreOnly: true, Replicas: 1, Store: "etcd"}).GetState().Endpoints[0])
-			cluster := startCluster(t, 3, environment...)
-			generator := &requestGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
-			compareCall := func(connection *grpc.ClientConn, method string, request, expected proto.Message) {
-				actual := proto.Clone(expected)
-				expectedErr, actualErr := reference.Invoke(t.Context(), method, request, expected), connection.Invoke(t.Context(), method, request, actual)
-				requireEqualMessages(t, status.Convert(expectedErr).Proto(), status.Convert(actualErr).Proto(), request)
-				normalizeResponse(expected)
-				normalizeResponse(actual)
-				requireEqualMessages(t, expected, actual, request)
-				if txn, ok := expected.(*pb.TxnResponse); ok && expectedErr == nil {
-					generator.revision = txn.Header.Revision
-				}
-			}
-			// etcd's watches start first, because it compacts its history after a minute.
-			expectedWatches := map[*pb.WatchCreateRequest]func(int64) *pb.WatchResponse{}
-			for _, request := range []*pb.WatchCreateRequest{
-				{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: 1, PrevKv: true},
-				{Key: []byte("bb"), StartRevision: 2},
-				{Key: []byte("b"), RangeEnd: []byte("c"), StartRevision: 100, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}},
-			} {
-				expectedWatches[request] = startWatch(t, reference, request)
-			}
-			for index := range differentialCallCount {
-				method, request, response := generator.generateCall()
-				compareCall(cluster.replicas[index%3].connection, method, request, response)
-			}
-
-			// A last put and delete in every watched range mark the end of its events.
-			compareCall(cluster.replicas[0].connection, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("bb")}, &pb.PutResponse{})
-			compareCall(cluster.replicas[0].connection, pb.KV_Txn_FullMethodName, &pb.TxnRequest{}, &pb.TxnResponse{})
-			compareCall(cluster.replicas[0].connection, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: []byte("bb")}, &pb.DeleteRangeResponse{})
-			require.Greater(t, generator.revision, int64(300))
-			leader, _ := cluster.findRoles()
-			for request, collectExpected := range expectedWatches {
-				lastRevision := generator.revision + 1
-				requireEqualMessages(t, collectExpected(lastRevision), startWatch(t, leader.connection, request)(lastRevision), request)
+			for attempt := 1; compareWithEtcd(t, seed, environment); attempt++ {
+				require.Less(t, attempt, 4, "an election interrupted every attempt")
 			}
 		})
 	}
+}
+
+// getTerm returns 0 if the replica does not answer.
+func getTerm(replica *testReplica) uint64 {
+	response, _ := replica.getStatus()
+	return response.GetRaftTerm()
+}
+
+// compareWithEtcd stops early if a stall of the machine causes an election, which leaves a call's outcome unknown.
+func compareWithEtcd(t *testing.T, seed int, environment []string) (isInterrupted bool) {
+	reference := dialStore(t, harness.StartCluster(t, harness.Options{StoreOnly: true, Replicas: 1, Store: "etcd"}).GetState().Endpoints[0])
+	cluster := startCluster(t, 3, environment...)
+	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
+	initialTerm := getTerm(cluster.replicas[0])
+	compareCall := func(connection *grpc.ClientConn, method string, request, expected proto.Message) {
+		if isInterrupted {
+			return
+		}
+		actual := proto.Clone(expected)
+		expectedErr, actualErr := reference.Invoke(t.Context(), method, request, expected), connection.Invoke(t.Context(), method, request, actual)
+		if isInterrupted = status.Code(actualErr) == codes.Unavailable; isInterrupted {
+			harness.WaitUntil(t, "an election that explains "+actualErr.Error(), func() bool { return getTerm(cluster.replicas[0]) > initialTerm })
+			return
+		}
+		requireEqualMessages(t, status.Convert(expectedErr).Proto(), status.Convert(actualErr).Proto(), request)
+		normalizeResponse(expected)
+		normalizeResponse(actual)
+		requireEqualMessages(t, expected, actual, request)
+		if txn, ok := expected.(*pb.TxnResponse); ok && expectedErr == nil {
+			generator.revision = txn.Header.Revision
+		}
+	}
+	// etcd's watches start first, because it compacts its history after a minute.
+	expectedWatches := map[*pb.WatchCreateRequest]func(int64) *pb.WatchResponse{}
+	for _, request := range []*pb.WatchCreateRequest{
+		{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: 1, PrevKv: true},
+		{Key: []byte("bb"), StartRevision: 2},
+		{Key: []byte("b"), RangeEnd: []byte("c"), StartRevision: 100, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}},
+	} {
+		expectedWatches[request] = startWatch(t, reference, request)
+	}
+	for index := range differentialCallCount {
+		method, request, response := generator.generateCall()
+		compareCall(cluster.replicas[index%3].connection, method, request, response)
+	}
+
+	// A last put and delete in every watched range mark the end of its events.
+	compareCall(cluster.replicas[0].connection, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("bb")}, &pb.PutResponse{})
+	compareCall(cluster.replicas[0].connection, pb.KV_Txn_FullMethodName, &pb.TxnRequest{}, &pb.TxnResponse{})
+	compareCall(cluster.replicas[0].connection, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: []byte("bb")}, &pb.DeleteRangeResponse{})
+	if isInterrupted {
+		return true
+	}
+	require.Greater(t, generator.revision, int64(300))
+	leader, _ := cluster.findRoles()
+	for request, collectExpected := range expectedWatches {
+		lastRevision := generator.revision + 1
+		requireEqualMessages(t, collectExpected(lastRevision), startWatch(t, leader.connection, request)(lastRevision), request)
+	}
+	return false
 }

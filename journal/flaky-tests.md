@@ -27,6 +27,8 @@ The first pass with disk stalls found three causes. Steady CPU load only made th
 | EIO instead of ENOSPC from a full etcd | A slow commit was sent again and rejected, and the node gave up its incarnation without reading the outcome | It reads the outcome first. If the first attempt has not committed, it still has to give up |
 | A replica without its state directory exited with another message | Pebble reports a missing file to a reader as corruption | Both paths use one handler |
 | The differential test's watch was compacted | etcd keeps one minute of history | Its watches start before the requests |
+| The differential test got "request timed out" | A CPU stall caused an election, so the outcome of a call was unknown | After an election it starts again with new stores, at most twice |
+| `TestOnlyLockConflictsWaitForDeadNode` blocked | Probably the dead node's `ls -l`: after a stall of 1 s it takes the children lock. A sleep before `ls -l` gave the same failure. The first guess, a lock on the directory, was wrong, since creates do not wait for it | The node looks the names up in descending order |
 | `TestPowerLoss`: a workload had no successful operation | 8 s of load was too short on a stalling disk | The round first waits for one success of each workload |
 | `mkfs.xfs` blocked for minutes | Given a device, it calls `stat` on every mount point, including another test's stopped node | Format the image file |
 

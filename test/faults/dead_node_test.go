@@ -32,7 +32,8 @@ func TestOnlyLockConflictsWaitForDeadNode(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodeCount: 3})
 	dead, survivors := c.nodes[0], c.nodes[1:]
 	require.NoError(t, startScript(t.Context(), survivors[0], "mkdir shared; cd shared; echo old | tee read log > written").wait())
-	require.NoError(t, startScript(t.Context(), dead, "cd shared; echo closed > closed; cat read; ls -l").wait())
+	// After a delay of 1 s, lookups in ascending order would take the children lock, with which every edit conflicts.
+	require.NoError(t, startScript(t.Context(), dead, "cd shared; echo closed > closed; cat read; ls; stat written read log closed").wait())
 	holder := exec.CommandContext(t.Context(), "sh", "-ec",
 		`cd "$0"; exec 3<>written 4>>log; flock 3; printf new >&3; echo dead >&4; : > ready; exec sleep 1000`, dead.getPath("shared"))
 	require.NoError(t, holder.Start())

@@ -117,14 +117,16 @@ func (t *transaction) requireAbsent(key nameKey) error {
 	return nil
 }
 
-// requireEmpty adds the condition that the bound directory has no entries.
-func (t *transaction) requireEmpty(b binding) error {
+// requireEmpty adds the condition that the bound directory has no entries. It reports ENOTEMPTY only
+// from a snapshot in which that binding and source, the name that is removed or moved, both still hold.
+func (t *transaction) requireEmpty(b, source binding) error {
 	entries := kv.Prefix(meta.ClassEntry.Key(b.inode.number))
 	if t.isFresh {
-		snapshot, err := t.session.Client.Read(t.ctx, kv.Get(b.getEntryKey()), kv.Query{Span: entries, Limit: 1, KeysOnly: true})
+		snapshot, err := t.session.Client.Read(t.ctx, kv.Get(b.getEntryKey()), kv.Query{Span: entries, Limit: 1, KeysOnly: true},
+			kv.Get(source.getEntryKey()))
 		if err != nil {
 			return err
-		} else if snapshot.Results[0].GetFirst().ModRevision != b.entryRevision {
+		} else if snapshot.Results[0].GetFirst().ModRevision != b.entryRevision || snapshot.Results[2].GetFirst().ModRevision != source.entryRevision {
 			return kv.ErrConflict
 		} else if len(snapshot.Results[1].Pairs) > 0 {
 			return syscall.ENOTEMPTY

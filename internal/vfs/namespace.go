@@ -45,7 +45,7 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 			return syscall.ENOENT
 		} else if err := t.checkVictim(bindings[0], options.Victim); err != nil {
 			return err
-		} else if err := t.requireRemovable(bindings[0], isDirectory); err != nil {
+		} else if err := t.requireRemovable(bindings[0], bindings[0], isDirectory); err != nil {
 			return err
 		}
 		records, err := t.editBound(bindings...)
@@ -95,10 +95,10 @@ func (t *transaction) checkRemoval(b binding, record *meta.Inode, options Remova
 	return nil
 }
 
-func (t *transaction) requireRemovable(b binding, expectsDirectory bool) error {
+func (t *transaction) requireRemovable(b, source binding, expectsDirectory bool) error {
 	switch isDirectory := b.fileType == syscall.S_IFDIR; {
 	case isDirectory && expectsDirectory:
-		return t.requireEmpty(b)
+		return t.requireEmpty(b, source)
 	case isDirectory:
 		return syscall.EISDIR
 	case expectsDirectory:
@@ -246,7 +246,7 @@ func (t *transaction) requireValidMove(source, target binding, mode RenameMode) 
 	if target.inode == nil || mode == RenameExchange {
 		return nil
 	}
-	err := t.requireRemovable(target, source.fileType == syscall.S_IFDIR)
+	err := t.requireRemovable(target, source, source.fileType == syscall.S_IFDIR)
 	if err == nil && target.inode.number == source.parent {
 		// The target holds the source. The store would reject a batch that touches and deletes it.
 		return kv.ErrConflict

@@ -80,6 +80,16 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
 	}
 }
 
+// findInode returns the directory that the kernel last found under entry and still knows, or 0.
+func (d *directoryNodes) findInode(entry entryName) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.byEntry[entry]; node != nil {
+		return node.inode
+	}
+	return 0
+}
+
 // getInode returns the inode number of any node id.
 func (d *directoryNodes) getInode(id uint64) uint64 {
 	if id&aliasBit == 0 {

@@ -67,7 +67,7 @@ func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name s
 
 func (o *operations) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
 	entry := entryName{o.getInode(header.NodeId), name}
-	return toStatus(o.runRemoval(header, entry, entry, func(options vfs.RemovalOptions) error {
+	return toStatus(o.runRemoval(header, entry, entry, header.NodeId, func(options vfs.RemovalOptions) error {
 		return o.fs.RemoveWithOptions(interruption(cancel), entry.parent, name, isDirectory, options)
 	}))
 }
@@ -84,7 +84,7 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	defer o.server.uncacheName(in.NodeId, oldName)()
 	defer o.server.uncacheName(in.Newdir, newName)()
 	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
-	err := o.runRemoval(&in.InHeader, source, target, func(options vfs.RemovalOptions) error {
+	err := o.runRemoval(&in.InHeader, source, target, in.Newdir, func(options vfs.RemovalOptions) error {
 		if mode != vfs.RenameReplace {
 			options.Victim, options.RejectsLinkedFile = 0, false
 		}

@@ -39,16 +39,19 @@ type stalledRemoval struct {
 func (e entryName) toName() vfs.Name { return vfs.Name{Parent: e.parent, Name: e.name} }
 
 // runRemoval calls remove for a thread's request to remove target, or to rename source to it.
+// targetNode is the node id of target's parent.
 //
 // On ESTALE the kernel drops its locks and repeats the call from the start of the path, but only once.
-// That is used in two cases:
+// That is used in three cases:
 //   - The kernel lowers the link count of the file of the thread's last lookup, and link(2) fails on a count
 //     of 0. So it must look again if another node has rebound the name, or if the file has another name: the
 //     kernel's count may lack that link, or a concurrent reply may lower it first. The retry acts on the name
 //     alone, and its lookup gets a second node id, whose count does not matter.
+//   - The kernel marks the directory that it has under the name as removed, and refuses new entries in it. So
+//     it must look again if another node has moved that directory away.
 //   - The kernel holds the directories' locks, and for some renames one of the whole mount, so a wait for a
 //     dead node would stall unrelated calls. The retry's first request holds none of them, and waits instead.
-func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName, remove func(vfs.RemovalOptions) error) error {
+func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName, targetNode uint64, remove func(vfs.RemovalOptions) error) error {
 	thread := header.Pid
 	key, lookup := threadName{thread, target.name}, o.server.lookups.take(thread)
 	options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayOverrideOwner(thread) }}
@@ -62,8 +65,10 @@ func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName,
 	// Thread 0 stands for any caller outside this process's PID namespace.
 	if !isRetry && thread != 0 {
 		options.StallTimeout, options.RejectsLinkedFile = stallTimeout, true
-		if lookup.entry == target {
+		if lookup.entry == target && lookup.inode != 0 {
 			options.Victim = lookup.inode
+		} else {
+			options.Victim = o.server.directories.findInode(entryName{targetNode, target.name})
 		}
 	}
 	switch err := remove(options); {

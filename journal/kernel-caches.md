@@ -46,6 +46,13 @@ protects them from a pause.
 
 The kernel's own copy of the attributes is the subject of [kernel-attributes.md](kernel-attributes.md).
 
+## Directories that the kernel takes for removed
+
+A rename over a directory, or an rmdir, marks the kernel's inode as dead. If another node has moved that directory away
+since the lookup, the call removes nothing or something else, and processes inside the moved directory get ENOENT for every
+create. Round 51 of an hour's fault run found it. Files already had the remedy, ESTALE when the name leads to another inode
+than the kernel's; directories take their expected inode from the table of node ids, because their lookup may be cached.
+
 ## Second node ids and a node's own changes
 
 The first version assumed that the kernel keeps its cache right for changes made through the same mount. That

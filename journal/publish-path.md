@@ -89,6 +89,18 @@ virtio queue that the data and three Raft logs share, and a commit waits for up 
 kernel's lock of its directory for a whole commit, so the hottest directory's lock is held for over half of the time
 (estimated from those latencies).
 
+### Long runs
+
+At 5,000 files/s on the 40 million files, the writer's p99 over 300 s is 46 ms although most seconds are near 17. The bad
+seconds coincide with steal time, or with all three replicas compacting at once (store writes of 110 MB/s instead of 30, and
+up to 445 MB of discards in a second). I tried Pebble's `TargetByteDeletionRate` of 16 MiB/s. It flattened the discards, but
+the host took 5 to 9 cores away during that run, so I have no result and left it out.
+
+### etcd
+
+The stock store saturates at 1,800 files/s with the same node code. A profile at that rate has its apply loop at 57% of a
+core on each member, 60% of that in the index lookups of our compares.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |

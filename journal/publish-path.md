@@ -99,7 +99,7 @@ the host took 5 to 9 cores away during that run, so I have no result and left it
 ### etcd
 
 The stock store saturates at 1,800 files/s with the same node code. A profile at that rate has its apply loop at 57% of a
-core on each member, 60% of that in the index lookups of our compares.
+core on each member, 60% of that in the key reads of our compares.
 
 ## Not built
 

@@ -18,7 +18,7 @@ Taken from the design and from `docs/consistency.md`:
 | A fenced node rejoins on the same mount | Each paused or cut-off node joined exactly once more |
 | An empty replica catches up first | It installed a snapshot 0.5 s after its start; the history shows no stale answer |
 | Wall clocks may jump | ±1 hour on nodes and replicas: no node lost its lease |
-| Work that needs no lock of a dead node does not wait | **Not quite**: reads on other nodes took up to 4 s, see below |
+| Work that needs no lock of a dead node does not wait | Not at first: reads on other nodes took up to 4 s, see below |
 
 ## Rounds on 48 nodes
 
@@ -29,14 +29,17 @@ Taken from the design and from `docs/consistency.md`:
 | 6b50fcf | Replicas, two replaced machines | 165,594 | Passed |
 | 6387741 | Both kinds, then a power loss of everything | 136,836 | Passed |
 | 6387741 | Packet loss, a stopped mount, nodes cut off from the disk, two replaced machines | 121,166 | Passed |
+| a2a2520 | Nodes, links, replicas, slow disks, then a power loss of everything | 185,415 | Passed |
+| 0c20102 | The same, and clock jumps | 186,963 | Passed |
+| 0c20102 | Packet loss, two replaced machines | 166,917 | Passed |
 
-The last round did not start at first: `history prepare` got EIO two minutes after the power loss. All 48 nodes had
+The fifth round did not start at first: `history prepare` got EIO two minutes after the power loss. All 48 nodes had
 restarted together. Each fenced its predecessor and joined, and those that joined first also began to fence the
 predecessors of the others. The disk server's log has `on` for one node, then `off` 80 and 128 ms later. That node stayed
-a live member until its first write failed. No data was lost, since the close failed. **Not fixed.** Asking the agent for
-the node's own status a few seconds after it attaches would find it before a program does.
+a live member until its first write failed. No data was lost, since the close failed. Fixed in bd76f73: in two later
+restarts of everything, the first write succeeded on 48 of 48 and 47 of 47 nodes.
 
-## The long run never reached its hour
+## The first attempts at the long run
 
 | Commit, seed | Stopped | Cause |
 |---|---|---|
@@ -68,6 +71,20 @@ moves `P` or its ancestor, so `P` gets a new node id, and a second thread caches
 and the kernel moves only the dentry under the old id. This cause is inferred from the histories and has no directed test yet.
 The likely fix is to invalidate the entry under the parent's other ids before the rename's reply.
 
+## The second attempt
+
+The register check no longer searches, and the exemptions are narrower; see [history-checker.md](history-checker.md).
+
+| Commit, seed | Result |
+|---|---|
+| efca76c, 3 | The hour passed |
+| efca76c, 2 | Round 14: ENOSPC 36 s after the file that filled the volume was removed. Faults on five nodes and 8 s without a quorum held the horizon back throughout, and the wait for frees is a fixed 15 s. Open |
+| efca76c, 1 | Round 51: ENOENT from a create in a directory that had a name. A rename had looked it up as its target, another node moved it, and the kernel marked it dead after the rename. 87dd8f5 covers this race only for files, which the review of that commit missed. A directed race reproduces it on 0c20102 at try 34. Fixed in 37d80c3 |
+| 2a813e7, 12; 2289da3, 4; 37271ef, 13 | Within six rounds each: EIO from a rename 15 s after its node's fault, with nothing in the log. 7fc709a saved a stalled rename's error for the kernel's retry, which never came, and gave it to the thread's next rename. Fixed in a7d2fb6, on which seeds 4 and 12 passed 18 minutes each |
+
+The time between rounds is mostly the end of the last faults, up to 45 s, and not the checks. Longer rounds cut it
+without changing a fault or a check.
+
 ## Finding the throughput limit
 
 The first guess was the NBD server's bandwidth, since the plateau was at 120 MB/s each way. Files of 2 KiB gave
@@ -81,10 +98,15 @@ near the tunnel's packet limit from 1,000 files/s on; beyond that, only larger b
 | d6d789f, VM A | 540 | 1,898 | 3,678; 4,025 with 48 members only | 4,222; 4,130 |
 | b8e1e1e, VM B | 417; 446 | 1,160 | 2,082 | 2,427 |
 | b8e1e1e, VM A | 535 | 1,835 | 3,309 | 3,541 |
+| 024b560, another set of VMs | 515; 270 | 1,973; 1,296 | 3,282; 2,420 | 3,221; 3,679 |
 
 The second row looked like a regression of 43%. Moving the leader back to VM A recovered most of it. The remaining
 10 to 16% at the plateau is unexplained: these are single runs, not alternated. All but one run had 128 nodes mounted,
 whose idle traffic is about 1,250 requests/s. The open-loop and failure runs used d6d789f.
+
+Read leases cut the requests for each file from 6 to 4.5 and the median read from 23 to 14 ms on 3 nodes, but did not
+move the plateau. The builds were not alternated on the same VMs, and two runs of one build differ by up to a factor of
+1.9, so a change of 25% either way would not show. In the failure run, latency fell to about a quarter once a third VM led.
 
 Not tried: three replicas, which would halve the leader's Raft packets; reads served by followers; and holding a
 request back for a moment to fill a batch.
@@ -97,7 +119,8 @@ probably because it removes the remaining files alone.
 With deletes 5 s after the close, the stall began about 4 s after the kill and ended 7 to 8 s after it. That fits
 unlinks of files on which the dead node held a shared lock. Creates and opens on other nodes stalled as well, for up
 to 4.6 s, although they need no such lock. The likely cause is the kernel's directory lock, which the blocked unlink
-holds. This was not confirmed with a trace.
+holds. A directed test confirmed it, and for the mount's rename mutex too. Since 7fc709a a removal waits outside those
+locks, and the slowest write after a node's death fell from 4.6 s to 0.7 s.
 
 ## Wrong answers in the soak
 

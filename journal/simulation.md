@@ -76,13 +76,16 @@ the check for leftover keys.
 
 ## The long run
 
-`go test ./test/simulation -run 'TestSeeds$' -cores 8 -first-seed N -seeds 2500`, repeated for seeds
-1 to 60,000 after the fixes above, took 12 minutes on 8 of 32 busy cores. The target of 100,000 was
-not reached in the time available, and the write path has changed since; seeds 1 to 4,800 passed again after that.
+100,000 seeds take 18 minutes on 8 cores.
 
-| Seeds | Violations | Checked operations | Incarnations | Seeds with an inconclusive history |
+| Commit | Seeds | Checked operations | Inconclusive | Violations |
 |---|---|---|---|---|
-| 60,000 | 0 | 44,868,869 | 353,411 | 755 (1.3%) |
+| After the fixes above | 60,000 | 44,868,869 | 755 | 0 |
+| efca76c | 100,000 | 74,784,308 | 1,309 | 5: an orphan key stayed. In the one that was traced, a truncation met the store's quota while it freed pages, and nothing tried again. Fixed in b664f6b |
+| 2a813e7 | 100,000 | 74,789,604 | 1,276 | 0 |
+| 37271ef | 40,000 | 30,004,462 | 572 | 0 |
+| 0c20102 | 100,000 | 75,050,175 | 1,440 | 1, seed 92,000: `requireEmpty` confirms the target's entry with its listing, but not the source's, so a rename returned ENOTEMPTY after its source had moved into the target. Fixed in a2b766b |
+| 06d297c | 100,000 | 75,051,821 | 1,438 | 0 |
 
 ## Removed mechanisms
 

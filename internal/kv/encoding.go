@@ -69,7 +69,7 @@ func (e *txnEncoder) appendWrite(branch byte, w write) {
 	e.appendRequest(branch, kind, func() {
 		e.appendKey(spanStart, w.span.Start)
 		e.appendKey(spanEnd, w.span.End)
-		e.AppendBytes(putValue, viewAsString(w.value))
+		e.AppendBytes(putValue, wire.ViewAsString(w.value))
 		e.AppendInteger(putLease, w.lease)
 	})
 }
@@ -93,8 +93,6 @@ func (e *txnEncoder) appendOperation(o *Operation) {
 		e.appendWrite(txnSuccess, w)
 	}
 }
-
-func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // txnResponse is the part of a TxnResponse that the client uses.
 type txnResponse struct {
@@ -137,7 +135,7 @@ func (d *txnDecoder) readInteger(message string, number uint64, value int64) int
 
 func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
 	operationIndex := 0
-	d.readFields(viewAsString(data), func(field wire.FieldReader) {
+	d.readFields(wire.ViewAsString(data), func(field wire.FieldReader) {
 		switch field.Number {
 		case responseHeader: // It may arrive in several parts.
 			response.revision = d.readInteger(field.Bytes, headerRevision, response.revision)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"unsafe"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // record is the cached state of one key. It is immutable once it is in a tree.
@@ -65,8 +67,6 @@ func (current *record) cloneRecord() *record {
 	return clone
 }
 
-func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
-
 // Pebble holds the metadata under metadataKey, and each client key behind dataPrefix.
 const (
 	metadataKey = "\x00metadata"
@@ -94,7 +94,7 @@ func decodeDiskRecord(diskKey, diskValue []byte) (*record, error) {
 		}
 		numbers[index], diskValue = int64(number), diskValue[length:]
 	}
-	decoded := newRecord(aliasString(diskKey[1:]), aliasString(diskValue))
+	decoded := newRecord(wire.ViewAsString(diskKey[1:]), wire.ViewAsString(diskValue))
 	decoded.createRevision, decoded.modRevision = numbers[0], numbers[0]+numbers[1]
 	decoded.version, decoded.lease = numbers[2], numbers[3]
 	return decoded, nil

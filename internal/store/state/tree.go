@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unsafe"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const (
@@ -67,7 +69,9 @@ func newNode(isLeaf bool, generation uint64) *node {
 
 func (current *node) isLeaf() bool { return current.innerSlots == nil }
 
-func (current *node) getPrefix() string { return aliasString(current.prefix[:current.prefixLength]) }
+func (current *node) getPrefix() string {
+	return wire.ViewAsString(current.prefix[:current.prefixLength])
+}
 
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {

@@ -20,7 +20,7 @@ func AppendLeasableKeys(keys []string, request *Operation, response []byte) []st
 		return nil
 	}
 	remaining := request.Success
-	for field := (FieldReader{Remaining: viewAsString(response)}); len(remaining) > 0 && field.ReadNext(); {
+	for field := (FieldReader{Remaining: ViewAsString(response)}); len(remaining) > 0 && field.ReadNext(); {
 		if field.Number != fieldResponses {
 			continue
 		}

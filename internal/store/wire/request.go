@@ -106,10 +106,11 @@ func (parser *Parser) Parse(kind Kind, request []byte) (*Operation, error) {
 	parser.HasWrites = false
 	parser.operations, parser.compares = parser.operations[:0], parser.compares[:0]
 	operation := &reserveElements(&parser.operations, 1)[0]
-	return operation, parser.parseOperation(operation, kind, viewAsString(request), 0)
+	return operation, parser.parseOperation(operation, kind, ViewAsString(request), 0)
 }
 
-func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+// ViewAsString returns data as a string without a copy. data must not change while the string is in use.
+func ViewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 // reserveElements returns count zeroed elements. Elements returned earlier do not move.
 func reserveElements[T any](arena *[]T, count int) []T {

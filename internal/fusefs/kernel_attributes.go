@@ -21,7 +21,7 @@ import (
 
 // The kernel keeps its own copy of each file's attributes, and no notification sets them. This process
 // therefore updates them as any program would: with a stat, through another process's descriptor in
-// /proc. journal/kernel-caches.md has the alternatives.
+// /proc. journal/kernel-attributes.md has the alternatives.
 
 const (
 	sizePollInterval = time.Second

@@ -82,11 +82,7 @@ func (h *Handle) PollSize(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	size := v.record.Size
-	for _, appended := range v.appends {
-		size += appended.CountBytes()
-	}
-	return size, nil
+	return v.getSize(), nil
 }
 
 func (h *Handle) getFailure() error {

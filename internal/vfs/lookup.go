@@ -189,8 +189,8 @@ func (s *session) getViewAttributes(ctx context.Context, n *inode, v *view) (_ A
 		}
 		attributes.applyDirectoryTime(times)
 	}
+	attributes.Size = v.getSize()
 	for _, appended := range v.appends {
-		attributes.Size += appended.CountBytes()
 		attributes.Blocks += meta.CountBlocks(int(appended.CountBytes()))
 		attributes.ModifyTime, attributes.ChangeTime = max(attributes.ModifyTime, appended.Time), max(attributes.ChangeTime, appended.Time)
 	}

@@ -73,11 +73,11 @@ func (t *transaction) reserveNames(source, target nameKey) error {
 		t.releaseTurns()
 		return err
 	}
-	inodes := []*inode{bindings[0].inode}
-	if other := bindings[1].inode; other != nil && other != inodes[0] {
-		inodes = sortInodes(inodes[0], other)
+	inodes := []*inode{bindings[0].inode, t.acquire(meta.GetChildrenLock(source.parent)), t.acquire(meta.GetChildrenLock(target.parent))}
+	if other := bindings[1].inode; other != nil {
+		inodes = append(inodes, other)
 	}
-	inodes = slices.Compact(sortInodes(append(inodes, t.acquire(meta.GetChildrenLock(source.parent)), t.acquire(meta.GetChildrenLock(target.parent)))...))
+	inodes = slices.Compact(sortInodes(inodes...))
 	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
 		return nil
 	}

@@ -29,6 +29,15 @@ type view struct {
 	lease CacheLease
 }
 
+// getSize includes the appends that are not yet folded.
+func (v *view) getSize() uint64 {
+	size := v.record.Size
+	for _, appended := range v.appends {
+		size += appended.CountBytes()
+	}
+	return size
+}
+
 func (v *view) getPage(index uint64) meta.Page {
 	if index == 0 {
 		return v.record.FirstPage

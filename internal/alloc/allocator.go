@@ -69,6 +69,7 @@ type Allocator struct {
 	logSequence atomic.Uint64
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit atomic.Uint64
+	isWaiting   atomic.Bool
 
 	claiming wait.Mutex
 	search   areaSearch
@@ -115,9 +116,9 @@ func (a *Allocator) retireUnusedAreas(ctx context.Context) error {
 }
 
 // Allocate returns blockCount blocks, or syscall.ENOSPC. The caller must Settle them.
-// The allocations of a write, which began at boot time writeStart, share one limit on their waits.
+// It waits as WaitForSpace does.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
-	for start := time.Duration(0); ; {
+	for {
 		runs, isLow := a.takeBlocks(blockCount)
 		if runs != nil {
 			if isLow && a.claiming.TryLock() {
@@ -128,16 +129,24 @@ func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart 
 			}
 			return runs, nil
 		}
-		if start == 0 {
-			start = a.incarnation.Now()
-		}
-		if err := a.claiming.Lock(ctx); err != nil {
+		if err := a.WaitForSpace(ctx, blockCount, writeStart); err != nil {
 			return nil, err
 		}
-		err := a.claimOrWait(ctx, blockCount, start, writeStart)
-		a.claiming.Unlock()
-		if err != nil {
-			return nil, err
+	}
+}
+
+// WaitForSpace returns once the active areas have blockCount free blocks, which it does not reserve. It
+// returns syscall.ENOSPC if the blocks that were deleted before boot time writeStart are not enough.
+func (a *Allocator) WaitForSpace(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
+	for {
+		if freeBlocks, _ := a.getSupply(); freeBlocks >= blockCount {
+			return nil
+		} else if err := a.claiming.Lock(ctx); err != nil {
+			return err
+		}
+		err := a.claimOrWait(ctx, blockCount, writeStart)
+		if a.claiming.Unlock(); err != nil {
+			return err
 		}
 	}
 }

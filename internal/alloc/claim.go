@@ -7,14 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -24,14 +22,9 @@ const (
 	fragmentedCandidateCount = 256
 	maxAreasPerClaim         = 32
 	// demandShare is the inverse of the share of the claimable blocks that a node claims ahead at most.
-	demandShare        = 16
-	candidateLifetime  = 2 * time.Second
-	usagePagesPerRead  = 8
-	shortagePoll       = 100 * time.Millisecond
-	shortageProbeLimit = 256
-	// freeTimeout covers a dead member's horizon, which holds back frees until it is fenced.
-	freeTimeout    = 15 * time.Second
-	releaseTimeout = 2 * idleTimeout
+	demandShare       = 16
+	candidateLifetime = 2 * time.Second
+	usagePagesPerRead = 8
 )
 
 var errNoCandidate = errors.New("the claimable areas have too few free blocks")
@@ -42,8 +35,8 @@ type candidate struct{ area, freeBlocks uint64 }
 type areaSearch struct {
 	candidates []candidate
 	searchedAt time.Duration
-	// shortageRevision is the revision at which a wait for space last timed out.
-	shortageRevision int64
+	// reclaimedUntil is the boot time at which the last wait that ended without space began.
+	reclaimedUntil time.Duration
 }
 
 // claimAhead claims areas before the active ones run out. On a full volume it searches only once
@@ -55,58 +48,6 @@ func (a *Allocator) claimAhead() {
 		a.nextClaimAhead = a.incarnation.Now() + candidateLifetime
 		a.mutex.Unlock()
 	}
-}
-
-// claimOrWait claims areas if the active ones have fewer than blockCount free blocks, and waits
-// while deleted or unused space is on its way back.
-// The timeout counts from start, so queued callers do not each add one and exceed a recall's deadline.
-func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, start, writeStart time.Duration) error {
-	claim := func() error {
-		if freeBlocks, _ := a.getSupply(); freeBlocks < blockCount {
-			return a.claimAreas(ctx, blockCount-freeBlocks, false)
-		}
-		return nil
-	}
-	for {
-		if err := claim(); !errors.Is(err, errNoCandidate) {
-			return err
-		}
-		timeout, err := a.getShortageTimeout(ctx)
-		if err != nil {
-			return err
-		}
-		if now := a.incarnation.Now(); now-start >= timeout || now-writeStart >= freeTimeout {
-			// The last merge may have finished after the search above.
-			if err := claim(); !errors.Is(err, errNoCandidate) {
-				return err
-			}
-			a.search.shortageRevision = a.incarnation.Client.GetRevision()
-			return syscall.ENOSPC
-		}
-		if err := wait.Sleep(ctx, shortagePoll); err != nil {
-			return err
-		}
-	}
-}
-
-// getShortageTimeout returns how long it is worth waiting for space. Orphans and owners that
-// outlasted an earlier wait do not count again.
-func (a *Allocator) getShortageTimeout(ctx context.Context) (time.Duration, error) {
-	probe := func(class meta.Class) kv.Query {
-		return kv.Query{Span: kv.Prefix(class.Key()), Limit: shortageProbeLimit, KeysOnly: true}
-	}
-	snapshot, err := a.incarnation.Client.Read(ctx, probe(meta.ClassFreeLog), probe(meta.ClassOrphan), probe(meta.ClassAreaOwner))
-	if err != nil {
-		return 0, err
-	}
-	isNew := func(pair kv.Pair) bool { return pair.ModRevision > a.search.shortageRevision }
-	switch {
-	case len(snapshot.Results[0].Pairs) > 0 || slices.ContainsFunc(snapshot.Results[1].Pairs, isNew):
-		return freeTimeout, nil
-	case slices.ContainsFunc(snapshot.Results[2].Pairs, isNew):
-		return releaseTimeout, nil
-	}
-	return 0, nil
 }
 
 // claimAreas claims at least one area, and as many as cover the recent demand. The claims share a

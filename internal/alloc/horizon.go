@@ -89,13 +89,32 @@ func ReadSafeRevision(ctx context.Context, client *kv.Client) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	safeRevision := snapshot.Revision
-	for _, pair := range snapshot.Results[0].Pairs {
+	published, err := decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
+	return published.getSafeRevision(), err
+}
+
+// horizons has the read horizon of each member at revision.
+type horizons struct {
+	revision int64
+	byMember map[uint64]int64
+}
+
+func decodeHorizons(pairs []kv.Pair, revision int64) (horizons, error) {
+	byMember := make(map[uint64]int64, len(pairs))
+	for _, pair := range pairs {
 		horizon, err := meta.DecodeNumber(pair.Value)
 		if err != nil {
-			return 0, err
+			return horizons{}, err
 		}
-		safeRevision = min(safeRevision, int64(horizon))
+		byMember[meta.GetKeyNumber(pair.Key, 0)] = int64(horizon)
 	}
-	return safeRevision, nil
+	return horizons{revision, byMember}, nil
+}
+
+func (h horizons) getSafeRevision() int64 {
+	lowest := h.revision
+	for _, horizon := range h.byMember {
+		lowest = min(lowest, horizon)
+	}
+	return lowest
 }

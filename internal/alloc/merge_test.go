@@ -1,8 +1,8 @@
 package alloc_test
 
 import (
+	"context"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,8 +66,10 @@ func TestHoldDelaysTheReuseOfFreedBlocks(t *testing.T) {
 		hold := reader.Acquire()
 		writer.commitLog(writer.LogFreed, chunks)
 		require.EqualValues(t, memvolume.AreaBlocks, writer.mergeAndCountUsed())
-		_, err := writer.Allocate(t.Context(), 1, writer.Now())
-		require.ErrorIs(t, err, syscall.ENOSPC)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := writer.Allocate(ctx, 1, writer.Now())
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		reader.Release(hold)
 		require.Zero(t, writer.mergeAndCountUsed())

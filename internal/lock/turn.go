@@ -22,9 +22,6 @@ const (
 	pollPerPosition = 1500 * time.Microsecond
 	// livenessCheckDelay is how long a queue may stand still before its head is checked for a fence.
 	livenessCheckDelay = 20 * time.Millisecond
-	// recallDeadline is how long a live member may ignore a recall. Only the time slept between
-	// answered polls counts, so an outage of the store or a pause of the waiter evicts nobody.
-	recallDeadline = 30 * time.Second
 )
 
 // waiterSequence tells apart the waiters of one incarnation.
@@ -42,6 +39,8 @@ type Turn struct {
 	isExclusive bool
 	// revision is that of the waiter key.
 	revision int64
+	// recallRevision is that of the last recall, or of its last extension that prevented an eviction.
+	recallRevision int64
 }
 
 // WaitForTurn queues for the inode. The exclusive holder is recalled, and if isExclusive the
@@ -111,7 +110,7 @@ func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func() bool) erro
 			}
 			if poller.stalledFor > recallDeadline {
 				poller.restart()
-				if err := t.incarnation.Evict(ctx, holders[0]); err != nil {
+				if err := t.evictUnlessExtended(ctx, holders[0]); err != nil {
 					return err
 				}
 			}
@@ -165,12 +164,13 @@ func (t *Turn) recall(ctx context.Context, holders []uint64, isRecalled map[uint
 			operation.RequirePresent(meta.ClassMember.Key(id))
 			operation.Put(meta.ClassRecall.Key(id, t.inode), nil)
 		}
-		_, err := t.incarnation.Committer.Commit(&operation)
+		revision, err := t.incarnation.Committer.Commit(&operation)
 		if errors.Is(err, kv.ErrConflict) {
 			return checkLiveness(ctx, t.incarnation, ids)
 		} else if err != nil {
 			return err
 		}
+		t.recallRevision = revision
 		for _, id := range ids {
 			isRecalled[id] = true
 		}
@@ -215,11 +215,4 @@ func (p *queuePoller) sleep(ctx context.Context, position int, blockers []uint64
 		return err
 	}
 	return p.incarnation.WaitUntilValid(ctx)
-}
-
-// FollowRecalls calls release for the inode of every recall, at least once, until the incarnation
-// ends. release must not block, and must lead to the deletion of the recall key.
-func FollowRecalls(incarnation *membership.Incarnation, release func(inode uint64)) {
-	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval,
-		func(pair kv.Pair) { release(meta.GetKeyNumber(pair.Key, 1)) })
 }

@@ -1,12 +1,14 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -105,14 +107,19 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	defer b.close()
 	var operation kv.Operation
 	folded, chunks := planAppendRemoval(&operation, v.appends)
+	if len(chunks) > 0 {
+		err = b.prepareWrite(ctx, b.record.Size, 1) // It reads the last chunk.
+	}
+	if releaseHold(); err != nil {
+		return nil, err
+	}
 	for remaining := chunks; len(remaining) > 0; {
 		count := countChunksWithin(remaining, foldReadBlocks)
-		if err := s.copyToEnd(ctx, b, remaining[:count]); err != nil {
+		if err := s.copyToEnd(ctx, v, b, remaining[:count]); err != nil {
 			return nil, err
 		}
 		remaining = remaining[count:]
 	}
-	releaseHold() // Nothing more is read, and prepare may wait for freed space.
 	if _, err := b.prepare(ctx, &operation, chunks); err != nil {
 		return nil, err
 	}
@@ -155,8 +162,28 @@ func countChunksWithin(chunks []meta.Chunk, blockLimit uint64) int {
 	return len(chunks)
 }
 
-func (s *session) copyToEnd(ctx context.Context, b *writeBuffer, chunks []meta.Chunk) error {
+// holdView protects the blocks of v, or returns kv.ErrConflict if its record is no longer current.
+func (s *session) holdView(ctx context.Context, v *view) (alloc.Hold, error) {
+	if hold := s.horizon.AcquireAt(v.revision); hold != 0 {
+		return hold, nil
+	}
+	hold := s.horizon.Acquire()
+	pair, err := s.Client.ReadKey(ctx, meta.ClassInode.Key(v.record.Number))
+	if err != nil || pair.ModRevision != v.record.Revision {
+		s.horizon.Release(hold)
+		return 0, cmp.Or(err, kv.ErrConflict)
+	}
+	return hold, nil
+}
+
+// copyToEnd holds the horizon only while it reads, because a write may wait for freed space.
+func (s *session) copyToEnd(ctx context.Context, v *view, b *writeBuffer, chunks []meta.Chunk) error {
+	hold, err := s.holdView(ctx, v)
+	if err != nil {
+		return err
+	}
 	contents, err := s.readChunks(ctx, chunks)
+	s.horizon.Release(hold)
 	defer contents.Release()
 	for index := 0; index < len(contents.Data) && err == nil; index++ {
 		err = b.write(ctx, b.record.Size, contents.Data[index])

@@ -1,12 +1,11 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"syscall"
-
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // OpenOptions describes how a file is opened.
@@ -127,25 +126,11 @@ func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 
 func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) error {
 	s, err := h.getSession(ctx)
-	if err != nil || !h.inode.hasUnpublishedWrites() {
-		// A buffer that is being discarded fails its handles before it stops being reported.
-		return errors.Join(err, h.getFailure())
+	if err == nil {
+		err = s.syncInBackground(ctx, h.inode, release)
 	}
-	done := make(chan error, 1)
-	h.fs.table.retain(h.inode)
-	wait.Go(func() {
-		defer h.fs.table.release(h.inode)
-		done <- s.sync(s.Lifetime, h.inode, release)
-	})
-	select {
-	case err := <-done:
-		if failure := h.getFailure(); failure != nil {
-			return failure
-		}
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	// A buffer that is being discarded fails its handles before it stops being reported.
+	return cmp.Or(h.getFailure(), err)
 }
 
 // Close publishes pages that were written back after the last Flush, and releases the handle's locks.

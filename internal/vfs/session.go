@@ -62,7 +62,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
-	lock.FollowRecalls(incarnation, s.serveRecall)
+	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsWaitingForSpace)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)

@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // lockRelease tells whether a publication also releases the exclusive lock.
@@ -54,6 +55,9 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if options.MayBeAppend && s.isAwaitingPiece(h.inode) {
 		return ErrAmbiguousOffset
 	}
+	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
+		return err
+	}
 	if previous := h.inode.getSplitAppend(offset, options.Call); previous != nil || options.Call.Length > uint64(len(data)) {
 		err = s.appendPiece(ctx, h, previous, offset, data, options)
 	} else {
@@ -63,6 +67,19 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	return h.Sync(s.Lifetime)
+}
+
+// waitForSpace waits before a write has had an effect, so that ctx can end the wait. A publication cannot
+// be interrupted without the loss of the buffer.
+func (s *session) waitForSpace(ctx context.Context, h *Handle, length int, options WriteOptions) error {
+	if !options.IsSynchronous && !s.allocator.IsWaitingForSpace() {
+		return nil
+	}
+	err := s.allocator.WaitForSpace(ctx, meta.CountBlocks(min(length, meta.ChunkSize)), s.Now())
+	if errors.Is(err, syscall.ENOSPC) {
+		h.fail(err)
+	}
+	return err
 }
 
 func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) (err error) {
@@ -168,6 +185,25 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 	return s.publishBuffer(n, release)
 }
 
+// syncInBackground is sync, except that the publication continues after ctx has ended.
+func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRelease) error {
+	if !n.hasUnpublishedWrites() {
+		return nil
+	}
+	done := make(chan error, 1)
+	s.fs.table.retain(n)
+	wait.Go(func() {
+		defer s.fs.table.release(n)
+		done <- s.sync(s.Lifetime, n, release)
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold
 // pages, or the rest of an append.
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
@@ -179,7 +215,7 @@ var errLostWrites = errors.New("the file's buffered writes were lost")
 
 // publishBeforeChange publishes a file's buffered writes for a call that must not go on without them.
 func (s *session) publishBeforeChange(ctx context.Context, n *inode) error {
-	if err := s.sync(ctx, n, keepLock); err != nil {
+	if err := s.syncInBackground(ctx, n, keepLock); err != nil {
 		return fmt.Errorf("%w: %w", errLostWrites, err)
 	}
 	return nil

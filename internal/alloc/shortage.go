@@ -1,0 +1,178 @@
+package alloc
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// A wait for space is measured in rounds, not in time. A round ends when the read horizons have passed
+// the revision at which it began. That takes about a second, or as long as a fault delays reclamation.
+const (
+	shortagePoll = 100 * time.Millisecond
+	// releaseRounds outlast idleTimeout. An owner that keeps an area for longer has unpublished data in it.
+	releaseRounds = 4
+	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
+	reclaimRounds = 60
+)
+
+// reclaimStage is one step on the way from deleted or unused blocks to a claimable area.
+type reclaimStage struct {
+	// isPending reports whether the stage has work that was there at revision bound.
+	isPending  func(ctx context.Context, state *reclaimState, bound int64) (bool, error)
+	getHorizon func(*reclaimState) int64
+	roundLimit int
+}
+
+// reclaimState is a snapshot of the members' read horizons and of the area owners.
+type reclaimState struct {
+	horizons
+	ownerPairs []kv.Pair
+	owners     []meta.AreaOwner
+}
+
+// IsWaitingForSpace reports whether an allocation waits for the read horizon of another node. It is
+// false if this node's own horizon is stalled, as it is by a hung disk.
+func (a *Allocator) IsWaitingForSpace() bool { return a.isWaiting.Load() }
+
+// claimOrWait claims areas if the active ones have fewer than blockCount free blocks. It returns
+// syscall.ENOSPC only after all blocks that were deleted before boot time writeStart have been reclaimed.
+func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
+	err := a.claimMissing(ctx, blockCount)
+	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
+		start := a.incarnation.Now()
+		if err = a.claimReclaimed(ctx, blockCount); errors.Is(err, errNoCandidate) {
+			a.search.reclaimedUntil = start
+		}
+	}
+	if errors.Is(err, errNoCandidate) {
+		return syscall.ENOSPC
+	}
+	return err
+}
+
+func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
+	if freeBlocks, _ := a.getSupply(); freeBlocks < blockCount {
+		return a.claimAreas(ctx, blockCount-freeBlocks, false)
+	}
+	return nil
+}
+
+// claimReclaimed repeats claimMissing until each stage has drained. Work that arrives later does not
+// prolong a stage, so the wait also ends on a full volume whose files are being overwritten.
+func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error {
+	defer a.isWaiting.Store(false)
+	for _, stage := range []reclaimStage{
+		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasUnmergedFree, (*reclaimState).getSafeRevision, reclaimRounds},
+		{hasOwner, (*reclaimState).getOwnerHorizon, releaseRounds},
+		{hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds},
+	} {
+		if err := a.claimDuringStage(ctx, blockCount, stage); !errors.Is(err, errNoCandidate) {
+			return err
+		}
+	}
+	return a.claimMissing(ctx, blockCount)
+}
+
+func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, stage reclaimStage) error {
+	var bound, roundStart int64
+	for roundCount := 0; ; {
+		state, err := a.readReclaimState(ctx)
+		if err != nil {
+			return err
+		}
+		if bound == 0 {
+			bound, roundStart = state.revision, state.revision
+		} else if stage.getHorizon(state) > roundStart {
+			roundCount, roundStart = roundCount+1, state.revision
+		}
+		if isPending, err := stage.isPending(ctx, state, bound); err != nil {
+			return err
+		} else if !isPending || roundCount == stage.roundLimit {
+			return errNoCandidate
+		}
+		a.isWaiting.Store(state.byMember[a.incarnation.ID] >= roundStart)
+		if err := wait.Sleep(ctx, shortagePoll); err != nil {
+			return err
+		} else if err := a.incarnation.WaitUntilValid(ctx); err != nil {
+			return err
+		} else if err := a.claimMissing(ctx, blockCount); !errors.Is(err, errNoCandidate) {
+			return err
+		}
+	}
+}
+
+func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error) {
+	snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassHorizon.Key()), kv.List(meta.ClassAreaOwner.Key()))
+	if err != nil {
+		return nil, err
+	}
+	state := &reclaimState{ownerPairs: snapshot.Results[1].Pairs}
+	for _, pair := range state.ownerPairs {
+		owner, err := meta.DecodeAreaOwner(pair)
+		if err != nil {
+			return nil, err
+		}
+		state.owners = append(state.owners, owner)
+	}
+	state.horizons, err = decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
+	return state, err
+}
+
+// getOwnerHorizon returns the lowest horizon of a member that owns an area.
+func (s *reclaimState) getOwnerHorizon() int64 {
+	lowest := s.revision
+	for _, owner := range s.owners {
+		if horizon, isMember := s.byMember[owner.Incarnation]; isMember {
+			lowest = min(lowest, horizon)
+		}
+	}
+	return lowest
+}
+
+// hasOwner counts later claims too, because they may have taken the reclaimed space without using it.
+func hasOwner(_ context.Context, state *reclaimState, _ int64) (bool, error) {
+	return len(state.owners) > 0, nil
+}
+
+func hasFinishedOwner(_ context.Context, state *reclaimState, bound int64) (bool, error) {
+	for index, owner := range state.owners {
+		if _, isMember := state.byMember[owner.Incarnation]; (owner.Released || !isMember) && state.ownerPairs[index].ModRevision <= bound {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (a *Allocator) hasUnmergedFree(ctx context.Context, _ *reclaimState, bound int64) (bool, error) {
+	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassFreeLog.Key())) {
+		if err != nil || pair.ModRevision <= bound {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// hasUnpinnedOrphan ignores files that a member has open, because their space is in use.
+func (a *Allocator) hasUnpinnedOrphan(ctx context.Context, state *reclaimState, bound int64) (bool, error) {
+	isPinned := map[uint64]bool{}
+	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassPin.Key())) {
+		if err != nil {
+			return false, err
+		} else if _, isMember := state.byMember[meta.GetKeyNumber(pair.Key, 1)]; isMember {
+			isPinned[meta.GetKeyNumber(pair.Key, 0)] = true
+		}
+	}
+	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassOrphan.Key())) {
+		if err != nil || (pair.ModRevision <= bound && !isPinned[meta.GetKeyNumber(pair.Key, 0)]) {
+			return true, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,100 @@
+package vfs_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+const fillerName = "filler"
+
+var synchronousAppend = vfs.WriteOptions{IsAppend: true, IsSynchronous: true}
+
+// fillVolume appends to the file fillerName until ENOSPC, and returns its open handle.
+func fillVolume(t *testing.T, fs *vfs.FileSystem) *vfs.Handle {
+	filler, _ := createFile(t, fs, fillerName)
+	for {
+		if err := filler.Write(t.Context(), 0, make([]byte, meta.ChunkSize), synchronousAppend); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			return filler
+		}
+	}
+}
+
+// stallHorizon adds a member that does not advance its read horizon, and leaves after duration.
+func stallHorizon(t *testing.T, v *memvolume.Volume, duration time.Duration) {
+	member := v.Join(v.NewConfig(nil, nil))
+	time.AfterFunc(duration, func() { assert.NoError(t, member.Close(context.Background())) })
+}
+
+func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 8), t.Context()
+		writer, other := startNode(t, v, nil), startNode(t, v, nil)
+		fillVolume(t, other).Close()
+		stallHorizon(t, v, 3*time.Minute)
+		require.NoError(t, other.Remove(ctx, meta.RootInode, fillerName, false))
+
+		output, inode := createFile(t, writer, "output")
+		require.NoError(t, output.Write(ctx, 0, []byte("data"), vfs.WriteOptions{}))
+		// The recall outlasts its deadline, which must not evict the writer.
+		_, err := other.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: new(uint32(0o600))})
+		require.NoError(t, err)
+		require.NoError(t, output.Sync(ctx))
+		requireContent(t, openFile(t, other, inode, vfs.OpenOptions{}), 0, []byte("data"))
+	})
+}
+
+func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		fillVolume(t, fs).Close()
+		stallHorizon(t, v, 10*time.Minute)
+		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+		output, _ := createFile(t, fs, "output")
+		require.NoError(t, output.Write(t.Context(), 0, []byte("data"), vfs.WriteOptions{}))
+
+		for index, call := range []func(context.Context) error{
+			func(ctx context.Context) error { return output.Write(ctx, 0, []byte("more"), synchronousAppend) },
+			func(ctx context.Context) error { return output.Write(ctx, 4, []byte("more"), vfs.WriteOptions{}) },
+			func(ctx context.Context) error {
+				return fs.Rename(ctx, meta.RootInode, "output", meta.RootInode, "renamed", vfs.RenameReplace)
+			},
+			output.Sync,
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			require.ErrorIs(t, call(ctx), context.DeadlineExceeded, "call %d", index)
+			cancel()
+		}
+		require.NoError(t, output.Sync(t.Context()))
+		attributes, err := fs.Lookup(t.Context(), meta.RootInode, "output")
+		require.NoError(t, err)
+		require.EqualValues(t, len("data"), attributes.Size)
+	})
+}
+
+func TestFullVolumeFailsPromptlyBesideAnOpenOrphanAndAStalledHorizon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		fillVolume(t, fs)
+		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+		time.Sleep(5 * time.Second)
+		v.Join(v.NewConfig(nil, nil))
+
+		output, _ := createFile(t, fs, "output")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, output.Write(ctx, 0, []byte("data"), synchronousAppend), syscall.ENOSPC)
+	})
+}

@@ -43,3 +43,22 @@ writer and an owner's memory never needs an update.
 A pin for each open would add two key writes to each read. A hold on the read horizon costs nothing, and
 the horizon lags by one interval so that an open can still take a hold at the revision of the lookup that
 preceded it. Only files that stay open for two maintenance passes get a pin.
+
+## When a volume is full
+
+A write used to wait 15 s for freed space. An hour's fault run got ENOSPC 36 s after the file that filled the volume was
+removed, because faults on five nodes had stalled the horizon without a break.
+
+| Option | Outcome |
+|---|---|
+| A longer timeout | Rejected: any value can be exceeded, and beyond 30 s a recall evicts the waiting writer |
+| Wait while any free or orphan exists | Rejected: an open deleted file or a stream of overwrites would block a write on a full volume forever |
+| Wait for the orphans, frees and released areas that existed at the start, in that order | Chosen. Orphans that a member has pinned do not count |
+
+The timeout had hidden three dependencies. A fold and an open each held the read horizon while they could wait for space,
+which is now a deadlock, so both hold it only around their reads. A holder that waits for space rewrites its recall keys,
+and the waiter evicts only a holder that has not done so.
+
+A publication cannot be interrupted without losing its buffer. So an `O_SYNC` write, and any write while the node is
+already waiting, waits before it has an effect. The one buffered write that first runs out of space, and a `chmod`,
+truncation or unlock that publishes a buffer, still wait without regard to signals.

@@ -108,11 +108,12 @@ func (s *session) addHandle(ctx context.Context, h *Handle) error {
 	if isAdded, err := s.tryAddHandle(h); isAdded || err != nil {
 		return err
 	}
-	hold := s.horizon.Acquire()
-	defer s.horizon.Release(hold)
 	if _, err := s.getRecord(ctx, h.inode); err != nil {
 		return err
 	}
+	// The hold comes after getRecord, which can wait for a publication that waits for freed space.
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
 	if isAdded, err := s.tryAddHandle(h); isAdded || err != nil {
 		return err
 	}

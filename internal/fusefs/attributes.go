@@ -49,7 +49,12 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
 	}
 	if in.Valid&fuse.FATTR_FH != 0 {
-		change.Handle = o.files.get(in.Fh)
+		file := o.files.get(in.Fh)
+		if change.Handle = file.Handle; change.Size != nil {
+			if err := o.server.checkTruncate(interruption(cancel), &file.history, &in.InHeader); err != nil {
+				return toStatus(err)
+			}
+		}
 	}
 	attributes, err := o.fs.SetAttributes(interruption(cancel), o.getInode(in.NodeId), change)
 	out.Attr = convertAttributes(&attributes)

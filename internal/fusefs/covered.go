@@ -38,7 +38,7 @@ func (s *Server) InvalidateChildren(directory uint64) {
 
 // InvalidateChild implements vfs.Kernel. The call that changes the inode usually keeps it in the kernel.
 func (s *Server) InvalidateChild(inode uint64) {
-	if !s.invalidateInode(inode, -1) || len(s.directories.listAliases(inode)) > 0 {
+	if !s.invalidateInode(inode) || len(s.directories.listAliases(inode)) > 0 {
 		s.withdrawGrants(func(g *grant) bool { return g.coveringDirectory != 0 && g.inode == inode })
 	}
 }
@@ -48,7 +48,7 @@ func (s *Server) withdrawGrants(matches func(*grant) bool) {
 	for _, g := range s.grants.listGrants(matches) {
 		for {
 			now, startedBy := wait.GetBootTime(), s.grants.getStartedBy(g)
-			if startedBy != 0 && (now > startedBy+g.timeout+tickSlack || (s.invalidateInode(g.node, -1) && s.tracksEvictions.Load()) || now >= startedBy) {
+			if startedBy != 0 && (now > startedBy+g.timeout+tickSlack || (s.invalidateInode(g.node) && s.tracksEvictions.Load()) || now >= startedBy) {
 				break
 			}
 			time.Sleep(grantPoll)

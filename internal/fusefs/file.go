@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -12,6 +13,14 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
+// openFile is the state of a FUSE file handle.
+type openFile struct {
+	*vfs.Handle
+	history transferHistory
+	// isMapped means that a page fill has come from something other than a splice.
+	isMapped atomic.Bool
+}
+
 func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {
 	return vfs.OpenOptions{
 		PID: header.Pid, IsWritable: flags&syscall.O_ACCMODE != syscall.O_RDONLY,
@@ -20,7 +29,7 @@ func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOpti
 }
 
 func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut {
-	out := fuse.OpenOut{Fh: o.files.add(handle), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
+	out := fuse.OpenOut{Fh: o.files.add(&openFile{Handle: handle}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
 	if flags&syscall.O_DIRECT != 0 {
 		// As on ext4 and XFS, O_DIRECT overwrites of one file run concurrently, and so can share a commit.
 		out.OpenFlags |= fuse.FOPEN_PARALLEL_DIRECT_WRITES
@@ -41,12 +50,21 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 }
 
 func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	read := o.files.get(in.Fh).Read
+	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		read = o.files.get(in.Fh).ReadPages
+		length, err := handle.ReadPages(ctx, in.Offset, buffer)
+		o.server.redirectSplice(ctx, handle, in)
+		return fuse.ReadResultData(buffer[:length]), toStatus(err)
 	}
-	length, err := read(interruption(cancel), in.Offset, buffer)
+	if err := o.server.checkRead(ctx, &handle.history, in); err != nil {
+		return nil, toStatus(err)
+	}
+	length, err := handle.Read(ctx, in.Offset, buffer)
+	handle.history.noteRead(in, length)
+	if length > 0 && handle.MayExceedKernelSize() {
+		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
+	}
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)
 }
 

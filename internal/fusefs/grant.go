@@ -254,20 +254,26 @@ func (s *Server) InvalidateDirectory(inode uint64) {
 func (s *Server) invalidateAttributes(inode uint64) {
 	// The kernel also discards the attributes in replies to requests from before this notification.
 	for _, id := range append(s.directories.listAliases(inode), inode) {
-		s.invalidateInode(id, -1)
+		s.invalidateInode(id)
 	}
 }
 
 // InvalidatePages implements vfs.Kernel.
-func (s *Server) InvalidatePages(inode uint64) {
+func (s *Server) InvalidatePages(inode uint64) { s.invalidatePageRange(inode, 0, 0) }
+
+// invalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
+func (s *Server) invalidatePageRange(inode uint64, offset, length int64) {
 	s.operations.watchdog.start(s.deviceNumber)
 	defer s.memory.suspendLimit()()
-	s.invalidateInode(inode, 0)
+	s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: offset, Length: length})
 }
 
-// invalidateInode drops an inode's attributes, and its pages from offset on unless that is negative.
-// It reports whether the kernel has the inode.
-func (s *Server) invalidateInode(inode uint64, offset int64) (isKnown bool) {
+// invalidateInode drops an inode's attributes. It reports whether the kernel has the inode.
+func (s *Server) invalidateInode(inode uint64) (isKnown bool) {
+	return s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1})
+}
+
+func (s *Server) sendInvalidation(invalidation fuse.NotifyInvalInodeOut) (isKnown bool) {
 	type notification struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
@@ -275,7 +281,7 @@ func (s *Server) invalidateInode(inode uint64, offset int64) (isKnown bool) {
 	message := make([]byte, unsafe.Sizeof(notification{}))
 	*castPrefix[notification](message) = notification{
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
-		fuse.NotifyInvalInodeOut{Ino: inode, Off: offset},
+		invalidation,
 	}
 	// The write can block on pages, so it must not hold the lock of os.File.Write, for which the
 	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.

@@ -19,12 +19,12 @@ import (
 const preferredIOBytes = 128 << 10
 
 // operations translates FUSE requests to vfs calls. The kernel falls back on its own
-// implementations of those that stay unimplemented, such as statx and copy_file_range.
+// implementations of those that stay unimplemented, such as statx.
 type operations struct {
 	fuse.RawFileSystem
 	fs       *vfs.FileSystem
 	server   *Server
-	files    handleTable[vfs.Handle]
+	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
 	// conflictedNames has the names for which a deferred create failed a moment ago.
 	conflictedNames sync.Map
@@ -40,7 +40,7 @@ func newOperations(fs *vfs.FileSystem, server *Server) *operations {
 }
 
 // handleTable maps FUSE file handles to open files or directories.
-type handleTable[Open vfs.Handle | vfs.Listing] struct {
+type handleTable[Open openFile | vfs.Listing] struct {
 	mutex  sync.Mutex
 	lastID uint64
 	open   map[uint64]*Open

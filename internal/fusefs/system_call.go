@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -34,12 +35,17 @@ type systemCall struct {
 // readSystemCall returns the call of a thread that waits for a reply. It reports false if the
 // thread is outside this process's PID namespace, or may not be traced by it.
 func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
+	return pollSystemCall(ctx, thread, math.MaxInt)
+}
+
+// pollSystemCall is readSystemCall for a thread that may keep running. It reports false after maxAttempts.
+func pollSystemCall(ctx context.Context, thread uint32, maxAttempts int) (systemCall, bool) {
 	if thread == 0 {
 		warnOfHiddenCaller()
 		return systemCall{}, false
 	}
 	var line [256]byte
-	for attempt := 0; ; attempt++ {
+	for attempt := 1; ; attempt++ {
 		length, err := threadFiles[thread%uint32(len(threadFiles))].read(thread, line[:])
 		switch {
 		case errors.Is(err, os.ErrPermission):
@@ -49,7 +55,9 @@ func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
 			return systemCall{}, false
 		case !bytes.HasPrefix(line[:length], []byte("running")):
 			return parseSystemCall(thread, line[:length])
-		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
+		case attempt == maxAttempts:
+			return systemCall{}, false
+		case attempt <= yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case wait.Sleep(ctx, threadPoll) != nil:
 			return systemCall{}, false
@@ -129,38 +137,10 @@ func (c systemCall) isRemoval() bool {
 	return false
 }
 
-// getDescriptorPath returns a path to the file whose descriptor is the first argument.
-func (c systemCall) getDescriptorPath() string {
-	return fmt.Sprintf("/proc/%d/fd/%d", c.thread, int32(c.arguments[0]))
-}
-
-// getWriteFlags returns the RWF flags of the call.
-func (c systemCall) getWriteFlags() uint32 {
-	if c.number != unix.SYS_PWRITEV2 {
-		return 0
+// getDescriptor returns the descriptor that a read or splice reads, or that a write writes.
+func (c systemCall) getDescriptor() uint64 {
+	if c.number == unix.SYS_SENDFILE {
+		return c.arguments[1]
 	}
-	return uint32(c.arguments[5])
-}
-
-// countWriteBytes returns the length of a write call, or 0 if it is unknown.
-func (c systemCall) countWriteBytes() (total uint64) {
-	// The kernel's limits are MAX_RW_COUNT and UIO_MAXIOV.
-	const maxBufferCount = 1024
-	maxBytes := uint64(1<<31 - unix.Getpagesize())
-	switch c.number {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		total = c.arguments[2]
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		buffers := make([]unix.RemoteIovec, min(c.arguments[2], maxBufferCount))
-		length := len(buffers) * int(unsafe.Sizeof(unix.RemoteIovec{}))
-		destination := unix.Iovec{Base: (*byte)(unsafe.Pointer(unsafe.SliceData(buffers))), Len: uint64(length)}
-		source := unix.RemoteIovec{Base: uintptr(c.arguments[1]), Len: length}
-		if _, err := unix.ProcessVMReadv(int(c.thread), []unix.Iovec{destination}, []unix.RemoteIovec{source}, 0); err != nil {
-			return 0
-		}
-		for _, buffer := range buffers {
-			total += min(uint64(buffer.Len), maxBytes)
-		}
-	}
-	return min(total, maxBytes)
+	return c.arguments[0]
 }

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"syscall"
 	"unsafe"
 
@@ -19,15 +18,24 @@ var fullRequestBytes = maxTransferBytes - unix.Getpagesize()
 // earlyReplyBytes is the length from which the copy of a WRITE takes longer than a second reply.
 const earlyReplyBytes = 32 << 10
 
-var callSeed = maphash.MakeSeed()
-
-// Write reads the caller's system call when the request leaves its position or extent in doubt. A
-// request has the flags of the descriptor but not RWF_APPEND or RWF_NOAPPEND, its offset for an
-// append is the size that the kernel last saw, and nothing marks the pieces of one call.
 func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
+	}
+	err := o.writeForCaller(ctx, handle, in, data)
+	handle.history.hasFailedWrite.Store(err != nil)
+	return uint32(len(data)), toStatus(err)
+}
+
+// writeForCaller reads the caller's system call when the request leaves its position or extent in doubt. A
+// request has the flags of the descriptor but not RWF_APPEND or RWF_NOAPPEND, its offset for an
+// append is the size that the kernel last saw, and nothing marks the pieces of one call.
+func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
+	if in.Flags&syscall.O_APPEND == 0 {
+		if err := o.server.checkPosition(ctx, &handle.history, &in.InHeader, in.Offset); err != nil {
+			return err
+		}
 	}
 	handle.StartInvalidatingCall(in.Pid)
 	options := vfs.WriteOptions{
@@ -40,14 +48,14 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 	if !options.IsAppend && len(data) < fullRequestBytes {
 		options.MayBeAppend = true
 		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
-			return uint32(len(data)), toStatus(err)
+			return err
 		}
 		options.MayBeAppend = false
 	}
-	if err := applySystemCall(ctx, in.Pid, &options); err != nil {
-		return 0, toStatus(err)
+	if err := o.server.applyWriteCall(ctx, in, &options); err != nil {
+		return err
 	}
-	return uint32(len(data)), toStatus(handle.Write(ctx, in.Offset, data, options))
+	return handle.Write(ctx, in.Offset, data, options)
 }
 
 // acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one
@@ -60,16 +68,4 @@ func (s *Server) acknowledgeWrite(unique uint64, byteCount int) {
 	reply := make([]byte, unsafe.Sizeof(writeReply{}))
 	*castPrefix[writeReply](reply) = writeReply{fuse.OutHeader{Length: uint32(len(reply)), Unique: unique}, fuse.WriteOut{Size: uint32(byteCount)}}
 	s.writeReply(reply)
-}
-
-func applySystemCall(ctx context.Context, thread uint32, options *vfs.WriteOptions) error {
-	call, isKnown := readSystemCall(ctx, thread)
-	if !isKnown {
-		return ctx.Err()
-	}
-	flags := call.getWriteFlags()
-	if options.IsAppend = flags&unix.RWF_APPEND != 0 || (options.IsAppend && flags&unix.RWF_NOAPPEND == 0); options.IsAppend {
-		options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: call.countWriteBytes()}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +13,9 @@ import (
 type kernelAttributes struct {
 	// changedPermissions is a record with a new mode or owner that the kernel may not have applied.
 	changedPermissions atomic.Pointer[meta.Inode]
-	// invalidator is the last thread that called StartInvalidatingCall.
+	// extended is a record with a size that another node has raised, and the kernel may not have applied.
+	extended atomic.Pointer[meta.Inode]
+	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
 	// updating is held without any other lock.
 	updating sync.RWMutex
@@ -30,13 +33,34 @@ func (n *inode) noteDifferences(known, record *meta.Inode) {
 	if newer.Mode != older.Mode || newer.UID != older.UID || newer.GID != older.GID {
 		n.kernel.changedPermissions.Store(newer)
 	}
+	if newer.Size > older.Size && (n.getMode() != exclusive || older.SharedAppend) {
+		n.kernel.extended.Store(newer)
+	}
+}
+
+// MayExceedKernelSize reports whether the file, as last seen, may be longer than the kernel believes.
+func (h *Handle) MayExceedKernelSize() bool {
+	record := h.inode.record.Load()
+	return h.inode.kernel.extended.Load() != nil || (record != nil && record.SharedAppend)
+}
+
+// UpdateKernelSize reads the file's size, and passes it to update if the kernel's may be lower. update
+// reports whether the kernel is now current. UpdateKernelSize may overlap Close.
+func (h *Handle) UpdateKernelSize(ctx context.Context, update func(size uint64) bool) {
+	size, err := h.PollSize(ctx)
+	if err != nil || !h.MayExceedKernelSize() {
+		return
+	}
+	if extended := h.inode.kernel.extended.Load(); update(size) && size >= h.inode.record.Load().Size {
+		h.inode.kernel.extended.CompareAndSwap(extended, nil)
+	}
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a
 // write. It waits for an UpdatePermissions in progress.
 func (h *Handle) StartInvalidatingCall(thread uint32) {
 	k := &h.inode.kernel
-	k.invalidator.Store(thread)
+	k.invalidator.Store(thread + 1)
 	k.updating.RLock()
 	defer k.updating.RUnlock()
 }
@@ -48,15 +72,15 @@ func (fs *FileSystem) UpdatePermissions(number uint64, isNested func() bool, upd
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
 	k := &n.kernel
-	change, thread := k.changedPermissions.Load(), k.invalidator.Load()
-	if change == nil || thread == 0 || n.open.countHandles() == 0 || isNested() {
+	change, invalidator := k.changedPermissions.Load(), k.invalidator.Load()
+	if change == nil || invalidator == 0 || n.open.countHandles() == 0 || isNested() {
 		return
 	}
 	k.updating.Lock()
 	defer k.updating.Unlock()
-	if update(thread) {
+	if update(invalidator - 1) {
 		k.changedPermissions.CompareAndSwap(change, nil)
 	} else {
-		k.invalidator.CompareAndSwap(thread, 0)
+		k.invalidator.CompareAndSwap(invalidator, 0)
 	}
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"math"
 	"syscall"
 	"time"
 
@@ -14,13 +15,18 @@ const (
 	pieceTimeout       = 5 * time.Second
 	splitAppendTimeout = 20 * time.Second
 	piecePoll          = time.Millisecond
+	// optionalPieceTimeout replaces pieceTimeout if the call may have ended.
+	optionalPieceTimeout = 500 * time.Millisecond
+
+	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
+	UnboundedLength = math.MaxUint64
 )
 
 // AppendCall describes the system call that an append belongs to, which may arrive in several pieces.
 type AppendCall struct {
 	// ID is equal for all pieces.
 	ID uint64
-	// Length is the sum of all pieces, or 0 if it is unknown.
+	// Length is the sum of all pieces. If that is unknown, it is UnboundedLength, or 0 for the last piece.
 	Length uint64
 }
 
@@ -77,14 +83,18 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		return err
 	} else if previous != nil && previous.size != size {
 		return syscall.EINTR
+	}
+	timeout := pieceTimeout
+	if remainingBytes == UnboundedLength {
+		timeout = optionalPieceTimeout
 	} else if previous != nil {
-		remainingBytes = previous.remainingBytes
+		remainingBytes = min(remainingBytes, previous.remainingBytes)
 	}
 	options.Acknowledge = nil // The next piece looks for this one before it takes the mutex.
 	if err = s.bufferWrite(ctx, n, size, data, options); err == nil && remainingBytes > length {
 		n.open.splitAppend.Store(&splitAppend{
 			callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, expiresAt: s.Now() + pieceTimeout,
+			remainingBytes: remainingBytes - length, expiresAt: s.Now() + timeout,
 		})
 	}
 	return err

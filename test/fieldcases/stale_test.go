@@ -95,25 +95,6 @@ func TestStaleCaches(t *testing.T) {
 		}
 	})
 
-	suite.Run("each version is visible at once under concurrent stat", func(t *testing.T, a, b string) {
-		testfs.WriteFile(t, a+"/f", "")
-		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
-		testfs.RepeatDuring(t, func() error { return unix.Stat(b+"/f", new(unix.Stat_t)) }, func() error {
-			for version := range 300 {
-				size := version * 37 % 100 // The file grows and shrinks.
-				if err := os.WriteFile(a+"/f", make([]byte, size), 0o644); err != nil {
-					return err
-				}
-				end, err := file.Seek(0, io.SeekEnd)
-				var stat unix.Stat_t
-				if err = errors.Join(err, unix.Fstat(int(file.Fd()), &stat)); err != nil || stat.Size != int64(size) || end != int64(size) {
-					return errors.Join(fmt.Errorf("expected size %d, got %d from SEEK_END and %d from stat", size, end, stat.Size), err)
-				}
-			}
-			return nil
-		})
-	})
-
 	for _, size := range []int{1, 4096, 64 * testfs.KiB, 128 * testfs.KiB, testfs.MiB, 4 * testfs.MiB} {
 		suite.Run(fmt.Sprint("exact bytes around size ", size), func(t *testing.T, a, b string) {
 			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
@@ -135,5 +116,28 @@ func TestStaleCaches(t *testing.T) {
 		copy(mapping, "new")
 		require.NoError(t, errors.Join(unix.Msync(mapping, unix.MS_SYNC), file.Close()))
 		testfs.RequireContent(t, b+"/f", "new")
+	})
+}
+
+func TestSeekBesideStat(t *testing.T) { testfs.RunWithVisibleAndHiddenCallers(t, addSeekCase) }
+
+func addSeekCase(suite *testfs.Suite) {
+	suite.Run("each version is visible at once under concurrent stat", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", "")
+		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
+		testfs.RepeatDuring(t, func() error { return unix.Stat(b+"/f", new(unix.Stat_t)) }, func() error {
+			for version := range 300 {
+				size := version * 37 % 100 // The file grows and shrinks.
+				if err := os.WriteFile(a+"/f", make([]byte, size), 0o644); err != nil {
+					return err
+				}
+				end, err := file.Seek(0, io.SeekEnd)
+				var stat unix.Stat_t
+				if err = errors.Join(err, unix.Fstat(int(file.Fd()), &stat)); err != nil || stat.Size != int64(size) || end != int64(size) {
+					return errors.Join(fmt.Errorf("expected size %d, got %d from SEEK_END and %d from stat", size, end, stat.Size), err)
+				}
+			}
+			return nil
+		})
 	})
 }

@@ -65,7 +65,6 @@ func TestOperationsBetweenSharedAppends(t *testing.T) {
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these calls.
 func TestLargeAppendsStayWhole(t *testing.T) {
-	const recordCount = 6
 	suite := testfs.NewSuite(t, 2)
 	for name, testCase := range map[string]struct{ openFlags, writeFlags, bufferCount, bufferSize int }{
 		"one buffer":                 {unix.O_APPEND, 0, 1, 3*mib + 1},
@@ -79,34 +78,41 @@ func TestLargeAppendsStayWhole(t *testing.T) {
 				testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|testCase.openFlags),
 				testfs.OpenFile(t, b+"/f", unix.O_WRONLY|testCase.openFlags),
 			}
-			// Each call writes a byte value of its own. One that stalls for seconds may be a short write.
-			lengths := make([]int, 2*recordCount)
-			testfs.RunConcurrently(t, 2, func(side int) (err error) {
-				for value := side; value < len(lengths) && err == nil; value += 2 {
-					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(value)}, testCase.bufferSize)}, testCase.bufferCount)
-					if descriptor := int(files[side].Fd()); len(buffers) == 1 && testCase.writeFlags == 0 {
-						lengths[value], err = unix.Write(descriptor, buffers[0])
-					} else {
-						lengths[value], err = unix.Pwritev2(descriptor, buffers, -1, testCase.writeFlags)
-					}
+			requireWholeAppends(t, files, testCase.bufferCount*testCase.bufferSize, func(side int, value byte) (int, error) {
+				buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{value}, testCase.bufferSize)}, testCase.bufferCount)
+				if len(buffers) == 1 && testCase.writeFlags == 0 {
+					return unix.Write(int(files[side].Fd()), buffers[0])
 				}
-				return errors.Join(err, files[side].Close())
+				return unix.Pwritev2(int(files[side].Fd()), buffers, -1, testCase.writeFlags)
 			})
-			content, err := os.ReadFile(a + "/f")
-			require.NoError(t, err)
-			var wholeCount int
-			for range lengths {
-				require.NotEmpty(t, content)
-				length := lengths[content[0]]
-				require.Equal(t, length, len(content)-len(bytes.TrimLeft(content, string(content[:1]))), "consecutive bytes of one call")
-				if content = content[length:]; length == testCase.bufferCount*testCase.bufferSize {
-					wholeCount++
-				}
-			}
-			require.Empty(t, content)
-			require.Greater(t, wholeCount, recordCount, "calls that were not short")
 		})
 	}
+}
+
+// requireWholeAppends has appendRecord append to both files concurrently, each time with a byte value of
+// its own. A call that stalls may be a short write.
+func requireWholeAppends(t *testing.T, files []*os.File, recordBytes int, appendRecord func(side int, value byte) (int, error)) {
+	const recordCount = 6
+	lengths := make([]int, 2*recordCount)
+	testfs.RunConcurrently(t, 2, func(side int) (err error) {
+		for value := side; value < len(lengths) && err == nil; value += 2 {
+			lengths[value], err = appendRecord(side, byte(value))
+		}
+		return errors.Join(err, files[side].Close())
+	})
+	content, err := os.ReadFile(files[0].Name())
+	require.NoError(t, err)
+	var wholeCount int
+	for range lengths {
+		require.NotEmpty(t, content)
+		length := lengths[content[0]]
+		require.Equal(t, length, len(content)-len(bytes.TrimLeft(content, string(content[:1]))), "consecutive bytes of one call")
+		if content = content[length:]; length == recordBytes {
+			wholeCount++
+		}
+	}
+	require.Empty(t, content)
+	require.Greater(t, wholeCount, recordCount, "calls that were not short")
 }
 
 func TestAppendFlagsOfOneCall(t *testing.T) {

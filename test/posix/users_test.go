@@ -69,37 +69,6 @@ func TestUsers(t *testing.T) {
 		require.ErrorIs(t, owner.tryOpen(b+"/f", unix.O_RDONLY), unix.EACCES)
 	})
 
-	// The kernel ignores attributes that arrive during these calls.
-	for name, call := range map[string]func(file *os.File) (int64, error){
-		"writes": func(file *os.File) (int64, error) {
-			return io.Copy(io.NewOffsetWriter(file, 0), strings.NewReader("data"))
-		},
-		"appends": func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
-		"seeks":   func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
-	} {
-		suite.Run("mode bits apply at once while the other mount "+name, func(t *testing.T, a, b string) {
-			file := openSharedAppenders(t, a, b)[1]
-			if name != "appends" {
-				file = testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
-			}
-			testfs.RepeatDuring(t, func() error {
-				_, err := call(file)
-				return err
-			}, func() error {
-				for round := range 40 {
-					mode, expected := []uint32{0o600, 0o644}[round%2], []error{unix.EACCES, nil}[round%2]
-					if err := unix.Chmod(a+"/f", mode); err != nil {
-						return err
-					}
-					if err := outsider.tryOpen(b+"/f", unix.O_RDONLY); !errors.Is(err, expected) {
-						return errors.Join(fmt.Errorf("unexpected result of an open in round %d, with mode %o", round, mode), err)
-					}
-				}
-				return nil
-			})
-		})
-	}
-
 	suite.Run("the creator writes to a file of mode 0", func(t *testing.T, a, b string) {
 		require.NoError(t, unix.Chmod(a, 0o777))
 		require.NoError(t, owner.runCall(func() error { return os.WriteFile(a+"/f", []byte("data"), 0) }))
@@ -211,4 +180,42 @@ func writeByte(path string, flags int) error {
 	}
 	_, err = file.WriteString("x")
 	return errors.Join(err, file.Close())
+}
+
+func TestModeChangesBesideOtherCalls(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	testfs.RunWithVisibleAndHiddenCallers(t, addModeChangeCases)
+}
+
+func addModeChangeCases(suite *testfs.Suite) {
+	// The kernel ignores attributes that arrive during these calls.
+	for name, call := range map[string]func(file *os.File) (int64, error){
+		"writes": func(file *os.File) (int64, error) {
+			return io.Copy(io.NewOffsetWriter(file, 0), strings.NewReader("data"))
+		},
+		"appends": func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
+		"seeks":   func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
+	} {
+		suite.Run("mode bits apply at once while the other mount "+name, func(t *testing.T, a, b string) {
+			file := openSharedAppenders(t, a, b)[1]
+			if name != "appends" {
+				file = testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
+			}
+			testfs.RepeatDuring(t, func() error {
+				_, err := call(file)
+				return err
+			}, func() error {
+				for round := range 40 {
+					mode, expected := []uint32{0o600, 0o644}[round%2], []error{unix.EACCES, nil}[round%2]
+					if err := unix.Chmod(a+"/f", mode); err != nil {
+						return err
+					}
+					if err := outsider.tryOpen(b+"/f", unix.O_RDONLY); !errors.Is(err, expected) {
+						return errors.Join(fmt.Errorf("unexpected result of an open in round %d, with mode %o", round, mode), err)
+					}
+				}
+				return nil
+			})
+		})
+	}
 }

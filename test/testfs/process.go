@@ -22,10 +22,11 @@ const (
 	Read                   // the whole file, by pread
 	Fsync
 	Close
-	Flock // Flags
-	Fcntl // Flags is the command, Lock its argument
-	Mkdir // Path
-	Stat  // Path
+	Flock    // Flags
+	Fcntl    // Flags is the command, Lock its argument
+	Mkdir    // Path
+	Stat     // Path
+	Sendfile // the whole file
 )
 
 // Call is one Operation with its arguments.
@@ -208,6 +209,8 @@ func (e *callExecutor) execute(call Call, result *Result) (err error) {
 		_, err = e.file.Write(call.Data)
 	case Read:
 		result.Data, err = ReadDescriptor(e.file)
+	case Sendfile:
+		result.Data, err = ReadBySendfile(e.file, 0)
 	case Fsync:
 		err = e.file.Sync()
 	case Close:

@@ -1,0 +1,58 @@
+package fusefs
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// fuseHandleType is the kernel's FILEID_INO64_GEN: both halves of the node id, then the generation.
+const fuseHandleType = 0x81
+
+func getDescriptorPath(thread uint32, descriptor uint64) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", thread, int32(descriptor))
+}
+
+// isPathOf reports whether path leads to an inode of this mount. It sends no request.
+func (s *Server) isPathOf(path string, inode uint64) bool {
+	current := readKernelCopy(path)
+	return current.device == s.deviceNumber && current.inode == inode
+}
+
+// findInodePath returns a path in /proc to an open file, or "" if there is none. Unlike a name, it needs
+// no directory's lock. It is a descriptor of thread if possible, and otherwise valid until release is called.
+func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
+	directory := fmt.Sprintf("/proc/%d/fd/", thread)
+	entries, _ := os.ReadDir(directory) // The thread may be hidden, or have exited.
+	for _, entry := range entries {
+		if path := directory + entry.Name(); s.isPathOf(path, inode) {
+			return path, func() {}
+		}
+	}
+	var opened string
+	release, err := runOnIsolatedThread(ctx, func() error {
+		descriptor, err := s.openByNodeID(inode)
+		opened = getDescriptorPath(uint32(unix.Gettid()), uint64(descriptor))
+		return err
+	})
+	if err != nil || !s.isPathOf(opened, inode) {
+		return "", release
+	}
+	return opened, release
+}
+
+// openByNodeID needs CAP_DAC_READ_SEARCH and an isolated thread, whose exit closes its descriptors.
+func (s *Server) openByNodeID(node uint64) (int, error) {
+	root, err := unix.Open(s.mountPoint, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return 0, err
+	}
+	handle, err := binary.Append(nil, binary.NativeEndian, []uint32{uint32(node >> 32), uint32(node), 0})
+	if err != nil {
+		return 0, err
+	}
+	return unix.OpenByHandleAt(root, unix.NewFileHandle(fuseHandleType, handle), unix.O_PATH)
+}

@@ -1,0 +1,68 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// runOnIsolatedThread runs a task that may send requests to this process's own mount, and waits for it
+// or for the end of ctx. The descriptors that task opens are closed, in the background, after exit is called.
+//
+// A thread that waits for a reply cannot be killed. If it shared the FUSE descriptor, a killed node
+// would never close that, and its mount would hang. So the thread gets a descriptor table of its own.
+func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), err error) {
+	done, exiting := make(chan error, 1), make(chan struct{})
+	runOnDisposableThread(func() {
+		err := detachDescriptors()
+		if err == nil {
+			err = task()
+		}
+		done <- err
+		<-exiting
+	})
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	return func() { close(exiting) }, err
+}
+
+// runOnDisposableThread starts task on a thread that ends after it. The main thread cannot end.
+func runOnDisposableThread(task func()) {
+	started := make(chan struct{})
+	go func() {
+		if runtime.LockOSThread(); unix.Gettid() == os.Getpid() {
+			runOnDisposableThread(task)
+			runtime.UnlockOSThread()
+			close(started)
+			return
+		}
+		close(started)
+		task()
+	}()
+	<-started
+}
+
+// detachDescriptors leaves the calling thread only the standard streams and the runtime's poller.
+func detachDescriptors() error {
+	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
+		return os.NewSyscallError("unshare", err)
+	}
+	const directory = "/proc/thread-self/fd/"
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		target, linkErr := os.Readlink(directory + entry.Name())
+		descriptor, parseErr := strconv.Atoi(entry.Name())
+		if errors.Join(linkErr, parseErr) == nil && descriptor > unix.Stderr && !strings.HasPrefix(target, "anon_inode:") {
+			_ = unix.Close(descriptor)
+		}
+	}
+	return err
+}

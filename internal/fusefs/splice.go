@@ -1,0 +1,103 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Many kernels serve sendfile, splice and copy_file_range from the page cache despite FOPEN_DIRECT_IO,
+// and so from an old size, or from old pages while this process is paused. They do respect O_DIRECT,
+// which has no other effect on a file of this mount. So the node sets it on the caller's descriptor.
+
+const (
+	// maxFillPolls is how often the node checks whether the caller of a page fill has blocked. The caller
+	// of a splice soon does, but that of a readahead may keep running.
+	maxFillPolls = 1000
+	// splicedPageLifetime lets a splice use the pages of its one fill, and splicedRangeBytes covers its readahead.
+	splicedPageLifetime = 20 * time.Millisecond
+	splicedRangeBytes   = 2 * maxTransferBytes
+)
+
+// CopyFileRange declines each call, on which the kernel copies with a splice.
+func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	if call, isKnown := readSystemCall(interruption(cancel), in.Pid); isKnown {
+		o.server.bypassPageCache(interruption(cancel), call, in.NodeId)
+	}
+	return 0, fuse.ENOTSUP
+}
+
+// redirectSplice precedes the reply to a page fill. If that is for a splice, it is the descriptor's last.
+func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.ReadIn) {
+	maxPolls := maxFillPolls
+	if file.isMapped.Load() {
+		maxPolls = 1
+	}
+	if call, isKnown := pollSystemCall(ctx, in.Pid, maxPolls); !isKnown || !s.bypassPageCache(ctx, call, in.NodeId) {
+		file.isMapped.Store(true)
+		return
+	}
+	// Another descriptor's splice would use the pages without a request.
+	inode, offset := in.NodeId, int64(in.Offset)
+	time.AfterFunc(splicedPageLifetime, func() { s.invalidatePageRange(inode, offset, splicedRangeBytes) })
+}
+
+// bypassPageCache sets O_DIRECT on the source of call, if that is a splice from inode, and reports whether it did.
+func (s *Server) bypassPageCache(ctx context.Context, call systemCall, inode uint64) bool {
+	if call.number != unix.SYS_SENDFILE && call.number != unix.SYS_SPLICE && call.number != unix.SYS_COPY_FILE_RANGE {
+		return false
+	}
+	source := call.getDescriptor()
+	if flags, err := readProcField(fmt.Sprintf("/proc/%d/fdinfo/%d", call.thread, int32(source)), "flags"); err != nil || flags&unix.O_DIRECT != 0 {
+		return err == nil && s.isPathOf(getDescriptorPath(call.thread, source), inode)
+	}
+	// The close of the duplicate sends a FLUSH.
+	exit, err := runOnIsolatedThread(ctx, func() error {
+		duplicate, err := duplicateDescriptor(call.thread, int(int32(source)))
+		if err != nil {
+			return err
+		} else if !s.isPathOf(getDescriptorPath(uint32(unix.Gettid()), uint64(duplicate)), inode) {
+			return errors.New("the descriptor refers to another file")
+		}
+		flags, err := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
+		if err == nil {
+			_, err = unix.FcntlInt(uintptr(duplicate), unix.F_SETFL, flags|unix.O_DIRECT)
+		}
+		return err
+	})
+	if exit(); err != nil {
+		slog.Debug("a splice keeps using the page cache", "inode", inode, "thread", call.thread, "error", err)
+	}
+	return err == nil
+}
+
+// duplicateDescriptor needs an isolated thread, whose exit closes its descriptors.
+func duplicateDescriptor(thread uint32, descriptor int) (int, error) {
+	pid, err := readProcField(fmt.Sprintf("/proc/%d/status", thread), "Tgid")
+	if err != nil {
+		return 0, err
+	}
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("pidfd_open", err)
+	}
+	duplicate, err := unix.PidfdGetfd(process, descriptor, 0)
+	return duplicate, os.NewSyscallError("pidfd_getfd", err)
+}
+
+// readProcField returns the number after "name:" on any line but the first. A leading 0 means octal.
+func readProcField(path, name string) (value int, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		_, rest, _ := strings.Cut(string(content), "\n"+name+":")
+		_, err = fmt.Sscan(rest, &value)
+	}
+	return value, err
+}

@@ -1,0 +1,133 @@
+package posix
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfer) int {
+	t.Helper()
+	length, err := submit(r)
+	if errors.Is(err, errNoRing) || errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	return length
+}
+
+func TestAsynchronousReadsPassTheOldSize(t *testing.T) {
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, submit := range asynchronousInterfaces {
+			suite.Run(name, func(t *testing.T, a, b string) {
+				expected, buffer := testfs.GenerateBytes(1, 20*kib), allocateAligned(t, 8*kib)
+				testfs.WriteFile(t, a+"/f", expected[:kib])
+				file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY|unix.O_DIRECT)
+				testfs.Append(t, a+"/f", expected[kib:])
+				var actual []byte
+				for length := 1; length > 0; actual = append(actual, buffer[:length]...) {
+					length = requireTransfer(t, submit, transfer{file: file, buffer: buffer, offset: len(actual)})
+				}
+				testfs.RequireBytes(t, expected, actual, name)
+			})
+		}
+	})
+}
+
+func TestAsynchronousAppendsStayWhole(t *testing.T) {
+	const recordBytes = 3*mib + 1
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, submit := range asynchronousInterfaces {
+			suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
+				var transfers []transfer
+				for _, directory := range directories {
+					file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
+					transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
+				}
+				require.Zero(t, requireTransfer(t, submit, transfer{file: transfers[0].file, buffer: transfers[0].buffer}))
+				requireWholeAppends(t, []*os.File{transfers[0].file, transfers[1].file}, recordBytes, func(side int, value byte) (int, error) {
+					copy(transfers[side].buffer, bytes.Repeat([]byte{value}, recordBytes))
+					return submit(transfers[side])
+				})
+			})
+		}
+	})
+}
+
+func TestAsynchronousAppendFlags(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		for expected, flags := range map[string]struct{ open, write int }{
+			"12remoteA": {0, unix.RWF_APPEND}, "1Aremote": {unix.O_APPEND, unix.RWF_NOAPPEND},
+		} {
+			suite.Run(name+" "+expected, func(t *testing.T, a, b string) {
+				testfs.WriteFile(t, a+"/f", "12")
+				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDWR|flags.open), allocateAligned(t, 1)
+				testfs.Append(t, b+"/f", "remote")
+				buffer[0] = 'A'
+				requireTransfer(t, submit, transfer{file: file, isWrite: true, buffer: buffer, offset: 1, flags: uint32(flags.write)})
+				testfs.RequireDescriptorContent(t, file, expected)
+			})
+		}
+	}
+}
+
+func TestFailedAsynchronousWriteKeepsRemoteData(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		for expected, offset := range map[unix.Errno]int{unix.EFAULT: 0, unix.EFBIG: 1 << 62} {
+			suite.Run(name+" "+unix.ErrnoName(expected), func(t *testing.T, a, b string) {
+				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 4*kib)
+				require.Zero(t, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
+				testfs.Append(t, b+"/f", "remote")
+				if expected == unix.EFAULT {
+					require.NoError(t, unix.Mprotect(buffer, unix.PROT_NONE))
+				}
+				_, err := submit(transfer{file: file, isWrite: true, buffer: buffer, offset: offset})
+				require.ErrorIs(t, err, expected)
+				testfs.RequireContent(t, b+"/f", "remote")
+				require.NoError(t, file.Truncate(2))
+				testfs.RequireContent(t, b+"/f", "re")
+			})
+		}
+	}
+}
+
+func TestReadsAcrossTheEndOfAFile(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	readers := maps.Clone(asynchronousInterfaces)
+	readers["pread"] = func(r transfer) (int, error) { return unix.Pread(int(r.file.Fd()), r.buffer, int64(r.offset)) }
+	for name, read := range readers {
+		suite.Run(name, func(t *testing.T, a, _ string) {
+			testfs.WriteFile(t, a+"/f", "abc")
+			file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 4*kib)
+			// Each of the last two has the length that the read before it did not get.
+			for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
+				require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
+			}
+		})
+	}
+}
+
+// Depending on the kernel, the position advances or the second write fails.
+func TestRingWritesAtTheCurrentPositionDoNotOverlap(t *testing.T) {
+	testfs.NewSuite(t, 2).Run("two writes", func(t *testing.T, a, _ string) {
+		write := transfer{file: testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), isWrite: true, buffer: allocateAligned(t, 1), offset: -1}
+		write.buffer[0] = '1'
+		requireTransfer(t, transferByRing, write)
+		write.buffer[0] = '2'
+		expected := "12"
+		if _, err := transferByRing(write); err != nil {
+			require.ErrorIs(t, err, unix.ESPIPE)
+			expected = "1"
+		}
+		testfs.RequireDescriptorContent(t, write.file, expected)
+	})
+}

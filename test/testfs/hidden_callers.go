@@ -1,0 +1,41 @@
+package testfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+// hiddenClusterScript runs a cluster until the end of its input.
+const hiddenClusterScript = `"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
+
+// RunWithVisibleAndHiddenCallers adds the same cases to two suites of two mounts. The nodes of the second run in
+// a PID namespace of their own, so they cannot find the test's threads in /proc.
+func RunWithVisibleAndHiddenCallers(t *testing.T, addCases func(suite *Suite)) {
+	t.Run("visible callers", func(t *testing.T) { addCases(NewSuite(t, 2)) })
+	t.Run("hidden callers", func(t *testing.T) { addCases(startHiddenSuite(t)) })
+}
+
+func startHiddenSuite(t *testing.T) *Suite {
+	unshareFlags := []string{"--pid", "--fork", "--mount-proc"}
+	if output, err := exec.Command("unshare", append(unshareFlags, "true")...).CombinedOutput(); err != nil {
+		t.Skipf("cannot create a PID namespace: %v: %s", err, output)
+	}
+	directory := harness.CreateDirectory(t)
+	command := exec.Command("unshare", append(unshareFlags, "--propagation", "slave", "sh", "-c", hiddenClusterScript, harness.GetBinary(t), directory)...)
+	command.Env, command.Stderr = append(os.Environ(), "LEASEFS_CONFIG="+os.DevNull), os.Stderr
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(t, err, "start the cluster")
+	mountPrefix := fmt.Sprintf("/proc/%d/root%s/mnt/", command.Process.Pid, directory)
+	return &Suite{t: t, mounts: []string{mountPrefix + "0", mountPrefix + "1"}}
+}

@@ -12,6 +12,12 @@ var TreeDirectories = [...]string{"d0", "d1", "d2", "d3"}
 // InitialStamp is the content of each register, lock file and published file before the run.
 const InitialStamp = 1
 
+// The modes of a file of the Archives workload after its extraction, and after its Chmod.
+const (
+	ExtractedMode = 0o640
+	ProtectedMode = 0o440
+)
+
 // GetFileLength returns the length of the immutable file with the given stamp. Most are a few
 // KiB long, and one in 64 is up to 3 MiB long.
 func GetFileLength(stamp uint64) int64 {

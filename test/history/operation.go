@@ -23,12 +23,14 @@ const (
 	Durable   Workload = "durable"
 	Appends   Workload = "appends"
 	Locks     Workload = "locks"
+	Quiet     Workload = "quiet"
+	Archives  Workload = "archives"
 	// Faults holds the injected faults: Action is the kind, and Node the target or AllNodes.
 	Faults Workload = "faults"
 )
 
 // Workloads lists every workload that clients run.
-var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks}
+var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks, Quiet, Archives}
 
 // Action names one system call, or a short fixed sequence of them.
 type Action string
@@ -55,6 +57,7 @@ const (
 	Write           Action = "write"
 	WriteTemporary  Action = "write_temporary"
 	Truncate        Action = "truncate"
+	Chmod           Action = "chmod"
 	Commit          Action = "commit"
 	LockShared      Action = "lock_shared"
 	LockExclusive   Action = "lock_exclusive"
@@ -98,6 +101,7 @@ type Operation struct {
 	Inode       uint64  `json:"inode,omitempty"`
 	IsDirectory bool    `json:"directory,omitempty"`
 	Size        int64   `json:"size,omitempty"`
+	Mode        uint32  `json:"mode,omitempty"`
 	Runs        []Run   `json:"runs,omitempty"`
 	Entries     []Entry `json:"entries,omitempty"`
 	// IsPaged marks a listing that took several getdents calls, and so is not one snapshot.
@@ -144,6 +148,7 @@ func (o Operation) String() string {
 	appendField(&line, " inode=%d", o.Inode)
 	appendField(&line, " directory=%t", o.IsDirectory)
 	appendField(&line, " size=%d", o.Size)
+	appendField(&line, " mode=%#o", o.Mode)
 	if o.Runs != nil {
 		fmt.Fprintf(&line, " runs=%s", FormatRuns(o.Runs))
 	}

@@ -54,6 +54,8 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 	history.Durable:   checkDurable,
 	history.Appends:   checkAppends,
 	history.Locks:     checkLocks,
+	history.Quiet:     checkRegister,
+	history.Archives:  checkArchives,
 }
 
 // CheckHistory returns the violations in operations, which must be in call order.

@@ -34,7 +34,8 @@ func isFaultError(failure operation) bool {
 	if failure.Error == "ESTALE" {
 		isRead := failure.Action == history.Open || failure.Action == history.Read || failure.Action == history.ReadReplaced
 		usesDescriptor := failure.OpenedAt != 0 || slices.Contains([]history.Action{history.Open, history.Create, history.CreateExclusive}, failure.Action)
-		return failure.Workload == history.Publish && isRead || failure.Workload == history.Names && usesDescriptor
+		isRemovable := failure.Workload == history.Publish || failure.Workload == history.Archives
+		return isRemovable && isRead || failure.Workload == history.Names && usesDescriptor
 	}
 	return slices.Contains([]string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}, failure.Error)
 }

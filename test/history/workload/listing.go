@@ -3,17 +3,19 @@ package workload
 import (
 	"bytes"
 	"encoding/binary"
+	"path"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/history"
 )
 
-// recordList lists the directory request.Name of the group request.Object.
+// recordList lists the directory request.Name of the group request.Object. A listing without an
+// Object is checked only for errors.
 func (c *client) recordList(request operation, answers ...unix.Errno) operation {
 	request.Action = history.List
 	return c.record(request, func(result *operation) error {
-		fd, err := c.openPath(request.Object+"/"+request.Name, unix.O_RDONLY|unix.O_DIRECTORY)
+		fd, err := c.openPath(path.Join(request.Object, request.Name), unix.O_RDONLY|unix.O_DIRECTORY)
 		if err != nil {
 			return acceptAnswer(result, err, answers...)
 		}
@@ -21,6 +23,9 @@ func (c *client) recordList(request operation, answers ...unix.Errno) operation 
 		buffer := make([]byte, 32<<10)
 		for isFirstPage := true; ; isFirstPage = false {
 			count, err := unix.Getdents(fd, buffer)
+			if err != nil && c.workload == history.Archives { // Only its directories are removed while they are listed.
+				return acceptAnswer(result, err, answers...)
+			}
 			if err != nil || count == 0 {
 				return err
 			}

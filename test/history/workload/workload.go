@@ -56,6 +56,8 @@ var drivers = map[history.Workload]driver{
 	history.Durable:   {prepareDurable, newDurableStep, auditDurable},
 	history.Appends:   {prepareAppends, newAppendsStep, auditAppends},
 	history.Locks:     {prepareLocks, newLocksStep, auditLocks},
+	history.Quiet:     {prepareQuiet, newQuietStep, auditQuiet},
+	history.Archives:  {prepareArchives, newArchivesStep, auditArchives},
 }
 
 // Prepare creates config.Directory, which must not exist, with the initial state of a run.

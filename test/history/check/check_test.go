@@ -231,6 +231,7 @@ func TestCheckErrors(t *testing.T) {
 	fault := operation{Workload: history.Faults, Action: "kill_node", Return: 199 * second}
 	failure := operation{Workload: history.Names, Error: "EIO"}
 	staleRead := operation{Workload: history.Publish, Action: history.Read, Error: "ESTALE"}
+	machineFailure := operation{Workload: history.Faults, Action: MachineFailure}
 	retained := failure
 	retained.OpenedAt = 50 * second
 	runScenarios(t, func(operations []operation) *Violation {
@@ -239,20 +240,23 @@ func TestCheckErrors(t *testing.T) {
 		}
 		return nil
 	}, map[string]scenario{
-		"after a fault":           {[]operation{fault, failure}, ""},
-		"descriptor of a fault":   {[]operation{fault, {}, retained}, ""},
-		"long after a fault":      {[]operation{fault, {}, failure}, "no such fault"},
-		"fault of another node":   {[]operation{fault, withNode(failure, 1)}, "no such fault"},
-		"ENOSPC with free space":  {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
-		"ESTALE":                  {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
-		"EINTR without a wait":    {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
-		"EINTR of a blocked call": {[]operation{{Error: interrupted}}, ""},
-		"early EINTR of a close":  {[]operation{{Action: history.Close, Error: interrupted}}, "no fault may cause"},
-		"EIO on a full volume":    {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
-		"ESTALE after a fence":    {[]operation{fault, staleRead}, ""},
-		"ESTALE without a fence":  {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
-		"call never returns":      {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
-		"audit":                   {[]operation{fault, withAudit(failure)}, "audit"},
+		"after a fault":              {[]operation{fault, failure}, ""},
+		"descriptor of a fault":      {[]operation{fault, {}, retained}, ""},
+		"long after a fault":         {[]operation{fault, {}, failure}, "no such fault"},
+		"fault of another node":      {[]operation{fault, withNode(failure, 1)}, "no such fault"},
+		"ENOSPC with free space":     {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
+		"ESTALE":                     {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
+		"EINTR without a wait":       {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
+		"EINTR of a blocked call":    {[]operation{{Error: interrupted}}, ""},
+		"early EINTR of a close":     {[]operation{{Action: history.Close, Error: interrupted}}, "no fault may cause"},
+		"EIO on a full volume":       {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
+		"ESTALE after a fence":       {[]operation{fault, staleRead}, ""},
+		"ESTALE without a fence":     {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
+		"call never returns":         {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
+		"recorder is killed":         {[]operation{{Error: history.NoReturn}, machineFailure}, ""},
+		"another recorder is killed": {[]operation{{Node: 1, Error: history.NoReturn}, machineFailure}, "no fault may cause"},
+		"no return after a restart":  {[]operation{machineFailure, {Error: history.NoReturn}}, "no fault may cause"},
+		"audit":                      {[]operation{fault, withAudit(failure)}, "audit"},
 	})
 }
 

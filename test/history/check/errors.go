@@ -12,6 +12,9 @@ import (
 // FullVolume is the Action of the only fault that may cause ENOSPC. It may cause no other error.
 const FullVolume history.Action = "full_volume"
 
+// MachineFailure is the Action of a fault that also ends the recorder, so that its calls never return.
+const MachineFailure history.Action = "machine_failure"
+
 // recoveryTimeout is the time after the end of a fault in which calls may still fail: the lease
 // can expire that late, and the node then has to be fenced and to join again.
 const recoveryTimeout = 15 * time.Second
@@ -62,6 +65,10 @@ func checkErrors(operations []operation, options Options) []Violation {
 	return violations
 }
 
+func affectsNode(fault operation, node int) bool {
+	return fault.Node == history.AllNodes || fault.Node == node
+}
+
 // explainFailure returns why the failure is a violation, or "" if a fault may have caused it.
 func explainFailure(failure operation, faults []operation, options Options) string {
 	switch {
@@ -71,10 +78,14 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 		return ""
 	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || isFaultError(failure)):
 		return ""
+	case failure.Error == history.NoReturn && slices.ContainsFunc(faults, func(fault operation) bool {
+		return fault.Action == MachineFailure && affectsNode(fault, failure.Node) && failure.Call <= fault.Return
+	}):
+		return ""
 	case !isFaultError(failure):
 		return "although no fault may cause that error"
 	case slices.ContainsFunc(faults, func(fault operation) bool {
-		return (fault.Node == history.AllNodes || fault.Node == failure.Node) &&
+		return affectsNode(fault, failure.Node) &&
 			(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
 			fault.Call <= failure.Return && failure.GetStart() <= fault.Return+int64(recoveryTimeout)
 	}):

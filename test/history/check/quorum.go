@@ -21,7 +21,7 @@ func checkQuorum(operations []operation) []Violation {
 		index := slices.IndexFunc(operations, func(o operation) bool {
 			isExempt := o.Workload == history.Faults || o.Workload == history.Locks || o.Action == history.Close ||
 				o.Workload == history.Versions && o.Action != history.Read && o.Action != history.Stat
-			return !isExempt && !o.HasFailed() && (outage.Node == history.AllNodes || outage.Node == o.Node) &&
+			return !isExempt && !o.HasFailed() && affectsNode(outage, o.Node) &&
 				o.Call > outage.Call+int64(cacheValidity) && o.Return < outage.Return
 		})
 		if index >= 0 {

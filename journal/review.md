@@ -62,6 +62,22 @@ for the retry, for up to 250 ms. The children lock arrived later and had to be a
 The first version saved a failure of that wait for the retry. If the retry ended in a failed lookup, the thread's next
 rename to the same name got the saved EIO. The 16-mount fault run found it. No error is saved now.
 
+`link`, and `chmod`, `chown`, `utimes`, `truncate` and the xattr calls by path, now wait in the same way. Their requests
+do not say whether the call had a path, and `fchmod` would pass ESTALE to the program, so the node reads the caller's system call
+once the 50 ms have run out. Any first ESTALE counts as the use of the retry. A `link` whose source was replaced
+before both attempts used to return the second ESTALE; it returns ENOENT now, as a local file system does in that race.
+
+The retry could not protect a directory that was moved away a second time, and the kernel marked it as removed.
+
+| Option | Outcome |
+|---|---|
+| Reserve the turns before every retry | Rejected: a reservation has to expire, so a delayed thread is unprotected again |
+| Give the victim a private node id in every retry | Rejected: the kernel drops the old dentry, so `getcwd` fails inside a directory whose stalled `rmdir` ends with ENOTEMPTY |
+| A private node id only if a dry run at that lookup passes | Chosen. If the dry run fails and the name is rebound afterwards, the call returns the dry run's errno, which was true during the call |
+
+The first tests of this deadlocked: they held up a request of the remover for an exchange that needed the remover's inode
+mutex or turn.
+
 `bench publish --rate 800 --duration 16s --retention 4s`, 8 mounts on one 8-core VM, one node failing after 5 s. Each
 figure is the worst of the 7 other mounts, in ms, for three alternating runs. The new binary also has read leases and a
 faster commit, which explain the lower values without a fault but not the seconds.

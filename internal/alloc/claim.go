@@ -37,6 +37,8 @@ type areaSearch struct {
 	searchedAt time.Duration
 	// reclaimedUntil is the boot time at which the last wait that ended without space began.
 	reclaimedUntil time.Duration
+	// shortageRevision is the revision at which that wait ended.
+	shortageRevision int64
 }
 
 // claimAhead claims areas before the active ones run out. On a full volume it searches only once

@@ -3,6 +3,7 @@ package alloc
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"syscall"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 // the revision at which it began. That takes about a second, or as long as a fault delays reclamation.
 const (
 	shortagePoll = 100 * time.Millisecond
+	// pollsBeforeWarning outlast any round of healthy nodes.
+	pollsBeforeWarning = 100
 	// releaseRounds outlast idleTimeout. An owner that keeps an area for longer has unpublished data in it.
 	releaseRounds = 4
 	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
@@ -47,7 +50,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
 		start := a.incarnation.Now()
 		if err = a.claimReclaimed(ctx, blockCount); errors.Is(err, errNoCandidate) {
-			a.search.reclaimedUntil = start
+			a.search.reclaimedUntil, a.search.shortageRevision = start, a.incarnation.Client.GetRevision()
 		}
 	}
 	if errors.Is(err, errNoCandidate) {
@@ -70,7 +73,7 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error
 	for _, stage := range []reclaimStage{
 		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasUnmergedFree, (*reclaimState).getSafeRevision, reclaimRounds},
-		{hasOwner, (*reclaimState).getOwnerHorizon, releaseRounds},
+		{a.hasOwner, (*reclaimState).getOwnerHorizon, releaseRounds},
 		{hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
 		if err := a.claimDuringStage(ctx, blockCount, stage); !errors.Is(err, errNoCandidate) {
@@ -82,7 +85,7 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error
 
 func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, stage reclaimStage) error {
 	var bound, roundStart int64
-	for roundCount := 0; ; {
+	for roundCount, pollCount := 0, 0; ; pollCount++ {
 		state, err := a.readReclaimState(ctx)
 		if err != nil {
 			return err
@@ -90,7 +93,9 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 		if bound == 0 {
 			bound, roundStart = state.revision, state.revision
 		} else if stage.getHorizon(state) > roundStart {
-			roundCount, roundStart = roundCount+1, state.revision
+			roundCount, pollCount, roundStart = roundCount+1, 0, state.revision
+		} else if pollCount == pollsBeforeWarning {
+			slog.Warn("writes wait for space, because a member's read horizon is stalled", "horizons", state.byMember)
 		}
 		if isPending, err := stage.isPending(ctx, state, bound); err != nil {
 			return err
@@ -137,8 +142,14 @@ func (s *reclaimState) getOwnerHorizon() int64 {
 }
 
 // hasOwner counts later claims too, because they may have taken the reclaimed space without using it.
-func hasOwner(_ context.Context, state *reclaimState, _ int64) (bool, error) {
-	return len(state.owners) > 0, nil
+// It ignores the areas that this node has kept throughout an earlier wait.
+func (a *Allocator) hasOwner(_ context.Context, state *reclaimState, _ int64) (bool, error) {
+	for index, owner := range state.owners {
+		if owner.Incarnation != a.incarnation.ID || state.ownerPairs[index].ModRevision > a.search.shortageRevision {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func hasFinishedOwner(_ context.Context, state *reclaimState, bound int64) (bool, error) {

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ import (
 const inodeCapacity = 1 << 40
 
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if err := o.waitForStalledRemoval(interruption(cancel), in.Pid); err != nil {
+	if err := o.waitForStalledChange(interruption(cancel), in.Pid); err != nil {
 		return toStatus(err)
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
@@ -37,7 +38,6 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 }
 
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	defer o.server.invalidateOtherNodes(in.NodeId)
 	change := vfs.AttributeChange{
 		Caller:           getCaller(&in.InHeader),
 		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
@@ -56,9 +56,11 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 			}
 		}
 	}
-	attributes, err := o.fs.SetAttributes(interruption(cancel), o.getInode(in.NodeId), change)
-	out.Attr = convertAttributes(&attributes)
-	return toStatus(err)
+	return o.changeInode(cancel, &in.InHeader, systemCall.setsAttributesByPath, func(ctx context.Context, inode uint64) error {
+		attributes, err := o.fs.SetAttributes(ctx, inode, change)
+		out.Attr = convertAttributes(&attributes)
+		return err
+	})
 }
 
 func selectIf[Value uint32 | uint64 | int64](flag uint32, value Value) *Value {
@@ -123,14 +125,16 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	defer o.server.invalidateOtherNodes(in.NodeId)
-	return toStatus(o.fs.SetXattr(interruption(cancel), o.getInode(in.NodeId), vfs.XattrChange{
-		Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
-		ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
-	}))
+	return o.changeInode(cancel, &in.InHeader, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
+		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
+			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
+			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
+		})
+	})
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	defer o.server.invalidateOtherNodes(header.NodeId)
-	return toStatus(o.fs.RemoveXattr(interruption(cancel), o.getInode(header.NodeId), name))
+	return o.changeInode(cancel, header, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
+		return o.fs.RemoveXattr(ctx, inode, name)
+	})
 }

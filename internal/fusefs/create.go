@@ -21,7 +21,7 @@ type entryName struct {
 }
 
 // rememberConflict keeps key in conflicts for conflictMemory.
-func rememberConflict[Key entryName | threadName](conflicts *sync.Map, key Key) {
+func rememberConflict(conflicts *sync.Map, key entryName) {
 	marker := new(int)
 	conflicts.Store(key, marker)
 	time.AfterFunc(conflictMemory, func() { conflicts.CompareAndDelete(key, marker) })

@@ -11,6 +11,9 @@ import (
 // aliasBit marks a node id that is not an inode number.
 const aliasBit = 1 << 63
 
+// ambiguousInode is the number of no inode.
+const ambiguousInode = aliasBit
+
 // directoryNode is a directory that the kernel knows under one name.
 type directoryNode struct {
 	id, inode uint64
@@ -30,26 +33,19 @@ type directoryNodes struct {
 	mutex      sync.Mutex
 	aliasCount uint64
 	byID       map[uint64]*directoryNode
-	byEntry    map[entryName]*directoryNode
-	byInode    map[uint64][]*directoryNode
+	// byEntry has the nodes of each entry in the order of their last lookups.
+	byEntry map[entryName][]*directoryNode
+	byInode map[uint64][]*directoryNode
 }
 
 // addLookup returns the node id for a reply that says that entry leads to the directory inode.
 func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.byID == nil {
-		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[entryName]*directoryNode{}, map[uint64][]*directoryNode{}
-	}
 	index := slices.IndexFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry == entry })
 	if index < 0 {
-		node := &directoryNode{id: inode, inode: inode}
-		if d.byID[inode] != nil {
-			d.aliasCount++
-			node.id = aliasBit | d.aliasCount
-		}
 		index = len(d.byInode[inode])
-		d.byID[node.id], d.byInode[inode] = node, append(d.byInode[inode], node)
+		d.addNode(inode, d.byID[inode] != nil)
 	}
 	node := d.byInode[inode][index]
 	node.lookupCount++
@@ -57,21 +53,56 @@ func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
 	return node.id
 }
 
+// addPrivateNode is addLookup with a node id that no other reply gets.
+func (d *directoryNodes) addPrivateNode(inode uint64) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	node := d.addNode(inode, true)
+	node.lookupCount++
+	return node.id
+}
+
+// addNode requires the mutex.
+func (d *directoryNodes) addNode(inode uint64, isAlias bool) *directoryNode {
+	if d.byID == nil {
+		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[entryName][]*directoryNode{}, map[uint64][]*directoryNode{}
+	}
+	node := &directoryNode{id: inode, inode: inode}
+	if isAlias {
+		d.aliasCount++
+		node.id = aliasBit | d.aliasCount
+	}
+	d.byID[node.id], d.byInode[inode] = node, append(d.byInode[inode], node)
+	return node
+}
+
+func removeNode[Key entryName | uint64](index map[Key][]*directoryNode, key Key, node *directoryNode) {
+	if index[key] = slices.DeleteFunc(index[key], func(other *directoryNode) bool { return other == node }); len(index[key]) == 0 {
+		delete(index, key)
+	}
+}
+
 // setEntry requires the mutex. The zero entry only removes the node from byEntry.
 func (d *directoryNodes) setEntry(node *directoryNode, entry entryName) {
-	if d.byEntry[node.entry] == node {
-		delete(d.byEntry, node.entry)
-	}
+	removeNode(d.byEntry, node.entry, node)
 	if node.entry = entry; entry != (entryName{}) {
-		d.byEntry[entry] = node
+		d.byEntry[entry] = append(d.byEntry[entry], node)
 	}
+}
+
+// findLatest requires the mutex, and returns nil if entry has no node.
+func (d *directoryNodes) findLatest(entry entryName) *directoryNode {
+	if nodes := d.byEntry[entry]; len(nodes) > 0 {
+		return nodes[len(nodes)-1]
+	}
+	return nil
 }
 
 // noteRename follows a rename through this mount, after which the kernel moves its dentries itself.
 func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	moved, replaced := d.byEntry[source], d.byEntry[target]
+	moved, replaced := d.findLatest(source), d.findLatest(target)
 	if moved != nil {
 		d.setEntry(moved, target)
 	}
@@ -80,11 +111,14 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
 	}
 }
 
-// findInode returns the directory that the kernel last found under entry and still knows, or 0.
+// findInode returns the directory that the kernel knows under entry, or 0. It returns ambiguousInode if
+// there are several, because the last lookup may be that of another thread than the caller's.
 func (d *directoryNodes) findInode(entry entryName) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if node := d.byEntry[entry]; node != nil {
+	if len(d.byEntry[entry]) > 1 {
+		return ambiguousInode
+	} else if node := d.findLatest(entry); node != nil {
 		return node.inode
 	}
 	return 0
@@ -139,8 +173,5 @@ func (d *directoryNodes) dropLookups(id, lookupCount uint64) {
 	}
 	d.setEntry(node, entryName{})
 	delete(d.byID, id)
-	d.byInode[node.inode] = slices.DeleteFunc(d.byInode[node.inode], func(other *directoryNode) bool { return other == node })
-	if len(d.byInode[node.inode]) == 0 {
-		delete(d.byInode, node.inode)
-	}
+	removeNode(d.byInode, node.inode, node)
 }

@@ -74,8 +74,8 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 }
 
 // rememberLookup stores a LOOKUP of entry by thread, and returns the node id for file. file is nil
-// if the name is absent or a directory.
-func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry entryName, file *vfs.Attributes) uint64 {
+// if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
+func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry entryName, file *vfs.Attributes, isVictim bool) uint64 {
 	previous, lookup := o.server.lookups.take(thread), fileLookup{entry: entry}
 	if previous.entry == entry {
 		lookup.preceding = previous.preceding
@@ -84,7 +84,7 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 	}
 	if file != nil {
 		lookup.inode = file.Inode
-		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT)
+		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT, isVictim)
 	}
 	if lookup.inode != 0 || lookup.preceding != nil {
 		o.server.lookups.store(thread, lookup)
@@ -93,15 +93,15 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 }
 
 // chooseFileNode returns the node id for the file that a thread's lookup has found.
-func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, fileType uint32) uint64 {
+func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, fileType uint32, isVictim bool) uint64 {
 	isRemoval := func() bool {
 		call, isKnown := readSystemCall(ctx, thread)
 		return isKnown && call.isRemoval()
 	}
 	preceding := lookup.preceding
 	if preceding == nil || preceding.inode != lookup.inode {
-		if _, isRetry := o.retriedRemovals.Load(threadName{thread, lookup.entry.name}); isRetry && isRemoval() {
-			return lookup.inode | movedBit // See runRemoval.
+		if isVictim {
+			return lookup.inode | movedBit
 		}
 		return lookup.inode
 	}

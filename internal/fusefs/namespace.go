@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,15 +11,20 @@ import (
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if err := o.waitForStalledRemoval(interruption(cancel), header.Pid); err != nil {
+	if err := o.waitForStalledChange(interruption(cancel), header.Pid); err != nil {
 		return toStatus(err)
 	}
 	entry := entryName{o.getInode(header.NodeId), name}
 	attributes, err := o.fs.Lookup(interruption(cancel), entry.parent, name)
+	retry := o.findRetriedRemoval(interruption(cancel), header.Pid, entry)
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes)
-	} else {
-		o.rememberLookup(interruption(cancel), header.Pid, entry, nil)
+		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes, retry != nil)
+		return o.fillEntry(header, name, attributes, nil, out)
+	}
+	o.rememberLookup(interruption(cancel), header.Pid, entry, nil, false)
+	if err == nil && retry != nil && retry.canRemove(interruption(cancel), entry, attributes.Inode) {
+		out.NodeId, out.Attr = o.server.directories.addPrivateNode(attributes.Inode), convertAttributes(&attributes)
+		return fuse.OK
 	}
 	return o.fillEntry(header, name, attributes, err, out)
 }
@@ -52,7 +58,13 @@ func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]
 }
 
 func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	attributes, err := o.fs.Link(interruption(cancel), o.getInode(in.Oldnodeid), o.getInode(in.NodeId), name)
+	inode, parent := o.getInode(in.Oldnodeid), o.getInode(in.NodeId)
+	c := change{header: &in.InHeader, scope: vfs.Scope{Inode: inode, Target: vfs.Name{Parent: parent, Name: name}}, directory: parent}
+	var attributes vfs.Attributes
+	err := o.runChange(cancel, c, func(ctx context.Context, _ *pendingRetry) (err error) {
+		attributes, err = o.fs.Link(ctx, inode, parent, name)
+		return err
+	})
 	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
 
@@ -67,8 +79,11 @@ func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name s
 
 func (o *operations) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
 	entry := entryName{o.getInode(header.NodeId), name}
-	return toStatus(o.runRemoval(header, entry, entry, header.NodeId, func(options vfs.RemovalOptions) error {
-		return o.fs.RemoveWithOptions(interruption(cancel), entry.parent, name, isDirectory, options)
+	return toStatus(o.runRemoval(cancel, header, removal{
+		source: entry, target: entry, targetNode: header.NodeId, hasVictim: true,
+		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
+			return o.fs.RemoveWithOptions(ctx, scope.Target.Parent, name, isDirectory, options)
+		},
 	}))
 }
 
@@ -84,11 +99,11 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	defer o.server.uncacheName(in.NodeId, oldName)()
 	defer o.server.uncacheName(in.Newdir, newName)()
 	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
-	err := o.runRemoval(&in.InHeader, source, target, in.Newdir, func(options vfs.RemovalOptions) error {
-		if mode != vfs.RenameReplace {
-			options.Victim, options.RejectsLinkedFile = 0, false
-		}
-		return o.fs.RenameWithOptions(interruption(cancel), source.parent, oldName, target.parent, newName, mode, options)
+	err := o.runRemoval(cancel, &in.InHeader, removal{
+		source: source, target: target, targetNode: in.Newdir, hasVictim: mode == vfs.RenameReplace,
+		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
+			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
+		},
 	})
 	if err == nil {
 		o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange)

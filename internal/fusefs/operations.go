@@ -28,11 +28,9 @@ type operations struct {
 	listings handleTable[vfs.Listing]
 	// conflictedNames has the names for which a deferred create failed a moment ago.
 	conflictedNames sync.Map
-	// retriedRemovals has each threadName whose removal the kernel is about to retry.
-	retriedRemovals sync.Map
-	// stalledRemovals maps a thread to its *stalledRemoval.
-	stalledRemovals sync.Map
-	watchdog        watchdog
+	// pendingRetries maps a thread to its *pendingRetry.
+	pendingRetries sync.Map
+	watchdog       watchdog
 }
 
 func newOperations(fs *vfs.FileSystem, server *Server) *operations {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -13,72 +11,93 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-const (
-	// stallTimeout is how long a removal waits for another node while the kernel locks its directories.
-	stallTimeout = 50 * time.Millisecond
-	// reservationTimeout is how long the kernel has to repeat a removal. It may not, or it may first need
-	// a kernel lock of a call that waits behind the reservation.
-	reservationTimeout = 250 * time.Millisecond
-)
+// After an unlink, an rmdir or a rename over a name, the kernel updates the victim: the inode that it has
+// looked up under that name. It lowers a file's link count, and link(2) fails on a count of 0. It marks a
+// directory as removed, and refuses new entries in it.
+//
+// So the first request fails with ESTALE if another node has rebound the name, or if the file has another
+// name: the kernel's count may lack that link, or a concurrent reply may lower it first. The retry needs no
+// further ESTALE, however often the name is rebound, because its victim gets a node id that nobody else uses.
 
-// threadName identifies a system call across the kernel's retry, whose path can lead to another parent.
-type threadName struct {
-	thread uint32
-	name   string
+// removal is an unlink or rmdir of target, or a rename of source to it.
+type removal struct {
+	source, target entryName
+	// targetNode is the node id of target's parent.
+	targetNode uint64
+	// hasVictim is false for a rename that replaces nothing.
+	hasVictim bool
+	apply     func(context.Context, vfs.Scope, vfs.RemovalOptions) error
 }
 
-// stalledRemoval is a removal that was answered with ESTALE so that it waits outside the kernel's locks.
-type stalledRemoval struct {
-	source, target vfs.Name
-	// allowCaching ends the time in which the kernel gets no timeout for the source's directory.
-	allowCaching func()
-	isAwaited    atomic.Bool
-	reservation  atomic.Pointer[vfs.Reservation]
+// victimState is what the retry of a removal needs to choose the node id of a directory.
+type victimState struct {
+	apply func(context.Context, vfs.Scope, vfs.RemovalOptions) error
+	// lastCheck is the dry run at the thread's last lookup of the name, if that found a directory.
+	lastCheck atomic.Pointer[dryRun]
+}
+
+type dryRun struct {
+	scope vfs.Scope
+	inode uint64
+	err   error
 }
 
 func (e entryName) toName() vfs.Name { return vfs.Name{Parent: e.parent, Name: e.name} }
 
-// runRemoval calls remove for a thread's request to remove target, or to rename source to it.
-// targetNode is the node id of target's parent.
-//
-// On ESTALE the kernel drops its locks and repeats the call from the start of the path, but only once.
-// That is used in three cases:
-//   - The kernel lowers the link count of the file of the thread's last lookup, and link(2) fails on a count
-//     of 0. So it must look again if another node has rebound the name, or if the file has another name: the
-//     kernel's count may lack that link, or a concurrent reply may lower it first. The retry acts on the name
-//     alone, and its lookup gets a second node id, whose count does not matter.
-//   - The kernel marks the directory that it has under the name as removed, and refuses new entries in it. So
-//     it must look again if another node has moved that directory away.
-//   - The kernel holds the directories' locks, and for some renames one of the whole mount, so a wait for a
-//     dead node would stall unrelated calls. The retry's first request holds none of them, and waits instead.
-func (o *operations) runRemoval(header *fuse.InHeader, source, target entryName, targetNode uint64, remove func(vfs.RemovalOptions) error) error {
-	thread := header.Pid
-	key, lookup := threadName{thread, target.name}, o.server.lookups.take(thread)
-	options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayOverrideOwner(thread) }}
-	_, isRetry := o.retriedRemovals.LoadAndDelete(key)
-	if stalled := o.getStalledRemoval(thread); stalled != nil {
-		o.stalledRemovals.Delete(thread)
-		if isRetry && stalled.source == source.toName() && stalled.target == target.toName() {
-			options.Reservation = stalled.reservation.Load()
+func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r removal) error {
+	thread, lookup := header.Pid, o.server.lookups.take(header.Pid)
+	c := change{header: header, scope: vfs.Scope{Source: r.source.toName(), Target: r.target.toName()}, directory: r.source.parent}
+	if r.hasVictim {
+		c.victim = &victimState{apply: r.apply}
+	}
+	return o.runChange(cancel, c, func(ctx context.Context, retry *pendingRetry) error {
+		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayOverrideOwner(thread) }}
+		switch {
+		case !r.hasVictim || thread == 0:
+		case retry == nil:
+			if options.Victim, options.RejectsLinkedFile = lookup.inode, true; lookup.entry != r.target || lookup.inode == 0 {
+				options.Victim = o.server.directories.findInode(entryName{r.targetNode, r.target.name})
+			}
+		case retry.victim != nil:
+			if check := retry.victim.lastCheck.Load(); check != nil && check.scope == c.scope && check.err != nil {
+				// The victim has its usual node id. If it has moved since, the call takes place at the dry run.
+				options.Victim = check.inode
+				if err := r.apply(ctx, c.scope, options); !errors.Is(err, vfs.ErrRebound) {
+					return err
+				}
+				return check.err
+			}
 		}
+		return r.apply(ctx, c.scope, options)
+	})
+}
+
+// findRetriedRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil.
+func (o *operations) findRetriedRemoval(ctx context.Context, thread uint32, entry entryName) *pendingRetry {
+	retry := o.getPendingRetry(thread)
+	if retry == nil || retry.victim == nil || retry.scope.Target.Name != entry.name {
+		return nil
+	} else if scope := retry.scope; entry.toName() == scope.Source && scope.Source != scope.Target {
+		return nil
 	}
-	// Thread 0 stands for any caller outside this process's PID namespace.
-	if !isRetry && thread != 0 {
-		options.StallTimeout, options.RejectsLinkedFile = stallTimeout, true
-		if lookup.entry == target && lookup.inode != 0 {
-			options.Victim = lookup.inode
-		} else {
-			options.Victim = o.server.directories.findInode(entryName{targetNode, target.name})
-		}
+	retry.victim.lastCheck.Store(nil)
+	if call, isKnown := readSystemCall(ctx, thread); !isKnown || !call.isRemoval() {
+		return nil
 	}
-	switch err := remove(options); {
-	case errors.Is(err, vfs.ErrStalled):
-		o.registerStall(thread, source, target)
-	case !errors.Is(err, vfs.ErrRebound):
-		return err
+	return retry
+}
+
+// canRemove reports whether the retry would now remove the directory inode at entry. Only then does that get
+// a private node id, because the kernel drops its dentry, and getcwd inside it fails until the next lookup.
+func (r *pendingRetry) canRemove(ctx context.Context, entry entryName, inode uint64) bool {
+	check := &dryRun{scope: r.scope, inode: inode}
+	// The retry's path can lead to another parent.
+	if check.scope.Target = entry.toName(); r.scope.Source.Parent == r.scope.Target.Parent {
+		check.scope.Source.Parent = entry.parent
 	}
-	rememberConflict(&o.retriedRemovals, key)
-	return syscall.ESTALE
+	check.err = r.victim.apply(ctx, check.scope, vfs.RemovalOptions{IsDryRun: true})
+	r.victim.lastCheck.Store(check)
+	return check.err == nil
 }
 
 // mayOverrideOwner reports whether a thread has CAP_FOWNER, or is outside this process's PID namespace.
@@ -86,55 +105,4 @@ func mayOverrideOwner(thread uint32) bool {
 	var sets [2]unix.CapUserData
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(thread)}
 	return thread == 0 || unix.Capget(&header, &sets[0]) != nil || sets[0].Effective&(1<<unix.CAP_FOWNER) != 0
-}
-
-// registerStall makes sure that the retry sends a request before it locks anything. It looks up each
-// directory of its path again, and checks the permissions of the last one, which must not be cached.
-func (o *operations) registerStall(thread uint32, source, target entryName) {
-	directory := entryName{parent: source.parent}
-	o.server.grants.countRemoval(directory, 1)
-	o.server.invalidateAttributes(source.parent)
-	stalled := &stalledRemoval{
-		source: source.toName(), target: target.toName(),
-		allowCaching: func() { o.server.grants.countRemoval(directory, -1) },
-	}
-	o.stalledRemovals.Store(thread, stalled)
-	time.AfterFunc(conflictMemory, func() {
-		if stalled.isAwaited.CompareAndSwap(false, true) { // The thread was killed.
-			stalled.allowCaching()
-			o.stalledRemovals.CompareAndDelete(thread, stalled)
-		}
-	})
-}
-
-func (o *operations) getStalledRemoval(thread uint32) *stalledRemoval {
-	value, _ := o.stalledRemovals.Load(thread)
-	stalled, _ := value.(*stalledRemoval)
-	return stalled
-}
-
-// waitForStalledRemoval blocks the first request of a thread's retry until the removal needs no recall.
-// It fails only after an interrupt. After any other failure the removal runs without a reservation: the
-// retry may never arrive, so an error that was saved for it could reach a later call.
-func (o *operations) waitForStalledRemoval(ctx context.Context, thread uint32) error {
-	stalled := o.getStalledRemoval(thread)
-	if stalled == nil || !stalled.isAwaited.CompareAndSwap(false, true) {
-		return nil
-	}
-	stalled.allowCaching()
-	reservation, err := o.fs.Reserve(ctx, stalled.source, stalled.target)
-	key := threadName{thread, stalled.target.Name}
-	if errors.Is(err, errInterrupted) {
-		o.stalledRemovals.CompareAndDelete(thread, stalled)
-		o.retriedRemovals.Delete(key)
-		return err
-	}
-	rememberConflict(&o.retriedRemovals, key) // The wait can outlast conflictMemory.
-	stalled.reservation.Store(reservation)
-	time.AfterFunc(reservationTimeout, func() {
-		if o.stalledRemovals.CompareAndDelete(thread, stalled); reservation != nil {
-			reservation.Release()
-		}
-	})
-	return nil
 }

@@ -125,13 +125,13 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
 	return systemCall{thread, values[0], [6]uint64(values[1:])}, values[7] != 0
 }
 
-// isRemoval reports whether the call is a rename or an unlink.
+// isRemoval reports whether the call is a rename, an rmdir or an unlink.
 func (c systemCall) isRemoval() bool {
-	const amd64Rename, amd64Unlink = 82, 87
+	const amd64Rename, amd64Rmdir, amd64Unlink = 82, 84, 87
 	switch c.number {
 	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT:
 		return true
-	case amd64Rename, amd64Unlink:
+	case amd64Rename, amd64Rmdir, amd64Unlink:
 		return runtime.GOARCH == "amd64"
 	}
 	return false

@@ -67,7 +67,32 @@ func (t *transaction) resolve(keys ...nameKey) ([]binding, error) {
 			bindings[index] = binding{keys[index], t.acquire(entry.Number), entry.Type, entry.Revision}
 		}
 	}
+	t.resolved = bindings
 	return bindings, nil
+}
+
+// confirmErrno returns planErr, unless that is an errno and a resolved name has been rebound. The errno
+// may rest on a later read, and there need be no instant at which both results were true.
+func (t *transaction) confirmErrno(planErr error) error {
+	if _, isErrno := planErr.(syscall.Errno); !isErrno || len(t.resolved) == 0 { //nolint:errorlint // A wrapped errno is an I/O failure.
+		return planErr
+	} else if t.resolved[0].inode == nil {
+		return planErr // A plan reads no further without its first name.
+	}
+	queries := make([]kv.Query, len(t.resolved))
+	for index, b := range t.resolved {
+		queries[index] = kv.Query{Span: kv.Key(b.getEntryKey()), KeysOnly: true}
+	}
+	snapshot, err := t.session.Client.Read(t.ctx, queries...)
+	if err != nil {
+		return err
+	}
+	for index, b := range t.resolved {
+		if snapshot.Results[index].GetFirst().ModRevision != b.entryRevision {
+			return kv.ErrConflict
+		}
+	}
+	return planErr
 }
 
 // editBound is edit for the inodes of bindings, with the condition that all bindings still hold.
@@ -117,18 +142,14 @@ func (t *transaction) requireAbsent(key nameKey) error {
 	return nil
 }
 
-// requireEmpty adds the condition that the bound directory has no entries. It reports ENOTEMPTY only
-// from a snapshot in which that binding and source, the name that is removed or moved, both still hold.
-func (t *transaction) requireEmpty(b, source binding) error {
-	entries := kv.Prefix(meta.ClassEntry.Key(b.inode.number))
+// requireEmpty adds the condition that a directory has no entries.
+func (t *transaction) requireEmpty(directory *inode) error {
+	entries := kv.Prefix(meta.ClassEntry.Key(directory.number))
 	if t.isFresh {
-		snapshot, err := t.session.Client.Read(t.ctx, kv.Get(b.getEntryKey()), kv.Query{Span: entries, Limit: 1, KeysOnly: true},
-			kv.Get(source.getEntryKey()))
+		snapshot, err := t.session.Client.Read(t.ctx, kv.Query{Span: entries, Limit: 1, KeysOnly: true})
 		if err != nil {
 			return err
-		} else if snapshot.Results[0].GetFirst().ModRevision != b.entryRevision || snapshot.Results[2].GetFirst().ModRevision != source.entryRevision {
-			return kv.ErrConflict
-		} else if len(snapshot.Results[1].Pairs) > 0 {
+		} else if len(snapshot.Results[0].Pairs) > 0 {
 			return syscall.ENOTEMPTY
 		}
 	}

@@ -16,6 +16,36 @@ const maxLinks = 65000
 // caller may not know of the inode's other links.
 var ErrRebound = errors.New("the name leads to another inode")
 
+// RemovalOptions adapt an unlink, rmdir or rename to the kernel. The zero value changes nothing.
+type RemovalOptions struct {
+	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode.
+	Victim uint64
+	// RejectsLinkedFile makes the call fail with ErrRebound if the removed name is not the inode's only one.
+	RejectsLinkedFile bool
+	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
+	// reports true.
+	UID          uint32
+	IsPrivileged func() bool
+	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
+	IsDryRun bool
+}
+
+var errDryRun = errors.New("the dry run has passed")
+
+// transactRemoval is transact for a plan that may end with errDryRun.
+func (s *session) transactRemoval(ctx context.Context, plan func(*transaction) error) error {
+	err := s.transact(ctx, func(t *transaction) error {
+		if err := plan(t); t.isFresh || !errors.Is(err, errDryRun) {
+			return err
+		}
+		return kv.ErrConflict
+	})
+	if errors.Is(err, errDryRun) {
+		return nil
+	}
+	return err
+}
+
 // RenameMode selects what Rename does if the new name exists.
 type RenameMode int
 
@@ -37,21 +67,21 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 	if err != nil {
 		return err
 	}
-	return s.transactRemoval(ctx, options, func(t *transaction) error {
+	return s.transactRemoval(ctx, func(t *transaction) error {
 		bindings, err := t.resolve(nameKey{parent, name})
 		if err != nil {
 			return err
 		} else if bindings[0].inode == nil {
 			return syscall.ENOENT
-		} else if err := t.checkVictim(bindings[0], options.Victim); err != nil {
+		} else if err := t.requireRemovable(bindings[0], isDirectory); err != nil {
 			return err
-		} else if err := t.requireRemovable(bindings[0], bindings[0], isDirectory); err != nil {
-			return err
+		} else if options.IsDryRun {
+			return errDryRun
 		}
 		records, err := t.editBound(bindings...)
 		if err != nil {
 			return err
-		} else if err := cmp.Or(checkLinkCount(records[0], options), t.checkRemoval(bindings[0], records[0], options)); err != nil {
+		} else if err := cmp.Or(t.checkVictim(records[0], options), t.checkRemoval(bindings[0], records[0], options)); err != nil {
 			return err
 		}
 		t.Delete(bindings[0].getEntryKey())
@@ -61,22 +91,18 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 	})
 }
 
-func (t *transaction) checkVictim(b binding, victim uint64) error {
+// checkVictim applies Victim and RejectsLinkedFile to the record that loses a link, which is nil if the name
+// is absent. It follows the edit, so that ErrStalled takes precedence: the caller can repeat a call only once.
+func (t *transaction) checkVictim(record *meta.Inode, options RemovalOptions) error {
+	isOtherInode := options.Victim != 0 && (record == nil || record.Number != options.Victim)
+	isLinked := options.RejectsLinkedFile && record != nil && record.Links > 1
 	switch {
-	case victim == 0 || (b.inode != nil && b.inode.number == victim):
+	case !isOtherInode && !isLinked:
 		return nil
 	case t.isFresh:
 		return ErrRebound
 	}
 	return kv.ErrConflict
-}
-
-// checkLinkCount applies RejectsLinkedFile to the record that loses a link, which is nil if the name is absent.
-func checkLinkCount(record *meta.Inode, options RemovalOptions) error {
-	if options.RejectsLinkedFile && record != nil && record.Links > 1 {
-		return ErrRebound
-	}
-	return nil
 }
 
 // checkRemoval repeats the checks that the caller made before another node could change the name.
@@ -95,10 +121,10 @@ func (t *transaction) checkRemoval(b binding, record *meta.Inode, options Remova
 	return nil
 }
 
-func (t *transaction) requireRemovable(b, source binding, expectsDirectory bool) error {
+func (t *transaction) requireRemovable(b binding, expectsDirectory bool) error {
 	switch isDirectory := b.fileType == syscall.S_IFDIR; {
 	case isDirectory && expectsDirectory:
-		return t.requireEmpty(b, source)
+		return t.requireEmpty(b.inode)
 	case isDirectory:
 		return syscall.EISDIR
 	case expectsDirectory:
@@ -171,7 +197,7 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 	if err != nil {
 		return err
 	}
-	return s.transactRemoval(ctx, options, func(t *transaction) error {
+	return s.transactRemoval(ctx, func(t *transaction) error {
 		bindings, err := t.resolve(nameKey{oldParent, oldName}, nameKey{newParent, newName})
 		if err != nil {
 			return err
@@ -185,11 +211,10 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		case source.inode == target.inode:
 			return t.requireSameFile(source, target)
 		}
-		if err := t.checkVictim(target, options.Victim); err != nil {
-			return err
-		}
 		if err := t.requireValidMove(source, target, mode); err != nil {
 			return err
+		} else if options.IsDryRun {
+			return errDryRun
 		}
 		// Appends may queue behind a turn. The attempt that led to a turn has published the earlier ones.
 		if t.turns[source.inode] == nil {
@@ -201,7 +226,7 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		records, err := t.editBound(source, target)
 		if err != nil {
 			return err
-		} else if err := checkLinkCount(records[1], options); err != nil {
+		} else if err := t.checkVictim(records[1], options); err != nil {
 			return err
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err
@@ -246,7 +271,7 @@ func (t *transaction) requireValidMove(source, target binding, mode RenameMode) 
 	if target.inode == nil || mode == RenameExchange {
 		return nil
 	}
-	err := t.requireRemovable(target, source, source.fileType == syscall.S_IFDIR)
+	err := t.requireRemovable(target, source.fileType == syscall.S_IFDIR)
 	if err == nil && target.inode.number == source.parent {
 		// The target holds the source. The store would reject a batch that touches and deletes it.
 		return kv.ErrConflict
@@ -272,8 +297,7 @@ func (t *transaction) requireNoCycle(moves []directoryMove) error {
 	}
 	for _, move := range moves {
 		for ancestor := move.newParent; ancestor != meta.RootInode; {
-			snapshot, err := t.session.Client.Read(t.ctx,
-				kv.Get(meta.ClassInode.Key(ancestor)), kv.Get(topologyKey), kv.Get(move.directory.getEntryKey()))
+			snapshot, err := t.session.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(ancestor)), kv.Get(topologyKey))
 			if err != nil {
 				return err
 			}
@@ -285,8 +309,6 @@ func (t *transaction) requireNoCycle(moves []directoryMove) error {
 				return err
 			case ancestor != move.directory.inode.number:
 				ancestor = record.Parent
-			case snapshot.Results[2].GetFirst().ModRevision != move.directory.entryRevision:
-				return kv.ErrConflict
 			default:
 				return syscall.EINVAL
 			}

@@ -47,16 +47,17 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		_, file := createFile(t, holder, "file")
 		isPartitioned.Store(true)
 		start, name := time.Now(), vfs.Name{Parent: meta.RootInode, Name: "file"}
-		err := remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{StallTimeout: 50 * time.Millisecond})
+		err := remover.Remove(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: 50 * time.Millisecond}), name.Parent, name.Name, false)
 		require.ErrorIs(t, err, vfs.ErrStalled)
 		require.Less(t, time.Since(start), 100*time.Millisecond)
 
-		reservation, err := remover.Reserve(ctx, name, name)
+		reservation, err := remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
 		require.NoError(t, err)
 		renamed := make(chan error)
 		go func() { renamed <- rival.Rename(ctx, name.Parent, name.Name, name.Parent, "other", vfs.RenameReplace) }()
 		time.Sleep(time.Second)
-		require.NoError(t, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file, Reservation: reservation}))
+		retry := vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: reservation})
+		require.NoError(t, remover.RemoveWithOptions(retry, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file}))
 		require.Equal(t, syscall.ENOENT, <-renamed)
 		isPartitioned.Store(false)
 		time.Sleep(time.Minute)
@@ -86,10 +87,40 @@ func TestReservationWaitsForAChildrenLock(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		defer isPartitioned.Store(false)
 
-		name, options := vfs.Name{Parent: meta.RootInode, Name: "a"}, vfs.RemovalOptions{StallTimeout: 50 * time.Millisecond}
-		require.ErrorIs(t, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, options), vfs.ErrStalled)
-		options.Reservation, err = remover.Reserve(ctx, name, name)
+		name, policy := vfs.Name{Parent: meta.RootInode, Name: "a"}, &vfs.StallPolicy{Timeout: 50 * time.Millisecond}
+		require.ErrorIs(t, remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false), vfs.ErrStalled)
+		policy.Reservation, err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
 		require.NoError(t, err)
-		require.NoError(t, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, options))
+		require.NoError(t, remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false))
 	})
+}
+
+// The name never leads to a file of another user, so EPERM would combine the results of two reads.
+func TestErrnoHoldsAtOneInstant(t *testing.T) {
+	const root, user, requestDelay = meta.RootInode, 1001, 10 * time.Millisecond
+	outcomes := map[error]bool{}
+	for requestIndex := range 8 {
+		synctest.Test(t, func(t *testing.T) {
+			v, ctx := memvolume.Format(t, 4), t.Context()
+			remover := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: requestDelay} })
+			other, request := startNode(t, v, nil), describeFile("file")
+			request.Caller.UID = user
+			file, err := other.Make(ctx, request)
+			require.NoError(t, err)
+			_, err = remover.SetAttributes(ctx, root, vfs.AttributeChange{Mode: new(uint32(0o1777))})
+			require.NoError(t, err)
+
+			outcome := make(chan error)
+			go func() {
+				outcome <- remover.RemoveWithOptions(ctx, root, "file", false, vfs.RemovalOptions{UID: user, IsPrivileged: func() bool { return false }})
+			}()
+			time.Sleep(time.Duration(requestIndex)*requestDelay + requestDelay/2)
+			if other.Rename(ctx, root, "file", root, "moved", vfs.RenameReplace) == nil {
+				_, err = other.SetAttributes(ctx, file.Inode, vfs.AttributeChange{UID: new(uint32(user + 1))})
+				require.NoError(t, err)
+			}
+			outcomes[<-outcome] = true
+		})
+	}
+	require.Equal(t, map[error]bool{nil: true, syscall.ENOENT: true}, outcomes)
 }

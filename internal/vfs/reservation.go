@@ -12,24 +12,63 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// ErrStalled reports that a removal has had no effect, because a lock stayed with another node for
-// RemovalOptions.StallTimeout.
+// ErrStalled reports that a change has had no effect, because a lock stayed with another node for
+// StallPolicy.Timeout.
 var ErrStalled = errors.New("another node has not released a lock")
 
-// RemovalOptions adapt an unlink, rmdir or rename to the kernel. The zero value changes nothing.
-type RemovalOptions struct {
-	// Victim, if not 0, makes the call fail with ErrRebound unless the removed name leads to this inode.
-	Victim uint64
-	// RejectsLinkedFile makes the call fail with ErrRebound if the removed name is not the inode's only one.
-	RejectsLinkedFile bool
-	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
-	// reports true.
-	UID          uint32
-	IsPrivileged func() bool
-	// StallTimeout, if not 0, limits the wait for other nodes' locks.
-	StallTimeout time.Duration
+// StallPolicy moves a change's wait for other nodes' locks into a call of Reserve.
+type StallPolicy struct {
+	// Timeout, if not 0, limits the wait.
+	Timeout time.Duration
+	// IsRetriable, if not nil, is called at the timeout. If it reports false, the wait continues.
+	IsRetriable func() bool
 	// Reservation, if not nil, is consumed.
 	Reservation *Reservation
+}
+
+type stallPolicyKey struct{}
+
+// WithStallPolicy returns a context for one change that follows policy.
+func WithStallPolicy(ctx context.Context, policy *StallPolicy) context.Context {
+	return context.WithValue(ctx, stallPolicyKey{}, policy)
+}
+
+// applyStallPolicy runs before the first attempt.
+func (t *transaction) applyStallPolicy() {
+	if t.stallPolicy, _ = t.ctx.Value(stallPolicyKey{}).(*StallPolicy); t.stallPolicy == nil {
+		return
+	}
+	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
+		if turns := r.turns.Swap(nil); turns != nil {
+			t.turns = *turns
+		}
+	}
+}
+
+// waitForTurn returns kv.ErrConflict once isTurnObsolete reports true, or ErrStalled.
+func (t *transaction) waitForTurn(n *inode) (*lock.Turn, error) {
+	isStalled := false
+	turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, func() bool {
+		isStalled = t.hasStalled()
+		return isStalled || (t.isTurnObsolete != nil && t.isTurnObsolete())
+	})
+	if isStalled {
+		return nil, ErrStalled
+	}
+	return turn, err
+}
+
+// hasStalled measures the timeout from its first call.
+func (t *transaction) hasStalled() bool {
+	switch policy := t.stallPolicy; {
+	case policy == nil || policy.Timeout == 0:
+	case t.stallsAt == 0:
+		t.stallsAt = t.session.Now() + policy.Timeout
+	case t.session.Now() >= t.stallsAt:
+		t.stallPolicy = nil
+		return policy.IsRetriable == nil || policy.IsRetriable()
+	}
+	return false
 }
 
 // Name is an entry of a directory.
@@ -38,23 +77,30 @@ type Name struct {
 	Name   string
 }
 
-// Reservation holds the turns of the inodes that some names lead to, so no other node locks those
-// inodes or rebinds the names. Whoever swaps out turns owns them.
+// Scope identifies the inodes that a change edits: Inode if that is not 0, and otherwise those that
+// Source and Target lead to. For a removal the two names are equal.
+type Scope struct {
+	Inode          uint64
+	Source, Target Name
+}
+
+// Reservation holds the turns of the inodes in a Scope, so no other node locks those inodes or
+// rebinds their names. Whoever swaps out turns owns them.
 type Reservation struct {
 	session *session
 	turns   atomic.Pointer[map[*inode]*lock.Turn]
 }
 
-// Reserve waits for the locks that a removal of source, or its rename to target, has to recall. Other
-// nodes wait until the result is consumed or released. It is empty if source does not exist.
-func (fs *FileSystem) Reserve(ctx context.Context, source, target Name) (*Reservation, error) {
+// Reserve waits for the locks that a change of scope has to recall. Other nodes wait until the result
+// is consumed or released. It is empty if scope.Source does not exist.
+func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, error) {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return nil, err
 	}
 	t := &transaction{session: s, ctx: ctx, isFresh: true}
 	for {
-		err := t.reserveNames(nameKey{source.Parent, source.Name}, nameKey{target.Parent, target.Name})
+		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil {
 			reservation := &Reservation{session: s}
 			reservation.turns.Store(&t.turns)
@@ -66,24 +112,20 @@ func (fs *FileSystem) Reserve(ctx context.Context, source, target Name) (*Reserv
 	}
 }
 
-// reserveNames returns kv.ErrConflict after a wait, during which the names may have been rebound.
-func (t *transaction) reserveNames(source, target nameKey) error {
-	bindings, err := t.resolve(source, target)
-	if err != nil || bindings[0].inode == nil {
+// reserveScope returns kv.ErrConflict after a wait, during which the scope may have changed.
+func (t *transaction) reserveScope(scope Scope) error {
+	unsorted, err := t.listLocks(scope)
+	if err != nil || len(unsorted) == 0 {
 		t.releaseTurns()
 		return err
 	}
-	inodes := []*inode{bindings[0].inode, t.acquire(meta.GetChildrenLock(source.parent)), t.acquire(meta.GetChildrenLock(target.parent))}
-	if other := bindings[1].inode; other != nil {
-		inodes = append(inodes, other)
-	}
-	inodes = slices.Compact(sortInodes(inodes...))
+	inodes := slices.Compact(sortInodes(unsorted...))
 	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
 		return nil
 	}
 	// A rename that has a turn takes the source as published. Appends may queue behind a turn.
-	if t.releaseTurns(); source != target {
-		if err := t.session.publishBeforeChange(t.ctx, bindings[0].inode); err != nil {
+	if t.releaseTurns(); scope.Inode != 0 || scope.Source != scope.Target {
+		if err := t.session.publishBeforeChange(t.ctx, unsorted[0]); err != nil {
 			return err
 		}
 	}
@@ -93,35 +135,32 @@ func (t *transaction) reserveNames(source, target nameKey) error {
 	return kv.ErrConflict
 }
 
+// listLocks returns the inodes of scope, starting with the source, and their children locks.
+func (t *transaction) listLocks(scope Scope) ([]*inode, error) {
+	if scope.Inode != 0 {
+		n := t.acquire(scope.Inode)
+		v, err := t.session.fs.readView(t.ctx, n, 0, 0)
+		if err != nil || v.record.Name == "" {
+			return []*inode{n}, err
+		}
+		return []*inode{n, t.acquire(meta.GetChildrenLock(v.record.Parent))}, nil
+	}
+	bindings, err := t.resolve(nameKey{scope.Source.Parent, scope.Source.Name}, nameKey{scope.Target.Parent, scope.Target.Name})
+	if err != nil || bindings[0].inode == nil {
+		return nil, err
+	}
+	var inodes []*inode
+	for _, b := range bindings {
+		if b.inode != nil {
+			inodes = append(inodes, b.inode, t.acquire(meta.GetChildrenLock(b.parent)))
+		}
+	}
+	return inodes, nil
+}
+
 // Release gives up the reservation, unless it was consumed.
 func (r *Reservation) Release() {
 	if turns := r.turns.Swap(nil); turns != nil {
 		(&transaction{session: r.session, turns: *turns}).releaseTurns()
 	}
-}
-
-// transactRemoval is transact under options.
-func (s *session) transactRemoval(ctx context.Context, options RemovalOptions, plan func(*transaction) error) error {
-	var stallsAt time.Duration
-	isStalled := false
-	return s.transact(ctx, func(t *transaction) error {
-		if isStalled {
-			return ErrStalled
-		}
-		if r := options.Reservation; t.attempt == 0 && r != nil && r.session == s {
-			if turns := r.turns.Swap(nil); turns != nil {
-				t.turns = *turns
-			}
-		}
-		if t.attempt == 0 && options.StallTimeout > 0 {
-			t.isTurnObsolete = func() bool {
-				if stallsAt == 0 {
-					stallsAt = s.Now() + options.StallTimeout
-				}
-				isStalled = s.Now() >= stallsAt
-				return isStalled
-			}
-		}
-		return plan(t)
-	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
@@ -38,8 +39,10 @@ type transaction struct {
 	// keepsMutex leaves the edited inode's mutex with the caller after a commit.
 	keepsMutex bool
 
-	edits   []editedInode
-	touched []*inode
+	// resolved has the bindings that this attempt has read from the store.
+	resolved []binding
+	edits    []editedInode
+	touched  []*inode
 	// orphaned is the edited record that loses its last name.
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
@@ -51,14 +54,17 @@ type transaction struct {
 	turns   map[*inode]*lock.Turn
 	// isTurnObsolete, if set, ends a wait for a turn and starts the next attempt.
 	isTurnObsolete func() bool
+	stallPolicy    *StallPolicy
+	stallsAt       time.Duration
 	// foldTarget must leave shared append mode before the next attempt.
 	foldTarget *inode
 }
 
 // transact commits the change that plan builds. An errno from plan is returned only if it rests on
-// fresh reads.
+// fresh reads, during which the names that plan has resolved stayed bound.
 func (s *session) transact(ctx context.Context, plan func(*transaction) error) error {
 	t := &transaction{session: s, ctx: ctx}
+	t.applyStallPolicy()
 	defer t.releaseTurns()
 	for ; ; t.attempt++ {
 		if err := s.WaitUntilValid(ctx); err != nil {
@@ -68,6 +74,8 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		err := plan(t)
 		if err == nil {
 			err = t.commit()
+		} else {
+			err = t.confirmErrno(err)
 		}
 		childrenLocks := t.endUncovering()
 		contended := append(t.unlockInodes(err == nil), childrenLocks...)
@@ -258,7 +266,7 @@ func (t *transaction) unlockInodes(isCommitted bool) []*inode {
 			n.mutex.Unlock()
 		}
 	}
-	t.locked, t.edits, t.touched, t.orphaned = nil, nil, nil, nil
+	t.locked, t.resolved, t.edits, t.touched, t.orphaned = nil, nil, nil, nil, nil
 	return locked
 }
 
@@ -275,7 +283,7 @@ func (t *transaction) waitForTurns(inodes []*inode) error {
 		t.releaseTurns()
 		t.turns = map[*inode]*lock.Turn{}
 		for _, n := range inodes {
-			turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, t.isTurnObsolete)
+			turn, err := t.waitForTurn(n)
 			if errors.Is(err, kv.ErrConflict) {
 				break
 			} else if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/monitoring"
+	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/harness"
 )
@@ -97,6 +98,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		n.daemon = c.newDaemon(name, harness.GetBinary(t), "mount", mount, "--node-name", name, "--disk", c.diskPath,
 			"--endpoints", strings.Join(storeProxy.Endpoints, ","), "--metrics-listen", n.metricsAddress)
 		n.mount = mount
+		require.NoError(t, os.MkdirAll(mount, 0o755))
 		c.nodes = append(c.nodes, n)
 	}
 	require.NoError(t, c.recoverAll())
@@ -167,7 +169,7 @@ func (c *cluster) shutDown() {
 	for _, d := range c.daemons {
 		d.isDisabled.Store(true)
 	}
-	if err := killDaemons(c.daemons); err != nil {
+	if err := errors.Join(killDaemons(c.daemons), mountpoint.DetachUnder(c.directory)); err != nil {
 		c.t.Error(err)
 	}
 	if c.t.Failed() && c.daemons != nil {

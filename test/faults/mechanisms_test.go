@@ -218,9 +218,18 @@ func reuseSpaceUnderReader(c *cluster, a, b *node) error {
 	require.NotNil(c.t, c.waitForPause(hook.BeforeDiskRead, waitTimeout, b))
 	require.NoError(c.t, writer.Close())
 	time.Sleep(3 * time.Second) // Without a reader, the space would be free by now.
-	require.NoError(c.t, fillVolume(c.t.Context(), filler))
+	countWaits := func() int {
+		log, err := os.ReadFile(a.logPath)
+		require.NoError(c.t, err)
+		return bytes.Count(log, []byte("writes wait for space"))
+	}
+	initialCount, fill := countWaits(), startCall(func() error { return fillVolume(c.t.Context(), filler) })
+	require.NoError(c.t, waitUntil("use of all claimable space", waitTimeout, func() bool {
+		return fill.hasReturned(100*time.Millisecond) || countWaits() > initialCount
+	}))
 	unset()
 	err = read.wait()
+	require.NoError(c.t, fill.wait())
 	require.NoError(c.t, os.Remove(filler))
 	require.NoError(c.t, waitUntil("return of the space", waitTimeout, func() bool { return getFreeBytes(c.t, a) > 64<<20 }))
 	if err != nil || !bytes.Equal(content, oldData) && !bytes.Equal(content, newData) {

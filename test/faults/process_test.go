@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/localcluster"
-	"github.com/leasefs/leasefs/internal/mountpoint"
 )
 
 // waitTimeout bounds every wait for something that must happen. It detects a hang, and is no
@@ -60,11 +59,6 @@ func (d *daemon) start() error {
 	if d.getProcess().IsAlive() {
 		return nil
 	}
-	if d.mount != "" {
-		if err := errors.Join(mountpoint.DetachUnder(d.mount), os.MkdirAll(d.mount, 0o755)); err != nil {
-			return err
-		}
-	}
 	command := exec.Command(d.arguments[0], d.arguments[1:]...)
 	command.Env = append(os.Environ(), d.env...)
 	process := &localcluster.Process{Name: d.name, Log: d.logPath}
@@ -72,14 +66,11 @@ func (d *daemon) start() error {
 	return process.Start(command)
 }
 
-// kill sends SIGKILL and waits for the exit.
+// kill sends SIGKILL and waits for the exit. A node leaves a dead mount, which its successor has to replace.
 func (d *daemon) kill() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	err := d.getProcess().Signal(syscall.SIGKILL)
-	if d.mount != "" { // A thread that waits in the kernel for its own mount needs the abort.
-		err = errors.Join(err, mountpoint.DetachUnder(d.mount))
-	}
 	return errors.Join(err, waitUntil("exit of "+d.name, waitTimeout, func() bool { return !d.getProcess().IsAlive() }))
 }
 

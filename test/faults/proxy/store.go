@@ -87,7 +87,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 // InterceptCommits is Intercept for only the transactions that write.
 func (p *StoreProxy) InterceptCommits(interceptor Interceptor) (remove func()) {
 	return p.Intercept(func(ctx context.Context, request *pb.TxnRequest, send Sender) (*pb.TxnResponse, error) {
-		if !hasWrite(request) {
+		if !HasWrite(request) {
 			return send(ctx)
 		}
 		return interceptor(ctx, request, send)
@@ -177,9 +177,10 @@ func (p *StoreProxy) forwardTransaction(downstream grpc.ServerStream, replica *g
 	return downstream.SendMsg(response)
 }
 
-func hasWrite(request *pb.TxnRequest) bool {
+// HasWrite reports whether request puts or deletes a key.
+func HasWrite(request *pb.TxnRequest) bool {
 	for _, operation := range request.GetSuccess() {
-		if operation.GetRequestPut() != nil || operation.GetRequestDeleteRange() != nil || hasWrite(operation.GetRequestTxn()) {
+		if operation.GetRequestPut() != nil || operation.GetRequestDeleteRange() != nil || HasWrite(operation.GetRequestTxn()) {
 			return true
 		}
 	}

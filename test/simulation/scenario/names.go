@@ -209,8 +209,10 @@ func (c *client) linkPath() {
 	if inode := c.drawInode(); inode != 0 {
 		operation := &model.NameOperation{Kind: model.Link, Inode: inode, Path: c.drawPath(false)}
 		c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) error {
-			_, err := fs.Link(ctx, inode, operation.Path.Parent, operation.Path.Name)
-			return err
+			return c.runChange(ctx, fs, vfs.Scope{Inode: inode}, func(ctx context.Context) error {
+				_, err := fs.Link(ctx, inode, operation.Path.Parent, operation.Path.Name)
+				return err
+			})
 		})
 	}
 }
@@ -235,26 +237,25 @@ func (c *client) removeEntry(path model.Path, expectsDirectory bool) {
 		operation.Kind = model.RemoveDirectory
 	}
 	c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) error {
-		return c.runRemoval(ctx, fs, path, path, func(options vfs.RemovalOptions) error {
-			return fs.RemoveWithOptions(ctx, path.Parent, path.Name, expectsDirectory, options)
+		return c.runChange(ctx, fs, vfs.Scope{Source: vfs.Name(path), Target: vfs.Name(path)}, func(ctx context.Context) error {
+			return fs.Remove(ctx, path.Parent, path.Name, expectsDirectory)
 		})
 	})
 }
 
-// runRemoval continues a stalled removal from a reservation, as package fusefs does. The reservation
-// can expire before the retry.
-func (c *client) runRemoval(ctx context.Context, fs *vfs.FileSystem, source, target model.Path, remove func(vfs.RemovalOptions) error) error {
-	err := remove(vfs.RemovalOptions{StallTimeout: c.random.DrawDuration(time.Millisecond, time.Second)})
+// runChange continues a stalled change from a reservation, as package fusefs does. The reservation
+// can fail, or expire before the retry.
+func (c *client) runChange(ctx context.Context, fs *vfs.FileSystem, scope vfs.Scope, apply func(context.Context) error) error {
+	err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: c.random.DrawDuration(time.Millisecond, time.Second)}))
 	if !errors.Is(err, vfs.ErrStalled) {
 		return err
 	}
-	reservation, err := fs.Reserve(ctx, vfs.Name(source), vfs.Name(target))
-	if err != nil {
-		return err
+	reservation, err := fs.Reserve(ctx, scope)
+	if err == nil {
+		time.AfterFunc(250*time.Millisecond, reservation.Release)
 	}
-	time.AfterFunc(250*time.Millisecond, reservation.Release)
 	time.Sleep(c.random.DrawDuration(time.Microsecond, 500*time.Millisecond))
-	return remove(vfs.RemovalOptions{Reservation: reservation})
+	return apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: reservation}))
 }
 
 func (c *client) renamePath() {
@@ -263,8 +264,8 @@ func (c *client) renamePath() {
 	mode := random.Choose(c.random, vfs.RenameReplace, vfs.RenameReplace, vfs.RenameNoReplace, vfs.RenameExchange)
 	kind := [...]model.NameKind{vfs.RenameReplace: model.Rename, vfs.RenameNoReplace: model.RenameNoReplace, vfs.RenameExchange: model.RenameExchange}[mode]
 	c.callNamespace(&model.NameOperation{Kind: kind, Path: source, NewPath: target}, func(ctx context.Context, fs *vfs.FileSystem) error {
-		return c.runRemoval(ctx, fs, source, target, func(options vfs.RemovalOptions) error {
-			return fs.RenameWithOptions(ctx, source.Parent, source.Name, target.Parent, target.Name, mode, options)
+		return c.runChange(ctx, fs, vfs.Scope{Source: vfs.Name(source), Target: vfs.Name(target)}, func(ctx context.Context) error {
+			return fs.Rename(ctx, source.Parent, source.Name, target.Parent, target.Name, mode)
 		})
 	})
 }

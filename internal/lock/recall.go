@@ -53,7 +53,8 @@ func (t *Turn) evictUnlessExtended(ctx context.Context, holder uint64) error {
 	if err != nil {
 		return err
 	}
-	if recall.ModRevision > t.recallRevision {
+	// Every waiter for a children lock writes the recall key, and its release needs no space.
+	if recall.ModRevision > t.recallRevision && !t.isForChildrenLock() {
 		t.recallRevision = recall.ModRevision
 		return nil
 	}

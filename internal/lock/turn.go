@@ -29,6 +29,7 @@ var waiterSequence atomic.Uint64
 
 // Turn is the head of an inode's queue after all conflicting holders have released their locks.
 // While it lasts, no other node is granted a lock or changes the inode, except to fold appends.
+// The waiters for a children lock only keep it from being granted, so they all have their turns at once.
 type Turn struct {
 	// WasContested means that another node wrote to the inode or was queued ahead.
 	WasContested bool
@@ -144,11 +145,16 @@ func (t *Turn) readBlockers(ctx context.Context) (waiters, holders []uint64, err
 			if t.isExclusive && isForeign(id) {
 				holders = append(holders, id)
 			}
-		} else if isQueuedAhead(pair, t.key, t.revision) && !t.incarnation.IsKnownVoid(id) {
+		} else if !t.isForChildrenLock() && isQueuedAhead(pair, t.key, t.revision) && !t.incarnation.IsKnownVoid(id) {
 			waiters, t.WasContested = append(waiters, id), t.WasContested || id != t.incarnation.ID
 		}
 	}
 	return waiters, holders, nil
+}
+
+func (t *Turn) isForChildrenLock() bool {
+	_, isChildrenLock := meta.ParseChildrenLock(t.inode)
+	return isChildrenLock
 }
 
 func isQueuedAhead(waiter kv.Pair, ownKey string, ownRevision int64) bool {

@@ -1,6 +1,7 @@
 package lock_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,5 +73,30 @@ func TestWaiterThatBecomesTheHolderGetsTheWholeRecallDeadline(t *testing.T) {
 		<-first.Lifetime.Done()
 		require.NoError(t, first.Close(t.Context()))
 		require.NoError(t, <-outcome)
+	})
+}
+
+// The first waiter stands for a node that has died in the queue, or is slow to commit.
+func TestWaitersForAChildrenLockDoNotWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, number := memvolume.Format(t, 4), meta.GetChildrenLock(meta.RootInode)
+		holder, first, second := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
+		var operation kv.Operation
+		operation.Put(lock.GetSharedKey(number, holder.ID), nil)
+		operation.Put(meta.ClassLock.Key(number, meta.LockWaiting, first.ID, 0), nil)
+		_, err := v.Client.Apply(t.Context(), &operation)
+		require.NoError(t, err)
+		lock.FollowRecalls(holder, func(uint64) {
+			var release kv.Operation
+			release.Delete(lock.GetSharedKey(number, holder.ID))
+			release.Delete(meta.ClassRecall.Key(holder.ID, number))
+			holder.Committer.DeferRelease(&release)
+		}, func() bool { return false })
+
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err = lock.WaitForTurn(ctx, second, number, true, nil)
+		require.NoError(t, err)
+		require.Equal(t, 2, v.CountKeys(meta.ClassLock), "only the waiters remain")
 	})
 }

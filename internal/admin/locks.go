@@ -13,9 +13,10 @@ import (
 // Lock is something that a member holds or waits for on an inode.
 type Lock struct {
 	// Kind is inode for the locks that keep caches coherent, children for such a lock on all inodes in
-	// the parent directory, pin for a file that is open, flock or fcntl.
+	// the parent directory, pin for a file that is open, flock, fcntl, or delegation for a member that
+	// keeps its flock and fcntl locks in memory.
 	Kind string `json:"kind"`
-	// Mode is shared or exclusive. It is empty for a pin, and for a wait for the inode lock.
+	// Mode is shared or exclusive. It is empty for a pin, a delegation, and for a wait for the inode lock.
 	Mode      string `json:"mode,omitempty"`
 	IsWaiting bool   `json:"waiting"`
 	// IsRecalled means that another member has asked for this inode lock.
@@ -107,6 +108,10 @@ func decodeLocks(inode *meta.Inode, results []kv.Result) ([]Lock, error) {
 			advisoryLocks, err := meta.DecodeAdvisoryLocks(pair)
 			if err != nil {
 				return nil, err
+			}
+			if advisoryLocks.IsDelegation() {
+				held = append(held, Lock{Kind: "delegation", Holder: Member{Incarnation: second}})
+				continue
 			}
 			for _, advisory := range advisoryLocks {
 				if lock := describeAdvisoryLock(advisory, second); class == meta.ClassAdvisory {

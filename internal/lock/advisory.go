@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -26,65 +25,112 @@ func (l HeldLock) conflictsWith(other HeldLock) bool {
 		(l.IsExclusive || other.IsExclusive) && l.Start <= other.End && other.Start <= l.End
 }
 
-// Advisory operates on the flock and fcntl locks of one inode. All state is in the store, where each
-// incarnation has one key with its locks.
+// Advisory operates on the flock and fcntl locks of one inode. Each incarnation has one key in the
+// store, with its locks or its delegation.
 type Advisory struct {
-	Incarnation *membership.Incarnation
-	Inode       uint64
+	*AdvisoryTable
+	inode uint64
 }
 
-// advisoryState is the locks and the queue of an inode at a revision.
+// advisoryState is the locks and the queue of an inode at a revision. It is immutable.
 type advisoryState struct {
 	revision    int64
 	ownRevision int64
 	own         meta.AdvisoryLocks
-	held        []HeldLock
+	foreign     []HeldLock
 	queue       []kv.Pair
+	// isInMemory means that the state comes from this node's delegation, and has no revision or queue.
+	isInMemory bool
+	// delegate is the other incarnation that holds the delegation, or 0.
+	delegate           uint64
+	delegationRevision int64
 }
 
-func (a Advisory) getOwnKey() string { return meta.ClassAdvisory.Key(a.Inode, a.Incarnation.ID) }
+func (a Advisory) getOwnKey() string { return meta.ClassAdvisory.Key(a.inode, a.incarnation.ID) }
 
-func (a Advisory) readState(ctx context.Context) (advisoryState, error) {
-	snapshot, err := a.Incarnation.Client.Read(ctx, kv.List(meta.ClassAdvisory.Key(a.Inode)), kv.List(meta.ClassAdvisoryWait.Key(a.Inode)))
-	if err != nil {
-		return advisoryState{}, err
+func (a Advisory) getState(ctx context.Context) (*advisoryState, error) {
+	if state, err := a.getDelegatedState(ctx); state != nil || err != nil {
+		return state, err
 	}
-	state := advisoryState{revision: snapshot.Revision, queue: snapshot.Results[1].Pairs}
-	for _, pair := range snapshot.Results[0].Pairs {
+	return a.readState(ctx)
+}
+
+// readState reads the store, after it has returned any delegation of this node.
+func (a Advisory) readState(ctx context.Context) (*advisoryState, error) {
+	for {
+		snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassAdvisory.Key(a.inode)), kv.List(meta.ClassAdvisoryWait.Key(a.inode)))
+		if err != nil {
+			return nil, err
+		}
+		state := &advisoryState{revision: snapshot.Revision, queue: snapshot.Results[1].Pairs}
+		if err := a.decodeHolders(state, snapshot.Results[0].Pairs); err != nil || !state.own.IsDelegation() {
+			return state, err
+		}
+		if err := a.returnDelegation(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
+	for _, pair := range pairs {
 		locks, err := meta.DecodeAdvisoryLocks(pair)
 		if err != nil {
-			return advisoryState{}, err
+			return err
 		}
-		holder := meta.GetKeyNumber(pair.Key, 1)
-		if holder == a.Incarnation.ID {
+		if holder := meta.GetKeyNumber(pair.Key, 1); holder == a.incarnation.ID {
 			state.own, state.ownRevision = locks, pair.ModRevision
-		}
-		for _, lock := range locks {
-			if !a.Incarnation.IsKnownVoid(holder) {
-				state.held = append(state.held, HeldLock{lock, holder})
+		} else if !a.incarnation.IsKnownVoid(holder) {
+			if locks.IsDelegation() {
+				state.delegate, state.delegationRevision = holder, pair.ModRevision
+			}
+			for _, lock := range locks {
+				state.foreign = append(state.foreign, HeldLock{lock, holder})
 			}
 		}
 	}
-	return state, nil
+	return nil
 }
 
-func (s advisoryState) findConflict(request HeldLock) (HeldLock, bool) {
-	if index := slices.IndexFunc(s.held, request.conflictsWith); index >= 0 {
-		return s.held[index], true
-	}
-	return HeldLock{}, false
-}
-
-// readConflict is readState and findConflict, ignoring the locks of fenced members.
-func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (advisoryState, *HeldLock, error) {
-	for {
-		state, err := a.readState(ctx)
-		conflict, isBlocked := state.findConflict(HeldLock{request, a.Incarnation.ID})
-		if err != nil || !isBlocked {
-			return state, nil, err
+// findConflict returns a lock in state that prevents request, or nil.
+func (a Advisory) findConflict(state *advisoryState, request HeldLock) *HeldLock {
+	for _, lock := range state.own {
+		if request.conflictsWith(HeldLock{lock, a.incarnation.ID}) {
+			return &HeldLock{lock, a.incarnation.ID}
 		}
-		if isVoid, err := a.Incarnation.IsVoid(ctx, conflict.Incarnation); !isVoid {
-			return state, &conflict, err
+	}
+	if index := slices.IndexFunc(state.foreign, request.conflictsWith); index >= 0 {
+		conflict := state.foreign[index]
+		return &conflict
+	}
+	return nil
+}
+
+// readConflict is getState and findConflict. It ignores the locks of fenced members, and waits until
+// no other node holds the delegation.
+func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (*advisoryState, *HeldLock, error) {
+	var recalledRevision int64
+	for poller := (queuePoller{incarnation: a.incarnation}); ; {
+		state, err := a.getState(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		switch conflict := a.findConflict(state, HeldLock{request, a.incarnation.ID}); {
+		case conflict == nil || conflict.Incarnation == a.incarnation.ID:
+			return state, conflict, nil
+		case state.isInMemory: // The other node may have released that lock.
+			err = a.returnDelegation(ctx)
+		case conflict.Incarnation == state.delegate:
+			if err = a.recallDelegation(state, &recalledRevision); err == nil {
+				err = poller.sleep(ctx, 0, []uint64{state.delegate})
+			}
+		default:
+			if isVoid, err := a.incarnation.IsVoid(ctx, conflict.Incarnation); !isVoid {
+				return state, conflict, err
+			}
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
 }
@@ -125,30 +171,34 @@ func (a Advisory) Lock(ctx context.Context, request meta.AdvisoryLock) error {
 			return err
 		}
 	}
-	key := meta.ClassAdvisoryWait.Key(a.Inode, a.Incarnation.ID, waiterSequence.Add(1))
+	key := meta.ClassAdvisoryWait.Key(a.inode, a.incarnation.ID, waiterSequence.Add(1))
 	var enqueue, dequeue kv.Operation
 	enqueue.Put(key, meta.AdvisoryLocks{request}.Encode())
 	dequeue.Delete(key)
-	revision, err := a.Incarnation.Committer.Commit(&enqueue)
+	revision, err := a.incarnation.Committer.Commit(&enqueue)
 	if err != nil {
 		return err
 	}
 	if err := a.waitInQueue(ctx, request, key, revision, &dequeue); err != nil {
-		a.Incarnation.Committer.DeferRelease(&dequeue)
+		a.incarnation.Committer.DeferRelease(&dequeue)
 		return err
 	}
 	return nil
 }
 
 func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, key string, revision int64, dequeue *kv.Operation) error {
-	own := HeldLock{request, a.Incarnation.ID}
-	for poller := (queuePoller{incarnation: a.Incarnation}); ; {
+	own := HeldLock{request, a.incarnation.ID}
+	var recalledRevision int64
+	for poller := (queuePoller{incarnation: a.incarnation}); ; {
 		state, err := a.readState(ctx)
+		if err == nil {
+			err = a.recallDelegation(state, &recalledRevision)
+		}
 		if err != nil {
 			return err
 		}
 		var blockers []uint64
-		if conflict, isBlocked := state.findConflict(own); isBlocked {
+		if conflict := a.findConflict(state, own); conflict != nil {
 			blockers = append(blockers, conflict.Incarnation)
 		}
 		position := 0
@@ -158,9 +208,9 @@ func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, ke
 				return errors.Join(meta.ErrCorrupt, err)
 			}
 			earlier := HeldLock{requests[0], meta.GetKeyNumber(pair.Key, 1)}
-			if isQueuedAhead(pair, key, revision) && earlier.conflictsWith(own) && !a.Incarnation.IsKnownVoid(earlier.Incarnation) {
+			if isQueuedAhead(pair, key, revision) && earlier.conflictsWith(own) && !a.incarnation.IsKnownVoid(earlier.Incarnation) {
 				position++
-				if _, isBlocked := state.findConflict(earlier); !isBlocked {
+				if a.findConflict(state, earlier) == nil {
 					blockers = append(blockers, earlier.Incarnation)
 				}
 			}
@@ -176,36 +226,36 @@ func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, ke
 	}
 }
 
-func (a Advisory) grant(state advisoryState, request meta.AdvisoryLock, operation *kv.Operation) error {
+func (a Advisory) grant(state *advisoryState, request meta.AdvisoryLock, operation *kv.Operation) error {
 	locks := addRange(state.own, request)
 	if len(locks) > maxAdvisoryLocks {
 		return syscall.ENOLCK
 	}
-	operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.Inode)), state.revision)
-	return a.storeOwnLocks(state, locks, operation)
+	operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
+	return a.replaceOwnLocks(state, locks, operation, len(state.queue) == 0)
 }
 
 // Unlock removes the request's range from the locks of its owner. It first calls prepare, at least
 // once, with whether another incarnation is waiting for a lock on the inode.
 func (a Advisory) Unlock(ctx context.Context, request meta.AdvisoryLock, prepare func(hasRemoteWaiter bool)) error {
-	return a.removeOwnLocks(ctx, func(state advisoryState) meta.AdvisoryLocks {
-		prepare(slices.ContainsFunc(state.queue, func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != a.Incarnation.ID }))
+	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
+		prepare(slices.ContainsFunc(state.queue, func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != a.incarnation.ID }))
 		return removeRange(state.own, request)
 	})
 }
 
 // UnlockOtherType removes the locks of the request's owner that differ from it in type.
 func (a Advisory) UnlockOtherType(ctx context.Context, request meta.AdvisoryLock) error {
-	return a.removeOwnLocks(ctx, func(state advisoryState) meta.AdvisoryLocks {
+	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
 		return slices.DeleteFunc(slices.Clone(state.own), func(lock meta.AdvisoryLock) bool {
 			return haveSameOwner(lock, request) && lock.IsExclusive != request.IsExclusive
 		})
 	})
 }
 
-func (a Advisory) removeOwnLocks(ctx context.Context, remove func(advisoryState) meta.AdvisoryLocks) error {
+func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState) meta.AdvisoryLocks) error {
 	for {
-		state, err := a.readState(ctx)
+		state, err := a.getState(ctx)
 		if err != nil {
 			return err
 		}
@@ -213,7 +263,7 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(advisoryState)
 		if slices.Equal(locks, state.own) {
 			return nil
 		}
-		if err := a.storeOwnLocks(state, locks, &kv.Operation{}); errors.Is(err, kv.ErrStoreFull) {
+		if err := a.replaceOwnLocks(state, locks, &kv.Operation{}, false); errors.Is(err, kv.ErrStoreFull) {
 			_ = wait.Sleep(ctx, kv.StoreFullRetryDelay) // A close cannot be repeated. The next read reports ctx.
 		} else if !errors.Is(err, kv.ErrConflict) {
 			return err
@@ -221,13 +271,12 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(advisoryState)
 	}
 }
 
-func (a Advisory) storeOwnLocks(state advisoryState, locks meta.AdvisoryLocks, operation *kv.Operation) error {
+func (a Advisory) storeOwnLocks(state *advisoryState, locks meta.AdvisoryLocks, operation *kv.Operation) (revision int64, err error) {
 	operation.RequireRevision(a.getOwnKey(), state.ownRevision)
 	if len(locks) == 0 {
 		operation.Delete(a.getOwnKey())
 	} else {
 		operation.Put(a.getOwnKey(), locks.Encode())
 	}
-	_, err := a.Incarnation.Committer.Commit(operation)
-	return err
+	return a.incarnation.Committer.Commit(operation)
 }

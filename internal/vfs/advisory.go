@@ -7,9 +7,16 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	criticalSectionTimeout = 100 * time.Millisecond
+	criticalSectionPoll    = 10 * time.Millisecond
 )
 
 var errAdvisoryLockLost = errors.New("an advisory lock was lost with the node's lease")
@@ -21,7 +28,18 @@ type lockOwner struct {
 }
 
 func (s *session) getAdvisory(n *inode) lock.Advisory {
-	return lock.Advisory{Incarnation: s.Incarnation, Inode: n.number}
+	return s.advisories.GetAdvisory(n.number)
+}
+
+// waitForCriticalSection delays the recall of a mapped file while a program changes it under an exclusive
+// advisory lock. The other node's program would find it locked, and the pages would have to come back.
+func (s *session) waitForCriticalSection(n *inode) {
+	deadline := s.Now() + criticalSectionTimeout
+	for n.getMode() == exclusive && n.open.hasMapping() && s.getAdvisory(n).HasRecentExclusiveLock() && s.Now() < deadline {
+		if wait.Sleep(s.Lifetime, criticalSectionPoll) != nil {
+			return
+		}
+	}
 }
 
 // FindConflictingLock returns a lock that prevents request, or nil. Its PID is 0 if another node holds it.

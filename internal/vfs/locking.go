@@ -213,6 +213,10 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 }
 
 func (s *session) serveRecall(number uint64) {
+	if inode, isDelegation := meta.ParseDelegationNumber(number); isDelegation {
+		go s.advisories.GetAdvisory(inode).ServeRecall()
+		return
+	}
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
 	if n.recallCount.Add(1) > 1 {
@@ -225,6 +229,7 @@ func (s *session) serveRecall(number uint64) {
 		for pending := int32(1); pending > 0; pending = n.recallCount.Add(-pending) {
 			hook.Pause(hook.BeforeRecall)
 			metrics.Recalls.Inc()
+			s.waitForCriticalSection(n)
 			n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
 			_ = s.releaseLock(n, true) // A failure leaves the recall key, which is reported again.
 		}

@@ -37,6 +37,8 @@ type session struct {
 	writer    *chunkio.Writer
 	orphans   orphanQueue
 
+	advisories *lock.AdvisoryTable
+
 	recentDirectories recentDirectories
 
 	inodeSequence   atomic.Uint64
@@ -62,6 +64,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
+	s.advisories = lock.NewAdvisoryTable(incarnation)
 	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsWaitingForSpace)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)

@@ -17,8 +17,16 @@ type heldLock struct {
 	inode, incarnation uint64
 }
 
-// writeUnderLock holds one lock at a time, so a blocking request must end.
 func (c *client) writeUnderLock(f *openFile) {
+	c.runUnderLock(f, func() bool {
+		c.writeBatch(f, random.Choose(c.random, model.Write, model.Append))
+		return !c.random.DrawBool(0.3)
+	})
+}
+
+// runUnderLock holds one lock at a time, so a blocking request must end. If action returns false, the lock
+// is released by closing the file. The result tells whether the file is still open and has not failed.
+func (c *client) runUnderLock(f *openFile, action func() (keepsOpen bool)) bool {
 	request := meta.AdvisoryLock{Owner: c.getOwner(), End: math.MaxInt64, IsExclusive: c.random.DrawBool(0.7), IsFlock: c.random.DrawBool(0.4)}
 	if !request.IsFlock && c.random.DrawBool(0.5) {
 		request.Start = c.random.Uint64N(4)
@@ -33,20 +41,29 @@ func (c *client) writeUnderLock(f *openFile) {
 		c.failf("a blocking request for %+v failed: %v", request, err)
 	}
 	if f.hasFailed = result == failed; result != succeeded {
-		return
+		return !f.hasFailed
 	}
 	if from.incarnationID == f.incarnation.Load() {
 		f.lock = &heldLock{request, f.inode, from.incarnationID}
 		c.addLock(f.lock)
 	}
-	c.writeBatch(f, random.Choose(c.random, model.Write, model.Append))
-	c.waitBetweenCalls()
-	if c.random.DrawBool(0.3) || f.hasFailed {
+	keepsOpen := action()
+	if c.waitBetweenCalls(); !keepsOpen || f.hasFailed {
 		c.closeFile(f)
-		return
+		return false
 	}
 	c.forgetLock(f)
 	f.hasFailed = f.classify(f.handle.Unlock(request), callName("unlock")) == failed
+	return !f.hasFailed
+}
+
+// lockRepeatedly makes enough requests for the node to take the file's delegation.
+func (c *client) lockRepeatedly(f *openFile) {
+	for range 8 {
+		if !c.runUnderLock(f, func() bool { return true }) {
+			return
+		}
+	}
 }
 
 func (s *simulation) addLock(granted *heldLock) {

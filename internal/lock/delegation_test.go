@@ -1,0 +1,123 @@
+package lock_test
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// advisoryNode is a member and its advisory locks on the root inode.
+type advisoryNode struct {
+	lock.Advisory
+	member *membership.Incarnation
+}
+
+func runWithAdvisoryNodes(t *testing.T, test func(t *testing.T, delegate, other advisoryNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		join := func() advisoryNode {
+			member := v.Join(v.NewConfig(nil, nil))
+			node := advisoryNode{lock.NewAdvisoryTable(member).GetAdvisory(meta.RootInode), member}
+			go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(kv.Pair) { go node.ServeRecall() })
+			return node
+		}
+		test(t, join(), join())
+	})
+}
+
+func describeByteLock(owner, offset uint64) meta.AdvisoryLock {
+	return meta.AdvisoryLock{Owner: owner, Start: offset, End: offset, PID: 7, IsExclusive: true}
+}
+
+func (n advisoryNode) readOwnKey(t *testing.T) (kv.Pair, meta.AdvisoryLocks) {
+	pair, err := n.member.Client.ReadKey(t.Context(), meta.ClassAdvisory.Key(meta.RootInode, n.member.ID))
+	require.NoError(t, err)
+	locks, err := meta.DecodeAdvisoryLocks(pair)
+	require.NoError(t, err)
+	return pair, locks
+}
+
+func (n advisoryNode) takeDelegation(t *testing.T) {
+	request := describeByteLock(1, 1000)
+	for range 10 {
+		require.NoError(t, n.TryLock(t.Context(), request))
+		require.NoError(t, n.Unlock(t.Context(), request, func(bool) {}))
+	}
+	_, locks := n.readOwnKey(t)
+	require.True(t, locks.IsDelegation())
+}
+
+func TestDelegatedLocksReachTheStoreWhenTheDelegationExpires(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, _ advisoryNode) {
+		delegate.takeDelegation(t)
+		before, _ := delegate.readOwnKey(t)
+		require.NoError(t, delegate.TryLock(t.Context(), describeByteLock(1, 0)))
+		after, _ := delegate.readOwnKey(t)
+		require.Equal(t, before, after)
+		time.Sleep(2 * time.Second)
+		_, locks := delegate.readOwnKey(t)
+		require.Equal(t, meta.AdvisoryLocks{describeByteLock(1, 0)}, locks)
+	})
+}
+
+func TestOtherNodeRecallsTheDelegationAndSeesOnlyRealLocks(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, other advisoryNode) {
+		held, start := describeByteLock(1, 0), time.Now()
+		delegate.takeDelegation(t)
+		require.NoError(t, delegate.TryLock(t.Context(), held))
+		conflict, err := other.FindConflict(t.Context(), held)
+		require.NoError(t, err)
+		require.Equal(t, &lock.HeldLock{AdvisoryLock: held, Incarnation: delegate.member.ID}, conflict)
+		delegate.takeDelegation(t)
+		require.Equal(t, syscall.EAGAIN, other.TryLock(t.Context(), held))
+		delegate.takeDelegation(t)
+		require.NoError(t, other.TryLock(t.Context(), describeByteLock(1, 1)))
+		require.Less(t, time.Since(start), time.Second/2, "simulated time shows a wait for the expiry")
+	})
+}
+
+func TestDelegateSeesAnotherNodesLockAndItsRelease(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, other advisoryNode) {
+		request := describeByteLock(1, 0)
+		require.NoError(t, other.TryLock(t.Context(), request))
+		delegate.takeDelegation(t)
+		require.Equal(t, syscall.EAGAIN, delegate.TryLock(t.Context(), request))
+		delegate.takeDelegation(t)
+		require.NoError(t, other.Unlock(t.Context(), request, func(bool) {}))
+		require.NoError(t, delegate.TryLock(t.Context(), request))
+	})
+}
+
+func TestOwnersOnTheDelegateExcludeEachOther(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, _ advisoryNode) {
+		delegate.takeDelegation(t)
+		require.NoError(t, delegate.TryLock(t.Context(), describeByteLock(1, 0)))
+		require.Equal(t, syscall.EAGAIN, delegate.TryLock(t.Context(), describeByteLock(2, 0)))
+		granted := make(chan error, 1)
+		go func() { granted <- delegate.Lock(t.Context(), describeByteLock(2, 0)) }()
+		time.Sleep(100 * time.Millisecond)
+		require.Empty(t, granted)
+		require.NoError(t, delegate.Unlock(t.Context(), describeByteLock(1, 0), func(bool) {}))
+		require.NoError(t, <-granted)
+	})
+}
+
+func TestDelegationOfADeadNodeEndsWithItsFence(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, other advisoryNode) {
+		delegate.takeDelegation(t)
+		require.NoError(t, delegate.TryLock(t.Context(), describeByteLock(1, 0)))
+		delegate.member.End()
+		require.ErrorIs(t, delegate.TryLock(t.Context(), describeByteLock(1, 1)), kv.ErrFenced)
+		require.NoError(t, other.TryLock(t.Context(), describeByteLock(1, 0)))
+		require.True(t, other.member.IsKnownVoid(delegate.member.ID))
+	})
+}

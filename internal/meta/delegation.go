@@ -1,0 +1,32 @@
+package meta
+
+import "math"
+
+const (
+	// delegationBit is set in no inode number and in no children lock.
+	delegationBit = childrenLockBit << 1
+	// delegationPID is above the kernel's limit for a process id.
+	delegationPID = math.MaxUint32
+)
+
+// NewDelegation returns the value of a ClassAdvisory key whose incarnation keeps its advisory locks in
+// memory. It conflicts with every request, so a node of version 0.1, which cannot recall it, grants nothing.
+func NewDelegation() AdvisoryLocks {
+	return AdvisoryLocks{
+		{End: math.MaxInt64, PID: delegationPID, IsExclusive: true},
+		{End: math.MaxInt64, PID: delegationPID, IsExclusive: true, IsFlock: true},
+	}
+}
+
+// IsDelegation reports whether locks came from NewDelegation.
+func (locks AdvisoryLocks) IsDelegation() bool {
+	return len(locks) > 0 && locks[0].PID == delegationPID
+}
+
+// GetDelegationNumber returns the number that stands for an inode's delegation in a ClassRecall key.
+func GetDelegationNumber(inode uint64) uint64 { return inode | delegationBit }
+
+// ParseDelegationNumber is the inverse of GetDelegationNumber.
+func ParseDelegationNumber(number uint64) (inode uint64, isDelegation bool) {
+	return number &^ delegationBit, number&delegationBit != 0
+}

@@ -4,14 +4,28 @@ package chunkio
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
 	"github.com/leasefs/leasefs/internal/disk"
 )
 
-// pools holds the first byte of free buffers, by the power of two of their length in blocks.
-var pools [16]sync.Pool
+// MessageBytes holds the largest FUSE message, which is 1 MiB and a header. It has its own size
+// class, because the next power of two would double the memory.
+const MessageBytes = 1<<20 + disk.BlockSize
+
+var (
+	// pools holds the first byte of free buffers, by the power of two of their length in blocks.
+	pools [16]sync.Pool
+	// messagePool has the buffers of MessageBytes that are needed beyond those of messageSlab.
+	messagePool sync.Pool
+	messageSlab = newSlab(MessageBytes)
+	// The second slab has the size in which streams are read from the disk.
+	slabs = [...]*slab{messageSlab, newSlab(1 << 20)}
+)
+
+func isMessageLength(length int) bool { return length > 1<<20 && length <= MessageBytes }
 
 func getSizeClass(length int) int { return bits.Len(uint(max(length, 1)-1) / disk.BlockSize) }
 
@@ -26,8 +40,11 @@ func GetBufferCapacity(length int) int {
 // GetBuffer returns a block-aligned buffer with arbitrary content.
 func GetBuffer(length int) []byte {
 	capacity := GetBufferCapacity(length)
-	if capacity == MessageBytes {
-		if buffer := getMessageSlab().take(); buffer != nil {
+	for _, s := range slabs {
+		if s.bufferBytes != capacity {
+			continue
+		}
+		if buffer := s.take(); buffer != nil {
 			return buffer[:length]
 		}
 	}
@@ -37,9 +54,13 @@ func GetBuffer(length int) []byte {
 	return disk.AllocateAligned(capacity)[:length]
 }
 
-// PutBuffer recycles a buffer from GetBuffer. It ignores nil.
+// TryRetain reports whether part lies in a message buffer that can be shared. If so, that buffer is
+// not reused until part has been passed to PutBuffer too.
+func TryRetain(part []byte) bool { return messageSlab.addReferences(part, 1) }
+
+// PutBuffer recycles a buffer from GetBuffer, or releases a retained part. It ignores nil.
 func PutBuffer(buffer []byte) {
-	if buffer != nil && (cap(buffer) != MessageBytes || !getMessageSlab().put(buffer)) {
+	if buffer != nil && !slices.ContainsFunc(slabs[:], func(s *slab) bool { return s.addReferences(buffer, -1) }) {
 		getPool(cap(buffer)).Put(unsafe.SliceData(buffer))
 	}
 }

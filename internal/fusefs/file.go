@@ -60,7 +60,9 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	if err := o.server.checkRead(ctx, &handle.history, in); err != nil {
 		return nil, toStatus(err)
 	}
-	length, err := handle.Read(ctx, in.Offset, buffer)
+	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
+		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
+	})
 	handle.history.noteRead(in, length)
 	if length > 0 && handle.MayExceedKernelSize() {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)

@@ -31,6 +31,11 @@ type cachedChunk struct {
 	position int
 }
 
+func (c cachedChunk) getIndex() uint64 { return c.segment.indexes[c.position] }
+
+// getData requires that the segment has been loaded.
+func (c cachedChunk) getData() []byte { return c.segment.contents.Data[c.position] }
+
 // dataCache holds published chunks of locked files, and evicts the least recently used segment.
 //
 // Chunks enter and are dropped under their inode's mutex, and enter before they are loaded, so a
@@ -103,11 +108,11 @@ func (s *segment) unreference() {
 	}
 }
 
-// release drops a reference. A segment that failed to load leaves the cache.
-func (c *dataCache) release(s *segment, hasFailed bool) {
+// release drops a reference, and removes the segment from the cache if evicts is set.
+func (c *dataCache) release(s *segment, evicts bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if hasFailed {
+	if evicts {
 		c.evict(s)
 	}
 	s.unreference()
@@ -137,7 +142,7 @@ func (c *dataCache) dropInode(n *inode) {
 func (c *dataCache) useLoadedChunk(n *inode, index uint64, use func(data []byte)) {
 	if chunk, isCached := c.acquire(n, index); isCached {
 		if isClosed(chunk.segment.ready) && chunk.segment.err == nil {
-			use(chunk.segment.contents.Data[chunk.position])
+			use(chunk.getData())
 		}
 		c.release(chunk.segment, false)
 	}

@@ -116,7 +116,7 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 	n.isMapped = true
 	n.noteRefill(offset, len(destination))
 	n.open.markMapped()
-	return s.readCachedAndUnlock(ctx, h, offset, destination)
+	return s.readCachedAndUnlock(ctx, h, offset, destination, nil)
 }
 
 // noteRefill requires mutex and a lock. The kernel fills a page only after it has dropped the old one.

@@ -17,6 +17,15 @@ const (
 
 // Read fills destination from offset, and returns fewer bytes only at the end of the file.
 func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (int, error) {
+	return h.ReadOrSend(ctx, offset, destination, nil)
+}
+
+// SendFunc delivers the result of a read, and reports whether it did. It must not keep or modify parts.
+type SendFunc func(parts [][]byte) (isSent bool)
+
+// ReadOrSend is Read, except that it offers a result that lies wholly in the cache to send, unless that
+// is nil. If send delivers it, destination is not filled.
+func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []byte, send SendFunc) (int, error) {
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return 0, err
@@ -37,7 +46,7 @@ func (h *Handle) Read(ctx context.Context, offset uint64, destination []byte) (i
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
 	if isCached {
-		return s.readCachedAndUnlock(ctx, h, offset, destination)
+		return s.readCachedAndUnlock(ctx, h, offset, destination, send)
 	}
 	v, err := s.getView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
 	if err != nil {
@@ -152,11 +161,13 @@ type cachedRead struct {
 	// sources hold a reference each.
 	sources []cachedChunk
 	loads   []*segment
+	// Segments that end at or below consumedOffset leave the cache after the read.
+	consumedOffset uint64
 }
 
 // readCachedAndUnlock requires the inode's mutex, a lock and a hold on the horizon. It waits for the
 // disk after it has released the mutex.
-func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uint64, destination []byte) (int, error) {
+func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uint64, destination []byte, send SendFunc) (int, error) {
 	n := h.inode
 	size := n.getWorkingRecord().Size
 	destination = clampToSize(destination, offset, size)
@@ -166,6 +177,10 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 	if err == nil {
 		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination), size))
 	}
+	// The only reader of a file that is larger than the cache would evict its own data before it reads it again.
+	if h.sequentialBytes.Load() >= maxReadahead && size > uint64(s.fs.cache.limitBytes) && n.open.countHandles() == 1 {
+		r.consumedOffset = offset + uint64(len(destination))
+	}
 	r.startLoads()
 	if err != nil {
 		return 0, err
@@ -174,9 +189,26 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 		if <-source.segment.ready; source.segment.err != nil {
 			return 0, source.segment.err
 		}
-		copyChunk(destination, offset, source.segment.contents.Data[source.position], source.segment.indexes[source.position])
+	}
+	if send == nil || !r.trySend(offset, len(destination), send) {
+		for _, source := range r.sources {
+			copyChunk(destination, offset, source.getData(), source.getIndex())
+		}
 	}
 	return len(destination), nil
+}
+
+// trySend reports whether the loaded sources have all length bytes at offset, and send delivered them.
+func (r *cachedRead) trySend(offset uint64, length int, send SendFunc) bool {
+	parts, total := make([][]byte, len(r.sources)), 0
+	for position, source := range r.sources {
+		from, to := getChunkBounds(source.getIndex(), offset, offset+uint64(length))
+		if to > len(source.getData()) {
+			return false
+		}
+		parts[position], total = source.getData()[from:to], total+to-from
+	}
+	return total == length && length > 0 && send(parts)
 }
 
 // planRange fills the buffered chunks and holes of destination, and finds sources for the rest.
@@ -279,6 +311,7 @@ func (r *cachedRead) startLoads() {
 
 func (r *cachedRead) releaseSources() {
 	for _, source := range r.sources {
-		r.session.fs.cache.release(source.segment, false)
+		lastIndex := source.segment.indexes[len(source.segment.indexes)-1]
+		r.session.fs.cache.release(source.segment, (lastIndex+1)*meta.ChunkSize <= r.consumedOffset)
 	}
 }

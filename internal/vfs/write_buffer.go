@@ -17,6 +17,8 @@ const (
 	// chunk that fills a hole with one run frees nothing and has a short record, so only its page counts.
 	maxDirtyChunks = 1024
 	maxDirtyPages  = 64
+	// The whole chunks of a write of at least minRetainedBytes stay in the buffer of its request.
+	minRetainedBytes = 512 << 10
 )
 
 // dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored with
@@ -162,12 +164,14 @@ func (b *writeBuffer) prepareWrite(ctx context.Context, offset uint64, length in
 // applyWrite follows prepareWrite. A failed disk write is recorded in writeErr.
 func (b *writeBuffer) applyWrite(offset uint64, data []byte) {
 	first, end := getChunkRange(offset, len(data))
-	endOffset := offset + uint64(len(data))
+	endOffset, mayRetain := offset+uint64(len(data)), len(data) >= minRetainedBytes
 	for index := first; index < end; index++ {
 		chunk := b.chunks[index]
 		from, to := getChunkBounds(index, offset, endOffset)
 		if chunk.needsStoredContent(from, to) {
 			b.setPatch(chunk, from, data[:to-from])
+		} else if mayRetain && to-from == meta.ChunkSize && chunkio.TryRetain(data) {
+			b.setData(chunk, data[:to:to])
 		} else {
 			b.copyToChunk(chunk, from, data[:to-from])
 		}

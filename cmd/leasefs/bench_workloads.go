@@ -83,6 +83,8 @@ func newBenchDataCommands() []*cobra.Command {
 			func(flags *pflag.FlagSet, workload *bench.ColdRead) {
 				flags.IntVar(&workload.WorkerCount, "workers", 1, "threads and files per mount")
 				addSizeFlag(flags, &workload.TotalSize, "size", 4<<30, "total size of the files")
+				flags.IntVar(&workload.PassCount, "passes", 1, "number of mounts that read each file, one after another")
+				addSizeFlag(flags, &workload.ReadRate, "read-rate", 0, "limit of the bytes read per second over all mounts; 0 for none")
 				addCallSizeFlag(flags, &workload.CallSize)
 			}),
 		newBenchWorkloadCommand("stream", "Write one file with one thread and read it on the next mount", benchFixedWork,

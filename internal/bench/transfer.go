@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,7 +37,12 @@ type transfer struct {
 	start, end, callSize int64
 	// flags is 0 or O_DIRECT.
 	flags int
+	// schedule, if not nil, delays the read calls.
+	schedule *callSchedule
 }
+
+// callSchedule gives the earliest start of each call of a thread.
+type callSchedule struct{ next, interval time.Duration }
 
 // writeRange records each write call in operation. The last sample includes fsync and close.
 func (r *run) writeRange(ctx context.Context, operation *operationRecorder, part transfer) error {
@@ -82,6 +88,10 @@ func (r *run) readInUnits(ctx context.Context, operation *operationRecorder, par
 			return err
 		}
 		for offset := part.start; offset < part.end && ctx.Err() == nil; offset += part.callSize {
+			if schedule := part.schedule; schedule != nil {
+				r.sleepUntil(ctx, schedule.next)
+				start, schedule.next = max(start, schedule.next), schedule.next+schedule.interval
+			}
 			if err := verifyUnit(input, offset); err != nil {
 				return err
 			}

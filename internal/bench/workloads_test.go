@@ -38,7 +38,7 @@ func TestWorkloadsPassOnALocalFileSystem(t *testing.T) {
 		{Rewrite{Size: 9000, Method: MethodOverwrite}, []string{"write", "read"}},
 		{Rewrite{Size: 9000, Method: MethodRename}, []string{"write", "read"}},
 		{Flock{}, []string{"locked-update"}},
-		{ColdRead{WorkerCount: 2, TotalSize: 7 << 20, CallSize: 64 << 10}, []string{"write", "read"}},
+		{ColdRead{PassCount: 1, WorkerCount: 2, TotalSize: 7 << 20, CallSize: 64 << 10}, []string{"write", "read"}},
 		{Stream{Size: 3 << 20, CallSize: 1 << 20}, []string{"write", "read"}},
 		{Reread{Size: 2 << 20}, []string{"create", "first-read", "read-4k", "read-1m", "mmap"}},
 		{Random{Size: 2 << 20, WorkerCount: 3}, []string{"create", "read-4k", "write-4k", "reread-4k", "verify"}},
@@ -61,6 +61,13 @@ func TestWorkloadsPassOnALocalFileSystem(t *testing.T) {
 	}
 }
 
+func TestColdReadRepeatsItsPassesWithinTheReadRate(t *testing.T) {
+	workload := ColdRead{WorkerCount: 1, TotalSize: 3 << 20, CallSize: 64 << 10, PassCount: 2, ReadRate: 60 << 20}
+	reads := requireCleanRun(t, newTestOptions(t, 3), workload).GetOperation(OperationRead)
+	require.EqualValues(t, 2*workload.TotalSize/workload.CallSize, reads.Count)
+	require.Less(t, reads.BytesPerSecond, 1.1*float64(workload.ReadRate), "a slow machine only lowers the rate")
+}
+
 // Two unrelated directories behave as mounts that never see each other's changes.
 func TestWorkloadsReportAnIncoherentMount(t *testing.T) {
 	for _, test := range []struct {
@@ -75,7 +82,7 @@ func TestWorkloadsReportAnIncoherentMount(t *testing.T) {
 		{Overwrite{SlotSize: 100}, hotName, 200, "read"},
 		{Rewrite{Size: 100, Method: MethodTruncate}, hotName, 100, "read"},
 		{Flock{}, hotName, flockDataSize, "locked-update"},
-		{ColdRead{WorkerCount: 1, TotalSize: 2 << 20, CallSize: 1 << 20}, "data0", 100, "read"},
+		{ColdRead{PassCount: 1, WorkerCount: 1, TotalSize: 2 << 20, CallSize: 1 << 20}, "data0", 100, "read"},
 		{Stream{Size: 1 << 20, CallSize: 1 << 20}, "data0", 100, "read"},
 		{Reread{Size: 1 << 20}, dataName, 100, "read-1m"},
 		{Random{Size: 1 << 20, WorkerCount: 1}, dataName, 1 << 20, "verify"},

@@ -32,6 +32,12 @@ type Contents struct {
 	buffer []byte
 }
 
+// CopyToContents returns what Read would for a chunk with data.
+func CopyToContents(data []byte) Contents {
+	buffer := append(GetBuffer(len(data))[:0], data...)
+	return Contents{Data: [][]byte{buffer}, buffer: buffer}
+}
+
 // Release recycles the memory. Data must not be used afterwards.
 func (c Contents) Release() { PutBuffer(c.buffer) }
 

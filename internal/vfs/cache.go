@@ -67,7 +67,7 @@ func (c *dataCache) contains(n *inode, index uint64) bool {
 	return isCached
 }
 
-// insert caches the chunks of a segment that is not yet loaded.
+// insert caches the chunks of a segment, which need not be loaded yet.
 func (c *dataCache) insert(s *segment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -85,6 +85,13 @@ func (c *dataCache) insert(s *segment) {
 		c.evict(c.recency.Back().Value.(*segment)) //nolint:forcetypeassert // The list holds only segments.
 	}
 	metrics.CachedBytes.Set(float64(c.usedBytes))
+}
+
+// insertLoaded caches one chunk, and takes ownership of its contents.
+func (c *dataCache) insertLoaded(n *inode, index uint64, chunk meta.Chunk, contents chunkio.Contents) {
+	loaded := &segment{inode: n, indexes: []uint64{index}, chunks: []meta.Chunk{chunk}, ready: make(chan struct{}), contents: contents}
+	close(loaded.ready)
+	c.insert(loaded)
 }
 
 // evict requires mutex.

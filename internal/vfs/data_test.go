@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -66,16 +67,76 @@ func (d *countingDisk) ReadAt(buffer []byte, offset int64) error {
 	return d.Disk.ReadAt(buffer, offset)
 }
 
+// startCountingNode starts a node with a cache of 8 MiB.
+func startCountingNode(t *testing.T, v *memvolume.Volume) (*vfs.FileSystem, *countingDisk) {
+	device := &countingDisk{Disk: v.Disk}
+	fs, err := vfs.Start(t.Context(), vfs.Config{
+		Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: device, Kernel: cachelessKernel{}, WallClock: time.Now, MemoryLimit: 32 << 20,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, fs.Close(context.Background())) })
+	return fs, device
+}
+
+func TestSmallSynchronousWritesDoNotReadTheirChunkBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 32)
+		writer, device := startCountingNode(t, v)
+		output, inode := createFile(t, writer, "journal")
+		expected := model.GetData(1, 100_000)
+		for record := range slices.Chunk(expected, 5000) {
+			require.NoError(t, output.Write(t.Context(), 0, record, vfs.WriteOptions{IsAppend: true, IsSynchronous: true}))
+		}
+		requireContent(t, output, 0, expected)
+		require.Zero(t, device.byteCount.Load())
+		requireContent(t, openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{}), 0, expected)
+	})
+}
+
+func TestRequestBufferIsNotReusedWhileItHoldsDirtyChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callSize = 600_000
+		v := memvolume.Format(t, 32)
+		output, inode := createFile(t, startNode(t, v, nil), "stream")
+		expected := model.GetData(1, 5*callSize)
+		for data := range slices.Chunk(expected, callSize) {
+			request := chunkio.GetBuffer(chunkio.MessageBytes)
+			require.NoError(t, output.Write(t.Context(), 0, append(request[80:80], data...), vfs.WriteOptions{IsAppend: true}))
+			chunkio.PutBuffer(request)
+		}
+		require.NoError(t, output.Sync(t.Context()))
+		requireContent(t, openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{}), 0, expected)
+	})
+}
+
+func TestReadIsSentFromTheCacheOnlyIfItHasNoHole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, _ := createFile(t, startNode(t, memvolume.Format(t, 32), nil), "sparse")
+		expected := make([]byte, 6*meta.ChunkSize)
+		for _, extent := range [][2]uint64{{0, 2 * meta.ChunkSize}, {3 * meta.ChunkSize, 100}, {4 * meta.ChunkSize, 2 * meta.ChunkSize}} {
+			data := model.GetData(extent[0], extent[1])
+			copy(expected[extent[0]:], data)
+			require.NoError(t, file.Write(t.Context(), extent[0], data, vfs.WriteOptions{IsSynchronous: true}))
+		}
+		for index, expectsSend := range []bool{true, false, false, false, true} {
+			offset, actual, isSent := index*meta.ChunkSize+50, make([]byte, meta.ChunkSize), false
+			_, err := file.ReadOrSend(t.Context(), uint64(offset), actual, func(parts [][]byte) bool {
+				actual, isSent = slices.Concat(parts...), true
+				return true
+			})
+			require.NoError(t, err)
+			require.Equal(t, expectsSend, isSent, "chunk %d", index)
+			require.Equal(t, expected[offset:][:meta.ChunkSize], actual, "chunk %d", index)
+		}
+	})
+}
+
 func TestConcurrentStreamsDoNotEvictEachOthersReadahead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount, size, callSize = 12, 3 << 20, 128 << 10
 		v, ctx := memvolume.Format(t, 256), t.Context()
-		writer, device := startNode(t, v, nil), &countingDisk{Disk: v.Disk}
-		reader, err := vfs.Start(ctx, vfs.Config{
-			Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: device, Kernel: cachelessKernel{}, WallClock: time.Now, MemoryLimit: 32 << 20,
-		})
-		require.NoError(t, err)
-		defer func() { assert.NoError(t, reader.Close(ctx)) }()
+		writer := startNode(t, v, nil)
+		reader, device := startCountingNode(t, v)
 		expected := model.GetData(1, size)
 		var inputs []*vfs.Handle
 		for index := range streamCount {

@@ -229,7 +229,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	var pages map[uint64]meta.Page
 	var err error
 	if b != nil {
-		record = b.record
+		record, b.keepsWrittenData = b.record, release == keepLock && len(b.chunks) <= maxKeptChunks
 		pages, err = b.prepare(s.Lifetime, operation, nil)
 	}
 	if err == nil {
@@ -245,9 +245,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		if n.pages != nil {
 			s.cachePages(n, pages)
 		}
-		for index := range b.chunks {
-			s.fs.cache.dropChunk(n, index)
-		}
+		b.replaceCachedChunks()
 		s.closeBuffer(n)
 	}
 	// The record changes under the exclusive lock only when an orphan without handles is reclaimed.

@@ -19,6 +19,8 @@ const (
 	maxDirtyPages  = 64
 	// The whole chunks of a write of at least minRetainedBytes stay in the buffer of its request.
 	minRetainedBytes = 512 << 10
+	// A publication of up to maxKeptChunks leaves them in the cache, because a database or log rewrites them soon.
+	maxKeptChunks = 8
 )
 
 // dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored with
@@ -55,6 +57,8 @@ type writeBuffer struct {
 	lockedInode *inode
 	// minKernelSize is a lower bound of the size that the kernel has, which it raises after each write.
 	minKernelSize uint64
+	// keepsWrittenData leaves chunks in memory after their disk write. It is set only for the publication.
+	keepsWrittenData bool
 
 	chunks     map[uint64]*dirtyChunk
 	dirtyPages map[uint64]struct{}
@@ -265,7 +269,9 @@ func (b *writeBuffer) finishOldestFlight() {
 	b.staged = append(b.staged, f.chunks...)
 	for position, chunk := range f.members {
 		if chunk.flight = nil; f.err == nil {
-			b.setData(chunk, nil)
+			if !b.keepsWrittenData {
+				b.setData(chunk, nil)
+			}
 			if chunk.isCompact = chunk.stored.IsHole() && len(f.chunks[position].Runs) == 1; chunk.isCompact {
 				b.compactCount++
 			}
@@ -274,7 +280,7 @@ func (b *writeBuffer) finishOldestFlight() {
 	}
 }
 
-// writeOut returns once no chunk is in memory.
+// writeOut returns once every chunk is on the disk.
 func (b *writeBuffer) writeOut() error {
 	ordered := make([]*dirtyChunk, 0, len(b.chunks))
 	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
@@ -338,6 +344,17 @@ func (b *writeBuffer) storePage(operation *kv.Operation, index uint64, page meta
 		b.record.PageLimit = max(b.record.PageLimit, index+1)
 	}
 	return page
+}
+
+// replaceCachedChunks follows the publication of a buffer with a lockedInode.
+func (b *writeBuffer) replaceCachedChunks() {
+	fs := b.session.fs
+	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
+		fs.cache.dropChunk(b.lockedInode, index)
+		if chunk := b.chunks[index]; chunk.data != nil {
+			fs.cache.insertLoaded(b.lockedInode, index, chunk.stored, chunkio.CopyToContents(chunk.data))
+		}
+	}
 }
 
 // close frees the buffer's memory and settles its space, whether or not it was published.

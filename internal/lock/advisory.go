@@ -41,9 +41,10 @@ type advisoryState struct {
 	queue       []kv.Pair
 	// isInMemory means that the state comes from this node's delegation, and has no revision or queue.
 	isInMemory bool
-	// delegate is the other incarnation that holds the delegation, or 0.
-	delegate           uint64
-	delegationRevision int64
+	// isSharedOnly means that this delegation is shared, so foreign may lack shared locks.
+	isSharedOnly bool
+	// foreignDelegations has the keys of other incarnations that are delegations.
+	foreignDelegations []kv.Pair
 }
 
 func (a Advisory) getOwnKey() string { return meta.ClassAdvisory.Key(a.inode, a.incarnation.ID) }
@@ -82,7 +83,7 @@ func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
 			state.own, state.ownRevision = locks, pair.ModRevision
 		} else if !a.incarnation.IsKnownVoid(holder) {
 			if locks.IsDelegation() {
-				state.delegate, state.delegationRevision = holder, pair.ModRevision
+				state.foreignDelegations = append(state.foreignDelegations, pair)
 			}
 			for _, lock := range locks {
 				state.foreign = append(state.foreign, HeldLock{lock, holder})
@@ -107,7 +108,7 @@ func (a Advisory) findConflict(state *advisoryState, request HeldLock) *HeldLock
 }
 
 // readConflict is getState and findConflict. It ignores the locks of fenced members, and waits until
-// no other node holds the delegation.
+// no other node holds a delegation that conflicts with request.
 func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (*advisoryState, *HeldLock, error) {
 	var recalledRevision int64
 	for poller := (queuePoller{incarnation: a.incarnation}); ; {
@@ -116,13 +117,15 @@ func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (
 			return nil, nil, err
 		}
 		switch conflict := a.findConflict(state, HeldLock{request, a.incarnation.ID}); {
+		case state.isSharedOnly && request.IsExclusive:
+			err = a.returnDelegation(ctx)
 		case conflict == nil || conflict.Incarnation == a.incarnation.ID:
 			return state, conflict, nil
 		case state.isInMemory: // The other node may have released that lock.
 			err = a.returnDelegation(ctx)
-		case conflict.Incarnation == state.delegate:
-			if err = a.recallDelegation(state, &recalledRevision); err == nil {
-				err = poller.sleep(ctx, 0, []uint64{state.delegate})
+		case conflict.IsDelegation():
+			if err = a.recallDelegations(state, &recalledRevision); err == nil {
+				err = poller.sleep(ctx, 0, []uint64{conflict.Incarnation})
 			}
 		default:
 			if isVoid, err := a.incarnation.IsVoid(ctx, conflict.Incarnation); !isVoid {
@@ -191,15 +194,15 @@ func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, ke
 	var recalledRevision int64
 	for poller := (queuePoller{incarnation: a.incarnation}); ; {
 		state, err := a.readState(ctx)
-		if err == nil {
-			err = a.recallDelegation(state, &recalledRevision)
-		}
 		if err != nil {
 			return err
 		}
 		var blockers []uint64
 		if conflict := a.findConflict(state, own); conflict != nil {
 			blockers = append(blockers, conflict.Incarnation)
+			if err := a.recallDelegations(state, &recalledRevision); err != nil {
+				return err
+			}
 		}
 		position := 0
 		for _, pair := range state.queue {

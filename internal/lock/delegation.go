@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -23,11 +25,15 @@ const (
 
 // AdvisoryTable tracks the inodes on which an incarnation has recently granted advisory locks.
 //
-// A delegation is the sole right to grant advisory locks on an inode. Its holder changes its own locks in
-// memory. Other nodes can only release theirs, and recall the delegation before any grant or test, so the
-// holder's copy of their locks is a superset. The commit that returns the delegation stores the holder's locks.
+// The holder of a delegation changes its own locks in memory: all of them if the delegation is exclusive,
+// and otherwise only shared ones. In the store the delegation is a lock of that type on the whole file,
+// which other nodes recall when it conflicts with a request. So the holder's copy of their locks has every
+// one that can conflict with its grants. The commit that returns the delegation stores the holder's locks.
 type AdvisoryTable struct {
 	incarnation *membership.Incarnation
+	// noSharingUntil follows the recall of a shared delegation by activityPeriod. If readers took theirs
+	// again at once, a writer might never find all of them returned.
+	noSharingUntil atomic.Int64
 
 	mutex      sync.Mutex
 	activities map[uint64]*activity
@@ -38,9 +44,10 @@ type activity struct {
 	hasExclusiveLock atomic.Bool
 
 	// mutex is held across the commits that take and return the delegation.
-	mutex      wait.Mutex
-	grantCount int
-	hasEnded   bool
+	mutex            wait.Mutex
+	grantCount       int
+	hadExclusiveLock bool
+	hasEnded         bool
 	// delegated is nil without the delegation. Each change replaces it.
 	delegated *advisoryState
 }
@@ -115,15 +122,18 @@ func (a Advisory) replaceOwnLocks(state *advisoryState, locks meta.AdvisoryLocks
 	if mayDelegate {
 		current.grantCount++
 	}
-	next := &advisoryState{own: locks, ownRevision: state.ownRevision, foreign: state.foreign, isInMemory: true}
+	hasExclusiveLock := slices.ContainsFunc(locks, func(lock meta.AdvisoryLock) bool { return lock.IsExclusive })
+	current.hadExclusiveLock = current.hadExclusiveLock || hasExclusiveLock
+	next := &advisoryState{own: locks, ownRevision: state.ownRevision, foreign: state.foreign, isInMemory: true, isSharedOnly: state.isSharedOnly}
 	var err error
 	switch {
 	case state == current.delegated:
 		current.delegated = next
 	case state.isInMemory || current.delegated != nil:
 		return kv.ErrConflict
-	case mayDelegate && current.grantCount > grantsBeforeDelegation && !current.hasEnded:
-		if next.ownRevision, err = a.storeOwnLocks(state, meta.NewDelegation(), operation); err == nil {
+	case mayDelegate && a.shouldDelegate(current, state):
+		next.isSharedOnly = !current.hadExclusiveLock
+		if next.ownRevision, err = a.storeOwnLocks(state, meta.NewDelegation(!next.isSharedOnly), operation); err == nil {
 			current.delegated = next
 		}
 	default:
@@ -131,9 +141,20 @@ func (a Advisory) replaceOwnLocks(state *advisoryState, locks meta.AdvisoryLocks
 		_, err = a.storeOwnLocks(state, locks, operation)
 	}
 	if err == nil {
-		current.hasExclusiveLock.Store(slices.ContainsFunc(locks, func(lock meta.AdvisoryLock) bool { return lock.IsExclusive }))
+		current.hasExclusiveLock.Store(hasExclusiveLock)
 	}
 	return err
+}
+
+// shouldDelegate requires current.mutex.
+func (a Advisory) shouldDelegate(current *activity, state *advisoryState) bool {
+	switch {
+	case current.grantCount <= grantsBeforeDelegation || current.hasEnded:
+		return false
+	case current.hadExclusiveLock:
+		return len(state.foreignDelegations) == 0
+	}
+	return a.incarnation.Now() >= time.Duration(a.noSharingUntil.Load())
 }
 
 func (a Advisory) returnDelegation(ctx context.Context) error {
@@ -141,23 +162,23 @@ func (a Advisory) returnDelegation(ctx context.Context) error {
 	return err
 }
 
-// returnDelegationWith commits operation only if this node holds the delegation, and reports whether it does.
-func (a Advisory) returnDelegationWith(ctx context.Context, operation *kv.Operation) (wasDelegated bool, err error) {
+// returnDelegationWith commits operation only if this node holds a delegation, whose last state it returns.
+func (a Advisory) returnDelegationWith(ctx context.Context, operation *kv.Operation) (returned *advisoryState, err error) {
 	current := a.findActivity()
 	if current == nil {
-		return false, nil
+		return nil, nil
 	}
 	if err := current.mutex.Lock(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
 	defer current.mutex.Unlock()
-	if current.delegated == nil {
-		return false, nil
+	if returned = current.delegated; returned == nil {
+		return nil, nil
 	}
-	if _, err = a.storeOwnLocks(current.delegated, current.delegated.own, operation); err == nil {
+	if _, err = a.storeOwnLocks(returned, returned.own, operation); err == nil {
 		current.delegated, current.grantCount = nil, 0
 	}
-	return true, err
+	return returned, err
 }
 
 func (a Advisory) getRecallKey(holder uint64) string {
@@ -168,21 +189,32 @@ func (a Advisory) getRecallKey(holder uint64) string {
 func (a Advisory) ServeRecall() {
 	var operation kv.Operation
 	operation.Delete(a.getRecallKey(a.incarnation.ID))
-	if wasDelegated, err := a.returnDelegationWith(a.incarnation.Lifetime, &operation); !wasDelegated && err == nil {
+	if returned, err := a.returnDelegationWith(a.incarnation.Lifetime, &operation); returned == nil && err == nil {
 		_, _ = a.incarnation.Committer.Commit(&operation)
+	} else if returned != nil && returned.isSharedOnly {
+		a.noSharingUntil.Store(int64(a.incarnation.Now() + activityPeriod))
 	}
 }
 
-// recallDelegation asks for the delegation in state, if there is one and recalledRevision is not yet its revision.
-func (a Advisory) recallDelegation(state *advisoryState, recalledRevision *int64) error {
-	if state.delegate == 0 || state.delegationRevision == *recalledRevision {
-		return nil
+// recallDelegations asks for the delegations in state that are newer than recalledRevision, and advances that.
+// A recall that is lost only makes the caller wait for the end of the holder's activityPeriod.
+func (a Advisory) recallDelegations(state *advisoryState, recalledRevision *int64) error {
+	var recalls errgroup.Group
+	for _, pair := range state.foreignDelegations {
+		if pair.ModRevision > *recalledRevision {
+			recalls.Go(func() error { return a.recallDelegation(pair) })
+		}
 	}
-	*recalledRevision = state.delegationRevision
+	*recalledRevision = state.revision
+	return recalls.Wait()
+}
+
+func (a Advisory) recallDelegation(delegation kv.Pair) error {
+	holder := meta.GetKeyNumber(delegation.Key, 1)
 	var operation kv.Operation
-	operation.RequirePresent(meta.ClassMember.Key(state.delegate))
-	operation.RequireRevision(meta.ClassAdvisory.Key(a.inode, state.delegate), state.delegationRevision)
-	operation.Put(a.getRecallKey(state.delegate), nil)
+	operation.RequirePresent(meta.ClassMember.Key(holder))
+	operation.RequireRevision(delegation.Key, delegation.ModRevision)
+	operation.Put(a.getRecallKey(holder), nil)
 	if _, err := a.incarnation.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
 		return err
 	}

@@ -46,8 +46,14 @@ func (n advisoryNode) readOwnKey(t *testing.T) (kv.Pair, meta.AdvisoryLocks) {
 	return pair, locks
 }
 
-func (n advisoryNode) takeDelegation(t *testing.T) {
-	request := describeByteLock(1, 1000)
+func makeShared(request meta.AdvisoryLock) meta.AdvisoryLock {
+	request.IsExclusive = false
+	return request
+}
+
+func (n advisoryNode) takeDelegation(t *testing.T) { n.lockRepeatedly(t, describeByteLock(1, 1000)) }
+
+func (n advisoryNode) lockRepeatedly(t *testing.T, request meta.AdvisoryLock) {
 	for range 10 {
 		require.NoError(t, n.TryLock(t.Context(), request))
 		require.NoError(t, n.Unlock(t.Context(), request, func(bool) {}))
@@ -119,5 +125,27 @@ func TestDelegationOfADeadNodeEndsWithItsFence(t *testing.T) {
 		require.ErrorIs(t, delegate.TryLock(t.Context(), describeByteLock(1, 1)), kv.ErrFenced)
 		require.NoError(t, other.TryLock(t.Context(), describeByteLock(1, 0)))
 		require.True(t, other.member.IsKnownVoid(delegate.member.ID))
+	})
+}
+
+func TestReadersShareDelegationsUntilAnExclusiveRequest(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, first, second advisoryNode) {
+		request := describeByteLock(1, 0)
+		first.lockRepeatedly(t, makeShared(request))
+		second.lockRepeatedly(t, makeShared(request))
+		require.NoError(t, second.TryLock(t.Context(), makeShared(request)))
+		_, locks := first.readOwnKey(t)
+		require.Equal(t, meta.NewDelegation(false), locks)
+		require.Equal(t, syscall.EAGAIN, first.TryLock(t.Context(), request))
+		require.NoError(t, first.TryLock(t.Context(), describeByteLock(1, 1)))
+	})
+}
+
+func TestSharedRequestsDoNotHideAnOldExclusiveLock(t *testing.T) {
+	runWithAdvisoryNodes(t, func(t *testing.T, delegate, other advisoryNode) {
+		require.NoError(t, delegate.TryLock(t.Context(), describeByteLock(1, 0)))
+		time.Sleep(2 * time.Second)
+		delegate.lockRepeatedly(t, makeShared(describeByteLock(1, 1)))
+		require.Equal(t, syscall.EAGAIN, other.TryLock(t.Context(), makeShared(describeByteLock(1, 0))))
 	})
 }

@@ -10,18 +10,20 @@ const (
 )
 
 // NewDelegation returns the value of a ClassAdvisory key whose incarnation keeps its advisory locks in
-// memory. It conflicts with every request, so a node of version 0.1, which cannot recall it, grants nothing.
-func NewDelegation() AdvisoryLocks {
+// memory. It conflicts with every request that those may conflict with, so a node of version 0.1, which
+// cannot recall it, still grants no such request.
+func NewDelegation(isExclusive bool) AdvisoryLocks {
 	return AdvisoryLocks{
-		{End: math.MaxInt64, PID: delegationPID, IsExclusive: true},
-		{End: math.MaxInt64, PID: delegationPID, IsExclusive: true, IsFlock: true},
+		{End: math.MaxInt64, PID: delegationPID, IsExclusive: isExclusive},
+		{End: math.MaxInt64, PID: delegationPID, IsExclusive: isExclusive, IsFlock: true},
 	}
 }
 
+// IsDelegation reports whether the lock came from NewDelegation.
+func (l AdvisoryLock) IsDelegation() bool { return l.PID == delegationPID }
+
 // IsDelegation reports whether locks came from NewDelegation.
-func (locks AdvisoryLocks) IsDelegation() bool {
-	return len(locks) > 0 && locks[0].PID == delegationPID
-}
+func (locks AdvisoryLocks) IsDelegation() bool { return len(locks) > 0 && locks[0].IsDelegation() }
 
 // GetDelegationNumber returns the number that stands for an inode's delegation in a ClassRecall key.
 func GetDelegationNumber(inode uint64) uint64 { return inode | delegationBit }

@@ -69,16 +69,52 @@ event to a watch on the file itself, and waits for a dead node under the directo
 The review found that removal.go did nothing under an uncached directory: the GETATTR of `may_delete` made the node
 forget the thread's lookup. It also found no check of a sticky directory for a name that changed after the lookup.
 
+## Splices
+
+On 7.3 `sendfile` and `splice` use the page cache despite FOPEN_DIRECT_IO, although `fuse_splice_read` does not in 6.12.124
+or in the FUSE maintainer's tree. So they stopped at the old size, and returned old pages on a stopped node.
+
+| Option | Verdict |
+|---|---|
+| Fail the page fills of a splice | The caller gets EIO, whatever the node replies, and the kernel has no fallback. Not run |
+| Keep the kernel's size huge, and give `stat` the real one in replies that the kernel is made to ignore | `FIONREAD`, locks relative to `SEEK_END` and the position after an append use that size, so they would be wrong on a quiet file. Not run |
+| Have the writer wait until every node with the file open has raised its size | A commit for each open, and 47 acknowledgements for each fsync of a shared log. Not built |
+| A fanotify permission event before each access | It precedes a splice and blocks under a pause, but needs root, and adds an open and a close to every `read`. Not built |
+| Copy in the node for COPY_FILE_RANGE | The kernel ignores all attributes of the destination during the request, which would hide a chmod. Not built |
+| **Set O_DIRECT on the caller's descriptor, through `pidfd_getfd`** | Chosen. `do_splice_read` then sends ordinary reads. The node declines COPY_FILE_RANGE after it has set the flag, and drops the pages of a first fill after 20 ms |
+
+The first version read /proc at every page fill, which slowed mappings. The second does so only until a handle has had one
+fill that is not a splice. Each had three runs, alternating with the old binary, with 2 nodes on an 8-core VM. The large file has
+256 MiB, and the 200 small ones 8,000 bytes each. Large copies gain, and each spliced descriptor costs about 2 ms more.
+
+| | Before | First version | Before | Second version |
+|---|---|---|---|---|
+| `sendfile`, MB/s | 291, 347, 355 | 561, 589, 510 | 198, 315, 569 | 321, 410, 322 |
+| `cp`, MB/s | 123, 131, 133 | 240, 273, 264 | 110, 121, 119 | 171, 170, 184 |
+| A new mapping, MB/s | 472, 486, 492 | 206, 392, 432 | 692, 512, 483 | 252, 609, 520 |
+| `sendfile`, ms for a small file | 2.1, 2.0, 1.6 | 3.9, 4.5, 3.1 | 2.6, 2.6, 2.9 | 4.9, 4.4, 4.4 |
+| `cp -r`, ms for a small file | 5.4, 5.2, 4.5 | 6.6, 6.3, 4.9 | 6.8, 7.3, 6.3 | 8.0, 8.2, 7.0 |
+
+Separately, a READ of `copy_file_range` or of an asynchronous call now raises the kernel's size before its reply, if it has
+seen the file grow.
+
+## Hidden callers
+
+A root node that finds no descriptor in /proc opens the inode with `open_by_handle_at`, which takes no directory lock. With the
+nodes in their own PID namespace, the tests of `SEEK_END`, of a chmod beside appends and of an idle follower failed before and
+pass now. Refusing all hidden callers would give only clear errors, but also to every program beside a node in a container.
+
 ## What user space cannot fix
 
 | Call | Why |
 |---|---|
-| `sendfile`, `splice` at the old size | `filemap_splice_read` returns 0 at `i_size` before any request. A posted patch makes `fuse_splice_read` use `copy_splice_read` for direct I/O, but the tests show the old behavior on 7.3 |
-| `copy_file_range` at the old size | `generic_copy_file_checks` cuts the length at `i_size` |
-| Both from cached pages during a pause | No request either |
-| `flock` on a directory or FIFO | `fuse_dir_operations` and the pipe's operations have no `flock`, so the call goes to `locks_lock_file_wait` |
-| Flags and length of an asynchronous write | They are in the submitter's memory, and no request says which entry it belongs to |
+| A call that starts at the old size | `filemap_splice_read`, `generic_copy_file_checks` and `fuse_direct_IO` return 0 at `i_size` before any request. The node polls the sizes of files that stay open, with at most 64 store reads a second |
+| A first splice from cached pages during a pause | No request either; see [kernel-caches.md](kernel-caches.md#regular-files) |
+| `flock` on a directory or FIFO | `fuse_dir_operations` and the pipe's operations have no `flock`, so the call goes to `locks_lock_file_wait`, and the node can neither forward nor refuse it |
+| A remount without root shows the underlying directory for a moment | Only root can mount beneath the dead mount, and `fusermount3` requires a directory that the user can enter and write to |
 
-A complete fix for the first two needs the writer to know of every open, which is a commit for each open. Instead the node
-polls the sizes of files that stay open, with at most 64 store reads a second. A follower that uses only `sendfile` was
-stuck for good before.
+## The link count of a directory
+
+It stays 1, which `find` and `fts` take to mean unknown. A stored count would make each mkdir and rmdir rewrite the parent,
+and so conflict with each other and recall the parent's lock, which takes up to 1 s. Counting at each stat would end the caching
+of a directory's attributes, on which every create relies for its permission check.

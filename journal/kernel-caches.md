@@ -42,7 +42,19 @@ directories, the timeout equals the age of the lock, from 20 ms up.
 ## Regular files
 
 They use direct I/O. `sendfile` and page faults use cached pages without revalidating, so no timeout
-protects them from a pause.
+protects them from a pause. That is also why rereads cannot use the page cache. Something else would have to drop the pages:
+
+| Option | Verdict |
+|---|---|
+| A kill timer, an abort of the connection or the kernel's request timeout | None of them drops pages |
+| A guard process that holds the FUSE descriptor, and invalidates when the node's validity ends | Failed in an experiment; see below |
+| An invalidation that a kernel timer starts | It would run the same kernel function as the guard |
+
+In the experiment a node was stopped with a page at 12 MiB cached, and a program asked for the page at 0. That page stays locked
+until the node answers. A second process then wrote FUSE_NOTIFY_INVAL_INODE to the node's descriptor. After 7 s another node had
+overwritten and closed the file, the invalidation still waited for the locked page, and `sendfile` returned the old byte.
+A guard could skip locked pages with a thread for each. But the takeover cannot wait for a guard on a machine that may be dead,
+so freshness would rest on the guard's speed, which invariant 8 excludes.
 
 The kernel's own copy of the attributes is the subject of [kernel-attributes.md](kernel-attributes.md).
 

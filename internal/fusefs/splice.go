@@ -18,9 +18,9 @@ import (
 // which has no other effect on a file of this mount. So the node sets it on the caller's descriptor.
 
 const (
-	// maxFillPolls is how often the node checks whether the caller of a page fill has blocked. The caller
-	// of a splice soon does, but that of a readahead may keep running.
-	maxFillPolls = 1000
+	// callerBlockTimeout limits the wait for the caller of a page fill to block. The caller of a splice
+	// soon does, but that of a readahead may keep running.
+	callerBlockTimeout = 500 * time.Millisecond
 	// splicedPageLifetime lets a splice use the pages of its one fill, and splicedRangeBytes covers its readahead.
 	splicedPageLifetime = 20 * time.Millisecond
 	splicedRangeBytes   = 2 * maxTransferBytes
@@ -36,11 +36,12 @@ func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRang
 
 // redirectSplice precedes the reply to a page fill. If that is for a splice, it is the descriptor's last.
 func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.ReadIn) {
-	maxPolls := maxFillPolls
 	if file.isMapped.Load() {
-		maxPolls = 1
+		return
 	}
-	if call, isKnown := pollSystemCall(ctx, in.Pid, maxPolls); !isKnown || !s.bypassPageCache(ctx, call, in.NodeId) {
+	pollContext, cancel := context.WithTimeout(ctx, callerBlockTimeout)
+	defer cancel()
+	if call, isKnown := readSystemCall(pollContext, in.Pid); !isKnown || !s.bypassPageCache(ctx, call, in.NodeId) {
 		file.isMapped.Store(true)
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -35,17 +34,12 @@ type systemCall struct {
 // readSystemCall returns the call of a thread that waits for a reply. It reports false if the
 // thread is outside this process's PID namespace, or may not be traced by it.
 func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
-	return pollSystemCall(ctx, thread, math.MaxInt)
-}
-
-// pollSystemCall is readSystemCall for a thread that may keep running. It reports false after maxAttempts.
-func pollSystemCall(ctx context.Context, thread uint32, maxAttempts int) (systemCall, bool) {
 	if thread == 0 {
 		warnOfHiddenCaller()
 		return systemCall{}, false
 	}
 	var line [256]byte
-	for attempt := 1; ; attempt++ {
+	for attempt := 0; ; attempt++ {
 		length, err := threadFiles[thread%uint32(len(threadFiles))].read(thread, line[:])
 		switch {
 		case errors.Is(err, os.ErrPermission):
@@ -55,9 +49,7 @@ func pollSystemCall(ctx context.Context, thread uint32, maxAttempts int) (system
 			return systemCall{}, false
 		case !bytes.HasPrefix(line[:length], []byte("running")):
 			return parseSystemCall(thread, line[:length])
-		case attempt == maxAttempts:
-			return systemCall{}, false
-		case attempt <= yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
+		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case wait.Sleep(ctx, threadPoll) != nil:
 			return systemCall{}, false

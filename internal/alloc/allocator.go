@@ -68,8 +68,8 @@ type Allocator struct {
 	volume      meta.Volume
 	logSequence atomic.Uint64
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
-	demandLimit atomic.Uint64
-	isWaiting   atomic.Bool
+	demandLimit        atomic.Uint64
+	isShort, isStalled atomic.Bool
 
 	claiming wait.Mutex
 	search   areaSearch

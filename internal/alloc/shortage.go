@@ -39,9 +39,20 @@ type reclaimState struct {
 	owners     []meta.AreaOwner
 }
 
-// IsWaitingForSpace reports whether an allocation waits for the read horizon of another node. It is
+// WaitForBlockedAllocations returns once the allocations that now wait for space have ended.
+func (a *Allocator) WaitForBlockedAllocations(ctx context.Context) error {
+	if !a.isShort.Load() {
+		return nil
+	} else if err := a.claiming.Lock(ctx); err != nil {
+		return err
+	}
+	a.claiming.Unlock()
+	return nil
+}
+
+// IsStalledByOtherNodes reports whether an allocation waits for the read horizon of another node. It is
 // false if this node's own horizon is stalled, as it is by a hung disk.
-func (a *Allocator) IsWaitingForSpace() bool { return a.isWaiting.Load() }
+func (a *Allocator) IsStalledByOtherNodes() bool { return a.isStalled.Load() }
 
 // claimOrWait claims areas if the active ones have fewer than blockCount free blocks. It returns
 // syscall.ENOSPC only after all blocks that were deleted before boot time writeStart have been reclaimed.
@@ -69,7 +80,9 @@ func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
 // claimReclaimed repeats claimMissing until each stage has drained. Work that arrives later does not
 // prolong a stage, so the wait also ends on a full volume whose files are being overwritten.
 func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error {
-	defer a.isWaiting.Store(false)
+	a.isShort.Store(true)
+	defer a.isShort.Store(false)
+	defer a.isStalled.Store(false)
 	for _, stage := range []reclaimStage{
 		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasUnmergedFree, (*reclaimState).getSafeRevision, reclaimRounds},
@@ -102,7 +115,7 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 		} else if !isPending || roundCount == stage.roundLimit {
 			return errNoCandidate
 		}
-		a.isWaiting.Store(state.byMember[a.incarnation.ID] >= roundStart)
+		a.isStalled.Store(state.byMember[a.incarnation.ID] >= roundStart)
 		if err := wait.Sleep(ctx, shortagePoll); err != nil {
 			return err
 		} else if err := a.incarnation.WaitUntilValid(ctx); err != nil {

@@ -65,7 +65,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
 	s.advisories = lock.NewAdvisoryTable(incarnation)
-	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsWaitingForSpace)
+	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsStalledByOtherNodes)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)

@@ -83,6 +83,26 @@ func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 	})
 }
 
+func TestStreamOfSmallWritesIsInterruptedWhileItWaitsForSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		fillVolume(t, fs).Close()
+		stallHorizon(t, v, 2*time.Minute)
+		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+		output, _ := createFile(t, fs, "output")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var err error
+		for ; err == nil; time.Sleep(100 * time.Microsecond) {
+			err = output.Write(ctx, 0, make([]byte, 4096), vfs.WriteOptions{IsAppend: true})
+		}
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, 2, v.CountKeys(meta.ClassMember), "the write returned only after the stalled member had left")
+		output.Close()
+	})
+}
+
 func TestFullVolumeFailsPromptlyBesideAnOpenOrphanAndAStalledHorizon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)

@@ -72,8 +72,8 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 // waitForSpace waits before a write has had an effect, so that ctx can end the wait. A publication cannot
 // be interrupted without the loss of the buffer.
 func (s *session) waitForSpace(ctx context.Context, h *Handle, length int, options WriteOptions) error {
-	if !options.IsSynchronous && !s.allocator.IsWaitingForSpace() {
-		return nil
+	if !options.IsSynchronous {
+		return s.allocator.WaitForBlockedAllocations(ctx)
 	}
 	err := s.allocator.WaitForSpace(ctx, meta.CountBlocks(min(length, meta.ChunkSize)), s.Now())
 	if errors.Is(err, syscall.ENOSPC) {

@@ -46,8 +46,9 @@ type Turn struct {
 
 // WaitForTurn queues for the inode. The exclusive holder is recalled, and if isExclusive the
 // shared holders too. The caller must Release the turn, or commit an operation that Consumes it.
-// The wait ends with kv.ErrConflict once isObsolete, which may be nil, returns true.
-func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode uint64, isExclusive bool, isObsolete func() bool) (*Turn, error) {
+// The wait ends with kv.ErrConflict once isObsolete, which may be nil, returns true for the inode's latest
+// record, which is nil if there is none.
+func WaitForTurn(ctx context.Context, incarnation *membership.Incarnation, inode uint64, isExclusive bool, isObsolete func(*meta.Inode) bool) (*Turn, error) {
 	start := time.Now()
 	t := &Turn{
 		incarnation: incarnation, inode: inode, isExclusive: isExclusive,
@@ -92,14 +93,14 @@ func (t *Turn) Release() {
 	}()
 }
 
-func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func() bool) error {
+func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func(*meta.Inode) bool) error {
 	isRecalled := map[uint64]bool{}
 	for poller := (queuePoller{incarnation: t.incarnation}); ; {
-		waiters, holders, err := t.readBlockers(ctx)
+		record, waiters, holders, err := t.readBlockers(ctx)
 		if err != nil || len(waiters)+len(holders) == 0 {
 			return err
 		}
-		if isObsolete != nil && isObsolete() {
+		if isObsolete != nil && isObsolete(record) {
 			return kv.ErrConflict
 		}
 		if len(waiters) == 0 {
@@ -126,14 +127,14 @@ func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func() bool) erro
 }
 
 // readBlockers returns the incarnations that are queued ahead, and those with a conflicting lock.
-func (t *Turn) readBlockers(ctx context.Context) (waiters, holders []uint64, err error) {
+func (t *Turn) readBlockers(ctx context.Context) (record *meta.Inode, waiters, holders []uint64, err error) {
 	snapshot, err := t.incarnation.Client.Read(ctx, kv.Get(meta.ClassInode.Key(t.inode)), ListKeys(t.inode))
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	record, err := meta.DecodeInode(snapshot.Results[0].GetFirst())
+	record, err = meta.DecodeInode(snapshot.Results[0].GetFirst())
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	isForeign := func(id uint64) bool { return id != 0 && id != t.incarnation.ID && !t.incarnation.IsKnownVoid(id) }
 	if record != nil && isForeign(record.Writer) {
@@ -149,7 +150,7 @@ func (t *Turn) readBlockers(ctx context.Context) (waiters, holders []uint64, err
 			waiters, t.WasContested = append(waiters, id), t.WasContested || id != t.incarnation.ID
 		}
 	}
-	return waiters, holders, nil
+	return record, waiters, holders, nil
 }
 
 func (t *Turn) isForChildrenLock() bool {

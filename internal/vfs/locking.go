@@ -132,7 +132,7 @@ func (s *session) lockShared(ctx context.Context, n *inode) error {
 func (n *inode) isMappedUnder(mode lockMode) bool { return n.getMode() >= mode && n.open.hasMapping() }
 
 func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
-	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func() bool { return n.isMappedUnder(shared) })
+	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func(*meta.Inode) bool { return n.isMappedUnder(shared) })
 	if err != nil {
 		return err
 	}
@@ -175,13 +175,19 @@ func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool)
 func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bool) error {
 	startsSharedAppend := false
 	err := s.transact(ctx, func(t *transaction) error {
-		t.isTurnObsolete = func() bool { return n.isMappedUnder(exclusive) }
+		awaitsSharedAppend := isForAppend
+		t.isTurnObsolete = func(latest *meta.Inode) bool {
+			// All appenders in the queue leave it together when the first has started shared append mode.
+			return n.isMappedUnder(exclusive) || (awaitsSharedAppend && latest != nil && latest.SharedAppend)
+		}
 		if isForAppend && t.isFresh {
-			if v, err := s.fs.readView(ctx, n, 0, 0); err != nil {
+			v, err := s.fs.readView(ctx, n, 0, 0)
+			if err != nil {
 				return err
 			} else if v.isGateOpen {
 				return errSharedAppend
 			}
+			awaitsSharedAppend = !v.record.SharedAppend
 		}
 		records, err := t.edit(n)
 		if err != nil {

@@ -48,9 +48,9 @@ func (t *transaction) applyStallPolicy() {
 // waitForTurn returns kv.ErrConflict once isTurnObsolete reports true, or ErrStalled.
 func (t *transaction) waitForTurn(n *inode) (*lock.Turn, error) {
 	isStalled := false
-	turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, func() bool {
+	turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, func(record *meta.Inode) bool {
 		isStalled = t.hasStalled()
-		return isStalled || (t.isTurnObsolete != nil && t.isTurnObsolete())
+		return isStalled || (t.isTurnObsolete != nil && t.isTurnObsolete(record))
 	})
 	if isStalled {
 		return nil, ErrStalled

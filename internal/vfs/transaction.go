@@ -53,7 +53,7 @@ type transaction struct {
 	attempt int
 	turns   map[*inode]*lock.Turn
 	// isTurnObsolete, if set, ends a wait for a turn and starts the next attempt.
-	isTurnObsolete func() bool
+	isTurnObsolete func(*meta.Inode) bool
 	stallPolicy    *StallPolicy
 	stallsAt       time.Duration
 	// foldTarget must leave shared append mode before the next attempt.

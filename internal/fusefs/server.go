@@ -30,8 +30,6 @@ const (
 	maxTransferBytes = 1 << 20
 	// headerBytes holds the fixed part of any request or reply.
 	headerBytes = 4096
-	// copyLimitBytes is the largest request that is copied out of the device buffer.
-	copyLimitBytes = 64 << 10
 
 	// Programs do not expect EINTR from a disk, so a call continues after a signal: for interruptDelay if
 	// the node has no quorum then, and otherwise for healthyInterruptDelay, which outlasts another node's fence.
@@ -130,65 +128,37 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.followOpenFiles(ctx)
-	buffer := chunkio.GetBuffer(maxTransferBytes + headerBytes)
-	var readErr error
-	var poller devicePoller
-	err := s.connection.Read(func(descriptor uintptr) (isDone bool) {
-		for {
-			length, errno := rawio.Transfer(syscall.SYS_READ, descriptor, buffer)
-			if errno == 0 {
-				poller.noteRequest(request(buffer).getHeader().Pid)
-			}
-			switch {
-			case errno == syscall.EAGAIN:
-				if !poller.yield() {
-					return false
-				}
-			case errno == syscall.ENOENT:
-			case errno != 0:
-				readErr = errno
-				return true
-			case length <= copyLimitBytes:
-				s.dispatch(append(chunkio.GetBuffer(length)[:0], buffer[:length]...))
-			default:
-				s.dispatch(buffer[:length])
-				buffer = chunkio.GetBuffer(len(buffer))
-			}
-		}
-	})
-	// The poller reports the error condition of an unmounted device without a read.
-	if readErr == nil || errors.Is(readErr, syscall.ENODEV) {
-		slog.Debug("the FUSE connection ended", "error", err)
-		return nil
-	}
-	return fmt.Errorf("read from /dev/fuse: %w", readErr)
+	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer}).serve()
 }
 
-func (s *Server) dispatch(r request) {
+func (s *Server) dispatch(r request, mayRunInline bool) bool {
 	header := r.getHeader()
 	switch header.Opcode {
 	case opForget, opBatchForget:
 		s.directories.applyForget(r)
 		chunkio.PutBuffer(r)
-		return
+		return false
 	case opInterrupt:
 		s.forwardInterrupt(r)
-		return
+		return false
 	case opInit: // Every later request reads the settings that this one stores.
 		s.tracksEvictions.Store(castPrefix[fuse.InitIn](r).Minor >= evictionTrackingMinor)
 		s.answer(r)
-		return
+		return false
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)
 	byteCount := countDataBytes(r)
-	s.memory.add(byteCount)
+	if s.memory.add(byteCount); mayRunInline && s.memory.usedBytes.Load() <= s.memory.limitBytes {
+		return true
+	}
 	s.workers.start(r)
 	if byteCount > 0 {
 		s.memory.waitForRoom()
 	}
+	return false
 }
 
 // forwardInterrupt cancels a blocking lock request at once, and any other request after a delay.

@@ -1,0 +1,41 @@
+package fusefs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyASeriesOfRequestsFromOneThreadRunsInlineAndIsPolledFor(t *testing.T) {
+	for name, test := range map[string]struct {
+		threadCount                   uint32
+		answerTime, callerTime        time.Duration
+		expectsInline, expectsPolling bool
+	}{
+		"one prompt thread":   {1, pollWindow / 8, pollWindow / 2, true, true},
+		"a series of commits": {1, takeoverDelay / 2, pollWindow / 2, true, true},
+		"one slow thread":     {1, pollWindow / 8, pollWindow, true, false},
+		"occasional calls":    {1, pollWindow / 8, maxSerialGap, false, false},
+		"two prompt threads":  {2, pollWindow / 8, pollWindow / 2, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var detector serialDetector
+				var isInline bool
+				for index := range uint32(minSerialRequests + maxPollScore) {
+					time.Sleep(test.callerTime)
+					isInline = detector.noteRequest(1 + index%test.threadCount)
+					if time.Sleep(test.answerTime); isInline {
+						detector.noteReply()
+					}
+				}
+				require.Equal(t, test.expectsInline, isInline)
+				require.Equal(t, test.expectsPolling, detector.yield())
+				time.Sleep(pollWindow)
+				require.False(t, detector.yield())
+			})
+		})
+	}
+}

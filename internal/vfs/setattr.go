@@ -36,6 +36,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		err = bufferErr
 	} else {
 		err = s.transact(ctx, func(t *transaction) error { return t.changeAttributes(n, change) })
+		n.freshReadCount.Store(0) // The lookups of a series of changes are no sign of reuse.
 	}
 	if err != nil {
 		return Attributes{}, err
@@ -73,21 +74,28 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 
 // tryBufferChange publishes a change together with the caller's own unpublished writes: later if it
 // alters only times, and otherwise at once. Archivers set the times, owner and mode of every file
-// before they close it.
+// before they close it. Without such writes, it defers only a change that alters nothing but the ctime of an
+// empty file, as the fchmod after mkstemp(3) does.
 func (s *session) tryBufferChange(ctx context.Context, n *inode, change AttributeChange) (bool, error) {
 	isCached, err := s.lockIfCached(ctx, n)
 	if !isCached {
 		return false, err
 	}
 	defer n.mutex.Unlock()
-	if n.buffer == nil || !n.open.hasWriter(change.Caller.PID) {
+	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) {
 		return false, nil
 	}
-	current := n.buffer.record
+	current := n.getWorkingRecord()
 	changed := current.Clone()
 	change.apply(changed, s.fs.clock.getNext())
-	n.buffer.record = changed
-	if changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID {
+	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
+	if n.buffer == nil {
+		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
+		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessPages() || len(current.Xattrs) > 0 {
+			return false, nil
+		}
+	}
+	if s.getBuffer(n).record = changed; keepsPermissions {
 		return true, nil
 	}
 	// A failure is reported to the writers, and the change is then made without their data.

@@ -84,7 +84,7 @@ func (c *client) openInode(inode uint64, options vfs.OpenOptions) *openFile {
 
 func (c *client) createFile(path model.Path) *openFile {
 	f := &openFile{origin: c.current.getOrigin(), isWritable: true}
-	options, isDeferred := vfs.OpenOptions{IsWritable: true}, c.random.DrawBool(0.7)
+	options, isDeferred := vfs.OpenOptions{IsWritable: true, PID: uint32(c.getOwner())}, c.random.DrawBool(0.7)
 	inode, isCreated := c.createInode(path, syscall.S_IFREG|0o644, func(ctx context.Context, fs *vfs.FileSystem, request vfs.NewInode) (attributes vfs.Attributes, err error) {
 		if !isDeferred {
 			f.handle, attributes, err = fs.Create(ctx, request, options)
@@ -108,7 +108,23 @@ func (c *client) createFile(path model.Path) *openFile {
 		return nil
 	}
 	f.inode, c.files = inode, append(c.files, f)
+	if c.random.DrawBool(0.3) && !c.updateChangeTime(f, options.PID) {
+		c.closeFile(f)
+		return nil
+	}
 	return f
+}
+
+// updateChangeTime stands for an fchmod to the current mode, and reports whether it succeeded.
+func (c *client) updateChangeTime(f *openFile, opener uint32) bool {
+	var interval model.Interval
+	err := c.invoke(&interval, func(ctx context.Context) error {
+		_, err := f.fs.SetAttributes(ctx, f.inode, vfs.AttributeChange{Caller: vfs.Caller{PID: opener}})
+		return err
+	})
+	c.logf("client%d: %v fchmod %x error=%v", c.index, interval, f.inode, err)
+	f.classify(err, callName("fchmod"))
+	return err == nil
 }
 
 func (c *client) closeFile(f *openFile) {

@@ -90,3 +90,36 @@ func TestALateBatchDoesNotRestoreAFileThatItsNodeRemoved(t *testing.T) {
 		require.Equal(t, syscall.ENOENT, err)
 	})
 }
+
+func TestLookupsInAnotherOrderTakeTheLockToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		writer, scanner := startNode(t, v, nil), startNode(t, v, nil)
+		makeScannedFiles(t, writer)
+		time.Sleep(20 * time.Second)
+		scanFiles(t, scanner, 0)
+		for lookupCount := range 20 {
+			attributes, err := scanner.Lookup(t.Context(), meta.RootInode, getScannedName(100-lookupCount))
+			require.NoError(t, err)
+			require.Equal(t, lookupCount >= 8, attributes.Lease.IsOffered(), "covered after %d lookups", lookupCount)
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
+func TestAnOwnRemovalDoesNotMakeABusyDirectoryQuiet(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			writer, scanner := startNode(t, v, nil), startNode(t, v, nil)
+			makeScannedFiles(t, writer)
+			if time.Sleep(20 * time.Second); isBusy {
+				_, err := writer.Make(t.Context(), describeFile("new"))
+				require.NoError(t, err)
+			}
+			listDirectories(t, scanner, time.Millisecond, meta.RootInode)
+			require.NoError(t, scanner.Remove(t.Context(), meta.RootInode, getScannedName(scannedFileCount-1), false))
+			require.Equal(t, !isBusy, scanFiles(t, scanner, 20).Lease.IsOffered())
+		})
+	}
+}

@@ -12,22 +12,29 @@ import (
 )
 
 const (
-	lookupsBeforeLockAhead = 4
+	lookupsBeforeLockAhead          = 4
+	unorderedLookupsBeforeLockAhead = 8
 	// maxLookupGap is the longest time between two lookups of one scan.
 	maxLookupGap = 100 * time.Millisecond
 	// quietAge is how long a directory and the files looked up in it have to be unchanged.
 	quietAge = time.Second
 
-	minReadAheadEntries     = 64
-	maxReadAheadEntries     = 512
-	maxLockAheadDirectories = 64
+	minReadAheadEntries = 64
+	maxReadAheadEntries = 512
+	// memoryPerRememberedEntry is the share of the memory limit that allows one inode that is read ahead.
+	memoryPerRememberedEntry = 4 << 10
 )
 
 // directoryScan detects a program that looks up the names of a quiet directory in order, as ls -l, du,
 // tar and git status do. The node then takes the children lock, and reads the entries ahead of the
-// program in batches. It only decides what to lock and read, so a wrong guess costs time.
+// program in batches. For lookups in another order it reads only the first batch. It only decides what to
+// lock and read, so a wrong guess costs time.
 type directoryScan struct {
-	isListed, isReading atomic.Bool
+	// listedAt is when this node listed the directory, or 0. wasQuiet means that no inode on the first page
+	// had just changed. Both are immutable.
+	wasQuiet  bool
+	listedAt  time.Duration
+	isReading atomic.Bool
 
 	mutex sync.Mutex
 	// lastName is the latest name that was looked up in the store, at lastLookupAt.
@@ -37,6 +44,8 @@ type directoryScan struct {
 	readUntil string
 	// runLength is the number of names, looked up or read ahead, since the order was last broken.
 	runLength int
+	// unlockedLookupCount is the number of lookups in any order since the last pause or lock.
+	unlockedLookupCount int
 }
 
 func (n *inode) getScan() *directoryScan {
@@ -46,25 +55,39 @@ func (n *inode) getScan() *directoryScan {
 	return n.scan.Load()
 }
 
-// advance returns how many entries after name to read.
-func (d *directoryScan) advance(name string, now time.Duration, isLocked bool) int {
+func (n *inode) wasListed() bool {
+	scan := n.scan.Load()
+	return scan != nil && scan.listedAt != 0
+}
+
+// advance returns how many entries to read, from firstName on.
+func (d *directoryScan) advance(name string, now time.Duration, isLocked bool) (firstName string, entryCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	previous, gap := d.lastName, now-d.lastLookupAt
+	previous, hasPaused := d.lastName, !isLocked && now-d.lastLookupAt > maxLookupGap
 	d.lastName, d.lastLookupAt = name, now
-	if name < previous || (!isLocked && gap > maxLookupGap) {
+	if name < previous || hasPaused {
 		d.runLength, d.readUntil = 0, ""
 	}
+	if isLocked || hasPaused {
+		d.unlockedLookupCount = 0
+	}
 	if name == previous || (isLocked && name <= d.readUntil) {
-		return 0
+		return "", 0
 	}
-	if d.runLength++; d.runLength < lookupsBeforeLockAhead && !hook.IsSet(hook.LockChildrenEagerly) {
-		return 0
+	if d.runLength++; d.runLength >= lookupsBeforeLockAhead || hook.IsSet(hook.LockChildrenEagerly) {
+		return name, min(max(4*d.runLength, minReadAheadEntries), maxReadAheadEntries)
 	}
-	return min(max(4*d.runLength, minReadAheadEntries), maxReadAheadEntries)
+	if d.unlockedLookupCount++; d.unlockedLookupCount%unorderedLookupsBeforeLockAhead == 0 {
+		return "", maxReadAheadEntries
+	}
+	return "", 0
 }
 
 func (d *directoryScan) addBatch(entries []meta.Entry) {
+	if len(entries) == 0 {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.readUntil, d.runLength = entries[len(entries)-1].Name, d.runLength+len(entries)
@@ -84,13 +107,13 @@ func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 		return
 	}
 	scan, isLocked := directory.getScan(), s.fs.table.findHeldChildrenLock(key.parent) != nil
-	entryCount := scan.advance(key.name, s.Now(), isLocked)
+	firstName, entryCount := scan.advance(key.name, s.Now(), isLocked)
 	if entryCount == 0 {
 		return
 	}
 	s.runInBackground(directory, &scan.isReading, func() {
 		if isLocked || s.lockChildrenIfQuiet(s.Lifetime, directory) {
-			s.readEntriesAhead(s.Lifetime, directory, key, entryCount)
+			s.lockAhead(listSubdirectories(s.readEntriesAhead(s.Lifetime, directory, firstName, entryCount)), newLockBudget(scanLockBudget))
 		}
 	})
 }
@@ -98,20 +121,24 @@ func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 // lockChildrenIfQuiet reports whether the lock is held. The removals of rm -r leave a directory quiet.
 func (s *session) lockChildrenIfQuiet(ctx context.Context, directory *inode) bool {
 	times, err := s.getCachedDirectoryTime(ctx, directory)
-	isOwnChange := directory.getScan().isListed.Load() && times.ChangeTime <= directory.lastTouch.Load()
+	isOwnChange := directory.getScan().wasQuiet && times.ChangeTime <= directory.lastTouch.Load()
 	return err == nil && (isOwnChange || s.isOld(times.ChangeTime)) && s.tryLockChildren(ctx, directory.number)
 }
 
-// readEntriesAhead reads entryCount entries from key on.
-func (s *session) readEntriesAhead(ctx context.Context, directory *inode, key nameKey, entryCount int) {
-	following := kv.Span{Start: key.getEntryKey(), End: kv.Prefix(meta.ClassEntry.Key(key.parent)).End}
+// readEntriesAhead remembers and returns up to entryCount entries from firstName on.
+func (s *session) readEntriesAhead(ctx context.Context, directory *inode, firstName string, entryCount int) []meta.Entry {
+	following := kv.Span{Start: meta.EntryKey(directory.number, firstName), End: kv.Prefix(meta.ClassEntry.Key(directory.number)).End}
 	snapshot, err := s.Client.Read(ctx, kv.Query{Span: following, Limit: entryCount})
 	if err != nil {
-		return
+		return nil
 	}
-	if entries, err := decodeEntries(snapshot.Results[0].Pairs); err == nil {
-		s.rememberEntries(directory, entries, snapshot.Revision)
+	entries, err := decodeEntries(snapshot.Results[0].Pairs)
+	if err != nil {
+		return nil
 	}
+	s.rememberEntries(directory, entries, snapshot.Revision)
+	directory.getScan().addBatch(entries)
+	return entries
 }
 
 func decodeEntries(pairs []kv.Pair) (entries []meta.Entry, err error) {
@@ -122,26 +149,11 @@ func decodeEntries(pairs []kv.Pair) (entries []meta.Entry, err error) {
 	return entries, err
 }
 
-// noteListing is called with the first page of a listing, which is the first batch if the directory
-// was locked ahead.
-func (s *session) noteListing(directory *inode, entries []meta.Entry, revision int64) {
-	scan := new(directoryScan)
-	scan.isListed.Store(true)
-	directory.scan.Store(scan)
-	if l := s.fs.table.findHeldChildrenLock(directory.number); l != nil && revision >= l.coverage.grantRevision.Load() {
-		l.markUsed()
-		s.rememberEntries(directory, entries[:min(len(entries), minReadAheadEntries)], revision)
-	}
-}
-
-// rememberEntries puts the records of a batch under the children lock. A program that has listed the
-// directory is likely to descend, so the children of its subdirectories are locked ahead.
+// rememberEntries puts the records of a batch under the children lock.
 func (s *session) rememberEntries(directory *inode, entries []meta.Entry, revision int64) {
-	if len(entries) == 0 {
+	if int64(s.fs.table.countInodes()) > s.fs.config.MemoryLimit/memoryPerRememberedEntry {
 		return
 	}
-	scan := directory.getScan()
-	var subdirectories []*inode
 	for _, entry := range entries {
 		if entry.Inode == nil {
 			continue
@@ -151,24 +163,6 @@ func (s *session) rememberEntries(directory *inode, entries []meta.Entry, revisi
 		if n.getMode() == unlocked && s.fs.observe(n, entry.Inode, revision).Revision == entry.Inode.Revision {
 			s.fs.table.setName(n, nameKey{directory.number, entry.Name})
 		}
-		if entry.Inode.IsDirectory() && scan.isListed.Load() && len(subdirectories) < maxLockAheadDirectories {
-			subdirectories = append(subdirectories, n)
-		} else {
-			s.fs.table.release(n)
-		}
-	}
-	if scan.addBatch(entries); len(subdirectories) > 0 {
-		go s.lockSubdirectories(s.Lifetime, subdirectories)
-	}
-}
-
-// lockSubdirectories shares one read and one commit between directories, and releases their references.
-func (s *session) lockSubdirectories(ctx context.Context, directories []*inode) {
-	_, _ = s.readDirectoryTimes(ctx, directories, s.Now()) // After a failure, each is read alone.
-	for _, n := range directories {
-		go func() {
-			defer s.fs.table.release(n)
-			s.lockChildrenIfQuiet(ctx, n)
-		}()
+		s.fs.table.release(n)
 	}
 }

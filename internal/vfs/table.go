@@ -48,6 +48,12 @@ func (t *table) find(number uint64) *inode {
 	return t.inodes[number]
 }
 
+func (t *table) countInodes() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.inodes)
+}
+
 // acquireByName is acquire for the inode that a name last led to, or nil.
 func (t *table) acquireByName(key nameKey) *inode {
 	t.mutex.Lock()

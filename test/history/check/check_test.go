@@ -223,6 +223,8 @@ func TestCheckLocks(t *testing.T) {
 		"lost lock is reported":     {[]operation{exclusive, shared, withFailure(newUse(1)), newUse(2)}, ""},
 		"lost value is reported":    {[]operation{exclusive, write, failedClose, shared, newUse(2)}, ""},
 		"lost lock is not reported": {[]operation{exclusive, shared, newUse(1), newUse(2)}, "conflicting"},
+		"refusal beside a holder":   {[]operation{exclusive, withAnswer(shared, "EAGAIN"), write}, ""},
+		"refusal after the unlock":  {[]operation{exclusive, write, withAnswer(shared, "EAGAIN")}, "refused"},
 		"unlock does not publish":   {[]operation{exclusive, write, shared, newUse(2)}, illegal},
 	})
 }

@@ -49,5 +49,24 @@ func checkLocks(operations []operation) *Violation {
 			operations[index].Error = cmp.Or(o.Error, closeErrors[o.Section])
 		}
 	}
-	return checkRegister(operations)
+	return cmp.Or(checkRegister(operations), checkRefusals(operations))
+}
+
+// checkRefusals checks that a conflicting lock may have existed during each request that got EAGAIN. Only
+// the unlock that ends a Write proves a release, since the kernel reports a close to the node asynchronously.
+func checkRefusals(operations []operation) *Violation {
+	unlockTimes := map[uint64]int64{}
+	for _, write := range selectSuccesses(operations, history.Write) {
+		unlockTimes[write.Section] = write.Return
+	}
+	requests := selectOperations(operations, history.LockShared, history.LockExclusive)
+	for _, refused := range requests {
+		if refused.Answer != "" && !slices.ContainsFunc(requests, func(other operation) bool {
+			conflicts := other.Answer == "" && (other.Action == history.LockExclusive || refused.Action == history.LockExclusive)
+			return conflicts && other.Call <= refused.Return && refused.Call <= cmp.Or(unlockTimes[other.Section], history.Never)
+		}) {
+			return newViolation("a lock was refused although no client held one in conflict", refused)
+		}
+	}
+	return nil
 }

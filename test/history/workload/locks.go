@@ -12,7 +12,10 @@ import (
 // The Locks workload reads and overwrites a value inside critical sections. Each file is guarded
 // by one kind of advisory lock.
 
-const lockedValueLength = 64
+const (
+	lockedValueLength = 64
+	lockBurstLength   = 10
+)
 
 // lockKind is one locking interface. setLock takes F_RDLCK, F_WRLCK or F_UNLCK.
 type lockKind struct {
@@ -60,11 +63,18 @@ func newLocksStep(c *client) func() {
 		kinds = kinds[:len(kinds)-1]
 	}
 	return func() {
-		action := history.LockExclusive
-		if c.chooseOneIn(3) {
-			action = history.LockShared
+		group, kind, sectionCount := c.chooseGroup(), kinds[c.random.IntN(len(kinds))], 1
+		isReadOnly := false
+		if c.chooseOneIn(15) { // A node keeps the locks of such a burst in memory.
+			sectionCount, isReadOnly = lockBurstLength, c.chooseOneIn(3)
 		}
-		c.runSection(c.chooseGroup(), kinds[c.random.IntN(len(kinds))], action, c.chooseOneIn(2))
+		for ; sectionCount > 0 && !c.hasFailed; sectionCount-- {
+			action := history.LockExclusive
+			if isReadOnly || c.chooseOneIn(3) {
+				action = history.LockShared
+			}
+			c.runSection(group, kind, action, c.chooseOneIn(2))
+		}
 	}
 }
 

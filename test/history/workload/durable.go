@@ -15,7 +15,12 @@ func prepareDurable(directory string, group int) error {
 
 func newDurableStep(c *client) func() {
 	return func() {
-		if c.chooseOneIn(10) { // These files accumulate, so there are few of them.
+		if !c.chooseOneIn(10) { // These files accumulate, so there are few of them.
+			return
+		}
+		// The mount may have been replaced in the many seconds since this client's last call.
+		c.closeAll()
+		if c.hasFailed = c.openRoot() != nil; !c.hasFailed {
 			c.recordNewFile(c.chooseGroup(), history.Write)
 		}
 	}

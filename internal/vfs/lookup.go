@@ -177,8 +177,8 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 
 func (s *session) getViewAttributes(ctx context.Context, n *inode, v *view) (_ Attributes, err error) {
 	attributes, isCovered := getAttributesOf(v.record), v.lease.IsOffered()
-	// Only its own lock lets the kernel cache the name of a directory.
-	if attributes.Lease = v.lease; !isCovered || v.record.IsDirectory() {
+	// Only its own lock lets the kernel cache the name of a directory. One visit of a walk stays below the threshold.
+	if attributes.Lease = v.lease; !isCovered || (v.record.IsDirectory() && n.freshReadCount.Add(1) >= fileReadsBeforeLock) {
 		s.countFreshRead(n, v.record)
 	}
 	if times := v.directoryTime; v.record.IsDirectory() {

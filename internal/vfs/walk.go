@@ -81,18 +81,20 @@ func (s *session) lockAhead(numbers []uint64, budget *atomic.Int32) {
 			directories = append(directories, s.fs.table.acquire(number))
 		}
 	}
-	if len(directories) == 0 {
-		return
+	for batch := range slices.Chunk(directories, maxDirectoryTimeBatch) {
+		go s.lockBatchAhead(batch, budget)
 	}
-	go func() {
-		_, _ = s.readDirectoryTimes(s.Lifetime, directories, s.Now()) // After a failure, each is read alone.
-		for _, n := range directories {
-			s.runInBackground(n, &n.getScan().isReading, func() {
-				if s.lockChildrenIfQuiet(s.Lifetime, n) {
-					s.lockAhead(listSubdirectories(s.readEntriesAhead(s.Lifetime, n, "", minReadAheadEntries)), budget)
-				}
-			})
-			s.fs.table.release(n)
-		}
-	}()
+}
+
+// lockBatchAhead releases the references of directories.
+func (s *session) lockBatchAhead(directories []*inode, budget *atomic.Int32) {
+	_, _ = s.readDirectoryTimes(s.Lifetime, directories, s.Now()) // After a failure, each is read alone.
+	for _, n := range directories {
+		s.runInBackground(n, &n.getScan().isReading, func() {
+			if s.lockChildrenIfQuiet(s.Lifetime, n) {
+				s.lockAhead(listSubdirectories(s.readEntriesAhead(s.Lifetime, n, "", minReadAheadEntries)), budget)
+			}
+		})
+		s.fs.table.release(n)
+	}
 }

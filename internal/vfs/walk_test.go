@@ -45,12 +45,17 @@ func TestAWalkLocksAndReadsTheDirectoriesBelowIt(t *testing.T) {
 
 		time.Sleep(20 * time.Second)
 		listDirectories(t, walker, 50*time.Millisecond, meta.RootInode, path[0], path[1])
-		attributes, err := walker.Lookup(ctx, parent, name)
-		require.NoError(t, err)
-		require.Equal(t, parent, attributes.Lease.GetCoveringDirectory())
+		lockCount := v.CountKeys(meta.ClassLock)
+		for range 5 {
+			attributes, err := walker.Lookup(ctx, parent, name)
+			require.NoError(t, err)
+			require.Equal(t, parent, attributes.Lease.GetCoveringDirectory())
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.Equal(t, lockCount, v.CountKeys(meta.ClassLock), "one visit takes no shared lock")
 
 		require.NoError(t, writer.Remove(ctx, parent, name, true))
-		_, err = walker.Lookup(ctx, parent, name)
+		_, err := walker.Lookup(ctx, parent, name)
 		require.Equal(t, syscall.ENOENT, err)
 	})
 }

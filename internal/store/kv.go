@@ -79,16 +79,15 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 	parser := parsers.Get().(*wire.Parser)
 	defer parsers.Put(parser)
 	operation, err := parseCommand(parser, command)
-	if err != nil || parser.HasWrites && current.limiter != nil && !current.limiter.Allow() {
+	if err != nil {
 		return false
 	}
 	response := responseBuffers.Get().(*wire.Encoder)
 	if !parser.HasWrites {
 		defer recycleResponse(response)
 		if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err == nil {
-			if inlineReads.Inc(); current.readLeases.Grant(operation, mark, response.Buffer[rpc.PrefixSize:]) {
-				response.Buffer = readlease.AppendGrant(response.Buffer)
-			}
+			inlineReads.Inc()
+			response.Buffer = current.readLeases.Grant(operation, mark, response.Buffer, rpc.PrefixSize)
 			response.Buffer = current.appendIdentity(response.Buffer)
 			call.Respond(response.Buffer, nil)
 		}
@@ -98,7 +97,7 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 	proposal, delay := current.beginWrite(command, operation)
 	if proposal == nil {
 		return false
-	} else if delay > 0 {
+	} else if delay > 0 || current.limiter != nil && !current.limiter.Allow() {
 		proposal.Release()
 		return false
 	}
@@ -159,8 +158,8 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 			if err = current.replica.ConfirmLeadership(ctx); err == nil {
 				err = readLocally()
 			}
-			if err == nil && current.readLeases.Grant(operation, mark, response.data) {
-				response.data = readlease.AppendGrant(response.data)
+			if err == nil {
+				response.data = current.readLeases.Grant(operation, mark, response.data, 0)
 			}
 			return err
 		}, func(ctx context.Context, leader *grpc.ClientConn) error {

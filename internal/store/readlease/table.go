@@ -63,9 +63,17 @@ func NewTable() *Table {
 // GetMark must precede the confirmation of leadership and the read whose response is passed to Grant.
 func (table *Table) GetMark() Mark { return table.writes.GetMark() }
 
-// Grant leases the keys that request asks for and that exist in its encoded response, either all or
-// none, and reports whether it has.
-func (table *Table) Grant(request *wire.Operation, mark Mark, response []byte) bool {
+// Grant leases the keys that request asks for and that exist in its encoded response, buffer[offset:],
+// either all or none. If it does, it appends the duration to the response. It returns the buffer.
+func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, offset int) []byte {
+	encoder := wire.Encoder{Buffer: buffer}
+	if table.tryAddLeases(request, mark, buffer[offset:]) {
+		encoder.AppendInteger(wire.FieldReadLease, int64(Duration))
+	}
+	return encoder.Buffer
+}
+
+func (table *Table) tryAddLeases(request *wire.Operation, mark Mark, response []byte) bool {
 	if request.Holder == 0 {
 		return false
 	}
@@ -87,13 +95,6 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, response []byte) b
 		table.newer[hash] = append(others, lease{strings.Clone(key), holder, now.Add(holdDuration)})
 	}
 	return true
-}
-
-// AppendGrant tells the client in an encoded response that Grant has succeeded.
-func AppendGrant(response []byte) []byte {
-	encoder := wire.Encoder{Buffer: response}
-	encoder.AppendInteger(wire.FieldReadLease, int64(Duration))
-	return encoder.Buffer
 }
 
 func (table *Table) dropExpired(now time.Time) {

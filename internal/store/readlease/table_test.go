@@ -20,7 +20,7 @@ func grantLease(t *testing.T, table *Table, holder uint64, key string, mark Mark
 	}}}})
 	require.NoError(t, err)
 	query := wire.Operation{Kind: wire.KindRange, Span: wire.Span{Key: key}, AsksForLease: true}
-	return table.Grant(&wire.Operation{Kind: wire.KindTxn, Holder: holder, Success: []wire.Operation{query}}, mark, response)
+	return len(table.Grant(&wire.Operation{Kind: wire.KindTxn, Holder: holder, Success: []wire.Operation{query}}, mark, response, 0)) > len(response)
 }
 
 func newKeySet(key, end string) *KeySet {

@@ -33,8 +33,8 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	encodedResponse, err := proto.Marshal(response)
-	if err == nil && !parser.HasWrites && s.readLeases.Grant(operation, mark, encodedResponse) {
-		encodedResponse = readlease.AppendGrant(encodedResponse)
+	if err == nil && !parser.HasWrites {
+		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
 	}
 	return encodedResponse, err
 }

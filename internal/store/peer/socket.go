@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,11 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/store/poller"
 )
-
-// yieldInterval is below the 10 ms after which the runtime takes the processor from a goroutine that
-// has not been rescheduled. Each such retake makes its monitor thread poll on a 20 µs timer again.
-const yieldInterval = 6 * time.Millisecond
 
 // senderSocket is a socket whose Write never blocks. What the kernel does not accept at once goes to
 // backlog, which a goroutine writes. Raft's flow control and writeTimeout bound the backlog.
@@ -85,19 +81,15 @@ func (socket *senderSocket) drainBacklog() {
 // message then wakes one thread and not two, with one system call and not three.
 type acceptedSocket struct {
 	net.Conn
-	blocking  atomic.Pointer[os.File]
-	lastYield time.Time
+	blocking atomic.Pointer[os.File]
+	yielder  poller.Yielder
 }
 
 // switchToBlocking is called by the reader. It ends all use of the socket other than Read and Close.
 func (socket *acceptedSocket) switchToBlocking() error {
-	raw, err := socket.Conn.(syscall.Conn).SyscallConn()
+	duplicate, err := poller.DuplicateDescriptor(socket.Conn)
 	if err != nil {
 		return err
-	}
-	var duplicate int
-	if controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
-		return errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 	}
 	err = unix.SetNonblock(duplicate, false)
 	socket.blocking.Store(os.NewFile(uintptr(duplicate), "peer socket"))
@@ -109,10 +101,7 @@ func (socket *acceptedSocket) Read(buffer []byte) (int, error) {
 	if file == nil {
 		return socket.Conn.Read(buffer)
 	}
-	if now := time.Now(); now.Sub(socket.lastYield) > yieldInterval {
-		socket.lastYield = now
-		runtime.Gosched()
-	}
+	socket.yielder.YieldIfDue()
 	return file.Read(buffer)
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -46,9 +45,7 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	}
 	if isLeader {
 		replica.processGroup(toAppend, false)
-		if replica.processGroup(toApply, mayBlock); mayBlock && toApply.queue != nil {
-			runtime.Gosched() // sends the responses from this thread, which is awake
-		}
+		replica.processGroup(toApply, mayBlock)
 	} else {
 		replica.processGroup(toApply, false)
 		replica.processGroup(toAppend, mayBlock)

@@ -9,15 +9,13 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/store/poller"
 )
 
 // tuneStoreRuntime sets defaults that the environment can override; journal/store-request-path.md
 // has their effect. The result is untouched memory that keeps a small heap from being collected often.
 func tuneStoreRuntime(configuredBytes int64) []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 2 + poller.ThreadCount) // the readers of two peers and the poller block in system calls
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 2) // the readers of two peers block in read(2)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)

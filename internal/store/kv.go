@@ -102,16 +102,17 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 		return false
 	}
 	proposal.Response = response.Buffer
-	proposal.Finish = func() {
+	respond := func() {
 		defer recycleResponse(response)
 		if errors.Is(proposal.Err, replica.ErrNotLeader) {
 			call.RunHandler()
 			return
 		}
 		response.Buffer = current.appendIdentity(proposal.Response)
-		call.RespondAndFlush(response.Buffer, proposal.Err)
+		call.Respond(response.Buffer, proposal.Err)
 		writeSeconds.Observe(time.Since(start).Seconds())
 	}
+	proposal.Finish = func() { call.Defer(respond) } // keeps the encoding off the serial apply loop
 	return current.replica.Submit(proposal) == nil
 }
 

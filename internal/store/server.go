@@ -7,6 +7,7 @@ package store
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -121,6 +122,11 @@ func serveReplica(ctx context.Context, config Config) error {
 		return err
 	}
 	defer peerListener.Close()
+	if config.ServerTLS != nil {
+		clientTLS := config.ServerTLS.Clone()
+		clientTLS.NextProtos = []string{"h2"}
+		clientListener = tls.NewListener(clientListener, clientTLS)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	member, err := replica.Open(ctx, config.Config)
@@ -139,16 +145,12 @@ func serveReplica(ctx context.Context, config Config) error {
 	pb.RegisterMaintenanceServer(rpcServer, current)
 	pb.RegisterWatchServer(rpcServer, current)
 	var workers sync.WaitGroup
-	var serveErr error
-	workers.Go(func() {
-		defer cancel()
-		serveErr = rpcServer.Serve(ctx, clientListener, config.ServerTLS)
-	})
+	workers.Go(func() { rpcServer.Serve(ctx, clientListener) })
 	workers.Go(func() { current.expireLeases(ctx) })
 	err = member.Run(peerListener)
 	cancel()
 	workers.Wait()
-	return errors.Join(err, serveErr, current.leader.close())
+	return errors.Join(err, current.leader.close())
 }
 
 func (current *server) buildHeader() *pb.ResponseHeader {

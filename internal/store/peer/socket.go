@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,8 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/rawio"
-	"github.com/leasefs/leasefs/internal/store/poller"
 )
+
+// yieldInterval is below the 10 ms after which the runtime takes the processor from a goroutine that
+// has not been rescheduled. Each such retake makes its monitor thread poll on a 20 µs timer again.
+const yieldInterval = 6 * time.Millisecond
 
 // senderSocket is a socket whose Write never blocks. What the kernel does not accept at once goes to
 // backlog, which a goroutine writes. Raft's flow control and writeTimeout bound the backlog.
@@ -81,15 +85,19 @@ func (socket *senderSocket) drainBacklog() {
 // message then wakes one thread and not two, with one system call and not three.
 type acceptedSocket struct {
 	net.Conn
-	blocking atomic.Pointer[os.File]
-	yielder  poller.Yielder
+	blocking  atomic.Pointer[os.File]
+	lastYield time.Time
 }
 
 // switchToBlocking is called by the reader. It ends all use of the socket other than Read and Close.
 func (socket *acceptedSocket) switchToBlocking() error {
-	duplicate, err := poller.DuplicateDescriptor(socket.Conn)
+	raw, err := socket.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
+	}
+	var duplicate int
+	if controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
+		return errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 	}
 	err = unix.SetNonblock(duplicate, false)
 	socket.blocking.Store(os.NewFile(uintptr(duplicate), "peer socket"))
@@ -101,7 +109,10 @@ func (socket *acceptedSocket) Read(buffer []byte) (int, error) {
 	if file == nil {
 		return socket.Conn.Read(buffer)
 	}
-	socket.yielder.YieldIfDue()
+	if now := time.Now(); now.Sub(socket.lastYield) > yieldInterval {
+		socket.lastYield = now
+		runtime.Gosched()
+	}
 	return file.Read(buffer)
 }
 

@@ -14,9 +14,6 @@ import (
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
-// maxInlineResponses is the number of proposals that one goroutine finishes.
-const maxInlineResponses = 8
-
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
 	for index, message := range messages {
 		replica.throttleApply(message)
@@ -61,11 +58,11 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 		finishProposals(proposals, rpctypes.ErrGRPCStopped)
 		return err
 	}
+	finishProposals(proposals, nil)
 	applySeconds.Observe(time.Since(start).Seconds())
 	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes {
 		signalChannel(replica.checkpointRequests)
 	}
-	hasBacklog := false
 	replica.driveRaft(func() {
 		replica.applyQueue.isClaimed = !endsGroup
 		last := entries[len(entries)-1]
@@ -80,15 +77,7 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 			replica.updateLease()
 		}
 		replica.deliverResponses(message)
-		hasBacklog = replica.applied.Index < replica.hardState.Commit
 	})
-	// Sending a response takes longer than applying its request, so it must not delay the next entry.
-	for len(proposals) > maxInlineResponses || hasBacklog && len(proposals) > 0 {
-		count := min(len(proposals), maxInlineResponses)
-		go finishProposals(proposals[:count], nil)
-		proposals = proposals[count:]
-	}
-	finishProposals(proposals, nil)
 	return nil
 }
 

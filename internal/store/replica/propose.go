@@ -106,7 +106,7 @@ func (replica *Replica) flushProposals() bool {
 	}
 	replica.batches[batchID] = batch
 	if replica.raw.Propose(replica.entryBuffer) != nil {
-		go finishProposals(replica.takeBatch(batchID), ErrNotLeader)
+		finishProposals(replica.takeBatch(batchID), ErrNotLeader)
 	}
 	batchSizes.Observe(float64(count))
 	return true
@@ -136,8 +136,8 @@ func finishProposals(proposals []*Proposal, err error) {
 
 func (replica *Replica) failProposals() {
 	for batchID := range replica.batches {
-		go finishProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+		finishProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 	}
-	go finishProposals(replica.queued, ErrNotLeader)
+	finishProposals(replica.queued, ErrNotLeader)
 	replica.queued, replica.outstandingBytes = nil, 0
 }

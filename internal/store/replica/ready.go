@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -45,7 +46,9 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	}
 	if isLeader {
 		replica.processGroup(toAppend, false)
-		replica.processGroup(toApply, mayBlock)
+		if replica.processGroup(toApply, mayBlock); mayBlock && toApply.queue != nil {
+			runtime.Gosched() // sends the responses from this thread, which is awake
+		}
 	} else {
 		replica.processGroup(toApply, false)
 		replica.processGroup(toAppend, mayBlock)

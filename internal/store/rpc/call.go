@@ -164,7 +164,7 @@ func (call *Call) finishAndFlush(err error) {
 	call.connection.flushAndUnlock()
 }
 
-// Respond ends the call from within its FastPath, with err or with the message that follows the
+// Respond ends the call from within its FastPath or Defer, with err or with the message that follows the
 // first PrefixSize bytes of buffer. It does not block, and does not keep buffer.
 func (call *Call) Respond(buffer []byte, err error) {
 	current := call.connection
@@ -182,11 +182,17 @@ func (call *Call) Respond(buffer []byte, err error) {
 	call.finishLocked(err)
 }
 
-// RespondAndFlush is Respond for a call whose FastPath may have returned.
-func (call *Call) RespondAndFlush(buffer []byte, err error) {
-	call.Respond(buffer, err)
-	call.connection.mutex.Lock()
-	call.connection.flushAndUnlock()
+// Defer runs finish on the connection's flusher, which then flushes. It does not block. finish may
+// call Respond or RunHandler, and is dropped if the connection has ended.
+func (call *Call) Defer(finish func()) {
+	current := call.connection
+	current.mutex.Lock()
+	current.deferred = append(current.deferred, finish)
+	current.mutex.Unlock()
+	select {
+	case current.flushRequests <- struct{}{}:
+	default:
+	}
 }
 
 // RunHandler passes the call to the method's ordinary handler, on a new goroutine.
@@ -204,7 +210,6 @@ func (call *Call) SendMsg(value any) error {
 	err := call.queueValue(value)
 	call.connection.mutex.Lock()
 	call.connection.flushAndUnlock()
-	call.connection.socket.WaitForRoom()
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,8 +19,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"github.com/leasefs/leasefs/internal/store/poller"
 )
 
 const (
@@ -33,8 +30,7 @@ const (
 	receiveWindow  = 16 << 20
 	maxCalls       = 16384
 	maxHeaderBytes = 64 << 10
-	// maxIdleOutputBytes bounds the capacity that an empty output buffer keeps.
-	maxIdleOutputBytes = 1 << 20
+	maxQueuedBytes = 4 << 20
 	// maxReservedBytes bounds the memory for a message whose data has not arrived.
 	maxReservedBytes = 128 << 10
 	handshakeTimeout = 10 * time.Second
@@ -42,14 +38,14 @@ const (
 
 // connection is one HTTP/2 connection.
 //
-// One reader, which runs on the server's poller, handles frames. Any goroutine queues frames in output
-// and flushes them under mutex, which does not block.
+// One goroutine reads frames. Any goroutine queues frames in output under mutex and then calls
+// flush; the first to arrive writes to the socket without the mutex, also for those that follow.
+// A goroutine that must not block signals the connection's flusher instead.
 type connection struct {
-	server *Server
-	ctx    context.Context
-	socket *poller.Socket
-	// transport is socket, or TLS on it.
-	transport net.Conn
+	server        *Server
+	ctx           context.Context
+	socket        net.Conn
+	flushRequests chan struct{}
 
 	// Used only by the reader.
 	decoder                *hpack.Decoder
@@ -57,30 +53,28 @@ type connection struct {
 	headerBytes, readBytes int
 
 	mutex sync.Mutex
-	// changed signals input for a stream, a larger send window or a closed call.
-	changed     sync.Cond
-	framer      *http2.Framer // its write methods need mutex, and cannot fail on a bytes.Buffer
-	output      bytes.Buffer
-	encoder     *hpack.Encoder
-	headerBlock bytes.Buffer
-	calls       map[uint32]*Call
+	// changed signals input for a stream, a larger send window, drained output or a closed call.
+	changed       sync.Cond
+	framer        *http2.Framer // its write methods need mutex, and cannot fail on a bytes.Buffer
+	output, spare bytes.Buffer
+	flushing      bool
+	deferred      []func()
+	encoder       *hpack.Encoder
+	headerBlock   bytes.Buffer
+	calls         map[uint32]*Call
 	// sendWindow is the connection's window, and initialWindow that of a new stream.
 	sendWindow, initialWindow int
 }
 
-func (server *Server) serveConnection(ctx context.Context, accepted net.Conn) error {
-	socket := poller.NewSocket(accepted)
+func (server *Server) serveConnection(ctx context.Context, socket net.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	current := &connection{
-		server: server, ctx: ctx, socket: socket, transport: socket,
+		server: server, ctx: ctx, socket: socket, flushRequests: make(chan struct{}, 1),
 		calls: map[uint32]*Call{}, sendWindow: defaultWindow, initialWindow: defaultWindow,
 	}
-	if server.tlsConfig != nil {
-		current.transport = tls.Server(socket, server.tlsConfig)
-	}
-	input := bufio.NewReaderSize(current.transport, 64<<10)
+	input := bufio.NewReaderSize(socket, 64<<10)
 	current.changed.L = &current.mutex
 	current.framer = http2.NewFramer(&current.output, input)
 	current.framer.SetMaxReadFrameSize(maxFramePayload)
@@ -89,11 +83,8 @@ func (server *Server) serveConnection(ctx context.Context, accepted net.Conn) er
 	if err := current.exchangePrefaces(input); err != nil {
 		return err
 	}
+	server.goroutines.Go(current.runFlusher)
 	defer current.closeAllCalls()
-	return socket.Serve(server.poller, func() error { return current.readFrames(input) })
-}
-
-func (current *connection) readFrames(input *bufio.Reader) error {
 	for {
 		frame, err := current.framer.ReadFrame()
 		if err == nil {
@@ -123,7 +114,7 @@ func (current *connection) exchangePrefaces(input io.Reader) error {
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCalls})
 	_ = current.framer.WriteWindowUpdate(0, receiveWindow-defaultWindow)
-	_, err := current.output.WriteTo(current.transport)
+	_, err := current.output.WriteTo(current.socket)
 	current.mutex.Unlock()
 	preface := make([]byte, len(http2.ClientPreface))
 	if err == nil {
@@ -138,13 +129,48 @@ func (current *connection) exchangePrefaces(input io.Reader) error {
 	return current.socket.SetDeadline(time.Time{})
 }
 
+func (current *connection) runFlusher() {
+	var deferred []func()
+	for {
+		select {
+		case <-current.ctx.Done():
+			return
+		case <-current.flushRequests:
+			current.mutex.Lock()
+			deferred, current.deferred = current.deferred, deferred[:0]
+			current.mutex.Unlock()
+			for _, finish := range deferred {
+				finish()
+			}
+			clear(deferred)
+			current.mutex.Lock()
+			current.flushAndUnlock()
+		}
+	}
+}
+
+// flushAndUnlock writes the queued output, or leaves it to a goroutine that is already writing. It
+// waits for that goroutine only if the queue is long.
 func (current *connection) flushAndUnlock() {
 	defer current.mutex.Unlock()
-	if _, err := current.output.WriteTo(current.transport); err != nil {
-		_ = current.socket.Close() // the reader reports the failure
+	for current.flushing && current.output.Len() > maxQueuedBytes {
+		current.changed.Wait()
 	}
-	if current.output.Reset(); current.output.Cap() > maxIdleOutputBytes {
-		current.output = bytes.Buffer{}
+	for !current.flushing && current.output.Len() > 0 {
+		current.flushing, current.output, current.spare = true, current.spare, current.output
+		isLong := current.spare.Len() > maxQueuedBytes
+		if isLong {
+			current.changed.Broadcast()
+		}
+		current.mutex.Unlock()
+		if _, err := current.spare.WriteTo(current.socket); err != nil {
+			_ = current.socket.Close() // the reader reports the failure
+		}
+		current.mutex.Lock()
+		if current.spare.Reset(); isLong {
+			current.spare = bytes.Buffer{}
+		}
+		current.flushing = false
 	}
 }
 

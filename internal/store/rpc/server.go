@@ -8,7 +8,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -18,12 +17,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
-
-	"github.com/leasefs/leasefs/internal/store/poller"
 )
 
 // FastPath tries to serve a unary call on its connection's reader, so it must not block. It either
-// returns false, or arranges exactly one call of Respond, RespondAndFlush or RunHandler. It may keep
+// returns false, or arranges exactly one call of Respond or RunHandler. It may keep
 // request.
 type FastPath func(call *Call, request []byte) bool
 
@@ -39,8 +36,6 @@ type Server struct {
 	maxRequestBytes int
 	methods         map[string]*method
 	goroutines      sync.WaitGroup
-	poller          *poller.Poller
-	tlsConfig       *tls.Config
 }
 
 // NewServer returns a server that accepts messages of up to maxRequestBytes, at most 15 MiB.
@@ -72,21 +67,13 @@ func (server *Server) SetFastPath(fullMethod string, fastPath FastPath) {
 }
 
 // Serve accepts connections until ctx ends, and returns after all handlers have. It closes listener.
-// tlsConfig may be nil.
-func (server *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) (err error) {
-	if server.poller, err = poller.Start(); err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	if tlsConfig != nil {
-		server.tlsConfig = tlsConfig.Clone()
-		server.tlsConfig.NextProtos = []string{"h2"}
-	}
+func (server *Server) Serve(ctx context.Context, listener net.Listener) {
+	defer server.goroutines.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			server.goroutines.Wait()
-			return server.poller.Close()
+			return
 		} else if err != nil {
 			slog.Warn("cannot accept a client connection", "error", err)
 			time.Sleep(100 * time.Millisecond)

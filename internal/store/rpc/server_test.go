@@ -56,7 +56,7 @@ func startEchoServer(t *testing.T) (*grpc.ClientConn, <-chan error) {
 		case 0:
 			call.Respond(response, nil)
 		case 1:
-			go call.RespondAndFlush(response, nil)
+			go call.Defer(func() { call.Respond(response, nil) })
 		default:
 			go call.RunHandler()
 		}
@@ -65,7 +65,7 @@ func startEchoServer(t *testing.T) (*grpc.ClientConn, <-chan error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var serving sync.WaitGroup
-	serving.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener, nil)) })
+	serving.Go(func() { server.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
 	client, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(defaultWindow), grpc.WithStaticConnWindowSize(defaultWindow))

@@ -2,24 +2,23 @@ package state
 
 import (
 	"errors"
-	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// An eviction holds Engine.mutex for at least one group of keys. It normally holds it for
-	// pacedEvictionHold and then pauses; an urgent one holds it for up to maxEvictionHold.
-	evictionGroupSize = 32
-	pacedEvictionHold = 250 * time.Microsecond
-	evictionPause     = time.Millisecond
-	maxEvictionHold   = 2 * time.Millisecond
-	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
-	maxTrackedAge = 255
-	// batchOverheadBytes covers a record's revisions and its framing in a Pebble batch.
-	batchOverheadBytes = 32
-)
+// batchOverheadBytes covers a record's revisions and its framing in a Pebble batch.
+const batchOverheadBytes = 32
+
+// checkpoint is a frozen state of the cache.
+type checkpoint struct {
+	root *node
+	// firstGeneration is the lowest of the nodes that were written since the previous checkpoint.
+	firstGeneration uint64
+	revision        int64
+	epoch           uint32
+	cachedBytes     int
+	modified        []*record
+}
 
 // Bootstrap makes the state of a new cluster durable as log entry 1 of term 1.
 func (engine *Engine) Bootstrap(clusterID uint64, members []Member) error {
@@ -64,15 +63,25 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 		}
 		return failure
 	}
-	root, epoch, cleanRevision := engine.cache.takeSnapshot(), engine.cache.epoch, engine.cache.frozenRevision
-	index, revision := engine.metadata.Index, engine.metadata.Revision
+	index, cleanRevision := engine.metadata.Index, engine.cache.frozenRevision
+	frozen := checkpoint{
+		root: engine.cache.takeSnapshot(), firstGeneration: engine.checkpointGeneration,
+		revision: engine.metadata.Revision, epoch: engine.cache.epoch, cachedBytes: engine.cache.recordBytes,
+	}
 	metadata, err := engine.metadata.encode()
-	engine.cache.frozenRevision, engine.checkpointGeneration = revision, engine.cache.generation
+	engine.cache.frozenRevision, engine.checkpointGeneration = frozen.revision, engine.cache.generation
 	engine.cache.epoch++
+	engine.cache.recycler = recycler{} // a free node that is never reused would keep its old subtree alive
 	engine.mutex.Unlock()
 
+	frozen.root.visitGenerations(frozen.firstGeneration, func(item *record) {
+		if item.modRevision > cleanRevision {
+			frozen.modified = append(frozen.modified, item)
+		}
+	})
 	if err == nil {
-		err = writeRecords(engine.db, root, cleanRevision, metadata)
+		err = writeRecords(engine.db, frozen.modified, metadata)
+		engine.db.updatePacing()
 	}
 	engine.mutex.Lock()
 	if err != nil {
@@ -84,22 +93,18 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	engine.mutex.Unlock()
 	if err == nil {
 		reportDurable()
-		engine.evictRecords(root, revision, selectMinimumEpoch(root, epoch, engine.options.RecordCacheBytes), hooks.HasTime)
+		engine.shrinkCache(frozen, hooks.HasTime)
 	}
 	return err
 }
 
-// writeRecords durably writes metadata and the records modified after cleanRevision, atomically.
-func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte) error {
+// writeRecords durably writes metadata and the modified records, atomically.
+func writeRecords(db *database, modified []*record, metadata []byte) error {
 	// A growing batch is copied without preemption, which delays every pause of the garbage collector.
-	var modified []*record
 	size := len(metadata) + 1024
-	root.ascendFromFloor("", func(item *record) bool {
-		if item.modRevision > cleanRevision {
-			modified, size = append(modified, item), size+len(item.getKey())+len(item.getValue())+batchOverheadBytes
-		}
-		return true
-	})
+	for _, item := range modified {
+		size += len(item.getKey()) + len(item.getValue()) + batchOverheadBytes
+	}
 	batch := db.NewBatchWithSize(size)
 	err := batch.Set([]byte(metadataKey), metadata, nil)
 	var key, value []byte
@@ -115,55 +120,4 @@ func writeRecords(db *database, root *node, cleanRevision int64, metadata []byte
 		err = batch.Commit(pebble.NoSync)
 	}
 	return errors.Join(err, batch.Close(), db.Flush())
-}
-
-// selectMinimumEpoch returns the oldest epoch whose records, with all newer ones, fit budgetBytes.
-func selectMinimumEpoch(root *node, epoch uint32, budgetBytes int) uint32 {
-	var bytesByAge [maxTrackedAge + 1]int
-	root.ascendFromFloor("", func(item *record) bool {
-		if item.exists() || item.modRevision == 0 {
-			bytesByAge[min(epoch-item.epoch, maxTrackedAge)] += item.estimateSize()
-		}
-		return true
-	})
-	for age, size := range bytesByAge {
-		if budgetBytes -= size; budgetBytes < 0 {
-			return epoch + 1 - uint32(age)
-		}
-	}
-	return 0
-}
-
-func (engine *Engine) evictRecords(root *node, cleanRevision int64, minimumEpoch uint32, hasTime func() bool) {
-	var keys []string
-	root.ascendFromFloor("", func(item *record) bool {
-		if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {
-			keys = append(keys, item.getKey())
-		}
-		return true
-	})
-	for len(keys) > 0 {
-		start, hold, isPaced := time.Now(), pacedEvictionHold, hasTime != nil && hasTime()
-		engine.mutex.Lock()
-		if !isPaced {
-			// Holding the mutex for as long as it was awaited keeps a saturated Apply from starving
-			// the eviction and with it the next checkpoint.
-			hold = min(time.Since(start), maxEvictionHold)
-		}
-		deadline := time.Now().Add(hold)
-		engine.cache.hints.isEnabled = true // the keys are in order
-		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
-			count := min(len(keys), evictionGroupSize)
-			for _, key := range keys[:count] {
-				engine.cache.evictKey(key, cleanRevision, minimumEpoch)
-			}
-			keys = keys[count:]
-		}
-		engine.mutex.Unlock()
-		if isPaced && len(keys) > 0 {
-			time.Sleep(evictionPause)
-		} else {
-			runtime.Gosched() // lets a waiting Apply take the mutex
-		}
-	}
 }

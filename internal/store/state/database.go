@@ -10,10 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // formatVersion identifies the encoding of records and metadata in Pebble.
 const formatVersion = 1
+
+// Compactions lag when level 0 exceeds one of these.
+const (
+	maxPacedSublevels = 6
+	maxPacedBytes     = 64 << 20
+)
 
 // Member is one replica of the cluster.
 type Member struct {
@@ -84,6 +91,7 @@ func readMetadata(reader pebble.Reader) (Metadata, error) {
 type database struct {
 	*pebble.DB
 	directory string
+	files     *pacedFileSystem
 	snapshots sync.WaitGroup
 }
 
@@ -94,14 +102,16 @@ func (pebbleLogger) Infof(format string, arguments ...any) {
 }
 
 func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
+	files := &pacedFileSystem{FS: vfs.Default}
 	options := &pebble.Options{
+		FS:                         files,
 		DisableWAL:                 true,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  blockCacheBytes,
 		MemTableSize:               16 << 20,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      48,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              32 << 20,
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLogger{pebble.DefaultLogger},
@@ -117,16 +127,25 @@ func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
 			exitWithError(fmt.Errorf("file %q is damaged or missing: %w", info.Path, info.Details))
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	// A checkpoint modifies a few narrow ranges all over the key space. With small tables, Pebble splits its flush
+	// between them, and a compaction rewrites little else. Each further level doubles the size.
+	options.TargetFileSizes[0] = 1 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open Pebble in %q: %w", directory, err)
 	}
-	return &database{DB: db, directory: directory}, nil
+	return &database{DB: db, directory: directory, files: files}, nil
+}
+
+// updatePacing runs compactions at full speed while they lag.
+func (db *database) updatePacing() {
+	metrics := db.Metrics()
+	db.files.mayPause.Store(metrics.Levels[0].Sublevels <= maxPacedSublevels && metrics.Levels[0].TablesSize <= maxPacedBytes)
 }
 
 func (db *database) closeAfterReaders() error {
+	db.files.mayPause.Store(false)
 	db.snapshots.Wait()
 	return db.Close()
 }

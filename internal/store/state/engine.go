@@ -14,12 +14,18 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // eagerPublishCount is the number of Apply calls that publish a view after a reader needed one.
 // Without readers, as on a follower, no view is published and the tree is modified in place.
 const eagerPublishCount = 4096
+
+// maxAdmissionRate is how many misses of readers are loaded into the cache each second. A load delays
+// Apply, and such a sample favors the keys that are read most.
+const maxAdmissionRate = 100
 
 var errClosed = errors.New("state engine is closed")
 
@@ -41,9 +47,10 @@ type Options struct {
 type Engine struct {
 	History *History
 
-	options   Options
-	published atomic.Pointer[view] // nil if no view of the current state was taken
-	revision  atomic.Int64
+	options    Options
+	published  atomic.Pointer[view] // nil if no view of the current state was taken
+	revision   atomic.Int64
+	admissions *rate.Limiter
 
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
@@ -87,7 +94,7 @@ func Open(options Options) (*Engine, error) {
 			newest = path
 		}
 	}
-	engine := &Engine{options: options, History: newHistory(options.HistoryBytes)}
+	engine := &Engine{options: options, History: newHistory(options.HistoryBytes), admissions: rate.NewLimiter(maxAdmissionRate, 1)}
 	return engine, engine.switchDatabase(newest)
 }
 
@@ -159,8 +166,24 @@ func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInlin
 	disk.closeIterator()
 	if disk.err != nil {
 		err = disk.err
+	} else if miss := reader.lastMiss; miss.start != "" && engine.admissions.Allow() {
+		engine.admitRange(miss.start, miss.end)
 	}
 	return reader.Buffer, err
+}
+
+// admitRange caches the first keys of [start, end). Without it, a key or an empty range that is often read
+// but never written would stay uncached for good after an eviction or a restart.
+func (engine *Engine) admitRange(start, end string) {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	if floor := engine.cache.seekFloor(start); engine.failure != nil || floor.getKey() == start || floor.gapKnown {
+		return
+	}
+	engine.cache.loadRange(start, end)
+	if engine.failure = engine.cache.disk.err; engine.failure == nil {
+		engine.publishView()
+	}
 }
 
 // GetRevision returns the revision of the applied state.

@@ -31,6 +31,8 @@ type executor struct {
 	// overflowed means that a sorted range exceeded maxResponseBytes.
 	overflowed bool
 	matches    []*record
+	// lastMiss is the last interval for which a read-only request needed the disk.
+	lastMiss struct{ start, end string }
 }
 
 // visitSpan visits the existing keys of span in order until visit returns false.
@@ -43,7 +45,9 @@ func (current *executor) visitSpan(span wire.Span, visit func(*record) bool) {
 	}
 	start, end := span.Bounds()
 	if current.engine == nil {
-		current.disk.scanMerged(current.root, start, end, visit)
+		if firstMiss := current.disk.scanMerged(current.root, start, end, visit); firstMiss != "" {
+			current.lastMiss.start, current.lastMiss.end = firstMiss, end
+		}
 	} else if current.engine.cache.isKnownEmpty(start, end) {
 		return
 	} else if firstMiss := current.disk.scanMerged(current.engine.cache.root, start, end, visit); firstMiss != "" {
@@ -56,6 +60,7 @@ func (current *executor) getRecord(key string) *record {
 	if current.engine != nil {
 		floor = current.engine.cache.resolveKey(key)
 	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.getKey() != key {
+		current.lastMiss.start, current.lastMiss.end = key, key
 		return current.disk.getRecord(key)
 	}
 	if floor.exists() && floor.getKey() == key {

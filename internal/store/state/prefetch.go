@@ -85,3 +85,9 @@ func prefetchPaths(searches []search, depth int) {
 }
 
 func prefetchRecord(item *record) { prefetchLines(unsafe.Pointer(item), recordLines) }
+
+func (current *node) prefetchRecords() {
+	for _, item := range current.records[:current.width] {
+		prefetchRecord(item)
+	}
+}

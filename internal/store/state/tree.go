@@ -25,6 +25,8 @@ const (
 type tree struct {
 	root       *node
 	generation uint64
+	// recordBytes is the sum of estimateSize over all records.
+	recordBytes int
 	// path has the slot at each level that the last seekFloor chose, and leaf is its last node.
 	// leafBound has the lowest key after leaf, or is nil.
 	path      []int
@@ -76,7 +78,7 @@ func (current *node) getPrefix() string {
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {
 	current.root = &node{generation: current.generation, width: 1}
-	current.root.records[0] = sentinel
+	current.root.records[0], current.recordBytes = sentinel, sentinel.estimateSize()
 }
 
 // takeSnapshot returns a root that later writes do not modify.
@@ -176,9 +178,7 @@ func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool 
 	if key != "" {
 		index = current.findFloorIndex(key)
 	} else if current.isLeaf() { // the scan has crossed a leaf, so it is likely to be long
-		for _, item := range current.records[:current.width] {
-			prefetchRecord(item)
-		}
+		current.prefetchRecords()
 	}
 	for ; index < current.width; index, key = index+1, "" {
 		if current.isLeaf() {
@@ -190,6 +190,22 @@ func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool 
 		}
 	}
 	return true
+}
+
+// visitGenerations visits, in order, the records of the leaves that were written in firstGeneration or later.
+func (current *node) visitGenerations(firstGeneration uint64, visit func(*record)) {
+	switch {
+	case current.generation < firstGeneration: // no node is newer than its parent
+	case current.isLeaf():
+		current.prefetchRecords()
+		for _, item := range current.records[:current.width] {
+			visit(item)
+		}
+	default:
+		for _, child := range current.children[:current.width] {
+			child.visitGenerations(firstGeneration, visit)
+		}
+	}
 }
 
 func (current *node) abbreviateSlot(index int) {
@@ -277,6 +293,7 @@ func (current *tree) setRecord(item *record) {
 
 // setAtPosition is setRecord for a tree that is positioned at the floor of item's key.
 func (current *tree) setAtPosition(item *record) {
+	current.recordBytes += item.estimateSize()
 	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
 		root := newNode(false, current.generation)
 		root.insertSlot(0, current.root.records[0], current.root)
@@ -296,6 +313,7 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 		}
 		target.insertSlot(index+1, sibling.records[0], sibling)
 	} else if target.records[index].getKey() == item.getKey() {
+		current.recordBytes -= target.records[index].estimateSize()
 		target.records[index] = item
 	} else {
 		target.insertSlot(index+1, item, nil)
@@ -325,6 +343,7 @@ func (current *tree) removeBelow(link **node, path []int) {
 	target := current.makeWritable(link)
 	index := path[0]
 	if target.isLeaf() {
+		current.recordBytes -= target.records[index].estimateSize()
 		target.removeSlots(index, index+1)
 		return
 	}

@@ -17,10 +17,6 @@ import (
 // inodeCapacity is what statfs reports for inodes, which take no space on the disk.
 const inodeCapacity = 1 << 40
 
-// labelXattr is reported as unsupported if it is absent, as on other file systems without SELinux labels.
-// ls -l then stops asking for it, which saves two of its five requests for each file.
-const labelXattr = "security.selinux"
-
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if err := o.waitForStalledChange(interruption(cancel), in.Pid); err != nil {
 		return toStatus(err)
@@ -99,9 +95,7 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 		return 0, toStatus(err)
 	}
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
-	if index < 0 && name == labelXattr {
-		return 0, fuse.ENOTSUP
-	} else if index < 0 {
+	if index < 0 {
 		return 0, fuse.ENODATA
 	} else if name == accessACLXattr {
 		o.server.grants.servedACLs.getSlot(o.getInode(header.NodeId)).Store(true)

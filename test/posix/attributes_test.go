@@ -153,17 +153,6 @@ func TestExtendedAttributes(t *testing.T) {
 		}
 	})
 
-	suite.Run("an SELinux label is unsupported only while it is absent", func(t *testing.T, a, b string) {
-		if testfs.SkipUnlessRoot(t); suite.Cluster == nil {
-			t.Skip("other file systems report ENODATA")
-		}
-		testfs.WriteFile(t, a+"/f", "")
-		_, err := unix.Getxattr(b+"/f", "security.selinux", nil)
-		require.ErrorIs(t, err, unix.EOPNOTSUPP)
-		require.NoError(t, unix.Setxattr(a+"/f", "security.selinux", []byte("label"), 0))
-		require.Equal(t, "label", getXattr(t, b+"/f", "security.selinux"))
-	})
-
 	suite.Run("attributes belong to the inode", func(t *testing.T, a, b string) {
 		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
 		testfs.WriteAt(t, file, 0, "buffered")

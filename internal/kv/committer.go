@@ -13,7 +13,10 @@ const (
 	// StoreFullRetryDelay is the time between attempts to release something while the store is full.
 	StoreFullRetryDelay = time.Second
 
-	laneCount = 2
+	// Operations wait while ordinaryLaneCount transactions are in flight, so that they share the next one.
+	// The other lanes are for expedited operations.
+	ordinaryLaneCount = 2
+	laneCount         = 6
 	// deferredDelay is how long a deferred operation waits for a transaction to share.
 	deferredDelay = 20 * time.Millisecond
 	// maxRejections bounds the search of a long queue for operations that fit a batch.
@@ -34,8 +37,10 @@ type Committer struct {
 
 	mutex sync.Mutex
 	queue []submission
-	// idleLanes is empty while isUrgent, which means that queue is to be sent without a delay.
-	idleLanes     []*lane
+	// expeditedCount is the number of expedited operations in queue.
+	expeditedCount int
+	idleLanes      []*lane
+	// isUrgent means that queue is to be sent as soon as it may use a lane, which is not yet.
 	isUrgent      bool
 	deferralArmed bool
 	stopped       bool
@@ -108,6 +113,9 @@ func (c *Committer) enqueue(s submission, isDeferred bool) *lane {
 		return nil
 	}
 	defer c.mutex.Unlock()
+	if s.operation.isExpedited {
+		c.expeditedCount++
+	}
 	if c.queue = append(c.queue, s); !isDeferred {
 		return c.takeLane()
 	}
@@ -129,7 +137,7 @@ func (c *Committer) sendDeferred() {
 // takeLane makes the queue urgent, and returns an idle lane with a batch from it, or nil. It requires mutex.
 func (c *Committer) takeLane() *lane {
 	last := len(c.idleLanes) - 1
-	if c.isUrgent = len(c.queue) > 0; !c.isUrgent || last < 0 {
+	if c.isUrgent = len(c.queue) > 0; !c.maySend(len(c.idleLanes)) {
 		return nil
 	}
 	l := c.idleLanes[last]
@@ -137,6 +145,11 @@ func (c *Committer) takeLane() *lane {
 	c.running.Add(1)
 	c.fillBatch(&l.batch)
 	return l
+}
+
+// maySend reports whether the queue may use one of freeLaneCount lanes. It requires mutex.
+func (c *Committer) maySend(freeLaneCount int) bool {
+	return c.isUrgent && (freeLaneCount > laneCount-ordinaryLaneCount || (freeLaneCount > 0 && c.expeditedCount > 0))
 }
 
 func (c *Committer) serveLane(l *lane) {
@@ -149,7 +162,7 @@ func (c *Committer) serveLane(l *lane) {
 func (c *Committer) refillLane(l *lane) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isUrgent {
+	if c.maySend(len(c.idleLanes) + 1) {
 		c.fillBatch(&l.batch)
 		return true
 	}
@@ -164,6 +177,8 @@ func (c *Committer) fillBatch(next *batch) {
 	for _, s := range c.queue {
 		if len(remaining) >= maxRejections || !next.tryAdd(s) {
 			remaining = append(remaining, s)
+		} else if s.operation.isExpedited {
+			c.expeditedCount--
 		}
 	}
 	clear(c.queue[len(remaining):])

@@ -96,6 +96,33 @@ func TestLostReplyYieldsTheOutcomeOfEachOperation(t *testing.T) {
 	})
 }
 
+func TestOnlyAnExpeditedOperationOvertakesTheTransactionsInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := memstore.Delivery{RequestDelay: 50 * time.Millisecond}
+		f := startCommitter(t, planDeliveries(slow, slow))
+		startCommit := func(operation *kv.Operation) {
+			go func() {
+				_, err := f.Commit(operation)
+				assert.NoError(t, err)
+			}()
+			time.Sleep(5 * time.Millisecond)
+		}
+		for _, key := range []string{"first", "second", "queued"} {
+			startCommit(newPut(key, ""))
+		}
+		require.False(t, f.readKey(t, "queued").Exists())
+		expedited := newPut("expedited", "")
+		expedited.Expedite()
+		startCommit(expedited)
+		startCommit(newPut("later", ""))
+		for key, isExpected := range map[string]bool{"first": false, "queued": true, "expedited": true, "later": false} {
+			require.Equal(t, isExpected, f.readKey(t, key).Exists(), key)
+		}
+		time.Sleep(slow.RequestDelay)
+		require.True(t, f.readKey(t, "later").Exists())
+	})
+}
+
 func TestLateAttemptDoesNotCommitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startCommitter(t, planDeliveries(memstore.Delivery{RequestDelay: time.Minute}))
@@ -162,7 +189,9 @@ func TestConcurrentOperationsAreSerializableUnderMessageLoss(t *testing.T) {
 						slot, record := fmt.Sprint("slot", source.IntN(2), "/"), fmt.Sprint("claim/", worker, "/", attempt)
 						claim := newPut(slot+record, "")
 						claim.RequireEmpty(kv.Prefix(slot))
-						claim.Put(record, nil)
+						if claim.Put(record, nil); source.DrawBool(0.3) {
+							claim.Expedite()
+						}
 						revision, err := f.Commit(claim)
 						if err != nil {
 							assert.ErrorIs(t, err, kv.ErrConflict)

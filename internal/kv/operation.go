@@ -54,9 +54,10 @@ type write struct {
 // Operation is a set of writes that take effect atomically if all its conditions hold. It must not
 // write a key twice. The zero value is an empty operation.
 type Operation struct {
-	conditions []condition
-	writes     []write
-	touches    []write
+	conditions  []condition
+	writes      []write
+	touches     []write
+	isExpedited bool
 }
 
 // RequireRevision adds the condition that key was last modified at revision; 0 means absent.
@@ -103,9 +104,13 @@ func (o *Operation) Touch(key string, value []byte) {
 	o.touches = append(o.touches, write{span: Key(key), value: value})
 }
 
+// Expedite has a Committer send the operation without a wait for the transactions in flight. It costs
+// the store one more transaction, so it is for operations that other calls wait behind.
+func (o *Operation) Expedite() { o.isExpedited = true }
+
 // Clone returns a copy that can be extended without changing o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches)}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), o.isExpedited}
 }
 
 // GetWidth returns the size of the operation as the store counts it against MaxWidth.

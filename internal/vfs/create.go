@@ -139,6 +139,7 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 			t.dropLink(record)
 			return nil
 		}
+		t.isDeferred = n.creation.Load() != nil
 		t.touch(request.Parent)
 		return t.requireAbsent(nameKey{request.Parent, request.Name})
 	})

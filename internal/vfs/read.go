@@ -11,8 +11,10 @@ const (
 	chunksPerSegment = 16
 	segmentBytes     = chunksPerSegment * meta.ChunkSize
 	maxReadahead     = 8 << 20
-	// lockedReadSize is the file size from which a reader locks at once, to get readahead.
-	lockedReadSize = 256 << 10
+	// A reader locks at once, to get readahead, if the file has lockedReadSize and its rest takes more
+	// than maxUnlockedReads calls. Fewer are faster than the commit of a lock.
+	lockedReadSize   = 256 << 10
+	maxUnlockedReads = 3
 )
 
 // Read fills destination from offset, and returns fewer bytes only at the end of the file.
@@ -32,7 +34,7 @@ func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []by
 	}
 	n := h.inode
 	if hint := n.record.Load(); n.getMode() == unlocked && hint != nil && hint.Size >= lockedReadSize &&
-		hint.Size > uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
+		hint.Size > offset+maxUnlockedReads*uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
 		s.tryLockShared(ctx, n)
 	}
 	if s.tryReadFolded(ctx, n, offset, destination) {

@@ -14,8 +14,12 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
-const conflictsBeforeQueuing = 4
+const (
+	// conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
+	conflictsBeforeQueuing = 4
+	// busyDirectoryWindow is how long after a change of its entries a directory is expected to have more callers.
+	busyDirectoryWindow = 40 * time.Millisecond
+)
 
 var errNeedsTurn = errors.New("an inode is locked by another node")
 
@@ -38,6 +42,8 @@ type transaction struct {
 	isFresh bool
 	// keepsMutex leaves the edited inode's mutex with the caller after a commit.
 	keepsMutex bool
+	// isDeferred means that the kernel holds no lock of a directory during the commit.
+	isDeferred bool
 
 	// resolved has the bindings that this attempt has read from the store.
 	resolved []binding
@@ -122,10 +128,14 @@ func (t *transaction) requireDirectory(number uint64) (*meta.Inode, error) {
 	return record, nil
 }
 
-// touch updates the times of a directory whose entries change.
+// touch updates the times of a directory whose entries change. The kernel blocks all other calls in
+// that directory until the commit, whose latency therefore limits the rate of a busy one.
 func (t *transaction) touch(directory uint64) {
 	t.Touch(meta.ClassDirectoryTime.Key(directory), meta.DirectoryTime{ModifyTime: t.now, ChangeTime: t.now}.Encode())
-	t.touched = append(t.touched, t.acquire(directory))
+	n := t.acquire(directory)
+	if t.touched = append(t.touched, n); !t.isDeferred && t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) {
+		t.Expedite()
+	}
 }
 
 // sortInodes returns inodes in the order in which their mutexes and turns are taken.

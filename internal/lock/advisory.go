@@ -30,6 +30,8 @@ func (l HeldLock) conflictsWith(other HeldLock) bool {
 type Advisory struct {
 	*AdvisoryTable
 	inode uint64
+	// WrapGrant, if not nil, runs each attempt to commit a grant. That attempt waits for no other holder.
+	WrapGrant func(commit func() error) error
 }
 
 // advisoryState is the locks and the queue of an inode at a revision. It is immutable.
@@ -230,20 +232,24 @@ func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, ke
 }
 
 func (a Advisory) grant(state *advisoryState, request meta.AdvisoryLock, operation *kv.Operation) error {
-	locks := addRange(state.own, request)
+	locks := AddRange(state.own, request)
 	if len(locks) > maxAdvisoryLocks {
 		return syscall.ENOLCK
 	}
 	operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
-	return a.replaceOwnLocks(state, locks, operation, len(state.queue) == 0)
+	commit := func() error { return a.replaceOwnLocks(state, locks, operation, len(state.queue) == 0) }
+	if a.WrapGrant != nil {
+		return a.WrapGrant(commit)
+	}
+	return commit()
 }
 
-// Unlock removes the request's range from the locks of its owner. It first calls prepare, at least
+// Unlock removes ranges from the locks of their owners. It first calls prepare, at least
 // once, with whether another incarnation is waiting for a lock on the inode.
-func (a Advisory) Unlock(ctx context.Context, request meta.AdvisoryLock, prepare func(hasRemoteWaiter bool)) error {
+func (a Advisory) Unlock(ctx context.Context, ranges meta.AdvisoryLocks, prepare func(hasRemoteWaiter bool)) error {
 	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
 		prepare(slices.ContainsFunc(state.queue, func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != a.incarnation.ID }))
-		return removeRange(state.own, request)
+		return RemoveRanges(state.own, ranges)
 	})
 }
 

@@ -58,7 +58,9 @@ func NewAdvisoryTable(incarnation *membership.Incarnation) *AdvisoryTable {
 }
 
 // GetAdvisory returns the advisory locks of an inode.
-func (t *AdvisoryTable) GetAdvisory(inode uint64) Advisory { return Advisory{t, inode} }
+func (t *AdvisoryTable) GetAdvisory(inode uint64) Advisory {
+	return Advisory{AdvisoryTable: t, inode: inode}
+}
 
 func (a Advisory) findActivity() *activity {
 	a.mutex.Lock()

@@ -56,7 +56,7 @@ func (n advisoryNode) takeDelegation(t *testing.T) { n.lockRepeatedly(t, describ
 func (n advisoryNode) lockRepeatedly(t *testing.T, request meta.AdvisoryLock) {
 	for range 10 {
 		require.NoError(t, n.TryLock(t.Context(), request))
-		require.NoError(t, n.Unlock(t.Context(), request, func(bool) {}))
+		require.NoError(t, n.Unlock(t.Context(), meta.AdvisoryLocks{request}, func(bool) {}))
 	}
 	_, locks := n.readOwnKey(t)
 	require.True(t, locks.IsDelegation())
@@ -98,7 +98,7 @@ func TestDelegateSeesAnotherNodesLockAndItsRelease(t *testing.T) {
 		delegate.takeDelegation(t)
 		require.Equal(t, syscall.EAGAIN, delegate.TryLock(t.Context(), request))
 		delegate.takeDelegation(t)
-		require.NoError(t, other.Unlock(t.Context(), request, func(bool) {}))
+		require.NoError(t, other.Unlock(t.Context(), meta.AdvisoryLocks{request}, func(bool) {}))
 		require.NoError(t, delegate.TryLock(t.Context(), request))
 	})
 }
@@ -112,7 +112,7 @@ func TestOwnersOnTheDelegateExcludeEachOther(t *testing.T) {
 		go func() { granted <- delegate.Lock(t.Context(), describeByteLock(2, 0)) }()
 		time.Sleep(100 * time.Millisecond)
 		require.Empty(t, granted)
-		require.NoError(t, delegate.Unlock(t.Context(), describeByteLock(1, 0), func(bool) {}))
+		require.NoError(t, delegate.Unlock(t.Context(), meta.AdvisoryLocks{describeByteLock(1, 0)}, func(bool) {}))
 		require.NoError(t, <-granted)
 	})
 }

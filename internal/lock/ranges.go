@@ -26,9 +26,22 @@ func removeRange(locks meta.AdvisoryLocks, removed meta.AdvisoryLock) (remaining
 	return remaining
 }
 
-// addRange returns locks with added in place of what its owner held there, merged with adjacent
+// RemoveRanges is removeRange for each of ranges.
+func RemoveRanges(locks, ranges meta.AdvisoryLocks) meta.AdvisoryLocks {
+	for _, removed := range ranges {
+		locks = removeRange(locks, removed)
+	}
+	return locks
+}
+
+// HasOwner reports whether the owner of request holds one of locks.
+func HasOwner(locks meta.AdvisoryLocks, request meta.AdvisoryLock) bool {
+	return slices.ContainsFunc(locks, func(lock meta.AdvisoryLock) bool { return haveSameOwner(lock, request) })
+}
+
+// AddRange returns locks with added in place of what its owner held there, merged with adjacent
 // locks of the same owner and type.
-func addRange(locks meta.AdvisoryLocks, added meta.AdvisoryLock) meta.AdvisoryLocks {
+func AddRange(locks meta.AdvisoryLocks, added meta.AdvisoryLock) meta.AdvisoryLocks {
 	merged := added
 	others := slices.DeleteFunc(removeRange(locks, added), func(lock meta.AdvisoryLock) bool {
 		if !haveSameOwner(lock, added) || lock.IsExclusive != added.IsExclusive || (lock.End+1 != added.Start && added.End+1 != lock.Start) {

@@ -41,7 +41,7 @@ func TestRangesMatchAPerByteModel(t *testing.T) {
 			if isUnlock {
 				locks = removeRange(locks, request)
 			} else {
-				locks = addRange(locks, request)
+				locks = AddRange(locks, request)
 			}
 			require.Equal(t, expected, expandToCells(t, locks))
 		}

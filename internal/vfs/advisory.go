@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -20,12 +19,6 @@ const (
 )
 
 var errAdvisoryLockLost = errors.New("an advisory lock was lost with the node's lease")
-
-// lockOwner is a process or open file that may hold advisory locks.
-type lockOwner struct {
-	id      uint64
-	isFlock bool
-}
 
 func (s *session) getAdvisory(n *inode) lock.Advisory {
 	return s.advisories.GetAdvisory(n.number)
@@ -64,8 +57,9 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	if err != nil {
 		return err
 	}
-	owner, advisory := lockOwner{request.Owner, request.IsFlock}, s.getAdvisory(h.inode)
-	if h.inode.open.isLockOwner(owner) {
+	advisory := s.getAdvisory(h.inode)
+	advisory.WrapGrant = func(commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
+	if h.inode.open.isLockOwner(request) {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
 		if err = h.Sync(s.Lifetime); err == nil && request.IsFlock {
 			err = advisory.UnlockOtherType(s.Lifetime, request)
@@ -75,67 +69,99 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 		}
 	}
 	if isBlocking {
-		err = advisory.Lock(ctx, request)
-	} else {
-		err = advisory.TryLock(ctx, request)
+		return advisory.Lock(ctx, request)
 	}
-	if err != nil {
+	return advisory.TryLock(ctx, request)
+}
+
+// commitGrant calls commit, and then moves the range of request to h from the other handles of its owner.
+func (s *session) commitGrant(ctx context.Context, h *Handle, request meta.AdvisoryLock, commit func() error) error {
+	o := &h.inode.open
+	changingLocks := o.getLockChangeMutex()
+	if err := changingLocks.Lock(ctx); err != nil {
 		return err
 	}
-	h.inode.open.mutex.Lock()
-	defer h.inode.open.mutex.Unlock()
+	defer changingLocks.Unlock()
+	if err := commit(); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	if s.Lifetime.Err() != nil {
 		return errAdvisoryLockLost
 	}
-	if h.lockOwners == nil {
-		h.lockOwners = map[lockOwner]struct{}{}
-	}
-	h.lockOwners[owner] = struct{}{}
+	o.forgetRanges(meta.AdvisoryLocks{request})
+	h.lockedRanges = lock.AddRange(h.lockedRanges, request)
 	return nil
 }
 
 // Unlock publishes the file's buffered writes, then releases a range.
 func (h *Handle) Unlock(request meta.AdvisoryLock) error {
-	owner, o := lockOwner{request.Owner, request.IsFlock}, &h.inode.open
-	if !o.isLockOwner(owner) {
+	if !h.inode.open.isLockOwner(request) {
 		return h.getFailure()
 	}
-	s := h.fs.session.Load()
+	return h.unlockRanges(func() meta.AdvisoryLocks { return meta.AdvisoryLocks{request} })
+}
+
+// unlockProcess releases the fcntl locks of owner, whichever handle took them.
+func (h *Handle) unlockProcess(owner uint64) error {
+	return h.Unlock(meta.AdvisoryLock{Owner: owner, End: math.MaxInt64})
+}
+
+// unlockOwnRanges releases the flock and open file description locks of a closing handle. It must not release
+// them by owner: the kernel can give that id to a new open file before it reports the close of this one.
+func (h *Handle) unlockOwnRanges() {
+	listRanges := func() meta.AdvisoryLocks {
+		h.inode.open.mutex.Lock()
+		defer h.inode.open.mutex.Unlock()
+		return h.lockedRanges
+	}
+	if len(listRanges()) > 0 {
+		_ = h.unlockRanges(listRanges) // Nobody is left to report a failure to.
+	}
+}
+
+// unlockRanges calls listRanges while no grant can commit.
+func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
+	o := &h.inode.open
+	changingLocks := o.getLockChangeMutex()
+	changingLocks.MustLock()
+	defer changingLocks.Unlock()
+	s, ranges := h.fs.session.Load(), listRanges()
 	var syncErr error
 	// The next holder is likely to write, and then needs no recall.
 	publish := func(hasRemoteWaiter bool) {
 		syncErr = cmp.Or(syncErr, h.syncInterruptibly(s.Lifetime, h.inode.dropLockIf(hasRemoteWaiter)))
 	}
-	if err := s.getAdvisory(h.inode).Unlock(s.Lifetime, request, publish); err != nil {
+	if err := s.getAdvisory(h.inode).Unlock(s.Lifetime, ranges, publish); err != nil {
 		return err
 	}
-	if request.Start == 0 && request.End == math.MaxInt64 {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		for _, other := range o.handles {
-			delete(other.lockOwners, owner)
-		}
-	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.forgetRanges(ranges)
 	return syncErr
 }
 
-func (h *Handle) unlockAll(owner lockOwner) error {
-	return h.Unlock(meta.AdvisoryLock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxInt64})
-}
-
-// listLockOwners returns the owners that locked through the handle and have not closed the file
-// since. When the handle closes, these are its flock and open file description locks.
-func (h *Handle) listLockOwners() []lockOwner {
-	h.inode.open.mutex.Lock()
-	defer h.inode.open.mutex.Unlock()
-	return slices.Collect(maps.Keys(h.lockOwners))
-}
-
-func (o *openState) isLockOwner(owner lockOwner) bool {
+// getLockChangeMutex returns the mutex that makes a grant or unlock atomic with the update of lockedRanges.
+// It is taken before any other mutex of the inode.
+func (o *openState) getLockChangeMutex() wait.Mutex {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return slices.ContainsFunc(o.handles, func(h *Handle) bool {
-		_, isOwner := h.lockOwners[owner]
-		return isOwner
-	})
+	if o.changingLocks == nil {
+		o.changingLocks = wait.NewMutex()
+	}
+	return o.changingLocks
+}
+
+// forgetRanges requires mutex.
+func (o *openState) forgetRanges(ranges meta.AdvisoryLocks) {
+	for _, h := range o.handles {
+		h.lockedRanges = lock.RemoveRanges(h.lockedRanges, ranges)
+	}
+}
+
+func (o *openState) isLockOwner(request meta.AdvisoryLock) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.ContainsFunc(o.handles, func(h *Handle) bool { return lock.HasOwner(h.lockedRanges, request) })
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 // OpenOptions describes how a file is opened.
@@ -28,8 +30,8 @@ type Handle struct {
 	nextOffset, sequentialBytes atomic.Uint64
 	// isStreaming means that the handle counts in FileSystem.streamCount.
 	isStreaming atomic.Bool
-	// lockOwners is guarded by inode.open.mutex.
-	lockOwners map[lockOwner]struct{}
+	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.
+	lockedRanges meta.AdvisoryLocks
 }
 
 // Open opens a regular file. The caller must Close the handle.
@@ -121,7 +123,7 @@ func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
 		err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1))
 	}
-	return errors.Join(err, h.unlockAll(lockOwner{id: owner}))
+	return errors.Join(err, h.unlockProcess(owner))
 }
 
 func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) error {
@@ -140,9 +142,7 @@ func (h *Handle) Close() {
 	if h.options.IsWritable && n.hasUnpublishedWrites() {
 		_ = s.sync(s.Lifetime, n, keepLock) // Nobody is left to report a failure to, except the log.
 	}
-	for _, owner := range h.listLockOwners() {
-		_ = h.unlockAll(owner)
-	}
+	h.unlockOwnRanges()
 	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
 		_ = s.releaseLock(n, false)
 	}

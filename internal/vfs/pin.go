@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // openState tracks the handles of an inode, and what keeps it from being reclaimed as an orphan.
@@ -24,12 +25,13 @@ type openState struct {
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 
-	mutex       sync.Mutex
-	handles     []*Handle
-	writerCount int
-	isMapped    bool
-	hold        alloc.Hold
-	pinRevision int64
+	mutex         sync.Mutex
+	handles       []*Handle
+	writerCount   int
+	isMapped      bool
+	hold          alloc.Hold
+	pinRevision   int64
+	changingLocks wait.Mutex
 	// isLongOpen means that an earlier maintenance pass has seen the handles.
 	isLongOpen bool
 	// session owns hold and pinRevision.
@@ -85,9 +87,9 @@ func (n *inode) dropOpenState() {
 	defer o.mutex.Unlock()
 	o.hold, o.pinRevision, o.isLongOpen = 0, 0, len(o.handles) > 0
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
-	if slices.ContainsFunc(o.handles, func(h *Handle) bool { return len(h.lockOwners) > 0 }) {
+	if slices.ContainsFunc(o.handles, func(h *Handle) bool { return len(h.lockedRanges) > 0 }) {
 		for _, h := range o.handles {
-			h.lockOwners = nil
+			h.lockedRanges = nil
 			h.fail(errAdvisoryLockLost)
 		}
 	}

@@ -77,3 +77,24 @@ listed files avoids that, but each change of id detaches bind mounts of the file
 
 **What is left.** `chmod -R` and `rm -rf` take 1.8 to 3 ms a file, of which one durable commit is the largest
 part. One process has one call in flight, and P3 does not allow an answer before the commit.
+
+## Listers beside writers
+
+With `bench publish --listers 8` the slowest write took 1.5 to 2.2 s. The first guess, the 500 ms for withdrawing attribute
+timeouts, was not needed to explain it. A node that listed a busy directory and deleted its own files in order took that for
+`rm -r`, and locked the children. Every unlink and rename of the other nodes then passed through that lock's queue one at a time.
+They change different inodes and only keep the lock from being granted, so they now all have their turns at once.
+
+`--warmup 4s --retention 2s --duration 10s --workers 16 --directories 8` on 16 mounts and 8 cores. With the default 256
+directories that machine does not show the effect. Ranges of three runs; the first two rows alternated, and so did the last three.
+
+| | Slowest write, ms | Slowest delete, ms | Time in lock queues, s |
+|---|---|---|---|
+| Before | 496-831 | 897-1,360 | 64-68 |
+| Concurrent turns | 397-442 | 244-330 | 33-38 |
+| The same, second series | 338-385 | 230-253 | 34-38 |
+| A later build, which also leaves a busy directory unlocked | 301-414 | 222-264 | 14-15 |
+| That build without listers | 305-401 | 219-241 | 14-15 |
+
+The slowest listing takes 1.2 to 1.6 s in every row with listers. It was not profiled; each of its requests needs the kernel's
+directory lock, for which 16 writers queue.

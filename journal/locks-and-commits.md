@@ -60,3 +60,16 @@ its memory whatever the kernel caches. Moved directories later needed second ids
 The design gave each appender an append lock. An append has no position until it commits, so there is
 nothing to recall: one gate key that every append requires does the same job. Whoever needs the file
 deletes the gate and folds what is left.
+
+## A close that released another descriptor's lock
+
+A fault run with bursts of lock calls found two holders of one exclusive OFD lock, without any fault. The kernel names the owner
+of a flock or OFD lock by the address of the open file. The next open reuses that address, RELEASE is asynchronous, and the
+node released by owner.
+
+| Option | Outcome |
+|---|---|
+| Use the file handle as the owner | Rejected: a request does not tell an OFD lock from an fcntl lock, whose owner spans handles |
+| Finish earlier RELEASE requests first | Rejected: the kernel can hold one back behind other background requests |
+| Move the range to the new handle when its request arrives | Rejected: a blocked upgrade would keep the closed file's shared lock, and two nodes could deadlock |
+| Each handle records its ranges, atomically with the grant | Chosen |

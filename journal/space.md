@@ -62,3 +62,9 @@ and the waiter evicts only a holder that has not done so.
 A publication cannot be interrupted without losing its buffer. So an `O_SYNC` write, and any write while the node is
 already waiting, waits before it has an effect. The one buffered write that first runs out of space, and a `chmod`,
 truncation or unlock that publishes a buffer, still wait without regard to signals.
+
+The first version made later writes wait only after a second. A stream of 4 KiB writes filled its eight background writes
+before that, and then ignored signals.
+
+`dd bs=1M` on a full 256 MiB volume with two nodes gets ENOSPC after 5.0 s, against 4.3 s before (two runs each, 8 cores). That
+time goes to waiting for the owners of areas.

@@ -101,13 +101,59 @@ the host took 5 to 9 cores away during that run, so I have no result and left it
 The stock store saturates at 1,800 files/s with the same node code. A profile at that rate has its apply loop at 57% of a
 core on each member, 60% of that in the key reads of our compares.
 
+## Third round
+
+Counting requests for each file found one plain waste. The read that finds the end of a file of 256 KiB or more asked for
+fewer bytes than the file has, so it committed a shared lock for readahead. That was 1.7% of the files, which is all of a
+p99, and an unlink within 2 s then recalled the lock while it held the directory. A reader now locks only if the rest of the
+file takes more than three calls.
+
+On [separate machines](separate-machines.md) the hottest directory's kernel lock was the limit. An unlink held it for 4.4 ms
+here, of which the commit was 2.8 and the wait for a lane the rest. So a commit under that lock takes a spare lane if the
+node has changed the directory in the last 40 ms.
+
+Both together, with old and new nodes in one saturated cluster of 30 mounts: writer p99 75 to 61 ms, reader p99 54 to 46 ms,
+and the same CPU time. At 6,000 files/s only the reader's p99 moved, from 5.8 to 5.3 ms.
+
+Settings were switched every 2 s as before. Each cell is files/s, then writer and reader p99. The last column is from 48
+mounts on 32 cores with the replicas at nice -8, the others from 30 mounts on 20 disturbed cores.
+
+| Lanes | Reads in flight | Spare lanes | Saturated, run 1 | Saturated, run 2 | 7 workers | Saturated, 48 mounts |
+|---|---|---|---|---|---|---|
+| 2 | 2 | None | 8,830; 85, 58 | 8,770; 83, 56 | | 9,100; 130, 80 |
+| **2** | **2** | **Busy directories** | 10,410; 69, 47 | 9,510; 76, 52 | 8,040; 34, 18 | 9,650; 107, 60 |
+| 2 | 2 | Every removal | 9,350; 80, 57 | | | |
+| 2 | 8 | Busy directories | 8,880; 86, 58 | 8,540; 82, 58 | | |
+| 1 | 2 | Busy directories | 10,020; 68, 48 | 9,720; 72, 49 | 7,560; 34, 17 | 10,540; 92, 48 |
+| 1 | 1 | Busy directories | | | 7,030; 39, 17 | 10,740; 90, 50 |
+
+One lane wins only where the leader is short of CPU, and lets one slow transaction stop a node, so two stay. Letting small
+disk writes run side by side instead of in groups changed nothing.
+
+| Other attempts | Result |
+|---|---|
+| Profile-guided optimization | Node CPU +2.4% and +2.9%. I had expected a gain; the code is cold, and inlining makes more of it |
+| The whole heap in huge pages | Page faults for each file fall from 5.3 to 0.4, but node CPU only by 1 to 3% |
+| Nodes confined to 1, 2, 4 or 10 cores | Node CPU -5%, -3%, 0, 0. With all nodes on 3 cores each: 7,940 files/s against 8,040 |
+| Nodes under SCHED_IDLE, so that a caller wakes on the node's core; under SCHED_BATCH | 13,350 and 12,630 files/s against 13,030, single runs |
+| Replicas at nice -8, or -20, instead of -15 | 9,100 against 10,820; 6,110 against 8,040. Threads that share a core with a much heavier one starve |
+| Nodes with the generator's weight for each core | The generator waits less for a core, at the same rate |
+
+The host decides more than any of this. Nearly the same code saturated at 13,000 files/s on 20 cores of a quiet host, with 0.72 ms
+of node CPU for each file, and at 8,300 on 32 cores of a busy one, with 1.5 ms. fio reaches 16,000 to 19,000 pairs of a
+synchronous 32 KiB write and a read each second on that disk, with no Raft log beside it.
+
+A disk file on tmpfs showed 20% of the nodes' time in `SEEK_HOLE`, which walks to the end of a file without holes at every
+claim of an area. The allocator now remembers the last result.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |
 |---|---|---|
-| A create delegation on a directory, so that create and close are one commit | One of 2.4 commits; most for one thread, as in `tar -x` | Every other node's miss must check for it, and a reader that follows at once recalls it |
+| A create delegation on a directory, so that create and close are one commit | One of 2.4 commits; most for one thread, as in `tar -x` | If the delegate is fenced, an `open(O_EXCL)` that has returned is undone and another node's succeeds too, which breaks P3. A reader that follows at once would also recall it |
 | Answer the permission GETATTR from the LOOKUP before it | 1 read | Wrong: an `fstat` after `open(O_PATH)` looks the same |
+| Kernel timeouts for a file's attributes under a read lease | 2 requests, about 5% | The lease would have to cover the 500 ms that a woken caller may take, and every new leader would wait that long |
 | FOPEN_NOFLUSH for readers | 1 request | `close` would no longer release fcntl locks |
 | FUSE over io_uring, which answers on the caller's core | Most of the cost of 14.5 requests | Off by default in the kernel, so it would not help default installations, and go-fuse lacks it. I had guessed 2x, but the kernel's `wake_here` switch, which has a similar effect, gave about 10% |
 | Move an unlink's commit out of the directory lock, through the kernel's retry after ESTALE | Up to 20% of p99 near saturation; most with one directory | Five more requests for each unlink, and a retry that dies leaves a removal that took effect but reported an error |
-| Skip the store read of a create's LOOKUP by reading the caller's system call | 1 read | The probe is needed in all three lookups of a file, which costs about what it saves |
+| Skip the store read of a create's LOOKUP by reading the caller's system call | 1 read | The probe is needed in all three lookups of a file, which costs about what it saves. It also cannot tell the last component from one of the same name behind a symbolic link |

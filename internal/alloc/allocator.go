@@ -70,6 +70,8 @@ type Allocator struct {
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit        atomic.Uint64
 	isShort, isStalled atomic.Bool
+	// holeFreeRun is the result of the last search for a hole, which can traverse the whole disk file.
+	holeFreeRun atomic.Pointer[meta.Run]
 
 	claiming wait.Mutex
 	search   areaSearch

@@ -95,6 +95,10 @@ func (c *client) readQuietValues(group string) {
 }
 
 func readQuietData(c *client, request operation, isRetained bool) {
+	if !isRetained && c.chooseOneIn(2) {
+		c.recordPageCacheRead(request)
+		return
+	}
 	c.recordFileCall(request, request.Object, unix.O_RDONLY, isRetained, readRange)
 }
 
@@ -135,8 +139,14 @@ func readQuietXattr(c *client, request operation, isRetained bool) {
 }
 
 func writeQuietXattr(c *client, request operation) {
+	text := fmt.Append(nil, request.Stamp)
+	if c.chooseOneIn(2) {
+		path := fmt.Sprintf("/proc/self/fd/%d/%s", c.root, request.Object)
+		c.recordTransfer(request, func(*operation) error { return unix.Setxattr(path, quietXattr, text, 0) })
+		return
+	}
 	c.recordFileCall(request, request.Object, unix.O_RDONLY, false, func(fd int, _ *operation) error {
-		return unix.Fsetxattr(fd, quietXattr, fmt.Append(nil, request.Stamp), 0)
+		return unix.Fsetxattr(fd, quietXattr, text, 0)
 	})
 }
 

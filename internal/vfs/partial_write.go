@@ -3,17 +3,13 @@ package vfs
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// patchesPerRead is the number of stored chunks that are read together to apply their patches.
-const patchesPerRead = 64
-
 // patch is a write to part of a stored chunk that has not been read yet. Deferring the read lets
-// scattered small writes return at once, and lets their reads run in parallel at publication.
+// scattered small writes return at once, and lets their reads run in parallel in the background.
 type patch struct {
 	offset int
 	data   []byte
@@ -23,6 +19,8 @@ type patch struct {
 func (c *dirtyChunk) needsStoredContent(from, to int) bool {
 	return c.data == nil && !c.stored.IsHole() && (from > 0 || to < int(c.stored.ValidLength))
 }
+
+func (c *dirtyChunk) hasWaitingPatch() bool { return c.patch.data != nil && c.flight == nil }
 
 // setPatch copies data, which is nil to remove the patch.
 func (b *writeBuffer) setPatch(chunk *dirtyChunk, offset int, data []byte) {
@@ -40,44 +38,42 @@ func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, 
 		return nil
 	case b.lockedInode != nil:
 		if !chunk.isStaged {
-			b.session.fs.cache.useLoadedChunk(b.lockedInode, index, func(data []byte) { b.setContent(chunk, data[:chunk.stored.ValidLength]) })
+			b.session.fs.cache.useLoadedChunk(b.lockedInode, index, func(data []byte) { b.setData(chunk, patch{}.applyToCopy(data[:chunk.stored.ValidLength])) })
 		}
 		return nil
 	}
-	return b.loadChunks(ctx, chunk)
+	return b.loadChunk(ctx, chunk)
 }
 
-// loadChunks reads the stored content of chunks into memory, and applies their patches.
-func (b *writeBuffer) loadChunks(ctx context.Context, chunks ...*dirtyChunk) error {
-	stored := make([]meta.Chunk, len(chunks))
-	for position, chunk := range chunks {
-		stored[position] = chunk.stored
-	}
-	contents, err := b.session.readChunks(ctx, stored)
-	defer contents.Release()
-	for position, data := range contents.Data {
-		b.setContent(chunks[position], data)
+// loadChunk reads the stored content of chunk into memory, and applies its patch.
+func (b *writeBuffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
+	contents, err := b.session.readPatched(ctx, []dirtyChunk{*chunk})
+	if err == nil {
+		b.setData(chunk, contents[0])
+		b.setPatch(chunk, 0, nil)
 	}
 	return err
 }
 
-func (b *writeBuffer) setContent(chunk *dirtyChunk, stored []byte) {
-	b.setData(chunk, append(chunkio.GetBuffer(len(stored))[:0], stored...))
-	if chunk.patch.data != nil {
-		b.copyToChunk(chunk, chunk.patch.offset, chunk.patch.data)
-		b.setPatch(chunk, 0, nil)
+// readPatched returns the stored content of each chunk with its patch applied, in a buffer from chunkio.GetBuffer.
+func (s *session) readPatched(ctx context.Context, chunks []dirtyChunk) ([][]byte, error) {
+	stored := make([]meta.Chunk, len(chunks))
+	for position, chunk := range chunks {
+		stored[position] = chunk.stored
 	}
+	contents, err := s.readChunks(ctx, stored)
+	defer contents.Release()
+	patched := make([][]byte, len(contents.Data))
+	for position, data := range contents.Data {
+		patched[position] = chunks[position].patch.applyToCopy(data)
+	}
+	return patched, err
 }
 
-// applyPatches loads those chunks that have a patch. It starts to write all but the last group,
-// which bounds the memory. A failed read is recorded in writeErr.
-func (b *writeBuffer) applyPatches(chunks []*dirtyChunk) {
-	patched := slices.DeleteFunc(slices.Clone(chunks), func(chunk *dirtyChunk) bool { return chunk.patch.data == nil })
-	for len(patched) > 0 && b.writeErr == nil {
-		group := patched[:min(len(patched), patchesPerRead)]
-		patched = patched[len(group):]
-		if b.writeErr = b.loadChunks(b.session.Lifetime, group...); len(patched) > 0 {
-			b.startFlight(group)
-		}
-	}
+// applyToCopy returns a buffer from chunkio.GetBuffer. The zero patch changes nothing.
+func (p patch) applyToCopy(stored []byte) []byte {
+	data := chunkio.GetBuffer(max(len(stored), p.offset+len(p.data)))
+	clear(data[copy(data, stored):])
+	copy(data[p.offset:], p.data)
+	return data
 }

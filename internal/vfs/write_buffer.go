@@ -33,16 +33,20 @@ type dirtyChunk struct {
 	isStaged bool
 	// isCompact means that stored has one run and replaces a hole. It is cleared by the next change.
 	isCompact bool
-	// flight is the disk write that is using data.
+	// flight is the disk write that is using data or patch.
 	flight *flight
 }
 
-// flight is a background disk write. chunks and err are set before done is closed.
+// flight is a background disk write. contents, chunks and err are final when done is closed.
 type flight struct {
+	// members has first the chunks that were in memory, then those of which patched has copies.
 	members []*dirtyChunk
-	done    chan struct{}
-	chunks  []meta.Chunk
-	err     error
+	patched []dirtyChunk
+	// contents is in the order of members. The flight owns the buffers of the patched ones.
+	contents [][]byte
+	done     chan struct{}
+	chunks   []meta.Chunk
+	err      error
 }
 
 // writeBuffer is the next version of a file. Chunks that a sequential writer has filled go to the
@@ -62,7 +66,8 @@ type writeBuffer struct {
 
 	chunks     map[uint64]*dirtyChunk
 	dirtyPages map[uint64]struct{}
-	filled     []*dirtyChunk
+	// nextFlight has the chunks that are unlikely to change again: filled ones, and the first patch of a published one.
+	nextFlight []*dirtyChunk
 	flights    []*flight
 	// staged has every chunk that was written, for the allocator.
 	staged []meta.Chunk
@@ -119,7 +124,7 @@ func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, 
 func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data []byte)) error {
 	chunk := b.chunks[index]
 	if chunk.patch.data != nil {
-		if err := b.loadChunks(ctx, chunk); err != nil {
+		if err := b.loadChunk(ctx, chunk); err != nil {
 			return err
 		}
 	}
@@ -179,13 +184,17 @@ func (b *writeBuffer) applyWrite(offset uint64, data []byte) {
 		} else {
 			b.copyToChunk(chunk, from, data[:to-from])
 		}
-		if data = data[to-from:]; to == meta.ChunkSize {
-			b.filled = append(b.filled, chunk)
+		if data = data[to-from:]; to == meta.ChunkSize || (chunk.patch.data != nil && !chunk.isStaged) {
+			b.nextFlight = append(b.nextFlight, chunk)
 		}
 	}
-	if b.record.Size = max(b.record.Size, endOffset); len(b.filled) >= chunksPerFlight {
-		b.startFlight(b.filled)
-		b.filled = b.filled[:0]
+	if b.record.Size = max(b.record.Size, endOffset); len(b.nextFlight) >= chunksPerFlight {
+		count := len(b.nextFlight)
+		if b.nextFlight[count-1].hasWaitingPatch() {
+			count-- // The next write may continue this one.
+		}
+		b.startFlight(b.nextFlight[:count])
+		b.nextFlight = slices.Delete(b.nextFlight, 0, count)
 	}
 }
 
@@ -207,7 +216,7 @@ func (b *writeBuffer) copyToChunk(chunk *dirtyChunk, from int, data []byte) {
 func (b *writeBuffer) cutChunk(ctx context.Context, index uint64, validLength uint32) error {
 	chunk, err := b.getChunk(ctx, index)
 	if err == nil && chunk.patch.data != nil {
-		err = b.loadChunks(ctx, chunk)
+		err = b.loadChunk(ctx, chunk)
 	}
 	switch {
 	case err != nil:
@@ -223,21 +232,31 @@ func (b *writeBuffer) cutChunk(ctx context.Context, index uint64, validLength ui
 	return nil
 }
 
-// newFlight claims those candidates that are in memory and not yet being written.
-func newFlight(candidates []*dirtyChunk) (*flight, [][]byte) {
+// newFlight claims those candidates that have changes in memory and are not yet being written.
+func newFlight(candidates []*dirtyChunk) *flight {
 	f := &flight{done: make(chan struct{})}
-	var contents [][]byte
 	for _, chunk := range candidates {
 		if chunk.data != nil && chunk.flight == nil {
-			chunk.flight, f.members, contents = f, append(f.members, chunk), append(contents, chunk.data)
+			chunk.flight, f.members, f.contents = f, append(f.members, chunk), append(f.contents, chunk.data)
 		}
 	}
-	return f, contents
+	for _, chunk := range candidates {
+		if chunk.hasWaitingPatch() {
+			chunk.flight, f.members, f.patched = f, append(f.members, chunk), append(f.patched, *chunk)
+		}
+	}
+	return f
 }
 
-func (b *writeBuffer) runFlight(f *flight, contents [][]byte) {
-	if len(contents) > 0 {
-		f.chunks, f.err = b.session.writer.Write(b.session.Lifetime, contents)
+func (b *writeBuffer) runFlight(f *flight) {
+	s := b.session
+	if len(f.patched) > 0 {
+		var contents [][]byte
+		contents, f.err = s.readPatched(s.Lifetime, f.patched)
+		f.contents = append(f.contents, contents...)
+	}
+	if len(f.contents) > 0 && f.err == nil {
+		f.chunks, f.err = s.writer.Write(s.Lifetime, f.contents)
 	}
 	close(f.done)
 }
@@ -246,9 +265,9 @@ func (b *writeBuffer) startFlight(candidates []*dirtyChunk) {
 	for len(b.flights) >= maxFlights || (len(b.flights) > 0 && isClosed(b.flights[0].done)) {
 		b.finishOldestFlight()
 	}
-	f, contents := newFlight(candidates)
+	f := newFlight(candidates)
 	b.flights = append(b.flights, f)
-	go b.runFlight(f, contents)
+	go b.runFlight(f)
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -268,7 +287,11 @@ func (b *writeBuffer) finishOldestFlight() {
 	}
 	b.staged = append(b.staged, f.chunks...)
 	for position, chunk := range f.members {
-		if chunk.flight = nil; f.err == nil {
+		if chunk.flight = nil; position >= len(f.members)-len(f.patched) && position < len(f.contents) {
+			b.setData(chunk, f.contents[position])
+			b.setPatch(chunk, 0, nil)
+		}
+		if f.err == nil {
 			if !b.keepsWrittenData {
 				b.setData(chunk, nil)
 			}
@@ -286,10 +309,14 @@ func (b *writeBuffer) writeOut() error {
 	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
 		ordered = append(ordered, b.chunks[index])
 	}
-	b.applyPatches(ordered)
-	f, contents := newFlight(ordered)
-	b.flights, b.filled = append(b.flights, f), nil
-	for b.runFlight(f, contents); len(b.flights) > 0; {
+	// Patches grow to whole chunks, so flights of a limited size bound their memory.
+	patched := slices.DeleteFunc(slices.Clone(ordered), func(chunk *dirtyChunk) bool { return !chunk.hasWaitingPatch() })
+	for ; len(patched) > chunksPerFlight; patched = patched[chunksPerFlight:] {
+		b.startFlight(patched[:chunksPerFlight])
+	}
+	f := newFlight(ordered)
+	b.flights, b.nextFlight = append(b.flights, f), nil
+	for b.runFlight(f); len(b.flights) > 0; {
 		b.finishOldestFlight()
 	}
 	return b.writeErr

@@ -18,8 +18,6 @@ import (
 const (
 	// copyLimitBytes is the largest request that is copied out of the device buffer.
 	copyLimitBytes = 64 << 10
-	// maxInlineWriteBytes is the length above which a WRITE gains more from overlapping with the read of the next.
-	maxInlineWriteBytes = 128 << 10
 	// takeoverDelay exceeds the time of a commit.
 	takeoverDelay = 2 * time.Millisecond
 )
@@ -68,11 +66,12 @@ func (d *deviceReader) runUntilTakeover() {
 func (d *deviceReader) readInlineRequest() (r request, err error) {
 	pollErr := d.connection.Read(func(descriptor uintptr) (isDone bool) {
 		for {
+			readStart := time.Now()
 			length, errno := rawio.Transfer(syscall.SYS_READ, descriptor, d.buffer)
 			switch errno { //nolint:exhaustive // Any other error ends the connection.
 			case 0:
 				r = d.takeRequest(length)
-				if d.dispatch(r, d.detector.noteRequest(r.getHeader().Pid) && !mayOverlapNextRequest(r)) {
+				if d.dispatch(r, d.detector.noteRequest(r.getHeader().Pid, readStart) && !mayOverlapNextRequest(r)) {
 					return true
 				}
 			case syscall.EAGAIN:
@@ -102,8 +101,8 @@ func (d *deviceReader) takeRequest(length int) request {
 	return message
 }
 
-// mayOverlapNextRequest reports whether the thread's next request can arrive while r runs: after an
-// early reply, with asynchronous I/O, or in the kernel's readahead and writeback.
+// mayOverlapNextRequest reports whether the thread's next request can arrive while r runs: with
+// asynchronous I/O, or in the kernel's readahead and writeback.
 func mayOverlapNextRequest(r request) bool {
 	switch r.getHeader().Opcode {
 	case opRead:
@@ -111,7 +110,7 @@ func mayOverlapNextRequest(r request) bool {
 		return in.Flags&syscall.O_DIRECT != 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	case opWrite:
 		in := castPrefix[fuse.WriteIn](r)
-		return in.Flags&syscall.O_DIRECT != 0 || in.WriteFlags&fuse.WRITE_CACHE != 0 || in.Size > maxInlineWriteBytes
+		return in.Flags&syscall.O_DIRECT != 0 || in.WriteFlags&fuse.WRITE_CACHE != 0
 	}
 	return false
 }

@@ -37,14 +37,14 @@ type serialDetector struct {
 	lastEventAt time.Time
 }
 
-// noteRequest reports whether the request continues a series.
-func (d *serialDetector) noteRequest(thread uint32) bool {
+// noteRequest reports whether the request continues a series. readStart precedes the read of the device,
+// which for a large WRITE takes longer than pollWindow.
+func (d *serialDetector) noteRequest(thread uint32, readStart time.Time) bool {
 	if thread == 0 { // A RELEASE or FORGET has no thread, and nobody waits for it.
 		return false
 	}
-	now := time.Now()
-	gap := now.Sub(d.lastEventAt)
-	if d.lastEventAt = now; thread != d.thread || gap > maxSerialGap {
+	gap := readStart.Sub(d.lastEventAt)
+	if d.lastEventAt = time.Now(); thread != d.thread || gap > maxSerialGap {
 		d.serialCount = 0
 	}
 	if thread == d.thread && gap < pollWindow {

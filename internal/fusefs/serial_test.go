@@ -26,7 +26,9 @@ func TestOnlyASeriesOfRequestsFromOneThreadRunsInlineAndIsPolledFor(t *testing.T
 				var isInline bool
 				for index := range uint32(minSerialRequests + maxPollScore) {
 					time.Sleep(test.callerTime)
-					isInline = detector.noteRequest(1 + index%test.threadCount)
+					readStart := time.Now()
+					time.Sleep(2 * pollWindow) // The read of a large request.
+					isInline = detector.noteRequest(1+index%test.threadCount, readStart)
 					if time.Sleep(test.answerTime); isInline {
 						detector.noteReply()
 					}

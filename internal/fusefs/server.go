@@ -196,6 +196,10 @@ func (s *Server) answer(r request) {
 		length = int(unsafe.Sizeof(fuse.OutHeader{}))
 		*castPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: header.Unique}
 	}
+	if header.Opcode == opInit {
+		// An unaligned call of maxTransferBytes spans one more page. fs.fuse.max_pages_limit caps this.
+		castPrefix[fuse.InitOut](reply[unsafe.Sizeof(fuse.OutHeader{}):]).MaxPages++
+	}
 	hook.Pause(hook.BeforeReply)
 	if timeouts := findTimeouts(header.Opcode, reply[:length]); timeouts != nil {
 		s.writeGrant(header.Unique, reply[:length], timeouts)

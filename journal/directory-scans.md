@@ -98,3 +98,6 @@ directories that machine does not show the effect. Ranges of three runs; the fir
 
 The slowest listing takes 1.2 to 1.6 s in every row with listers. It was not profiled; each of its requests needs the kernel's
 directory lock, for which 16 writers queue.
+
+On 48 mounts and 32 cores, with the default directories and `--duration 4s`, three alternating runs gave a slowest write of
+2,064 to 3,375 ms for f8a01a8 and 258 to 305 ms for a5a1b72, which has both changes. Without listers it was 248 to 311 ms.

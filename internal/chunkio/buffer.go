@@ -25,6 +25,13 @@ var (
 	slabs = [...]*slab{messageSlab, newSlab(1 << 20)}
 )
 
+// LimitSlabs bounds the buffers outside the Go heap to byteCount in all. It must precede the first GetBuffer.
+func LimitSlabs(byteCount int64) {
+	for _, s := range slabs {
+		s.limitTo(byteCount / int64(len(slabs)))
+	}
+}
+
 func isMessageLength(length int) bool { return length > 1<<20 && length <= MessageBytes }
 
 func getSizeClass(length int) int { return bits.Len(uint(max(length, 1)-1) / disk.BlockSize) }

@@ -1,6 +1,7 @@
 package chunkio
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -32,6 +33,13 @@ func newSlab(bufferBytes int) *slab {
 		s.freeIndexes = append(s.freeIndexes, index)
 	}
 	return s
+}
+
+// limitTo leaves only the buffers within the first byteCount bytes. It must precede the first take.
+func (s *slab) limitTo(byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.freeIndexes = slices.DeleteFunc(s.freeIndexes, func(index int) bool { return int64((index+1)*s.bufferBytes) > byteCount })
 }
 
 // take returns a buffer with one reference, or nil if all are in use.

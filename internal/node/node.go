@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fusefs"
@@ -57,7 +58,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	} else if config.MemoryLimit < minMemoryLimit {
 		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d", config.MemoryLimit, minMemoryLimit)
 	}
-	// The rest of the limit is for the program's code and the fence's write buffers.
+	// The rest of the limit is for the program's code, the slabs and the fence's write buffers.
+	chunkio.LimitSlabs(config.MemoryLimit / 16)
 	debug.SetMemoryLimit(config.MemoryLimit * 3 / 4)
 	debug.SetGCPercent(400)
 

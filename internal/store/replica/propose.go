@@ -40,7 +40,6 @@ type proposalState struct {
 	batches          map[uint64][]*Proposal
 	outstandingBytes int
 	entryBuffer      []byte
-	pacer            entryPacer
 }
 
 // Propose replicates and applies proposal. Unless the error is ErrNotLeader or
@@ -93,10 +92,9 @@ func (replica *Replica) flushProposals() bool {
 	for ; count < len(replica.queued) && size < maxMessageBytes; count++ {
 		size += len(replica.queued[count].Payload) + 1 + binary.MaxVarintLen32
 	}
-	if size < maxMessageBytes && (!replica.hasPipelineRoom() || replica.pacer.holdEntry()) {
+	if !replica.hasPipelineRoom() && size < maxMessageBytes {
 		return false
 	}
-	replica.pacer.recordEntry(count)
 	batch, batchID := replica.queued[:count:count], rand.Uint64()
 	if replica.queued = replica.queued[count:]; len(replica.queued) == 0 {
 		replica.queued = make([]*Proposal, 0, count)

@@ -235,7 +235,6 @@ func (replica *Replica) startRaft() error {
 	}
 	replica.raw, replica.voteEmbargo = raw, readBootTime()+voteEmbargoDuration
 	replica.stableIndex = replica.lastEntry.Index
-	replica.pacer.timer = time.AfterFunc(0, func() { replica.driveRaft(func() {}) })
 	replica.batches = map[uint64][]*Proposal{}
 	replica.setMembers(replica.members)
 	replica.publishStatus()

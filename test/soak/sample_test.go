@@ -38,11 +38,16 @@ func (current measurement) String() string {
 }
 
 func takeSample(t *testing.T, cluster *harness.Cluster, elapsed time.Duration, writes *bench.Operation, stealPercent float64) sample {
+	// A log's size depends on the replica's recent role, so the largest directory is the comparable one.
+	var directoryMiB float64
+	for _, replica := range cluster.GetState().Replicas {
+		directoryMiB = max(directoryMiB, measureDirectoryMiB(t, replica.DataDirectory))
+	}
 	return sample{
 		{"minutes", elapsed.Minutes(), false},
 		{"node_rss_mib", measureResidentMiB(t, cluster.GetNode(0)), true},
 		{"replica_rss_mib", measureResidentMiB(t, cluster.GetReplica(0)), true},
-		{"replica_directory_mib", measureDirectoryMiB(t, cluster.GetState().Replicas[0].DataDirectory), true},
+		{"largest_directory_mib", directoryMiB, true},
 		{"write_p50_ms", writes.Latency.GetPercentile(50).Seconds() * 1000, false},
 		{"write_p99_ms", writes.Latency.GetPercentile(99).Seconds() * 1000, false},
 		{"steal_percent", stealPercent, false},

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	segmentSize      = 8 << 20
 	segmentSuffix    = ".log"
 	maxSpareSegments = 48
+	// demandHistoryLength is the number of calls of Release after which the spare segments of a peak are deleted.
+	demandHistoryLength = 16
 	// zeroFillSize is small enough that filling a segment does not delay concurrent appends.
 	zeroFillSize = 256 << 10
 	writeFlags   = os.O_WRONLY | unix.O_DIRECT | unix.O_DSYNC
@@ -53,6 +56,8 @@ type Log struct {
 	mutex         sync.Mutex
 	full          []segment
 	releasedIndex uint64
+	// demand counts the segments filled since the last Release, and between the earlier ones.
+	demand [demandHistoryLength]int
 }
 
 // Contents is what a log held when it was opened.
@@ -79,6 +84,7 @@ func Open(directory string, firstIndex uint64) (*Log, Contents, error) {
 			}
 		}
 	}
+	log.demand[0] = len(log.full)
 	if log.file, err = log.prepareSegment(log.current.number); err != nil {
 		return nil, contents, err
 	}
@@ -162,6 +168,7 @@ func (log *Log) switchSegment() error {
 	}
 	log.mutex.Lock()
 	log.full = append(log.full, log.current)
+	log.demand[0]++
 	log.mutex.Unlock()
 	err := log.file.Close()
 	log.file, log.current, log.offset = prepared.file, segment{number: log.current.number + 1}, 0
@@ -200,7 +207,10 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	if file, err := os.OpenFile(path, writeFlags, 0); !errors.Is(err, os.ErrNotExist) {
 		return file, err
 	}
-	for excess, found := log.takeReleased(maxSpareSegments); found; excess, found = log.takeReleased(maxSpareSegments) {
+	log.mutex.Lock()
+	spareCount := min(slices.Max(log.demand[:])+1, maxSpareSegments)
+	log.mutex.Unlock()
+	for excess, found := log.takeReleased(spareCount); found; excess, found = log.takeReleased(spareCount) {
 		if err := errors.Join(os.Remove(excess), durable.SyncDirectory(log.directory)); err != nil {
 			return nil, err
 		}
@@ -237,6 +247,8 @@ func (log *Log) Release(index uint64) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.releasedIndex = max(log.releasedIndex, index)
+	copy(log.demand[1:], log.demand[:])
+	log.demand[0] = 0
 }
 
 // Close waits for the background goroutine and closes all files.

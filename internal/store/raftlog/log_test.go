@@ -78,7 +78,36 @@ func TestReleasedSegmentsAreReusedWithoutTheirFrames(t *testing.T) {
 		}
 	}
 	require.NoError(t, log.Close())
+	require.LessOrEqual(t, countFiles(t, directory), 4)
+}
+
+func countFiles(t *testing.T, directory string) int {
 	files, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(files), 4)
+	return len(files)
+}
+
+func TestSpareSegmentsOfAPeakAreDeletedLater(t *testing.T) {
+	const peakSegments, entrySize = 8, segmentSize/2 + 1
+	directory, index := t.TempDir(), uint64(0)
+	log, _ := openLog(t, directory, 0)
+	fillSegments := func(count int) {
+		for range count {
+			index++
+			require.NoError(t, log.Append(HardState{Term: 1}, []*raftpb.Entry{buildEntry(index, 1, entrySize)}))
+		}
+		log.next <- <-log.next // waits for the preparation
+		log.Release(index)
+	}
+	fillSegments(peakSegments)
+	fillSegments(1)
+	require.Greater(t, countFiles(t, directory), peakSegments)
+	for range demandHistoryLength {
+		log.Release(index)
+	}
+	fillSegments(1)
+	require.LessOrEqual(t, countFiles(t, directory), 4)
+	require.NoError(t, log.Close())
+	log, _ = openLog(t, directory, index, buildEntry(index, 1, entrySize))
+	require.NoError(t, log.Close())
 }

@@ -77,22 +77,29 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 		return false
 	}
 	parser := parsers.Get().(*wire.Parser)
-	defer parsers.Put(parser)
 	operation, err := parseCommand(parser, command)
-	if err != nil {
+	if err == nil && parser.HasWrites {
+		return current.trySubmitWrite(call, command, operation, parser)
+	}
+	defer parsers.Put(parser)
+	return err == nil && current.tryRead(call, operation, mark)
+}
+
+func (current *server) tryRead(call *rpc.Call, operation *wire.Operation, mark readlease.Mark) bool {
+	response := responseBuffers.Get().(*wire.Encoder)
+	defer recycleResponse(response)
+	var err error
+	if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err != nil {
 		return false
 	}
-	response := responseBuffers.Get().(*wire.Encoder)
-	if !parser.HasWrites {
-		defer recycleResponse(response)
-		if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err == nil {
-			inlineReads.Inc()
-			response.Buffer = current.readLeases.Grant(operation, mark, response.Buffer, rpc.PrefixSize)
-			response.Buffer = current.appendIdentity(response.Buffer)
-			call.Respond(response.Buffer, nil)
-		}
-		return err == nil
-	}
+	inlineReads.Inc()
+	response.Buffer = current.appendIdentity(current.readLeases.Grant(operation, mark, response.Buffer, rpc.PrefixSize))
+	call.Respond(response.Buffer, nil)
+	return true
+}
+
+// trySubmitWrite takes over parser, which holds the memory of operation until that has been applied.
+func (current *server) trySubmitWrite(call *rpc.Call, command state.Command, operation *wire.Operation, parser *wire.Parser) bool {
 	start := time.Now()
 	proposal, delay := current.beginWrite(command, operation)
 	if proposal == nil {
@@ -101,8 +108,10 @@ func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
 		proposal.Release()
 		return false
 	}
-	proposal.Response = response.Buffer
+	response := responseBuffers.Get().(*wire.Encoder)
+	proposal.Response, proposal.Request = response.Buffer, operation
 	respond := func() {
+		parsers.Put(parser)
 		defer recycleResponse(response)
 		if errors.Is(proposal.Err, replica.ErrNotLeader) {
 			call.RunHandler()

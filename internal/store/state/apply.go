@@ -51,6 +51,8 @@ func cutCommand(commands []byte) (command Command, remaining []byte, ok bool) {
 type Result struct {
 	Response []byte
 	Err      error
+	// Request, if the proposer sets it, is the parsed command. Apply then does not parse it again.
+	Request *wire.Operation
 }
 
 // Entry is a committed log entry.
@@ -109,7 +111,7 @@ func (engine *Engine) applyEntry(entry Entry) error {
 			revision: engine.metadata.Revision, writeRevision: engine.metadata.Revision + 1,
 			discardResponse: entry.Results == nil, matches: engine.writer.matches,
 		}
-		result.Err = engine.applyCommand(command)
+		result.Err = engine.applyCommand(command, result.Request)
 		result.Response, engine.metadata.Revision = engine.writer.Buffer, engine.writer.revision
 		if entry.Results != nil {
 			engine.writer.Buffer = nil // the buffer belongs to the client's goroutine
@@ -122,11 +124,12 @@ func (engine *Engine) applyEntry(entry Entry) error {
 	return engine.cache.disk.err
 }
 
-func (engine *Engine) applyCommand(command Command) error {
+func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (err error) {
 	if command.Kind < kindGrantLease {
-		operation, err := engine.parser.Parse(command.Kind, command.Payload)
-		if err != nil {
-			return err
+		if operation == nil {
+			if operation, err = engine.parser.Parse(command.Kind, command.Payload); err != nil {
+				return err
+			}
 		}
 		if engine.cache.hints.isEnabled = len(command.Payload) >= minHintedBytes; engine.cache.hints.isEnabled {
 			engine.prefetcher.prefetchRequest(&engine.cache.tree, operation)

@@ -1,5 +1,7 @@
 package state
 
+import "unsafe"
+
 // maxFreeNodes bounds each free list, and the retired nodes that are remembered.
 const maxFreeNodes = 4096
 
@@ -27,6 +29,9 @@ func (current *recycler) copyNode(original *node) (clone *node) {
 	}
 	if free := current.selectFreeList(original); len(*free) > 0 {
 		clone, *free = (*free)[len(*free)-1], (*free)[:len(*free)-1]
+		if len(*free) > 0 {
+			prefetchLines(unsafe.Pointer((*free)[len(*free)-1]), leafLines)
+		}
 	} else {
 		clone = newNode(original.isLeaf(), 0)
 	}

@@ -67,7 +67,7 @@ func newStoreServeCommand() *cobra.Command {
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "recover although most replicas have lost their data")
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 10*time.Second, "longest `time` between two checkpoints of the state")
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
-	addSizeFlag(flags, &historyBytes, "watch-history", 64<<20, "memory for past events")
+	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
 	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // formatVersion identifies the encoding of records and metadata in Pebble.
@@ -102,6 +103,10 @@ func (pebbleLogger) Infof(format string, arguments ...any) {
 }
 
 func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
 	files := &pacedFileSystem{FS: vfs.Default}
 	options := &pebble.Options{
 		FS:                         files,
@@ -112,7 +117,7 @@ func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      48,
 		LBaseMaxBytes:              32 << 20,
-		MaxOpenFiles:               8192,
+		MaxOpenFiles:               int(min(descriptorLimit.Cur/2, 8192)),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     pebbleLogger{pebble.DefaultLogger},
 	}

@@ -53,6 +53,26 @@ Variants of the leader, switched within one process. Mean write latency in the l
 | No deferral of the third replica | 1,229 µs, 1.68, and 0.18 more in the followers | 575 µs | No |
 | A 100 µs scheduler slice (`sched_setattr`), for wake-up preemption | 1,262 µs, 1.74 | 554 µs | No |
 
+## Pacing entries
+
+The next entry starts as soon as the last log write ends, so two logs keep the shared disk busy at any load.
+With at least 1.2 ms between entries, on 32 cores with 48 mounts at 7,000 files/s (three alternating runs, both variants on
+the [epoll loop](store-request-path.md#an-own-epoll-loop) with 3 threads):
+
+| | Unpaced | Paced |
+|---|---|---|
+| Synced log writes of all replicas per file | 0.30, 0.36, 0.38 | 0.22, 0.23, 0.24 |
+| CPU of all replicas, µs per file | 582, 601, 616 | 554, 576, 570 |
+| Mean commit in the leader, ms | 3.5, 2.9, 2.5 | 3.7, 3.3, 2.6 |
+| Writer p99, ms | 44, 37, 28 | 45, 34, 23 |
+| Reader p99, ms | 24, 19, 12 | 23, 16, 10 |
+| Saturated files/s | 9,220, 10,420, 10,850 | 9,730, 10,370, 10,530 |
+
+The paced variant ran second in each pair, which may favor it. 1.5 ms gave the same. Pacing would double a single
+client's commit, so commit 2124769 paced only above 12,000 requests/s. That still cost `store bench --clients 48 --batch 1
+--retention 0 --reads 0` on 8 cores: 15,200, 15,500 and 15,100 files/s against 15,500, 20,900 and 18,700. Appenders with
+`fsync` are such a closed loop, and the gain was near the noise, so commit ebe81df removes it.
+
 ## What is left
 
 In the leader's profile under `bench publish`, the Go scheduler has 26%, socket writes to clients 17%, apply 12% and

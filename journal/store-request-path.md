@@ -21,6 +21,32 @@ What remains is one read and one write system call per call (a third of the prof
 Raw socket calls (package `rawio`) made no difference above the noise here; they are kept because they
 gained elsewhere.
 
+## An own epoll loop
+
+The Go scheduler had a fifth of the leader's profile, and each call made a second `read` that found nothing. Commit a98369a
+ran the readers as coroutines (`iter.Pull`) on threads that block in `epoll_wait`, with writes that never block, and let
+the applier send the responses. Commit 889cec2 removes it.
+
+32 cores, 48 mounts, three series of three alternating rounds. The table has the last round of each series, in which
+the host was quiet.
+
+| Series | Transport | At 7,000 files/s: leader µs per file | Its switches per file | Writer p99, ms | Saturated files/s |
+|---|---|---|---|---|---|
+| 1 | The runtime's poller | 576 | 4.7 | 24.6 | 11,000 |
+| 1 | One thread, and a goroutine for each further 12 ready sockets | 436 | 2.3 | 33.3 | 11,060 |
+| 1 | The same for each 2 | 524 | 4.0 | 28.0 | 10,800 |
+| 2 | The runtime's poller | 595 | 4.8 | 22.8 | 11,090 |
+| 2 | 2 threads on one epoll set | 415 | 1.9 | 71.2 | 8,970 |
+| 2 | 3 threads | 495 | 2.9 | 28.2 | 10,850 |
+| 3 | The runtime's poller | 631 | 5.3 | 17.0 | 11,350 |
+| 3 | 6 threads | 636 | 6.5 | 20.5 | 11,490 |
+| 3 | 10 threads | 828 | 8.6 | 23.4 | 10,800 |
+
+I had expected to halve the leader's CPU time at the same latency. The saving comes only from requests that queue behind
+a busy thread, and a lookup waits in that queue while the kernel holds its directory's lock. With enough threads to avoid
+the queue, the kernel wakes one for each request, which is more often than the runtime does. On 8 saturated cores with 12
+mounts the first variant did gain: 2,160 against 1,880 files/s, in one run each.
+
 ## Priority
 
 `up` starts each daemon in its own session, and Linux's autogroup then gives each session the same
@@ -35,6 +61,11 @@ Each hand-off between goroutines wakes an idle processor. With `GOMAXPROCS` 4 in
 had about 30% fewer context switches per call. With 2, throughput fell by a third. The default is 6, plus 2 for the readers that block,
 so that a checkpoint and two compactions leave processors for requests. `GOGC=150`, a 64 MiB ballast
 and a soft limit near 3 GiB were chosen from the memory target and not compared with other values.
+
+Under `bench publish --rate 6500` on 48 mounts the leader collects about every 7 s, and marks for 30 to 75 ms. The
+watch history holds two pointers for each event, and a node needs only the events between a read and the start of its watch. With
+16 MiB in place of 64, the last three marks of a run on 8 cores took 24 to 30 ms in place of 27 to 51, and a replica's resident
+memory in the soak fell from about 600 to 470 MiB. An in-memory log without pointers would shorten the mark further; it was not built.
 
 ## Replication
 

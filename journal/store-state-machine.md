@@ -68,6 +68,18 @@ After the second round, on 8 cores, it reached 29,400 and 30,000 files/s for 30 
 that follows it, so moving them to another thread would gain less than that. A p99 of 10 ms needs about twice the speed,
 which means applying disjoint key ranges in parallel. That was not built.
 
+A third round, with `store bench --batch 8 --rate 60000 --duration 14s` on an empty store, alternated:
+
+| Variant | Files/s |
+|---|---|
+| Before | 28,100; 30,900; 32,000 |
+| Prefetch the free node that the next copy will use | 30,800; 31,700; 32,300 |
+| Also apply the request that the leader's connection has already parsed | 32,300; 32,200; 32,200 |
+
+Parallel apply was considered again. Evaluating the compares of non-conflicting transactions in parallel leaves the writes, over
+half of the loop, and costs more CPU in all. On 48 mounts the loop is busy about 70% of the time at saturation, and the
+machine has no idle core, so it was not built.
+
 ## Cold keys
 
 A key whose interval is not cached costs a seek on each replica. Random names in directories larger
@@ -100,6 +112,34 @@ down linearly over the last 128 MiB, and the longest was 0.27 s in 170 s. `L0Com
 no gain above the noise in one run. Under the mix at 30,000 files/s, evicting 340,000 tombstones holds the mutex for 0.4 s
 of each 5 s. Prefetching their leaves and neighbors cut that by only a tenth, so it was not kept.
 
+## Compactions
+
+With a large store, the writer's p99 rose for a second or two about every 8 s. A checkpoint modifies a few narrow ranges of
+each key class, but its table spanned the whole key space, so level 0 overlapped all of the base level, up to 256 MiB.
+
+8 cores, 8 mounts, 5 million files from `bench populate`, then `bench publish --rate 800 --retention 10s` for 70 s. One run
+each, on a VM whose host took a varying share of its CPU time, so the last two columns are rough. Bytes and CPU time are those
+of the follower that gets its entries every 4 ms, whose log varies least.
+
+| Variant | Bytes written per file | CPU, µs per file | Writer p99, ms | Median second's p99, ms |
+|---|---|---|---|---|
+| Before, two runs | 7,900; 8,800 | 547; 563 | 100; 73 | About 35; 30 |
+| Pacing alone: writes of 128 KiB, and a compaction pauses 4 times as long as it works | 9,400 | 626 | 65 | About 40 |
+| Small tables alone: 1 MiB in level 0 in place of 8, and a base level of 32 MiB | 4,900 | 397 | 67 | About 25 |
+| Both, on a disturbed host | 4,500 | 421 | 82 | About 55 |
+| Both, with the two changes below | 3,900 | 356 | 59 | About 35 |
+
+With an empty store that follower writes about 3,400 bytes. Seconds with a p99 above 70 ms fell from 19 and 14 of 70 to 5.
+
+- A checkpoint scanned all cached records three times. It now visits the leaves that were written since the last one,
+  which their copy-on-write generation tells, and scans everything only when the cache exceeds its budget.
+- Only the apply loop loaded the cache. After a restart or an eviction, keys and empty ranges that nodes poll but never
+  write went to Pebble on every read, for good: 8 to 10 reads a second for each node. Up to 100 such misses a second are now
+  loaded, and the count fell to 0. Loading every miss was not tried, since a scan would then hold the apply loop's mutex.
+
+Compactions run at full speed once level 0 has more than 6 sublevels or 64 MiB. Pacing deletions and Pebble's
+`SingleDelete` were not tried.
+
 ## Memory in a soak
 
 In a 54-minute soak a replica's resident memory rose from 640 to 750 MiB. To expose a leak, two runs shrank the retained
@@ -113,4 +153,4 @@ log and the watch history to 4 MiB each, so that they filled at once, and took a
 The difference between early and late profiles was 5 MiB of buffers that keep their largest size: the log's frame buffer
 and those of peer connections. Goroutines did not accumulate. So no leak was found. Resident memory follows 2.5 times the
 peak of the live heap, and a replica's peak rises when it first leads or catches up. That fits the soak, whose log
-directory also rose in steps, but the soak itself was not repeated with profiles.
+directory also rose in steps. [soak.md](soak.md) repeats the soak with profiles.

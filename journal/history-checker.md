@@ -63,6 +63,37 @@ stopped node's data. With the fence switched off it finds the four blocks.
 | lseek(SEEK_END) returned an old size beside a concurrent call on the same node | Seed 21 | The kernel's own size, outside P2. Exempt only when it overlaps such a call |
 | All nodes lost their leases when a stopped etcd leader resumed | Stop of 8.8 s, seed 1 | Not fixed. Safe, and not seen on the bundled store |
 
+## The second review of coverage
+
+Another model that had written no product code listed the promises again, and ran the workloads on a build with coverage
+counters to see which new code they missed.
+
+| Gap | Now |
+|---|---|
+| No workload set a time, a mode, an extended attribute or a symlink | `quiet` and `archives` |
+| Every client blocked at its first uncached call on a stopped node, so none could read a kernel cache that had outlived the lease | One `quiet` client repeats a single call |
+| Files were too busy to stay cached, and no name was polled before it existed | The same two workloads |
+| No call went through the page cache | `sendfile` and new mappings, one word at a time |
+| A client paused 250 ms between two locks, and EAGAIN was always accepted | Bursts of ten. EAGAIN needs a possible holder; after a close without an unlock, or a failed call, one always remains, so this check is weak |
+| On separate machines, a fault's errors were accepted at any time | The faults are recorded, and the check is the same as on one machine |
+
+Still not recorded under faults: `copy_file_range`, io_uring, stores to mappings, `fallocate`, and appends that the kernel splits.
+
+**The bursts found two holders of one exclusive lock,** in the first six minutes and without any fault. Delegations had landed
+minutes earlier and were the first suspect, wrongly. Both cases had a close without an unlock, followed within 0.1 ms by an
+open and a lock on the same thread. The kernel names the owner of a flock or OFD lock by the address of the open file, reuses
+that address, and sends RELEASE late, so the old file's release removed the new file's lock. A directed test showed it on
+version 0.1.0 at try 215. Hours of earlier runs had missed it only because of the pause between steps. Fixed in b777faa.
+
+**One false alarm.** A `durable` client made no call for 20 s after its node was killed, and then got ENOTCONN from its
+descriptor of the dead mount, 5 s after the 15 s that the checker allows. Widening that limit would have weakened every
+workload. The client now reopens the directory before each write.
+
+**100,000 simulation seeds** on 0ab7995 had two failures that the short runs for each change had not shown. In one, a rename of a
+name onto itself took two different hints for that name and wrote its key twice. In the other, an open for writing waited to
+drop a page whose read was queued behind another node's request, which waited for that same node; the deadlock ended with the
+eviction of a healthy node.
+
 ## Wrong guesses
 
 - The directed tests first ran in parallel in one process and took 70 s each, against 13 s now. A

@@ -43,7 +43,10 @@ func (t *transaction) resolve(keys ...nameKey) ([]binding, error) {
 	}
 	if !t.isFresh {
 		for index, key := range keys {
-			if n := t.session.fs.table.acquireByName(key); n != nil {
+			// A hint can change at any time, and two bindings of one name would write its entry twice.
+			if index > 0 && key == keys[0] {
+				bindings[index] = bindings[0]
+			} else if n := t.session.fs.table.acquireByName(key); n != nil {
 				t.referenced = append(t.referenced, n)
 				record := n.record.Load()
 				if !key.isNameOf(record) {

@@ -54,6 +54,10 @@ type inode struct {
 	buffer *writeBuffer
 	// isMapped means that the kernel may hold pages that were filled under the current lock.
 	isMapped bool
+	// hasReadOnlyPages means that pages were filled under the current shared lock. No open for writing returns meanwhile.
+	hasReadOnlyPages bool
+	// exclusiveFillCount is the number of page fills that wait for the exclusive lock. It rises only under mutex.
+	exclusiveFillCount atomic.Int32
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
 	refilledPages map[uint64]bool
 

@@ -94,29 +94,42 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		case <-time.After(pageFillDelay):
 		}
 	}
-	for {
-		if n.open.countWriters() > 0 {
-			if err = s.waitForAppends(ctx, n); err == nil {
-				err = s.lockExclusive(ctx, n, false)
-			}
-		} else {
-			err = s.lockShared(ctx, n)
-		}
-		if err != nil {
-			return 0, err
-		}
-		if n.getMode() == exclusive || n.open.countWriters() == 0 {
-			break
-		}
-		n.mutex.Unlock()
+	if err := s.lockForPageFill(ctx, n); err != nil {
+		return 0, err
 	}
 	// A hold during the wait would keep the lock's holder from finding space on a full volume.
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
-	n.isMapped = true
+	n.isMapped, n.hasReadOnlyPages = true, n.getMode() == shared
 	n.noteRefill(offset, len(destination))
 	n.open.markMapped()
 	return s.readCachedAndUnlock(ctx, h, offset, destination, nil)
+}
+
+// lockForPageFill returns with the inode's mutex and a lock held.
+//
+// A fill has its page locked, which blocks an invalidation. So it must not queue for the exclusive lock while
+// the release of a shared one has pages to drop, and no such pages may appear while it is queued.
+func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
+	needsExclusiveLock := func() bool {
+		return !n.hasReadOnlyPages && (n.open.countWriters() > 0 || n.exclusiveFillCount.Load() > 0)
+	}
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	if !needsExclusiveLock() {
+		n.mutex.Unlock()
+		if err := s.lockShared(ctx, n); err != nil || n.getMode() == exclusive || !needsExclusiveLock() {
+			return err
+		}
+	}
+	n.exclusiveFillCount.Add(1)
+	defer n.exclusiveFillCount.Add(-1)
+	n.mutex.Unlock()
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return err
+	}
+	return s.lockExclusive(ctx, n, false)
 }
 
 // noteRefill requires mutex and a lock. The kernel fills a page only after it has dropped the old one.
@@ -172,7 +185,7 @@ func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
 	}
-	hasReadOnlyPages := n.getMode() == shared && (n.isMapped || n.released.Load() != nil)
+	hasReadOnlyPages := n.hasReadOnlyPages
 	n.mutex.Unlock()
 	if !hasReadOnlyPages {
 		return nil

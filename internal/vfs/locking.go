@@ -29,6 +29,7 @@ var errLockBusy = errors.New("the inode has a writer or a waiter")
 // setMode requires the inode's mutex. A change to unlocked drops everything cached.
 func (s *session) setMode(n *inode, mode lockMode) {
 	previous := lockMode(n.mode.Swap(uint32(mode)))
+	n.hasReadOnlyPages = n.hasReadOnlyPages && mode == shared
 	switch {
 	case previous == unlocked && mode != unlocked:
 		s.lockCount.Add(1)

@@ -219,3 +219,30 @@ func TestWritebackAfterAFenceIsAcceptedOnlyForRefilledPages(t *testing.T) {
 		require.ErrorContains(t, fresh.WritePages(ctx, 0, page), "lock that has been lost")
 	})
 }
+
+// The kernel locks a page while it fills it, and the invalidation waits for that page.
+func TestPageFillDoesNotQueueBehindTheRecallOfReadOnlyPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), stalledKernel{resume: make(chan struct{})}
+		fs, other, page := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil), make([]byte, 4096)
+		output, inode := createFile(t, other, "mapped")
+		require.NoError(t, output.Write(ctx, 4096, page, vfs.WriteOptions{IsSynchronous: true}))
+		input := openFile(t, fs, inode, vfs.OpenOptions{})
+		_, err := input.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer close(kernel.resume)
+		calls.Go(func() {
+			_, err := fs.Open(ctx, inode, writable)
+			assert.NoError(t, err)
+		})
+		calls.Go(func() { assert.NoError(t, output.Write(ctx, 0, []byte("new"), vfs.WriteOptions{})) })
+		time.Sleep(time.Second)
+		fill, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err = input.ReadPages(fill, 4096, page)
+		require.NoError(t, err)
+	})
+}

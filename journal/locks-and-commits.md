@@ -73,3 +73,9 @@ node released by owner.
 | Finish earlier RELEASE requests first | Rejected: the kernel can hold one back behind other background requests |
 | Move the range to the new handle when its request arrives | Rejected: a blocked upgrade would keep the closed file's shared lock, and two nodes could deadlock |
 | Each handle records its ranges, atomically with the grant | Chosen |
+
+## A page fault that queued behind its own recall
+
+One of 100,000 simulation seeds evicted a healthy node. It held the shared lock of a mapped file, and an open for writing was
+dropping the pages. A page fault saw the new writer and queued for the exclusive lock behind another node, with its page locked.
+A fill now stays under the shared lock for as long as that lock has pages, and the open returns only after its release.

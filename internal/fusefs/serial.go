@@ -29,6 +29,7 @@ const (
 type serialDetector struct {
 	// hasOneProcessor means that no other goroutine runs while the reader polls.
 	hasOneProcessor bool
+	load            cpuLoad
 
 	thread      uint32
 	serialCount int
@@ -53,6 +54,10 @@ func (d *serialDetector) noteRequest(thread uint32, readStart time.Time) bool {
 		d.addPollScore(-missPenalty)
 	}
 	d.thread, d.serialCount = thread, min(d.serialCount+1, minSerialRequests)
+	// Without an idle CPU there is no wake-up to save, and polling takes the time of other threads.
+	if (d.serialCount == minSerialRequests || d.pollScore >= minPollScore) && d.load.isOverloaded(readStart) {
+		d.serialCount, d.pollScore = 0, 0
+	}
 	return d.serialCount == minSerialRequests
 }
 

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +41,22 @@ func TestOnlyASeriesOfRequestsFromOneThreadRunsInlineAndIsPolledFor(t *testing.T
 			})
 		})
 	}
+}
+
+func TestSeriesIsSuspendedWhileTheMachineIsOverloaded(t *testing.T) {
+	require.Positive(t, countRunnableThreads(), "the reading thread is runnable")
+	synctest.Test(t, func(t *testing.T) {
+		var runnableCount int
+		detector := serialDetector{load: cpuLoad{countRunnable: func() int { return runnableCount }}}
+		for _, excess := range []int{0, 1, 0} {
+			runnableCount = runtime.NumCPU() + excess
+			time.Sleep(cpuLoadInterval)
+			var isInline bool
+			for range minSerialRequests + maxPollScore {
+				isInline = detector.noteRequest(1, time.Now())
+			}
+			require.Equal(t, excess == 0, isInline)
+			require.Equal(t, excess == 0, detector.yield())
+		}
+	})
 }

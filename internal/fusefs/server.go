@@ -128,7 +128,8 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.followOpenFiles(ctx)
-	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer}).serve()
+	detector := serialDetector{load: cpuLoad{countRunnable: countRunnableThreads}}
+	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer, detector: detector}).serve()
 }
 
 func (s *Server) dispatch(r request, mayRunInline bool) bool {

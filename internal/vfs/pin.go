@@ -188,7 +188,8 @@ func (s *session) pinIfLongOpen(n *inode) {
 	o.mutex.Unlock()
 	if needsPin {
 		s.runInBackground(n, &o.isPinning, func() {
-			if isGone(s.pin(s.Lifetime, n)) {
+			// An inode whose create has not committed yet is absent too.
+			if wasCreated := n.record.Load() != nil; isGone(s.pin(s.Lifetime, n)) && wasCreated {
 				o.mutex.Lock()
 				defer o.mutex.Unlock()
 				o.releaseHold()

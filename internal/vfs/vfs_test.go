@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -244,5 +245,30 @@ func TestPageFillDoesNotQueueBehindTheRecallOfReadOnlyPages(t *testing.T) {
 		defer cancel()
 		_, err = input.ReadPages(fill, 4096, page)
 		require.NoError(t, err)
+	})
+}
+
+// Until its pin is written, only the horizon keeps another node from reclaiming the new file.
+func TestSlowCreateKeepsItsHoldOnTheHorizon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, resume := memvolume.Format(t, 4), t.Context(), make(chan struct{})
+		fs, err := vfs.Start(ctx, vfs.Config{
+			Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{},
+			WallClock: func() time.Time { // A create reads the clock before its commit.
+				<-resume
+				return time.Now()
+			},
+		})
+		require.NoError(t, err)
+		before, err := v.Client.Read(ctx, kv.Get(meta.ClassVolume.Key()))
+		require.NoError(t, err)
+		time.AfterFunc(5*time.Second, func() {
+			defer close(resume)
+			safeRevision, err := alloc.ReadSafeRevision(ctx, v.Client)
+			assert.NoError(t, err)
+			assert.LessOrEqual(t, safeRevision, before.Revision)
+		})
+		createFile(t, fs, "file")
+		require.NoError(t, fs.Close(ctx))
 	})
 }

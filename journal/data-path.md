@@ -32,6 +32,11 @@ made one commit per fsync (687 for 735). FSYNC holds the kernel's inode lock exc
 the thread which has just released it takes it again for its next write, before the next fsync runs. The flag also
 lets overlapping writes of more than one request interleave, so it is set only for O_DIRECT, as on ext4 and XFS.
 
+Patches were later moved into the background writes, 16 at a time, because the writer stood still at each publication while
+about 90 chunks were read and written. `fio --rw=randwrite --bs=4k`, three alternating runs: 2,570, 2,639 and 2,583 writes/s
+before, and 4,102, 3,909 and 3,795 after. Only a chunk's first patch goes early, so a small hot file still collects in memory
+(6,222 to 7,322 before, 6,148 to 6,507 after). Sequential 4 KiB overwrites gave 5,779 to 5,950, then 4,902 to 6,269.
+
 ## Cached extent pages
 
 The limit was 8,192 pages per inode, checked only on a miss. A sequential writer has one miss and then adds every
@@ -103,6 +108,38 @@ alternating runs, whose ranges all overlap:
 | 4 KiB rereads/s | 5,916 | 9,850 | 7,573 |
 
 The next step would be to answer requests that cannot block on the reader's own goroutine.
+
+### Removing the node's own copy
+
+On a quiet 32-core VM, MB/s as lowest, median and highest of five alternating runs of `bench stream --size 1GiB`. Each row
+includes those above it. The last three are from another VM, whose disk was faster.
+
+| Change | Write | Read |
+|---|---|---|
+| The raw disk | 2,196, 2,301, 2,717 | 1,995, 2,578, 2,958 |
+| Before | 670, 1,207, 1,275 | 1,250, 1,336, 1,391 |
+| Whole chunks stay in the request's buffer | 1,252, 1,324, 1,393 | 1,307, 1,402, 1,450 |
+| A stream's consumed segments leave the cache, so their buffers are reused | 1,278, 1,323, 1,402 | 1,321, 1,533, 1,605 |
+| Segments in huge pages | 1,211, 1,322, 1,558 | 1,371, 1,501, 1,712 |
+| READ is answered by `writev` from the segments | 1,272, 1,352, 1,425 | 1,693, 1,953, 2,147 |
+| Inline answers, except to large writes | 1,365, 1,494, 1,605 | 2,003, 2,386, 2,478 |
+| Large writes inline too, and polling for them | 1,615, 1,652, 1,714 | 2,190, 2,328, 2,451 |
+| 257 pages in a request, which needs a sysctl | 1,651, 1,819, 2,076 | 2,101, 2,309, 2,646 |
+
+Huge pages gave nothing by themselves. They stay because `writev` makes the kernel pin the segments, but that step was not
+measured without them. The second VM's raw disk wrote 2,638, so the default reached 63% there, and 83% on a third whose disk
+wrote 1,964. Of a call's 0.63 ms, the kernel's copy into the node takes 0.27, and the node's answers 0.12.
+
+**Wrong guess: that copy is slow because other cores have the buffer in their caches.** Clearing the next buffer while the
+reader polls left it at 318 to 451 µs, against 347 to 396, on 8 cores.
+
+## Cold reads beside publishing
+
+At 2 GB/s of cold reads the writer's p99 of `bench publish --rate 4000` rose from 11-24 ms to 198-256 ms, with 45% of the CPU
+idle. The control was fio reading the disk file at that rate, with no node involved: 65-128 ms, and a higher median (30-56
+against 13-18 ms). So the disk's queue, which the replicas' logs share on that machine, already breaks the latency target.
+The longer tail is probably the readahead of 48 streams that start their next file together, 384 MiB or about 120 ms of the
+disk. A slower growth of the readahead was not tried.
 
 ## Requests in flight
 

@@ -39,6 +39,43 @@ An append used to write its chunks and then find the gate closed, after which th
 again, aligned to the file's chunks. A node that has not appended for a second now reads the gate first. Only an append
 that races with the closing still writes twice.
 
+## Buffered appends fell by half
+
+They went from 600,000 to 300,000 a second, and the guess was the read of `/proc/TID/syscall` for each write. That was the
+smaller part. Thousands a second on a quiet 32-core VM, three runs each:
+
+| Variant | 4 writers on each mount | 1 writer |
+|---|---|---|
+| Before | 270-287 | |
+| Without the `/proc` read, which is incorrect | 327-333 | |
+| Without polling of the FUSE device | 341-367 | |
+| Without both | 410-443 | |
+| A later build: inline answers, and polling ends after late yields | 277-305 | 350-355 |
+| The same, with a pause of 100 times the yield's delay | 303-327 | 385-404 |
+| The same, with neither polling nor inline answers | 359-378 | 579-621 |
+| **Neither, while `/proc/loadavg` has more runnable threads than CPUs** | 344-370 | 560-579 |
+
+A late `sched_yield` was thus a poor sign of overload, perhaps because each node is in a scheduler autogroup of its own. With
+the chosen rule one thread's 4 KiB writes on the idle cluster ran at 17,700 to 19,300 a second, against 19,000 to 22,600.
+
+The `/proc` read stays. None of these ways around it was built:
+
+| Option | Verdict |
+|---|---|
+| Skip it below 256 bytes, where a request cannot be the first piece of a call | `RWF_NOAPPEND` would append |
+| Skip it if the offset continues the previous append | With records of one size, a positioned write can have that offset |
+| Raise the kernel's size above the largest file, so that only appends have such an offset | `ftell` after an append would return that size |
+
+## Publishing beside appends
+
+At 4,000 files/s beside 200,000 appends/s, the writer's p99 was 2,326 ms. Most of that was the method: both generators ran
+from one shell, so they shared one autogroup against the 51 of the nodes and replicas. Under `setsid` it was 32 ms against
+20 alone (one run each, on two VMs, the second with inline answers). Ending the polling under overload then took it from 36-74
+to 27-37 ms, against 12-13 alone. The cores were 85% busy in that mix, and at 2,000 files/s the factor is 1.4.
+
+The first append of every node also waited for its own turn, although the first in the queue had started shared append mode.
+They now leave the queue together. With 32 simulated nodes that took the start from 112 store round trips to 48.
+
 ## The lock queue
 
 A hand-over of a contended flock took seven commits in a row: grant, queue for the inode, recall, release, lock,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -33,15 +32,7 @@ func mountLoopDisk(t *testing.T) (mount string, mountImage func()) {
 	}
 	image, mount := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	harness.RunProgram(t, nil, "mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "512M").RequireSuccess(t)
-	// "mount -o loop" would reuse the previous device, and with it the previous superblock, while a mount
-	// namespace of another process still has a copy of the mount.
-	mountImage = func() {
-		attached := harness.RunProgram(t, nil, "losetup", "--find", "--show", image)
-		attached.RequireSuccess(t)
-		device := strings.TrimSpace(attached.Stdout)
-		defer harness.RunProgram(t, nil, "losetup", "--detach", device) // takes effect at the last unmount
-		harness.RunProgram(t, nil, "mount", device, mount).RequireSuccess(t)
-	}
+	mountImage = func() { harness.MountImage(t, image, mount) }
 	mountImage()
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH)) })
 	return mount, mountImage

@@ -30,13 +30,10 @@ func TestPowerLoss(t *testing.T) {
 	}
 	directory := harness.CreateDirectory(t)
 	image, mount := filepath.Join(directory, "image"), filepath.Join(directory, "ext4")
-	runProgram := func(program string, arguments ...string) {
-		harness.RunProgram(t, nil, program, arguments...).RequireSuccess(t)
-	}
 	// The long commit interval keeps ext4 from syncing what the product did not ask it to.
-	mountImage := func() { runProgram("mount", "-o", "loop,commit=600", image, mount) }
+	mountImage := func() { harness.MountImage(t, image, mount, "-o", "commit=600") }
 	require.NoError(t, os.Mkdir(mount, 0o755))
-	runProgram("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "2G")
+	harness.RunProgram(t, nil, "mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "2G").RequireSuccess(t)
 	mountImage()
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH)) })
 

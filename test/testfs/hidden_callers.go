@@ -12,8 +12,10 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 )
 
-// hiddenClusterScript runs a cluster until the end of its input.
-const hiddenClusterScript = `"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
+// hiddenClusterScript runs a cluster until the end of its input. It first drops its mount namespace's copies of
+// other tests' mounts, which would keep their FUSE connections open.
+const hiddenClusterScript = `umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null
+"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
 
 // RunWithVisibleAndHiddenCallers adds the same cases to two suites of two mounts. The nodes of the second run in
 // a PID namespace of their own, so they cannot find the test's threads in /proc.

@@ -117,3 +117,31 @@ leader has no `/proc/PID/fd`. The test harness hid this: its `Kill` forced an un
 
 The lease change shifted the simulation's random draws, and 2 of 1,800 seeds then found an old leak: if the store
 rejected the commit that frees a truncated file's pages, nothing retried it. It is now queued as an orphan.
+
+## Second review: the changes for 0.2.0
+
+It covered the last fixes of 0.1.0 (link beside an unlink, a retry at etcd's quota, ENOTEMPTY of a rename) and all product code
+up to a035b1d. The reviewer wrote the code for splices and asynchronous calls, so that has had no independent review. Of the tests
+it covered those of `vfs`, `fusefs` and `test/faults`, and the edits to existing checkers and scenarios. The new history workloads
+and the delegation, cache, scale and soak tests were not read. The sources were Linux 6.12.124 (`fs/fuse`, `io_uring`, splice) and parts of
+a later `fs/fuse`. Those of etcd, Raft and Pebble were not read again, and of go-fuse only the opcode table.
+
+| Finding | Outcome |
+|---|---|
+| An asynchronous transfer was assumed to send only the READ or WRITE that its caller asked for | **Wrong**, with repeated data and data loss; see [asynchronous-calls.md](asynchronous-calls.md) |
+| ENOTSUP for an absent SELinux label made `ls -Z` omit the labels of all later files | Reproduced beside ext4. The change was reverted |
+| `TestPowerLoss` failed while another test had a mount namespace | Reproduced. It now attaches a new loop device for each mount |
+
+| Checked without a finding | Why it holds |
+|---|---|
+| A checkpoint that skips old subtrees misses no change | A write copies its whole path, and a root that collapses to an old child has no changed record |
+| The leader applies a request from a pooled buffer | Records, events and lease keys are copies, and the buffer returns only after the apply |
+| A delegation's copy of other nodes' locks is complete | Any conflicting grant must first recall it, and a conflict in memory is checked again in the store |
+| A wait for space without a time limit does not wait for its own node's horizon | No hold spans a publication, and a pin needs no space |
+| An answer on the reader's goroutine may wait for a nested request | A timer passes the device on after 2 ms |
+
+Reading missed four faults that the fault runs and the simulation found on the same day: the reuse of a lock owner, a page fill that
+deadlocked with a recall, a rename of a name to itself, and a lost hold during a slow create. None was in a changed line.
+
+`deadcode` reports only two assembly declarations and one function of the simulation's instrumentation. The highest-ranked repeated
+runs of six lines are imports, flag definitions, the decoders' loops and test fixtures, and were left.

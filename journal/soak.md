@@ -39,3 +39,7 @@ still points to the subtree that it had. Each checkpoint now drops the list.
 That second run failed its check of the directory, which went from 115 to 139 MiB in one round and stayed there. The log kept up to
 48 spare segments, so its size was that of the busiest checkpoint interval ever. It now keeps one more than the busiest of the last 16 needed.
 Deleting at once was not tried: a segment that is needed again costs 8 MiB of writes.
+
+A third run of 23 minutes failed the same check, now on the largest of the three directories, since a log's size depends on
+the replica's role. The size no longer only rose: it moved between 81 and 170 MiB, and the last period fell on a peak. That run
+also had a round with 34% steal time and a p99 of 7.5 s, and later rounds with a p99 of 41 to 96 ms at under 0.6%, which steal time does not explain.

@@ -65,7 +65,7 @@ and a soft limit near 3 GiB were chosen from the memory target and not compared 
 Under `bench publish --rate 6500` on 48 mounts the leader collects about every 7 s, and marks for 30 to 75 ms. The
 watch history holds two pointers for each event, and a node needs only the events between a read and the start of its watch. With
 16 MiB in place of 64, the last three marks of a run on 8 cores took 24 to 30 ms in place of 27 to 51, and a replica's resident
-memory in the soak fell from about 600 to 470 MiB. An in-memory log without pointers would shorten the mark further; it was not built.
+memory in the soak fell from about 600 to 510 MiB. An in-memory log without pointers would shorten the mark further; it was not built.
 
 ## Replication
 

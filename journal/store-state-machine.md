@@ -137,6 +137,15 @@ With an empty store that follower writes about 3,400 bytes. Seconds with a p99 a
   write went to Pebble on every read, for good: 8 to 10 reads a second for each node. Up to 100 such misses a second are now
   loaded, and the count fell to 0. Loading every miss was not tried, since a scan would then hold the apply loop's mutex.
 
+All changes of the third round and of this section, and the smaller watch history, against commit f8a01a8. Both ran alternately
+on the same directories, with over 80 million keys, under `store bench --batch 8`:
+
+| | f8a01a8 | 6191fdd |
+|---|---|---|
+| Write p99 at 10,000 files/s, ms | 58; 7.1; 10.2 | 42; 7.2; 8.7 |
+| Write p99 at 20,000 files/s, ms | 2,408; 119; 83 | 138; 44; 60 |
+| Files/s of 30,000 offered for 90 s | 21,700; 24,100; 27,300 | 25,500; 30,000; 28,800 |
+
 Compactions run at full speed once level 0 has more than 6 sublevels or 64 MiB. Pacing deletions and Pebble's
 `SingleDelete` were not tried.
 

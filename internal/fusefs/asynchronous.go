@@ -36,15 +36,21 @@ type transferHistory struct {
 
 	mutex      sync.Mutex
 	shortReads []shortRead
+	// fullReadsByThread has the range of the consecutive full requests that were a thread's last reads.
+	fullReadsByThread map[uint32]byteRange
+	splitReads        []splitRead
 }
 
-func (h *transferHistory) noteRead(in *fuse.ReadIn, length int) {
+func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn, seriesStart uint64, length int) {
 	if length == 0 {
-		h.lastOffset.Store(0) // The position has no reason to advance.
+		history.lastOffset.Store(0) // The position has no reason to advance.
 	}
-	if length == 0 || length == int(in.Size) {
-		return
+	if !s.noteSplitRead(ctx, history, in, seriesStart, length) && length > 0 && length < int(in.Size) {
+		history.noteShortRead(in, length)
 	}
+}
+
+func (h *transferHistory) noteShortRead(in *fuse.ReadIn, length int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	missingBytes := in.Size - uint32(length)
@@ -74,7 +80,7 @@ func (h *transferHistory) takeShortRead(in *fuse.ReadIn) bool {
 
 // checkRead fails the continuation of a short read. io_uring then reports the bytes that it already has.
 func (s *Server) checkRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn) error {
-	if history.takeShortRead(in) && s.mayUseRing(ctx, &in.InHeader) {
+	if (history.takeSplitRead(in) || history.takeShortRead(in)) && s.mayUseRing(ctx, &in.InHeader) {
 		return syscall.EINTR
 	}
 	return s.checkPosition(ctx, history, &in.InHeader, in.Offset)

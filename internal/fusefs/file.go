@@ -60,10 +60,11 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	if err := o.server.checkRead(ctx, &handle.history, in); err != nil {
 		return nil, toStatus(err)
 	}
+	seriesStart := handle.history.extendFullReads(in)
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
 		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
 	})
-	handle.history.noteRead(in, length)
+	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
 	if length > 0 && handle.MayExceedKernelSize() {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
 	}

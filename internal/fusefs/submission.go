@@ -14,8 +14,10 @@ const (
 	// maxControlBlocks is the default of fs.aio-max-nr.
 	maxControlBlocks = 1 << 16
 
-	ringEntriesOffset = 0x1000_0000
-	ringFixedFile     = 1
+	ringEntriesOffset   = 0x1000_0000
+	ringFixedFile       = 1
+	ringVectorRead      = 1
+	ringFixedVectorRead = 60
 	// currentPosition is the offset with which an io_uring entry asks for the descriptor's position.
 	currentPosition = 1<<64 - 1
 )
@@ -30,7 +32,7 @@ const (
 
 // ringKinds has the opcodes of ftruncate, and of the vectored, fixed, plain and vectored fixed transfers.
 var ringKinds = map[uint8]submissionKind{
-	1: readSubmission, 4: readSubmission, 22: readSubmission, 60: readSubmission,
+	ringVectorRead: readSubmission, 4: readSubmission, 22: readSubmission, ringFixedVectorRead: readSubmission,
 	2: writeSubmission, 5: writeSubmission, 23: writeSubmission, 61: writeSubmission,
 	55: truncateSubmission,
 }
@@ -39,7 +41,7 @@ var ringKinds = map[uint8]submissionKind{
 type submission struct {
 	kind  submissionKind
 	flags uint32
-	// length is 0 for io_uring, whose callers may already have reused their vectors.
+	// length is 0 for a write through io_uring, whose callers may already have reused their vectors.
 	offset, length uint64
 	// path leads to the file.
 	path string
@@ -58,9 +60,20 @@ type controlBlock struct {
 type ringEntry struct {
 	opcode, entryFlags uint8
 	descriptor         uint32
-	offset, _          uint64
-	_, flags           uint32
+	offset, buffer     uint64
+	length, flags      uint32
 	_                  [4]uint64
+}
+
+// countReadBytes returns the length of a read, or 0 for another operation.
+func (e ringEntry) countReadBytes(thread uint32) uint64 {
+	switch {
+	case e.opcode == ringVectorRead || e.opcode == ringFixedVectorRead:
+		return countVectorBytes(thread, e.buffer, uint64(e.length))
+	case ringKinds[e.opcode] == readSubmission:
+		return uint64(e.length)
+	}
+	return 0
 }
 
 // listSubmittedWrites returns the writes to inode of an io_submit.
@@ -98,7 +111,7 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions [
 				pathsByDescriptor[entry.descriptor] = path
 			}
 			if path != "" {
-				submissions = append(submissions, submission{kind: kind, flags: entry.flags, offset: entry.offset, path: path})
+				submissions = append(submissions, submission{kind, entry.flags, entry.offset, entry.countReadBytes(thread), path})
 			}
 		}
 	}

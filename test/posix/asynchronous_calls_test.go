@@ -16,6 +16,8 @@ type transfer struct {
 	buffer  []byte
 	offset  int
 	flags   uint32
+	// entryFlags has the IOSQE flags of io_uring.
+	entryFlags uint8
 }
 
 // asynchronousInterfaces submit a transfer and wait for its result.
@@ -72,10 +74,10 @@ func transferByRing(r transfer) (int, error) {
 	// The constants and layouts are from linux/io_uring.h.
 	const opRead, opWrite, getEvents, entriesOffset, mappingBytes = 22, 23, 1, 0x1000_0000, 4096
 	type submission struct {
-		opcode         uint8
-		descriptor     int32
-		offset, buffer uint64
-		length, flags  uint32
+		opcode, entryFlags uint8
+		descriptor         int32
+		offset, buffer     uint64
+		length, flags      uint32
 	}
 	var parameters struct {
 		_           [10]uint32
@@ -98,7 +100,7 @@ func transferByRing(r transfer) (int, error) {
 		defer unix.Munmap(mappings[index]) //nolint:errcheck // The mapping exists.
 	}
 	getField := func(offset uint32) *int32 { return (*int32)(unsafe.Pointer(&mappings[0][offset])) }
-	entry := submission{opRead, int32(r.file.Fd()), uint64(r.offset), r.getAddress(), uint32(len(r.buffer)), r.flags}
+	entry := submission{opRead, r.entryFlags, int32(r.file.Fd()), uint64(r.offset), r.getAddress(), uint32(len(r.buffer)), r.flags}
 	if r.isWrite {
 		entry.opcode = opWrite
 	}

@@ -3,6 +3,7 @@ package posix
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"testing"
@@ -16,7 +17,7 @@ import (
 func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfer) int {
 	t.Helper()
 	length, err := submit(r)
-	if errors.Is(err, errNoRing) || errors.Is(err, unix.EOPNOTSUPP) {
+	if errors.Is(err, errNoRing) || (r.flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP)) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
@@ -111,6 +112,31 @@ func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 			// Each of the last two has the length that the read before it did not get.
 			for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
 				require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
+			}
+		})
+	}
+}
+
+// A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
+func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
+	const forceWorker = 1 << 4 // IOSQE_ASYNC
+	suite := testfs.NewSuite(t, 2)
+	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
+		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+	} {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+			expected := testfs.GenerateBytes(1, testCase.fileBytes)
+			testfs.WriteFile(t, a+"/f", expected)
+			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
+			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
+			// Each read also shows that the node does not take it for a continuation of the previous one.
+			for index, read := range []transfer{
+				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+				{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
+			} {
+				clear(buffer)
+				read.file = file
+				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
 			}
 		})
 	}

@@ -40,7 +40,7 @@ func TestReleaseKeepsTheLockOfTheNextOpen(t *testing.T) {
 				time.Sleep(2 * time.Millisecond)
 				rivalErr := setLock(int(rival.Fd()), true, false)
 				require.NoError(t, unix.Close(fd))
-				require.Error(t, rivalErr, "two nodes hold the exclusive lock in attempt %d", attempt)
+				require.ErrorIs(t, rivalErr, unix.EAGAIN, "two nodes hold the exclusive lock in attempt %d", attempt)
 			}
 		})
 	}

@@ -9,6 +9,7 @@ only those with O_DIRECT do.
 | Result | Cause | Now |
 |---|---|---|
 | An io_uring read of 4,096 bytes from the file `abc` returned 387 bytes, `abcabc...`, on one idle node | `fuse_direct_IO` does not advance `ki_pos`, and io_uring continues a short read up to 128 times | The continuation fails, on which io_uring reports the bytes that it has |
+| The same with more than 256 pages, after that fix | The kernel splits the read, and continues it at the offset of its first request | The node takes that offset from the submission queue; see [review.md](review.md#third-review-splices-and-asynchronous-calls) |
 | A write that failed with EFAULT or EFBIG removed another node's append | `fuse_do_truncate` sends a SETATTR with the kernel's old size | That SETATTR fails, and the kernel ignores the error |
 | Two io_uring writes at offset -1 went to the same offset | `ki_pos` again. `kiocb_done` stores it as the position | The second fails with ESPIPE |
 | A series of reads ended at the old size | `fuse_direct_IO` returns 0 at `i_size` | A read raises the size before its reply |

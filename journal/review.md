@@ -121,7 +121,7 @@ rejected the commit that frees a truncated file's pages, nothing retried it. It 
 ## Second review: the changes for 0.2.0
 
 It covered the last fixes of 0.1.0 (link beside an unlink, a retry at etcd's quota, ENOTEMPTY of a rename) and all product code
-up to a035b1d. The reviewer wrote the code for splices and asynchronous calls, so that has had no independent review. Of the tests
+up to a035b1d. The reviewer wrote the code for splices and asynchronous calls, which the third review covers. Of the tests
 it covered those of `vfs`, `fusefs` and `test/faults`, and the edits to existing checkers and scenarios. The new history workloads
 and the delegation, cache, scale and soak tests were not read. The sources were Linux 6.12.124 (`fs/fuse`, `io_uring`, splice) and parts of
 a later `fs/fuse`. Those of etcd, Raft and Pebble were not read again, and of go-fuse only the opcode table.
@@ -145,3 +145,36 @@ deadlocked with a recall, a rename of a name to itself, and a lost hold during a
 
 `deadcode` reports only two assembly declarations and one function of the simulation's instrumentation. The highest-ranked repeated
 runs of six lines are imports, flag definitions, the decoders' loops and test fixtures, and were left.
+
+## Third review: splices and asynchronous calls
+
+It covered de1f96d, 0473fd4, b777faa, 9a3ae9d and a035b1d, none of which the reviewer wrote. The same programs ran on ext4, on
+0.1.0 and on the new code: as root, as another user, and outside the nodes' PID namespace. The nodes always ran as root, because
+only root could open `/dev/fuse`. No kernel source was read. The last three commits had no finding.
+
+| Finding | 0.1.0 | Under review | Outcome |
+|---|---|---|---|
+| An io_uring read of 4 MiB from a file of 5,000 bytes | 645,000 bytes | 645,000 bytes | **Wrong answer**, fixed in b37f07a, which has had no independent review. The test had used only buffers that fit in one request |
+| A hidden caller reads 8 KiB, then 4 KiB, of a 4 KiB file | Succeeds | `EINTR` | Documented |
+| A hidden caller truncates after a failed write | Succeeds | `EINTR` | Documented |
+| A hidden caller appends 1 MiB, and again after another node's append | Succeeds | `EINTR`, and `fclose` discards its buffer | Documented |
+| A load from a page that another process has prefetched before it computes | 3-5 ms | 503-504 ms | Documented. The page fill waits for its caller to block |
+| Open, `copy_file_range` of 5,000 bytes, close | 0.36-0.37 ms | 2.4-2.6 ms | Left. Each descriptor starts an isolated thread |
+
+The times are from three alternating runs on 12 shared cores. The node cannot tell the three `EINTR` cases from requests of
+io_uring, so without them a hidden caller would get repeated, truncated or interleaved data and no error.
+
+The fix had two wrong versions. The first assumed that a worker's short read is not continued; with `IOSQE_ASYNC` it is. The
+second recorded a request after the read, but the early reply to a full read lets the next request arrive first, and the new test
+failed once under load. Refusing any read in the range of the thread's last series would also cover registered files. It was not
+built, because it would fail a reread in the same batch.
+
+| Checked without a finding | Method |
+|---|---|
+| Copies | `cat`, `cp`, `dd`, Python's `shutil.copyfile` and `socket.sendfile`, Go's `io.Copy`, Java's `transferTo` |
+| A descriptor on which the node has set `O_DIRECT` | Unaligned reads and writes, and a shared mapping. Its fcntl, OFD and flock locks still conflict on both nodes |
+| Signals | Reads, writes, appends and truncates under a timer signal every 200 µs |
+| Leaks | The nodes had 11-12 threads and 24-25 descriptors before 1,500 copies, and 10 and 25-28 after, without their bounded `/proc` cache |
+| Timing in new tests | Those of asynchronous calls, splices, stalled changes, lock owners, the device reader and the read rate passed 2 to 10 times each, together on two cores with four busy loops |
+
+Two assertions were too weak: any error counted as a lock conflict, and `EOPNOTSUPP` skipped any asynchronous test.

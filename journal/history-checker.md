@@ -94,6 +94,24 @@ name onto itself took two different hints for that name and wrote its key twice.
 drop a page whose read was queued behind another node's request, which waited for that same node; the deadlock ended with the
 eviction of a healthy node.
 
+Both are fixed in 9a3ae9d. The next 15,000 seeds found an open file that was reclaimed: its create was still committing when the
+node tried to pin it, found no inode and released its horizon. Fixed in a035b1d.
+
+**A stale name after a node's own rename** appeared once in about six hours of faults. A node renamed a directory and was killed between
+the commit and the reply. Other nodes saw the new name, and 0.2 s later the first node's kernel still resolved the old one from its cache.
+The node waits for cached names to expire before another node's change, but left its own change to the kernel, which applies it only at
+the reply. A delayed reply to the commit reproduces it every time without a kill, on version 0.1.0 too.
+
+| Commit | Seed | Faults for | Result |
+|---|---|---|---|
+| f8a01a8 | 1 | 60 minutes | Passed: 1,835 faults, 2,509,552 operations |
+| f8a01a8 with `quiet` and `archives` | 2 | 60 minutes | Passed: 1,803 faults, 3,326,108 operations |
+| 8d0df75 with the same | 3 | 9 minutes | The false alarm |
+| Up to 0ab7995, with lock bursts | 4, 75, 76 | 6, 12 and 6 minutes | The lock owner |
+| The same, continuing after violations | 174 | 9 minutes | The lock owner, and nothing else |
+| a8fcf00, before its rebase; ed3faee | 175; 274, 276 | 27; 21 and 18 minutes | Passed: 1,838 faults, 3,445,206 operations |
+| b37f07a | 4 | 18 minutes | The stale name |
+
 ## Wrong guesses
 
 - The directed tests first ran in parallel in one process and took 70 s each, against 13 s now. A

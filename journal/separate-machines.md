@@ -32,6 +32,11 @@ Taken from the design and from `docs/consistency.md`:
 | a2a2520 | Nodes, links, replicas, slow disks, then a power loss of everything | 185,415 | Passed |
 | 0c20102 | The same, and clock jumps | 186,963 | Passed |
 | 0c20102 | Packet loss, two replaced machines | 166,917 | Passed |
+| 819dd2e | Nodes, links, the leader, slow disks, then a power loss of everything; from here on checked against recorded faults | 307,565 | Passed |
+| 167408a | Every kind but replaced machines | 654,587 | Passed |
+| b37f07a | Two replaced machines | 548,189 | Not decidable: a third VM was lost with its record, and the checker reports 235 violations without that node's calls |
+| b37f07a | The same again | 389,100 | Passed |
+| b37f07a | Nodes, links, slow disks, power losses | 276,093 | Passed. The first check reported a read 3.1 s into an outage, because its list had the planned times of the faults; the logged times were 2.4 s later |
 
 The fifth round did not start at first: `history prepare` got EIO two minutes after the power loss. All 48 nodes had
 restarted together. Each fenced its predecessor and joined, and those that joined first also began to fence the
@@ -108,11 +113,44 @@ Read leases cut the requests for each file from 6 to 4.5 and the median read fro
 move the plateau. The builds were not alternated on the same VMs, and two runs of one build differ by up to a factor of
 1.9, so a change of 25% either way would not show. In the failure run, latency fell to about a quarter once a third VM led.
 
-Not tried: three replicas, which would halve the leader's Raft packets; reads served by followers; and holding a
-request back for a moment to fill a batch.
-
 Without `--keep`, the first peer did not return from a 48-node run within the minute that the next run waits,
 probably because it removes the remaining files alone.
+
+## The limit, attacked again
+
+"The leader's packet rate" was half of the answer. If it were all, more workers would fill the batches and raise the rate. They
+only raised the p99, from 0.4 s to 2 to 9 s, while the median stayed near 0.2 s: the workers were queued on one directory. It gets 16% of
+the files, and the kernel holds its lock for a lookup and two commits, about 57 ms at that load. That allows about 100 files/s on a mount.
+
+Single runs on 48 nodes, commit 8d0df75, 16 workers unless stated. A setup was restarted between rows, so its leader changed. The
+time that the host took from the leader's VM explains more of the spread than most changes do:
+
+| Change | Files/s (stolen cores) | With `--skew 0` and 128 or 256 workers |
+|---|---|---|
+| None: one disk server on tmpfs | 3,143 (0.4); 64 workers: 4,434 (0.2) | |
+| Files of 2 KiB, 64 workers | 3,391 (0.3) | |
+| 8 disk servers, which cut a disk write from 23 to 4 ms | 2,181 (1.3), 1,668 (2.4); 64 workers: 2,431 (1.0); 256: 4,034 (1.9) | 8,585 (2.2); with `--task-share 1` instead: 11,699 (1.1) |
+| Those, and 3 replicas | 64 workers: 2,556 (2.0) | 9,710 (1.7) |
+| Those disks, and idle-priority busy loops that keep the replicas' CPUs awake | 2,923 (0.8) | 11,130 (0.8) |
+| Those disks, and 4 relays that merge connections and send every 0.3 ms | 4,771 (0.0); 64 workers: 3,143 (1.0) | 15,574 (0.1) |
+| The relays, 3 replicas, and their logs on tmpfs | 3,935 (1.1) | 14,205 (1.4) |
+
+The MTU and the size of a VM were already at their maximum. Reads served by followers were not tried. With 128 nodes and 8 relays on
+167408a, the default skew reached 5,637 files/s.
+
+One more run of that series counted 160 million wrong answers: it overran its time, and the script unmounted the volume under it.
+Two runs of the final series started 6 to 10 s late and were killed by the script's timeout.
+
+## Hundreds of mounts on 8 cores
+
+With 500 mounts some reads took 30 s, the whole run, which looked like a livelock in the node. The generator's threads that made no progress
+were waiting in `mmap` and `mprotect` instead. Each node has a scheduler autogroup, so the generator has the weight of one node in 500.
+Without autogroups the slowest read fell to 8 to 10 s, and the rate from 420 to 100 files/s.
+
+The first such run on 167408a never ended. Starved nodes lost their leases, the janitor was too slow to record their fences, and so
+every other node repeated them: 32,623 fences for 1,704 rejoins in 8 minutes, with 88,000 failed connections and 30 Raft terms. It looked
+like a regression. Alternating runs on that VM lost leases in one of three clusters on both ed3faee and 167408a, and on a faster VM in none of
+three on both 9a3ae9d and 167408a. Not tried: a standby delay that grows with a node's rank, so that only a few nodes repeat a fence.
 
 ## Waiting behind a dead node
 

@@ -43,3 +43,7 @@ Deleting at once was not tried: a segment that is needed again costs 8 MiB of wr
 A third run of 23 minutes failed the same check, now on the largest of the three directories, since a log's size depends on
 the replica's role. The size no longer only rose: it moved between 81 and 170 MiB, and the last period fell on a peak. That run
 also had a round with 34% steal time and a p99 of 7.5 s, and later rounds with a p99 of 41 to 96 ms at under 0.6%, which steal time does not explain.
+
+The run of 61 minutes in [Scaling](../docs/scaling.md#one-machine) passed with the check unchanged, but its middle period would not
+have, so that check can fail by chance. Its p99 doubled in the last 12 minutes at a low steal time, while the mean
+disk read went from 0.12 to 0.15 ms. The first 4 minutes were as slow, so age is an unlikely cause; the cause was not found.

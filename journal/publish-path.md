@@ -146,6 +146,11 @@ synchronous 32 KiB write and a read each second on that disk, with no Raft log b
 A disk file on tmpfs showed 20% of the nodes' time in `SEEK_HOLE`, which walks to the end of a file without holes at every
 claim of an area. The allocator now remembers the last result.
 
+A 300 s run on 40 million files had a writer p99 of 1,286 ms, where the earlier one had 46. I suspected the store's new
+pacing of compactions. A repetition with disk counters showed the sparse disk file growing by 500 to 830 MB/s in the bad
+seconds: nodes that start together reach the middle of their first area together, and each fills its next one. Pacing that
+fill is the next step. I did not run 0.1.0 on an equally new disk file.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |

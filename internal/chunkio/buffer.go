@@ -61,6 +61,9 @@ func GetBuffer(length int) []byte {
 	return disk.AllocateAligned(capacity)[:length]
 }
 
+// CopyToBuffer returns a copy of data in a buffer from GetBuffer.
+func CopyToBuffer(data []byte) []byte { return append(GetBuffer(len(data))[:0], data...) }
+
 // TryRetain reports whether part lies in a message buffer that can be shared. If so, that buffer is
 // not reused until part has been passed to PutBuffer too.
 func TryRetain(part []byte) bool { return messageSlab.addReferences(part, 1) }

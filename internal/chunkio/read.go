@@ -34,7 +34,7 @@ type Contents struct {
 
 // CopyToContents returns what Read would for a chunk with data.
 func CopyToContents(data []byte) Contents {
-	buffer := append(GetBuffer(len(data))[:0], data...)
+	buffer := CopyToBuffer(data)
 	return Contents{Data: [][]byte{buffer}, buffer: buffer}
 }
 

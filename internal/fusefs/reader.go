@@ -95,7 +95,7 @@ func (d *deviceReader) readInlineRequest() (r request, err error) {
 func (d *deviceReader) takeRequest(length int) request {
 	message := d.buffer[:length]
 	if length <= copyLimitBytes {
-		return append(chunkio.GetBuffer(length)[:0], message...)
+		return chunkio.CopyToBuffer(message)
 	}
 	d.buffer = chunkio.GetBuffer(len(d.buffer))
 	return message

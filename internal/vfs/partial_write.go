@@ -38,7 +38,7 @@ func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, 
 		return nil
 	case b.lockedInode != nil:
 		if !chunk.isStaged {
-			b.session.fs.cache.useLoadedChunk(b.lockedInode, index, func(data []byte) { b.setData(chunk, patch{}.applyToCopy(data[:chunk.stored.ValidLength])) })
+			b.session.fs.cache.useLoadedChunk(b.lockedInode, index, func(data []byte) { b.setData(chunk, chunkio.CopyToBuffer(data[:chunk.stored.ValidLength])) })
 		}
 		return nil
 	}

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"sync"
 	"syscall"
 	"time"
 
@@ -20,11 +19,11 @@ type entryName struct {
 	name   string
 }
 
-// rememberConflict keeps key in conflicts for conflictMemory.
-func rememberConflict(conflicts *sync.Map, key entryName) {
+// rememberConflict keeps key in conflictedNames for conflictMemory.
+func (o *operations) rememberConflict(key entryName) {
 	marker := new(int)
-	conflicts.Store(key, marker)
-	time.AfterFunc(conflictMemory, func() { conflicts.CompareAndDelete(key, marker) })
+	o.conflictedNames.Store(key, marker)
+	time.AfterFunc(conflictMemory, func() { o.conflictedNames.CompareAndDelete(key, marker) })
 }
 
 // Create answers before its transaction commits, because the kernel holds the directory's lock until
@@ -43,7 +42,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	if _, hasConflicted := o.conflictedNames.Load(key); hasConflicted {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
-		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { rememberConflict(&o.conflictedNames, key) })
+		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { o.rememberConflict(key) })
 	}
 	if err == nil {
 		out.OpenOut = o.registerFile(handle, in.Flags)

@@ -73,9 +73,9 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 // Identify returns the file's inode number and the thread that opened it.
 func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
 
-// PollSize returns a recent published size. It does not count as a use of the file, so it takes and
+// pollSize returns a recent published size. It does not count as a use of the file, so it takes and
 // keeps no lock. It may overlap Close.
-func (h *Handle) PollSize(ctx context.Context) (uint64, error) {
+func (h *Handle) pollSize(ctx context.Context) (uint64, error) {
 	if h.inode.getMode() != unlocked {
 		return h.inode.record.Load().Size, nil
 	}

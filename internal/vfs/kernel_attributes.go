@@ -47,7 +47,7 @@ func (h *Handle) MayExceedKernelSize() bool {
 // UpdateKernelSize reads the file's size, and passes it to update if the kernel's may be lower. update
 // reports whether the kernel is now current. UpdateKernelSize may overlap Close.
 func (h *Handle) UpdateKernelSize(ctx context.Context, update func(size uint64) bool) {
-	size, err := h.PollSize(ctx)
+	size, err := h.pollSize(ctx)
 	if err != nil || !h.MayExceedKernelSize() {
 		return
 	}

@@ -36,6 +36,15 @@ func stallHorizon(t *testing.T, v *memvolume.Volume, duration time.Duration) {
 	time.AfterFunc(duration, func() { assert.NoError(t, member.Close(context.Background())) })
 }
 
+// startNodeWithStalledFrees returns a node on a full volume whose space was deleted, but is not reclaimed for duration.
+func startNodeWithStalledFrees(t *testing.T, v *memvolume.Volume, duration time.Duration) *vfs.FileSystem {
+	fs := startNode(t, v, nil)
+	fillVolume(t, fs).Close()
+	stallHorizon(t, v, duration)
+	require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+	return fs
+}
+
 func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 8), t.Context()
@@ -57,10 +66,7 @@ func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
-		fs := startNode(t, v, nil)
-		fillVolume(t, fs).Close()
-		stallHorizon(t, v, 10*time.Minute)
-		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+		fs := startNodeWithStalledFrees(t, v, 10*time.Minute)
 		output, _ := createFile(t, fs, "output")
 		require.NoError(t, output.Write(t.Context(), 0, []byte("data"), vfs.WriteOptions{}))
 
@@ -86,10 +92,7 @@ func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 func TestStreamOfSmallWritesIsInterruptedWhileItWaitsForSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
-		fs := startNode(t, v, nil)
-		fillVolume(t, fs).Close()
-		stallHorizon(t, v, 2*time.Minute)
-		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+		fs := startNodeWithStalledFrees(t, v, 2*time.Minute)
 		output, _ := createFile(t, fs, "output")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -73,3 +73,19 @@ func TestAnAreaThatIsClaimedAheadHasItsHolesFilled(t *testing.T) {
 		require.EqualValues(t, memvolume.AreaBlocks, countStoredBlocks(1-usedArea))
 	})
 }
+
+func TestARememberedSearchHidesNoHoleOfAnotherArea(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const areaCount = 8
+		v := memvolume.Format(t, areaCount)
+		writer := joinMember(t, v)
+		for index := range areaCount {
+			area := v.GetArea(writer.publishBlocks(memvolume.AreaBlocks/2 + 1)[0].Runs[0].Block)
+			if start := int64(v.GetFirstBlock(area)) * disk.BlockSize; index > 0 { // The first area is not claimed ahead.
+				require.GreaterOrEqual(t, writer.Writer.FindHole(start), start+memvolume.AreaBlocks*disk.BlockSize, "area %d", area)
+			}
+			time.Sleep(500 * time.Millisecond)
+			writer.publishBlocks(memvolume.AreaBlocks/2 - 1)
+		}
+	})
+}

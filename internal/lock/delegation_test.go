@@ -1,6 +1,8 @@
 package lock_test
 
 import (
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -21,16 +24,17 @@ type advisoryNode struct {
 	member *membership.Incarnation
 }
 
+func joinAdvisoryNode(v *memvolume.Volume, planDelivery func() memstore.Delivery) advisoryNode {
+	member := v.Join(v.NewConfig(planDelivery, nil))
+	node := advisoryNode{lock.NewAdvisoryTable(member).GetAdvisory(meta.RootInode), member}
+	go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(kv.Pair) { go node.ServeRecall() })
+	return node
+}
+
 func runWithAdvisoryNodes(t *testing.T, test func(t *testing.T, delegate, other advisoryNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
-		join := func() advisoryNode {
-			member := v.Join(v.NewConfig(nil, nil))
-			node := advisoryNode{lock.NewAdvisoryTable(member).GetAdvisory(meta.RootInode), member}
-			go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(kv.Pair) { go node.ServeRecall() })
-			return node
-		}
-		test(t, join(), join())
+		test(t, joinAdvisoryNode(v, nil), joinAdvisoryNode(v, nil))
 	})
 }
 
@@ -125,6 +129,24 @@ func TestDelegationOfADeadNodeEndsWithItsFence(t *testing.T) {
 		require.ErrorIs(t, delegate.TryLock(t.Context(), describeByteLock(1, 1)), kv.ErrFenced)
 		require.NoError(t, other.TryLock(t.Context(), describeByteLock(1, 0)))
 		require.True(t, other.member.IsKnownVoid(delegate.member.ID))
+	})
+}
+
+func TestDelegateThatHasNotLearnedOfItsFenceGrantsNoLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isPartitioned atomic.Bool
+		v, request := memvolume.Format(t, 4), describeByteLock(1, 0)
+		delegate := joinAdvisoryNode(v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
+		other := joinAdvisoryNode(v, nil)
+		delegate.takeDelegation(t)
+		restoreActivity := delegate.HideActivity()
+		isPartitioned.Store(true)
+		defer isPartitioned.Store(false)
+		require.NoError(t, other.TryLock(t.Context(), request))
+		restoreActivity()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, delegate.TryLock(ctx, request), context.DeadlineExceeded)
 	})
 }
 

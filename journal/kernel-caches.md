@@ -72,3 +72,22 @@ stopped being true when moved directories got second node ids: a rename or `chmo
 attributes cached under the other for up to a second. The long fault run saw it twice in 21 rounds, and a descriptor
 on a directory that another node has moved reproduces it every time. Waiting after the commit would still let this node
 resolve the old name after others had seen the new one, so the name is kept out of the cache from before the commit.
+
+## Between a node's own commit and its reply
+
+That still left the caller's own dentry, which the kernel moves only when the caller runs after the reply. The fourth hour-long
+fault run killed a node in that window, and its kernel resolved the old name 0.2 s after other nodes had seen the new one. A delayed
+reply from the store is enough. Writing the test showed five more cases: rmdir, a replaced directory, an exchange, `chmod`, and a
+second rename, because a dentry keeps its timeout under its new name.
+
+| Option | Verdict |
+|---|---|
+| Wait for the name to expire before the commit | Safe, but the call's own lookup gets a timeout, so every rmdir would take 45 ms to 1 s |
+| FUSE_NOTIFY_INVAL_ENTRY | Needs the parent's lock, which the caller holds |
+| Fail with ESTALE, so that the retry looks the name up again and gets no timeout | Spends the kernel's one retry on the common case. A real race would then reach the caller |
+| Give a name a timeout only after many lookups | Keeps `rm -r` fast, but "fill a directory, then rename it" would wait 1 s |
+| **Withdraw the parent's attributes, and hold the GETATTR that each walk then sends** | Chosen |
+
+The hard part is to know when the kernel has moved the dentry, because no request follows. The barrier ends at the caller's next request,
+its exit, its next blocking system call, or the expiry of the name. So only a caller that computes after its rename makes
+other processes wait in that parent, for up to 1 s.

@@ -27,7 +27,9 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		out.Attr = convertAttributes(&attributes)
 		return toStatus(err)
 	}
-	attributes, err := o.fs.GetAttributes(interruption(cancel), o.getInode(in.NodeId))
+	inode := o.getInode(in.NodeId)
+	o.server.barriers.waitForRemoval(inode)
+	attributes, err := o.fs.GetAttributes(interruption(cancel), inode)
 	if err != nil {
 		return toStatus(err)
 	}

@@ -99,7 +99,7 @@ func (d *directoryNodes) findLatest(entry entryName) *directoryNode {
 }
 
 // noteRename follows a rename through this mount, after which the kernel moves its dentries itself.
-func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
+func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) (hasMovedDirectory bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	moved, replaced := d.findLatest(source), d.findLatest(target)
@@ -109,6 +109,14 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) {
 	if replaced != nil && isExchange {
 		d.setEntry(replaced, source)
 	}
+	return moved != nil || replaced != nil
+}
+
+// hasNode reports whether a node id is that of a directory.
+func (d *directoryNodes) hasNode(id uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return id == fuse.FUSE_ROOT_ID || d.byID[id] != nil
 }
 
 // findInode returns the directory that the kernel knows under entry, or 0. It returns ambiguousInode if

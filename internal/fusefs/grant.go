@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,17 +30,22 @@ const (
 	grantPoll      = 2 * time.Millisecond
 )
 
+// grantedName is a dentry. entry has the inode number of the parent, and parentNode its node id.
+type grantedName struct {
+	entry      entryName
+	parentNode uint64
+}
+
 // grant is a reply that lets the kernel cache a directory, or the attributes of a covered inode.
 type grant struct {
 	// node is the id under which the kernel knows inode.
 	inode, node uint64
 	// coveringDirectory is the directory whose children lock allows the grant, or 0.
 	coveringDirectory uint64
-	// entry has the inode number of the parent, and parentNode its node id. They are zero for attributes alone.
-	entry      entryName
-	parentNode uint64
-	thread     uint32
-	timeout    time.Duration
+	// grantedName has a zero entry for attributes alone.
+	grantedName
+	thread  uint32
+	timeout time.Duration
 	// writeBy is the boot time after which the reply must go out with zero timeouts.
 	writeBy time.Duration
 	// startedBy is the boot time by which the timeout has started, or 0 until the reply is written.
@@ -63,9 +69,9 @@ type grantTracker struct {
 	// names has the grants with a name, and those under a children lock.
 	names    map[*grant]struct{}
 	prunedAt time.Duration
-	// removals counts the renames and removals in flight on this mount for each name. The empty name
-	// counts the stalled ones in a directory.
-	removals map[entryName]int
+	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
+	// the directory itself.
+	forbidden map[entryName]int
 }
 
 // start returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
@@ -80,13 +86,13 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.removals[entry] > 0 || t.removals[entryName{parent: attributes.Inode}] > 0 {
+	if t.forbidden[entry] > 0 || t.forbidden[entryName{parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - kernelDelay - tickSlack
-	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, thread: header.Pid, entry: entry, parentNode: header.NodeId}
+	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, thread: header.Pid, grantedName: grantedName{entry, header.NodeId}}
 	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
@@ -167,48 +173,47 @@ func (t *grantTracker) listGrants(matches func(*grant) bool) (grants []*grant) {
 	return grants
 }
 
+func (t *grantTracker) haveExpired(grants []*grant) bool {
+	now := wait.GetBootTime()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(grants, func(g *grant) bool { return !g.hasExpired(now) })
+}
+
 // waitForExpiry returns once every matching grant of a name so far has expired.
 func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
-	grants := t.listGrants(matches)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, g := range grants {
-		for !g.hasExpired(wait.GetBootTime()) {
-			t.mutex.Unlock()
-			time.Sleep(grantPoll)
-			t.mutex.Lock()
+	for grants := t.listGrants(matches); !t.haveExpired(grants); {
+		time.Sleep(grantPoll)
+	}
+}
+
+// forbid refuses grants of entry until the first call of the result.
+func (t *grantTracker) forbid(entry entryName) (allow func()) {
+	addCount := func(delta int) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.forbidden == nil {
+			t.forbidden = map[entryName]int{}
+		}
+		if t.forbidden[entry] += delta; t.forbidden[entry] == 0 {
+			delete(t.forbidden, entry)
 		}
 	}
+	addCount(1)
+	return sync.OnceFunc(func() { addCount(-1) })
 }
 
-func (t *grantTracker) countRemoval(entry entryName, delta int) {
+// noteRename follows a rename through this mount. The kernel moves the dentries with their timeouts.
+func (t *grantTracker) noteRename(source, target grantedName) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.removals == nil {
-		t.removals = map[entryName]int{}
-	}
-	if t.removals[entry] += delta; t.removals[entry] == 0 {
-		delete(t.removals, entry)
-	}
-}
-
-// uncacheName keeps a name that this mount is about to rename or remove out of the kernel's cache
-// until the result is called. The kernel updates only the dentry under parentNode, so one under
-// another node id of the parent has to expire first.
-func (s *Server) uncacheName(parentNode uint64, name string) (finish func()) {
-	entry := entryName{s.directories.getInode(parentNode), name}
-	s.grants.countRemoval(entry, 1)
-	if len(s.directories.listAliases(entry.parent)) > 0 {
-		s.grants.waitForExpiry(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })
-	}
-	return func() { s.grants.countRemoval(entry, -1) }
-}
-
-// invalidateOtherNodes follows a change of attributes through this mount, which the kernel applies
-// only to the node id of the request.
-func (s *Server) invalidateOtherNodes(node uint64) {
-	if inode := s.directories.getInode(node); len(s.directories.listAliases(inode)) > 0 {
-		s.invalidateAttributes(inode)
+	for g := range t.names {
+		switch g.grantedName {
+		case source:
+			g.grantedName = target
+		case target: // Unless the rename is an exchange, this dentry is gone, and its grant is merely redundant.
+			g.grantedName = source
+		}
 	}
 }
 

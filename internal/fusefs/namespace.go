@@ -73,8 +73,10 @@ func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	defer o.server.uncacheName(header.NodeId, name)()
-	return o.removeEntry(cancel, header, name, true)
+	finish := o.server.uncacheName(interruption(cancel), header.Pid, header.NodeId, name)
+	status := o.removeEntry(cancel, header, name, true)
+	finish(status)
+	return status
 }
 
 func (o *operations) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
@@ -96,8 +98,8 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 	if !isSupported {
 		return fuse.EINVAL
 	}
-	defer o.server.uncacheName(in.NodeId, oldName)()
-	defer o.server.uncacheName(in.Newdir, newName)()
+	finishSource := o.server.uncacheName(interruption(cancel), in.Pid, in.NodeId, oldName)
+	finishTarget := o.server.uncacheName(interruption(cancel), in.Pid, in.Newdir, newName)
 	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
 	err := o.runRemoval(cancel, &in.InHeader, removal{
 		source: source, target: target, targetNode: in.Newdir, hasVictim: mode == vfs.RenameReplace,
@@ -105,10 +107,13 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, 
 			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 		},
 	})
-	if err == nil {
-		o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange)
+	if err == nil && o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange) {
+		o.server.grants.noteRename(grantedName{source, in.NodeId}, grantedName{target, in.Newdir})
 	}
-	return toStatus(err)
+	status := toStatus(err)
+	finishSource(status)
+	finishTarget(status)
+	return status
 }
 
 func (o *operations) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -93,8 +92,10 @@ func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx 
 
 // changeInode is runChange for the attributes of the request's inode.
 func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(systemCall) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
-	defer o.server.invalidateOtherNodes(header.NodeId)
 	inode := o.getInode(header.NodeId)
+	if o.server.directories.hasNode(header.NodeId) {
+		defer o.server.uncacheAttributes(inode)()
+	}
 	c := change{header: header, scope: vfs.Scope{Inode: inode}, directory: inode, hasRetry: hasRetry}
 	return toStatus(o.runChange(cancel, c, func(ctx context.Context, _ *pendingRetry) error { return apply(ctx, inode) }))
 }
@@ -106,8 +107,7 @@ func (o *operations) expectRetry(c change, isStalled bool) {
 		if !isNeeded {
 			return func() {}
 		}
-		o.server.grants.countRemoval(entry, 1)
-		return sync.OnceFunc(func() { o.server.grants.countRemoval(entry, -1) })
+		return o.server.grants.forbid(entry)
 	}
 	thread, allowVictim := c.header.Pid, forbidCaching(c.victim != nil, entryName{c.scope.Target.Parent, c.scope.Target.Name})
 	retry := &pendingRetry{

@@ -53,6 +53,7 @@ type Server struct {
 	protocol     *fuse.ProtocolServer
 	operations   *operations
 	grants       grantTracker
+	barriers     walkBarriers
 	lookups      lastLookups
 	directories  directoryNodes
 	memory       *requestMemory
@@ -151,6 +152,7 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)
+	s.barriers.noteRequest(header)
 	byteCount := countDataBytes(r)
 	if s.memory.add(byteCount); mayRunInline && s.memory.usedBytes.Load() <= s.memory.limitBytes {
 		return true

@@ -1,0 +1,90 @@
+package faults
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/faults/proxy"
+)
+
+// directoryState is zero for an absent name.
+type directoryState struct {
+	inode uint64
+	mode  uint32
+}
+
+func readDirectoryState(path string) (directoryState, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil && !os.IsNotExist(err) {
+		return directoryState{}, err
+	}
+	return directoryState{status.Ino, status.Mode}, nil
+}
+
+func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 1})
+	a := c.nodes[0]
+	for name, testCase := range map[string]struct {
+		// isRenamedFirst means that the kernel has cached the directory under another name.
+		isRenamedFirst bool
+		change         func(path, sibling string) error
+	}{
+		"rename":        {change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
+		"second rename": {isRenamedFirst: true, change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
+		"replacement":   {change: func(path, sibling string) error { return unix.Rename(sibling, path) }},
+		"rmdir":         {change: func(path, _ string) error { return unix.Rmdir(path) }},
+		"chmod":         {change: func(path, _ string) error { return unix.Chmod(path, 0o700) }},
+		"exchange": {change: func(path, sibling string) error {
+			return unix.Renameat2(unix.AT_FDCWD, sibling, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			parent, directoryName := newFileName(), newFileName()
+			path, sibling := a.getPath(parent, directoryName), a.getPath(parent, "sibling")
+			cachedPath := path
+			if testCase.isRenamedFirst {
+				cachedPath = a.getPath(parent, "first")
+			}
+			require.NoError(t, os.MkdirAll(cachedPath, 0o755))
+			require.NoError(t, os.Mkdir(sibling, 0o755))
+			time.Sleep(time.Second) // The kernel's timeouts grow with the age of the lock.
+			oldState, err := readDirectoryState(cachedPath)
+			require.NoError(t, err)
+			if testCase.isRenamedFirst {
+				require.NoError(t, unix.Rename(cachedPath, path))
+			}
+
+			committed, replyAllowed := make(chan struct{}, 1), make(chan struct{})
+			defer interceptName(a, directoryName, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
+				response, err := send(ctx)
+				select {
+				case committed <- struct{}{}:
+				default:
+				}
+				<-replyAllowed
+				return response, err
+			})()
+			change := startCall(func() error { return testCase.change(path, sibling) })
+			require.NoError(t, waitUntil("the commit", waitTimeout, func() bool { return len(committed) > 0 }))
+			var state directoryState
+			stat := startCall(func() (err error) {
+				state, err = readDirectoryState(path)
+				return err
+			})
+			stat.hasReturned(100 * time.Millisecond)
+			close(replyAllowed)
+			require.NoError(t, change.wait())
+			require.NoError(t, stat.wait())
+			require.NotEqual(t, oldState, state, "a stat that started after the commit")
+		})
+	}
+}

@@ -52,11 +52,14 @@ type Incarnation struct {
 	leases     leaseSet
 	tasks      sync.WaitGroup
 	validUntil atomic.Int64
-	isJanitor  atomic.Bool
+	// rank is the number of older live incarnations, up to monitorCount.
+	rank atomic.Int32
+	// heartbeats wakes the monitor after a successful heartbeat.
+	heartbeats chan struct{}
 	// renewed is closed and replaced after each successful heartbeat.
 	renewed atomic.Pointer[chan struct{}]
-	// recovering has the ids of members that this node is fencing, and voided those known to be gone.
-	recovering, voided idSet
+	// voided has the ids of members that are known to be gone.
+	voided idSet
 }
 
 // GetValidUntil returns the boot time until which caches under this incarnation's locks are valid.
@@ -84,7 +87,7 @@ func (i *Incarnation) WaitUntilValid(ctx context.Context) error {
 
 // IsJanitor reports whether this is the oldest live incarnation, which does the volume's shared
 // background work. Two nodes can both believe so, and that work must tolerate it.
-func (i *Incarnation) IsJanitor() bool { return i.isJanitor.Load() }
+func (i *Incarnation) IsJanitor() bool { return i.rank.Load() == 0 }
 
 // Repeat runs task in the background every interval until Lifetime ends, and logs its failures.
 // Close waits for it.
@@ -117,22 +120,27 @@ func (i *Incarnation) Close(ctx context.Context) error {
 func (i *Incarnation) start() {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
+	i.rank.Store(monitorCount)
+	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
 	i.Repeat("renew lease", HeartbeatInterval, func(ctx context.Context) error { return renewLeases(ctx, i.Client, i.leases.list()...) })
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
+	i.Repeat("check members", 0, (&monitor{Incarnation: i}).checkAfterHeartbeat)
 	metrics.Incarnations.Inc()
 }
 
+// sendHeartbeat gives up after ValidityWindow, because a later reply would not extend the validity, and
+// the client's timeouts grow with each retry.
 func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
-	allAlive := kv.Prefix(meta.ClassAlive.Key())
+	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
+	defer cancel()
+	aliveKey := meta.ClassAlive.Key(i.ID)
 	sentAt := i.Now()
 	snapshot, err := i.Client.ReadAlone(ctx,
-		kv.Get(meta.ClassAlive.Key(i.ID)),
-		kv.Query{Span: allAlive, Limit: 1},
-		kv.Query{Span: allAlive, CountOnly: true},
-		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), CountOnly: true},
+		kv.Get(aliveKey),
+		kv.Query{Span: kv.Span{Start: meta.ClassAlive.Key(), End: aliveKey}, Limit: monitorCount},
 	)
 	if errors.Is(err, kv.ErrStoreRolledBack) || (err == nil && !snapshot.Results[0].GetFirst().Exists()) {
 		slog.Error("this node's lease is gone; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
@@ -144,14 +152,8 @@ func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
 	i.validUntil.Store(int64(sentAt + ValidityWindow))
 	renewed := make(chan struct{})
 	close(*i.renewed.Swap(&renewed))
-	i.isJanitor.Store(meta.GetKeyNumber(snapshot.Results[1].GetFirst().Key, 0) == i.ID)
-
-	aliveCount, memberCount := snapshot.Results[2].Count, snapshot.Results[3].Count
-	metrics.Members.Set(float64(memberCount))
-	metrics.DeadMembers.Set(float64(memberCount - aliveCount))
-	if memberCount > aliveCount {
-		return i.startRecoveries(ctx)
-	}
+	i.rank.Store(int32(len(snapshot.Results[1].Pairs)))
+	wait.Signal(i.heartbeats)
 	return nil
 }
 
@@ -195,4 +197,10 @@ func (s *idSet) add(id uint64) bool {
 	isNew := !s.ids[id]
 	s.ids[id] = true
 	return isNew
+}
+
+func (s *idSet) remove(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.ids, id)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +16,12 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// predecessorTimeout is long enough for the lease of a crashed predecessor to expire.
-const predecessorTimeout = 3 * leaseTTL
+const (
+	// predecessorTimeout is long enough for the lease of a crashed predecessor to expire.
+	predecessorTimeout = 3 * leaseTTL
+	// maxIssueBackoff is long enough for hundreds of nodes to get their ids one after another.
+	maxIssueBackoff = 4 * time.Second
+)
 
 // Member is a member record and whether its lease still exists.
 type Member struct {
@@ -47,7 +53,11 @@ func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
 // Join makes the node a member of the volume. It fails if the node and a member cannot fence each
 // other, or if the store now holds another volume.
 func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation, error) {
-	if err := waitForPredecessors(ctx, config); err != nil {
+	peers, err := ListMembers(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	if err := waitForPredecessors(ctx, config, peers); err != nil {
 		return nil, err
 	}
 	if err := waitForPendingFences(ctx, config); err != nil {
@@ -66,7 +76,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	}
 	incarnation.start()
 	// Of two nodes that join concurrently, at least one sees the other here, before its first write.
-	if err := incarnation.checkPeers(ctx); err != nil {
+	if err := incarnation.checkNewPeers(ctx, peers); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
 	slog.Info("joined the volume", "node", config.NodeName, "incarnation", id)
@@ -75,11 +85,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 
 // waitForPredecessors fences every member that has this node's fence identity, once its lease has
 // expired, because attaching would restore its access to the disk.
-func waitForPredecessors(ctx context.Context, config Config) error {
-	members, err := ListMembers(ctx, config.Client)
-	if err != nil {
-		return err
-	}
+func waitForPredecessors(ctx context.Context, config Config, members []Member) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range members {
 		group.Go(func() error {
@@ -110,10 +116,14 @@ func checkPeer(config Config, member Member) error {
 	return nil
 }
 
-func (i *Incarnation) checkPeers(ctx context.Context) error {
+func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error {
+	isChecked := map[uint64]bool{i.ID: true}
+	for _, member := range checked {
+		isChecked[member.Incarnation] = true
+	}
 	members, err := ListMembers(ctx, i.Client)
 	for _, member := range members {
-		if err == nil && member.Incarnation != i.ID {
+		if err == nil && !isChecked[member.Incarnation] {
 			err = checkPeer(i.Config, member)
 		}
 	}
@@ -123,10 +133,8 @@ func (i *Incarnation) checkPeers(ctx context.Context) error {
 // issueID returns an id that no other caller gets. A lost reply only skips an id.
 func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
 	key := meta.ClassIncarnation.Key()
-	for attempt := 0; ; attempt++ {
-		if err := wait.Backoff(ctx, 2*attempt); err != nil {
-			return 0, err
-		}
+	for backoff := time.Millisecond; ; {
+		start := time.Now()
 		pair, err := client.ReadKey(ctx, key)
 		if err != nil {
 			return 0, err
@@ -143,6 +151,11 @@ func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
 		operation.Put(key, meta.EncodeNumber(lastID+1))
 		if _, err := client.Apply(ctx, &operation); !errors.Is(err, kv.ErrConflict) {
 			return lastID + 1, err
+		}
+		// Only one of the attempts that overlap succeeds, so the backoff follows their duration.
+		backoff = min(2*max(backoff, time.Since(start)), maxIssueBackoff)
+		if err := wait.Sleep(ctx, rand.N(backoff)); err != nil {
+			return 0, err
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -15,45 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const (
-	// clockRateMargin covers clocks that run at slightly different rates.
-	clockRateMargin = ValidityWindow / 20
-	// standbyDelay, plus up to standbyJitter, lets the janitor record a fence before other nodes
-	// start their own. Concurrent fences are safe, but disturb a real disk.
-	standbyDelay       = ValidityWindow * 5 / 4
-	standbyJitter      = time.Second
-	fenceRetryInterval = 2 * time.Second
-)
-
-// startRecoveries fences, in the background, each member without a lease.
-func (i *Incarnation) startRecoveries(ctx context.Context) error {
-	members, err := ListMembers(ctx, i.Client)
-	for _, member := range members {
-		if !member.IsAlive && member.Incarnation != i.ID && i.recovering.add(member.Incarnation) {
-			// Close does not wait for this: a fence can block behind the victim's hung write.
-			go i.recoverMember(member.Member, i.Now())
-		}
-	}
-	return err
-}
-
-func (i *Incarnation) recoverMember(member meta.Member, observedAt time.Duration) {
-	ctx := i.Lifetime
-	delay := standbyDelay + rand.N(standbyJitter)
-	if i.IsJanitor() {
-		delay = 0
-	}
-	for ; wait.Sleep(ctx, delay) == nil; delay = fenceRetryInterval {
-		isVoid, err := i.IsVoid(ctx, member.Incarnation)
-		if err == nil && !isVoid {
-			err = fenceMember(ctx, i.Config, member, observedAt)
-		}
-		if err == nil {
-			i.voided.add(member.Incarnation)
-			return
-		}
-	}
-}
+// clockRateMargin covers clocks that run at slightly different rates.
+const clockRateMargin = ValidityWindow / 20
 
 // FenceMember revokes a member's lease, cuts its access to the disk, waits until its caches are
 // invalid, and records the fence. It is idempotent, and the caller need not be a member.
@@ -72,7 +34,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 		if err := applyFence(ctx, config, member); err != nil {
 			metrics.FenceFailures.Inc()
 			log.Error("fence failed; the member keeps its locks and areas", "error", err)
-			return errors.Join(fmt.Errorf("fence node %q: %w", member.NodeName, err), recordFenceError(ctx, config.Client, member, err))
+			return errors.Join(fmt.Errorf("fence node %q: %w", member.NodeName, err), recordFenceError(ctx, config.Client, member.Incarnation, err))
 		}
 	}
 	hook.Pause(hook.AfterFence)
@@ -92,13 +54,33 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	return nil
 }
 
-func recordFenceError(ctx context.Context, client *kv.Client, member meta.Member, fenceErr error) error {
-	member.FenceError = fenceErr.Error()
-	key := meta.ClassMember.Key(member.Incarnation)
+func recordFenceError(ctx context.Context, client *kv.Client, id uint64, fenceErr error) error {
+	return ignoreConflict(updateMember(ctx, client, id, func(member *meta.Member) bool {
+		member.FenceError = fenceErr.Error()
+		return true
+	}))
+}
+
+// updateMember stores the record that edit has changed. It returns kv.ErrConflict if edit reports
+// false, or if the record is gone or changes concurrently.
+func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*meta.Member) bool) error {
+	pair, err := client.ReadKey(ctx, meta.ClassMember.Key(id))
+	if err != nil {
+		return err
+	} else if !pair.Exists() {
+		return kv.ErrConflict
+	}
+	member, err := meta.DecodeMember(pair)
+	if err != nil {
+		return err
+	} else if !edit(&member) {
+		return kv.ErrConflict
+	}
 	var operation kv.Operation
-	operation.RequirePresent(key)
-	operation.Put(key, member.Encode())
-	return applyIfPossible(ctx, client, &operation)
+	operation.RequireRevision(pair.Key, pair.ModRevision)
+	operation.Put(pair.Key, member.Encode())
+	_, err = client.Apply(ctx, &operation)
+	return err
 }
 
 // recordDeparture voids the locks, pins, horizon and areas of an incarnation that can no
@@ -111,14 +93,15 @@ func recordDeparture(ctx context.Context, client *kv.Client, id uint64) error {
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
 	operation.Put(meta.ClassDeparture.Key(id), nil)
-	return applyIfPossible(ctx, client, &operation)
+	_, err := client.Apply(ctx, &operation)
+	return ignoreConflict(err)
 }
 
-func applyIfPossible(ctx context.Context, client *kv.Client, operation *kv.Operation) error {
-	if _, err := client.Apply(ctx, operation); !errors.Is(err, kv.ErrConflict) {
-		return err
+func ignoreConflict(err error) error {
+	if errors.Is(err, kv.ErrConflict) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // Evict revokes the lease of a member that is alive but does not release a lock.

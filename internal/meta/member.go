@@ -19,6 +19,8 @@ type Member struct {
 	JoinLease int64 `json:"join_lease,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.
 	FenceError string `json:"fence_error,omitempty"`
+	// TakeoverCount is how often a further node has started to fence the member.
+	TakeoverCount uint64 `json:"takeover_count,omitempty"`
 }
 
 // Encode returns the stored form of the record.

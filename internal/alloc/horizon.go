@@ -83,14 +83,14 @@ func (h *Horizon) publish(context.Context) error {
 	return err
 }
 
-// ReadSafeRevision returns a revision that the horizon of every member has passed.
-func ReadSafeRevision(ctx context.Context, client *kv.Client) (int64, error) {
+// ReadSafeRevision returns a revision that the horizon of each of memberCount members has passed.
+func ReadSafeRevision(ctx context.Context, client *kv.Client) (revision int64, memberCount int, err error) {
 	snapshot, err := client.Read(ctx, kv.List(meta.ClassHorizon.Key()))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	published, err := decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
-	return published.getSafeRevision(), err
+	return published.getSafeRevision(), len(published.byMember), err
 }
 
 // horizons has the read horizon of each member at revision.

@@ -39,7 +39,7 @@ type merge struct {
 
 // MergeLogs applies the space logs to the bitmaps, and makes released and void areas claimable.
 func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume meta.Volume) error {
-	safeRevision, err := ReadSafeRevision(ctx, incarnation.Client)
+	safeRevision, _, err := ReadSafeRevision(ctx, incarnation.Client)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func TestAcquireAtRefusesARevisionBehindTheHorizon(t *testing.T) {
 		hold := reader.AcquireAt(revision)
 		require.NotZero(t, hold)
 		time.Sleep(5 * time.Second)
-		safeRevision, err := alloc.ReadSafeRevision(t.Context(), reader.Client)
+		safeRevision, _, err := alloc.ReadSafeRevision(t.Context(), reader.Client)
 		require.NoError(t, err)
 		require.LessOrEqual(t, safeRevision, revision)
 

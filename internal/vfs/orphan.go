@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,9 @@ import (
 const (
 	orphansPerOperation = 32
 	reclaimConcurrency  = 8
+	// reclaimIntervalPerMember spaces a node's passes, each of which lists all horizons, so that all nodes
+	// together make at most 200 a second.
+	reclaimIntervalPerMember = 5 * time.Millisecond
 )
 
 // orphan is an inode with space to reclaim: it has no name, or a truncation was interrupted.
@@ -29,6 +33,9 @@ type orphan struct {
 
 // orphanQueue holds the orphans that this incarnation reclaims. Their keys outlive a crash.
 type orphanQueue struct {
+	// nextPassAt is a boot time. Only reclaimOrphans uses it.
+	nextPassAt time.Duration
+
 	mutex   sync.Mutex
 	orphans []orphan
 }
@@ -76,11 +83,15 @@ func (s *session) adoptFromVoid(ctx context.Context, class meta.Class, adopt fun
 // reclaimOrphans frees the orphans that every horizon has passed and that have no pin. Each node
 // that has one open has then either a hold from before the unlink, or a pin.
 func (s *session) reclaimOrphans(ctx context.Context) error {
+	if s.Now() < s.orphans.nextPassAt {
+		return nil
+	}
 	orphans := s.orphans.takeAll()
 	if len(orphans) == 0 {
 		return nil
 	}
-	safeRevision, err := alloc.ReadSafeRevision(ctx, s.Client)
+	safeRevision, memberCount, err := alloc.ReadSafeRevision(ctx, s.Client)
+	s.orphans.nextPassAt = s.Now() + time.Duration(memberCount)*reclaimIntervalPerMember
 	var simple, waiting []orphan
 	var group errgroup.Group
 	group.SetLimit(reclaimConcurrency)

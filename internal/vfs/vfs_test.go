@@ -264,7 +264,7 @@ func TestSlowCreateKeepsItsHoldOnTheHorizon(t *testing.T) {
 		require.NoError(t, err)
 		time.AfterFunc(5*time.Second, func() {
 			defer close(resume)
-			safeRevision, err := alloc.ReadSafeRevision(ctx, v.Client)
+			safeRevision, _, err := alloc.ReadSafeRevision(ctx, v.Client)
 			assert.NoError(t, err)
 			assert.LessOrEqual(t, safeRevision, before.Revision)
 		})

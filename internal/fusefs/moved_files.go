@@ -26,6 +26,17 @@ type fileLookup struct {
 	preceding *fileLookup
 }
 
+// getPrecedingFor returns the value of preceding for a lookup of entry that follows l.
+func (l fileLookup) getPrecedingFor(entry entryName) *fileLookup {
+	switch {
+	case l.entry == entry:
+		return l.preceding
+	case l.inode != 0:
+		return &fileLookup{entry: l.entry, inode: l.inode, nodeID: l.nodeID}
+	}
+	return nil
+}
+
 // lastLookups has the last LOOKUP of each thread's current call, if that found a file or follows one that did.
 //
 // rename(2) looks up its source and then its target. If another node makes the same rename in
@@ -45,6 +56,13 @@ func (l *lastLookups) take(thread uint32) fileLookup {
 	delete(l.byThread, thread)
 	delete(l.older, thread)
 	return lookup
+}
+
+// followsOtherFile reports whether the thread's call has found a file before its lookup of entry.
+func (l *lastLookups) followsOtherFile(thread uint32, entry entryName) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return cmp.Or(l.byThread[thread], l.older[thread]).getPrecedingFor(entry) != nil
 }
 
 // noteRequest forgets a thread's lookup unless the request can belong to the same rename or unlink.
@@ -76,12 +94,7 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 // rememberLookup stores a LOOKUP of entry by thread, and returns the node id for file. file is nil
 // if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
 func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry entryName, file *vfs.Attributes, isVictim bool) uint64 {
-	previous, lookup := o.server.lookups.take(thread), fileLookup{entry: entry}
-	if previous.entry == entry {
-		lookup.preceding = previous.preceding
-	} else if previous.inode != 0 {
-		lookup.preceding = &fileLookup{entry: previous.entry, inode: previous.inode, nodeID: previous.nodeID}
-	}
+	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
 		lookup.inode = file.Inode
 		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT, isVictim)
@@ -100,7 +113,7 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 	}
 	preceding := lookup.preceding
 	if preceding == nil || preceding.inode != lookup.inode {
-		if isVictim {
+		if isVictim || (o.fs.HasStalledChange(lookup.inode, stallTimeout) && isRemoval()) {
 			return lookup.inode | movedBit
 		}
 		return lookup.inode

@@ -15,7 +15,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 		return toStatus(err)
 	}
 	entry := entryName{o.getInode(header.NodeId), name}
-	attributes, err := o.fs.Lookup(interruption(cancel), entry.parent, name)
+	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
 	retry := o.findRetriedRemoval(interruption(cancel), header.Pid, entry)
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes, retry != nil)

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -62,36 +61,6 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		isPartitioned.Store(false)
 		time.Sleep(time.Minute)
 		require.Zero(t, v.CountKeys(meta.ClassLock))
-	})
-}
-
-func TestReservationWaitsForAChildrenLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 4), t.Context()
-		var isPartitioned atomic.Bool
-		scanner := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
-		remover, names := startNode(t, v, nil), strings.Split("abcdefgh", "")
-		for _, name := range names {
-			_, err := remover.Make(ctx, describeFile(name))
-			require.NoError(t, err)
-		}
-		time.Sleep(2 * time.Second)
-		_, err := scanner.GetAttributes(ctx, meta.RootInode)
-		require.NoError(t, err)
-		for _, name := range names {
-			_, err := scanner.Lookup(ctx, meta.RootInode, name)
-			require.NoError(t, err)
-		}
-		time.Sleep(100 * time.Millisecond)
-		isPartitioned.Store(true)
-		defer time.Sleep(time.Minute)
-		defer isPartitioned.Store(false)
-
-		name, policy := vfs.Name{Parent: meta.RootInode, Name: "a"}, &vfs.StallPolicy{Timeout: 50 * time.Millisecond}
-		require.ErrorIs(t, remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false), vfs.ErrStalled)
-		policy.Reservation, err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
-		require.NoError(t, err)
-		require.NoError(t, remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false))
 	})
 }
 

@@ -12,6 +12,10 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
+// turnHoldTimeout is how long a transaction keeps its turns while it waits for another. It doubles each
+// time it expires, so that a change of several contended inodes is not starved.
+const turnHoldTimeout = 250 * time.Millisecond
+
 // ErrStalled reports that a change has had no effect, because a lock stayed with another node for
 // StallPolicy.Timeout.
 var ErrStalled = errors.New("another node has not released a lock")
@@ -45,10 +49,15 @@ func (t *transaction) applyStallPolicy() {
 	}
 }
 
-// waitForTurn returns kv.ErrConflict once isTurnObsolete reports true, or ErrStalled.
+// waitForTurn returns kv.ErrConflict once isTurnObsolete reports true, or ErrStalled. A long wait
+// releases the transaction's other turns, so that a dead holder of n blocks no call on their inodes.
 func (t *transaction) waitForTurn(n *inode) (*lock.Turn, error) {
-	isStalled := false
+	isStalled, yieldsAt := false, t.session.Now()+turnHoldTimeout<<t.yieldCount
 	turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, func(record *meta.Inode) bool {
+		if len(t.turns) > 0 && t.session.Now() >= yieldsAt {
+			t.releaseTurns()
+			t.yieldCount++
+		}
 		isStalled = t.hasStalled()
 		return isStalled || (t.isTurnObsolete != nil && t.isTurnObsolete(record))
 	})
@@ -69,6 +78,33 @@ func (t *transaction) hasStalled() bool {
 		return policy.IsRetriable == nil || policy.IsRetriable()
 	}
 	return false
+}
+
+// turnWaits describes this node's changes of an inode that wait for a turn.
+type turnWaits struct {
+	count atomic.Int32
+	// startedAt is the boot time since which count has been positive.
+	startedAt atomic.Int64
+}
+
+func (s *session) countTurnWait(inodes []*inode) (endWait func()) {
+	for _, n := range inodes {
+		if n.turnWaits.count.Load() == 0 {
+			n.turnWaits.startedAt.Store(int64(s.Now()))
+		}
+		n.turnWaits.count.Add(1)
+	}
+	return func() {
+		for _, n := range inodes {
+			n.turnWaits.count.Add(-1)
+		}
+	}
+}
+
+// HasStalledChange reports whether this node's changes of an inode have been waiting for locks for at least timeout.
+func (fs *FileSystem) HasStalledChange(number uint64, timeout time.Duration) bool {
+	n := fs.table.find(number)
+	return n != nil && n.turnWaits.count.Load() > 0 && fs.config.Membership.Now()-time.Duration(n.turnWaits.startedAt.Load()) >= timeout
 }
 
 // Name is an entry of a directory.
@@ -135,27 +171,33 @@ func (t *transaction) reserveScope(scope Scope) error {
 	return kv.ErrConflict
 }
 
-// listLocks returns the inodes of scope, starting with the source, and their children locks.
+// listLocks returns the inodes of scope, starting with the source, and the children locks that can cover them.
 func (t *transaction) listLocks(scope Scope) ([]*inode, error) {
-	if scope.Inode != 0 {
-		n := t.acquire(scope.Inode)
+	inodes, err := t.listInodes(scope)
+	for _, n := range inodes {
 		v, err := t.session.fs.readView(t.ctx, n, 0, 0)
-		if err != nil || v.record.Name == "" {
-			return []*inode{n}, err
+		if isGone(err) && scope.Inode == 0 {
+			return nil, kv.ErrConflict
+		} else if err != nil {
+			return nil, err
+		} else if v.record.Name != "" {
+			inodes = append(inodes, t.acquire(meta.GetChildrenLock(v.record.Parent)))
 		}
-		return []*inode{n, t.acquire(meta.GetChildrenLock(v.record.Parent))}, nil
+	}
+	return inodes, err
+}
+
+func (t *transaction) listInodes(scope Scope) ([]*inode, error) {
+	if scope.Inode != 0 {
+		return []*inode{t.acquire(scope.Inode)}, nil
 	}
 	bindings, err := t.resolve(nameKey{scope.Source.Parent, scope.Source.Name}, nameKey{scope.Target.Parent, scope.Target.Name})
 	if err != nil || bindings[0].inode == nil {
 		return nil, err
+	} else if bindings[1].inode == nil {
+		return []*inode{bindings[0].inode}, nil
 	}
-	var inodes []*inode
-	for _, b := range bindings {
-		if b.inode != nil {
-			inodes = append(inodes, b.inode, t.acquire(meta.GetChildrenLock(b.parent)))
-		}
-	}
-	return inodes, nil
+	return []*inode{bindings[0].inode, bindings[1].inode}, nil
 }
 
 // Release gives up the reservation, unless it was consumed.

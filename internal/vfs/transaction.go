@@ -62,6 +62,8 @@ type transaction struct {
 	isTurnObsolete func(*meta.Inode) bool
 	stallPolicy    *StallPolicy
 	stallsAt       time.Duration
+	// yieldCount is how often turns were released during a long wait for another.
+	yieldCount int
 	// foldTarget must leave shared append mode before the next attempt.
 	foldTarget *inode
 }
@@ -88,7 +90,9 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		var errno syscall.Errno
 		switch {
 		case errors.Is(err, errNeedsTurn):
+			endWait := s.countTurnWait(contended)
 			err = t.waitForTurns(contended)
+			endWait()
 		case !errors.Is(err, errLostWrites) && (errors.Is(err, kv.ErrConflict) || (!t.isFresh && errors.As(err, &errno))):
 			err = wait.Backoff(ctx, t.attempt)
 		default:
@@ -291,7 +295,6 @@ func (t *transaction) releaseReferences() {
 func (t *transaction) waitForTurns(inodes []*inode) error {
 	if slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
 		t.releaseTurns()
-		t.turns = map[*inode]*lock.Turn{}
 		for _, n := range inodes {
 			turn, err := t.waitForTurn(n)
 			if errors.Is(err, kv.ErrConflict) {
@@ -299,7 +302,9 @@ func (t *transaction) waitForTurns(inodes []*inode) error {
 			} else if err != nil {
 				return err
 			}
-			t.session.fs.table.retain(n)
+			if t.session.fs.table.retain(n); t.turns == nil {
+				t.turns = map[*inode]*lock.Turn{}
+			}
 			t.turns[n] = turn
 		}
 		// An appender that was queued behind the one that started shared append mode joins it.

@@ -117,3 +117,50 @@ func TestChangesUnderAnotherNodesChildrenLockBlockNoOtherCall(t *testing.T) {
 		require.NoError(t, change.wait(), "change %d", index)
 	}
 }
+
+// The kernel locks a file during a write, and locks the directory first for a removal or link of that file.
+func TestChangeBehindAStalledWriteBlocksNoOtherCall(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, holder := c.nodes[0], c.nodes[1]
+	for name, applyChange := range map[string]func(directory string) error{
+		"unlink":  func(directory string) error { return unix.Unlink(directory + "/file") },
+		"move":    func(directory string) error { return unix.Rename(directory+"/file", a.getPath("moved")) },
+		"replace": func(directory string) error { return unix.Rename(directory+"/unlocked", directory+"/file") },
+		"link":    func(directory string) error { return unix.Link(directory+"/file", directory+"/link") },
+	} {
+		directory := a.getPath(name)
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		require.NoError(t, os.WriteFile(directory+"/unlocked", nil, 0o644))
+		locked := c.openWithBufferedData(holder, filepath.Join(name, "file"))
+		inUse, endUse := context.WithCancel(t.Context())
+		go wait.Repeat(inUse, 10*time.Millisecond, func() { _, _ = locked.Stat() })
+		answerRecall, err := c.setHook(holder, hook.BeforeRecall, blockCaller)
+		require.NoError(t, err)
+		file, err := os.OpenFile(directory+"/file", os.O_RDWR, 0)
+		require.NoError(t, err)
+		data := newMarker()
+		write := startCall(func() error {
+			_, err := file.Write(data)
+			return err
+		})
+		require.NotNil(t, c.waitForPause(hook.BeforeRecall, time.Minute, holder), "recall for %s", name)
+		time.Sleep(100 * time.Millisecond) // A write counts as stalled after 50 ms.
+		change := startCall(func() error { return applyChange(directory) })
+		time.Sleep(300 * time.Millisecond)
+
+		require.NoError(t, os.WriteFile(directory+"/new", nil, 0o644))
+		require.NoError(t, unix.Rename(directory+"/new", a.getPath(name+"-new")))
+		require.False(t, write.hasReturned(time.Millisecond), "the other calls waited for the %s", name)
+		answerRecall()
+		require.NoError(t, errors.Join(write.wait(), change.wait()), name)
+		endUse()
+		content := make([]byte, len(data))
+		_, err = file.ReadAt(content, 0)
+		require.NoError(t, errors.Join(err, file.Close(), locked.Close()))
+		require.Equal(t, data, content)
+		c.waitForPause(hook.BeforeRecall, 0, holder)
+	}
+}

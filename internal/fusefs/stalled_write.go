@@ -1,0 +1,38 @@
+package fusefs
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A write that waits for another node holds the kernel's lock of its file, and has no retry. A removal or
+// link of that file would wait for that lock with its directory locked, before it sends its request. So
+// the lookup of a removal gets the file's second node id from chooseFileNode, and that of a link waits.
+
+// lookUpAfterStalledWrite looks up entry. If that is the source of a link(2), for which the kernel holds
+// no lock yet, it first waits for the locks that a stalled change of the file needs.
+func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32, entry entryName) (vfs.Attributes, error) {
+	file, err := o.fs.Lookup(ctx, entry.parent, entry.name)
+	if err != nil || file.Mode&syscall.S_IFMT == syscall.S_IFDIR || !o.fs.HasStalledChange(file.Inode, stallTimeout) {
+		return file, err
+	}
+	if call, isKnown := readSystemCall(ctx, thread); !isKnown || !call.isLink() || o.server.lookups.followsOtherFile(thread, entry) {
+		return file, nil
+	}
+	if reservation, err := o.fs.Reserve(ctx, vfs.Scope{Inode: file.Inode}); err == nil {
+		reservation.Release()
+	} else if ctx.Err() != nil {
+		return vfs.Attributes{}, ctx.Err()
+	}
+	return o.fs.Lookup(ctx, entry.parent, entry.name)
+}
+
+func (c systemCall) isLink() bool {
+	const amd64Link = 86
+	return c.number == unix.SYS_LINKAT || (c.number == amd64Link && runtime.GOARCH == "amd64")
+}

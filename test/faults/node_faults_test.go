@@ -174,6 +174,19 @@ func delayCommits(in *injector) error {
 	})
 }
 
+// slowCommitReplies widens the interval in which other nodes see a change that one node has not yet applied
+// to its caches. It has a lane of its own, so another fault may hit the same node.
+var slowCommitReplies = faultKind{name: "slow_commit_replies", causesNoError: true, inject: func(in *injector) error {
+	gate := &in.nodes[in.random.IntN(len(in.nodes))].proxy.CommitReplies
+	for range 25 {
+		unblock := gate.Block()
+		in.sleepBetween(0.05, 0.35)
+		unblock()
+		time.Sleep(2 * time.Millisecond)
+	}
+	return nil
+}}
+
 func stallWatches(in *injector) error {
 	defer in.target.proxy.Events.Block()()
 	in.sleepForFault()

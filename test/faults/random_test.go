@@ -22,7 +22,7 @@ var (
 	mountsFlag    = flag.Int("faults.mounts", 4, "number of mounts")
 	seedFlag      = flag.Uint64("faults.seed", 1, "seed of the faults and the workloads")
 	storesFlag    = flag.String("faults.stores", "etcd,builtin", "key stores to run on")
-	rateFlag      = flag.Float64("faults.rate", 4, "steps per second of each of the 20 clients on a mount")
+	rateFlag      = flag.Float64("faults.rate", 4, "steps per second of each of the 22 clients on a mount")
 	kindsFlag     = flag.String("faults.kinds", "", "regular expression that selects the kinds of faults")
 	minFaultsFlag = flag.Int("faults.min-count", 1, "number of faults below which the run fails")
 	diskSizeFlag  = flag.Int64("faults.disk-mib", 256, "size of the disk in MiB")

@@ -21,7 +21,7 @@ type lane struct {
 	kinds  []faultKind
 	// queue is the rest of a permutation of kinds, so each kind occurs before any repeats.
 	queue []faultKind
-	// targets is empty in the lane of the store.
+	// targets is empty in the lanes of the store and of slowCommitReplies.
 	targets []*node
 	// meanGap is the mean time between the end of a fault and the next one, in seconds.
 	meanGap float64
@@ -56,6 +56,9 @@ func newSchedule(c *cluster, seed uint64, isEnabled func(faultKind) bool) *sched
 	}
 	if kinds := slices.DeleteFunc(slices.Clone(storeFaults), isDisabled); len(kinds) > 0 {
 		s.lanes = append(s.lanes, &lane{random: newRandom(random.Uint64()), kinds: kinds, meanGap: 8})
+	}
+	if isEnabled(slowCommitReplies) {
+		s.lanes = append(s.lanes, &lane{random: newRandom(random.Uint64()), kinds: []faultKind{slowCommitReplies}, meanGap: 1})
 	}
 	return s
 }
@@ -100,6 +103,8 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 	nodeIndex, recoverTarget := history.NoNode, in.recoverStore
 	if in.target != nil {
 		nodeIndex, recoverTarget = in.target.index, in.target.recoverMount
+	} else if kind.name == slowCommitReplies.name {
+		recoverTarget = func() error { return nil } // A recovery would end the faults of other lanes.
 	}
 	if kind.affectsAllNodes {
 		nodeIndex = history.AllNodes

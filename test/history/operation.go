@@ -25,12 +25,13 @@ const (
 	Locks     Workload = "locks"
 	Quiet     Workload = "quiet"
 	Archives  Workload = "archives"
+	Owned     Workload = "owned"
 	// Faults holds the injected faults: Action is the kind, and Node the target or AllNodes.
 	Faults Workload = "faults"
 )
 
 // Workloads lists every workload that clients run.
-var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks, Quiet, Archives}
+var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks, Quiet, Archives, Owned}
 
 // Action names one system call, or a short fixed sequence of them.
 type Action string

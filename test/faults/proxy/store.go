@@ -34,6 +34,8 @@ type StoreProxy struct {
 	Endpoints []string
 	// Requests and Replies act on the bytes of all connections. Events acts on watch responses.
 	Requests, Replies, Events Gate
+	// CommitReplies acts on the responses to transactions that write.
+	CommitReplies Gate
 
 	interceptor atomic.Pointer[Interceptor]
 	lease       atomic.Int64
@@ -170,6 +172,9 @@ func (p *StoreProxy) forwardTransaction(downstream grpc.ServerStream, replica *g
 		response, err = (*interceptor)(downstream.Context(), request, send)
 	} else {
 		response, err = send(downstream.Context())
+	}
+	if err == nil && HasWrite(request) {
+		err = p.CommitReplies.Wait(downstream.Context())
 	}
 	if err != nil {
 		return err

@@ -56,6 +56,7 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 	history.Locks:     checkLocks,
 	history.Quiet:     checkRegister,
 	history.Archives:  checkArchives,
+	history.Owned:     checkUnbufferedRegister,
 }
 
 // CheckHistory returns the violations in operations, which must be in call order.

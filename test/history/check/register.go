@@ -22,6 +22,12 @@ func checkRegister(operations []operation) *Violation {
 	return checkValues(selectOperations(operations, history.Write), reads)
 }
 
+// checkUnbufferedRegister checks a value whose changes are never buffered. So the writer's node may not see
+// one earlier than other nodes do.
+func checkUnbufferedRegister(operations []operation) *Violation {
+	return checkValues(selectOperations(operations, history.Write), selectSuccesses(operations, history.Read))
+}
+
 // valueSpan summarizes one write and the reads that returned its stamp. In a linearization they are
 // consecutive, because no two writes have the same stamp.
 type valueSpan struct {

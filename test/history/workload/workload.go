@@ -58,6 +58,7 @@ var drivers = map[history.Workload]driver{
 	history.Locks:     {prepareLocks, newLocksStep, auditLocks},
 	history.Quiet:     {prepareQuiet, newQuietStep, auditQuiet},
 	history.Archives:  {prepareArchives, newArchivesStep, auditArchives},
+	history.Owned:     {prepareOwned, newOwnedStep, auditOwned},
 }
 
 // Prepare creates config.Directory, which must not exist, with the initial state of a run.

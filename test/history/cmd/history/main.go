@@ -110,7 +110,7 @@ func newRecordCommand() *cobra.Command {
 	})
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "length of the run")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
-	command.Flags().Float64Var(&config.Rate, "rate", 10, "steps per second of each of the 20 clients")
+	command.Flags().Float64Var(&config.Rate, "rate", 10, "steps per second of each of the 22 clients")
 	return command
 }
 

@@ -1,0 +1,78 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/faults/proxy"
+	"github.com/leasefs/leasefs/test/history"
+	"github.com/leasefs/leasefs/test/history/workload"
+)
+
+// Other nodes see a change from its commit on, so its own node must not serve the old state until the reply.
+func TestLateCommitReplyLeavesNoStaleCache(t *testing.T) {
+	t.Parallel()
+	for name, locksChildren := range map[string]bool{"inode-locks": false, "children-locks": true} {
+		t.Run(name, func(t *testing.T) {
+			if runInOwnProcess(t) {
+				return
+			}
+			c := startCluster(t, clusterOptions{nodeCount: 2})
+			if locksChildren {
+				_, err := c.setHook(c.nodes[0], hook.LockChildrenEagerly, "")
+				require.NoError(t, err)
+			}
+			for _, value := range workload.OwnedValues {
+				if err := changeWithLateReply(c.nodes[0], c.nodes[1], value); err != nil {
+					t.Errorf("%s: %v", value.Name, err)
+				}
+			}
+		})
+	}
+}
+
+// changeWithLateReply changes value on a while another thread rereads it there. The reply to the commit
+// arrives only after b has read the new stamp.
+func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
+	const newStamp = history.InitialStamp + 1
+	directory := a.getPath(value.Name)
+	if err := cmp.Or(os.Mkdir(directory, 0o755), value.Create(directory)); err != nil {
+		return err
+	}
+	var isSeenOnB, hasReturned atomic.Bool
+	reader := startCall(func() error {
+		for ; !hasReturned.Load(); time.Sleep(time.Millisecond) {
+			isNewStampExpected := isSeenOnB.Load()
+			if stamp, err := value.Read(directory, history.InitialStamp); err != nil {
+				return err
+			} else if isNewStampExpected && stamp != newStamp {
+				return fmt.Errorf("%w: %s read stamp %d after %s had read %d", errViolation, a.name, stamp, b.name, newStamp)
+			}
+		}
+		return nil
+	})
+	time.Sleep(300 * time.Millisecond) // The kernel's timeouts grow with the age of the lock.
+	defer a.proxy.InterceptCommits(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		response, err := send(ctx)
+		if stamp, err := value.Read(b.getPath(value.Name), 0); err == nil && stamp == newStamp {
+			isSeenOnB.Store(true)
+			time.Sleep(50 * time.Millisecond)
+		}
+		return response, err
+	})()
+	err := startCall(func() error { return value.Write(directory, newStamp) }).wait()
+	if hasReturned.Store(true); err == nil && !isSeenOnB.Load() {
+		err = fmt.Errorf("%s did not see the change after any commit", b.name)
+	}
+	return errors.Join(err, reader.wait())
+}

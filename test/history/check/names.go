@@ -25,13 +25,14 @@ func checkNames(operations []operation) *Violation {
 		isQuery := o.Action == history.Stat || o.Action == history.Open || o.Action == history.List
 		return o.Action == history.Close || o.IsPaged || isQuery && o.HasFailed()
 	})
-	return checkLinearizable(operations, namespace{}, func(state namespace, o *operation) (namespace, bool) {
+	apply := func(state namespace, o *operation) (namespace, bool) {
 		if o.Answer != "" {
 			return state, state.isAnswerTrue(o)
 		}
 		isPossible := state.applySuccess(o)
 		return state, isPossible
-	})
+	}
+	return checkLinearizable(operations, specification[namespace]{apply: apply, isQuery: func(o *operation) bool { return o.Answer != "" }})
 }
 
 // findName returns the slot of a name, or a detached empty slot.

@@ -29,13 +29,18 @@ func TestRegisterCheckAgreesWithPorcupine(t *testing.T) {
 			read.Runs = []history.Run{{Stamp: history.InitialStamp + random.Uint64N(uint64(len(writes)+1))}}
 			reads = append(reads, read)
 		}
-		isLinearizable := checkLinearizable(append(writes, reads...), uint64(history.InitialStamp), func(stamp uint64, o *operation) (uint64, bool) {
+		apply := func(stamp uint64, o *operation) (uint64, bool) {
 			if o.Action == history.Write {
 				return o.Stamp, true
 			}
 			return stamp, o.Runs[0].Stamp == stamp
-		}) == nil
-		require.Equal(t, isLinearizable, checkValues(writes, reads) == nil, "writes %+v, reads %+v", writes, reads)
+		}
+		isLinearizable := checkValues(writes, reads) == nil
+		for _, hasQueries := range []bool{false, true} {
+			isQuery := func(o *operation) bool { return hasQueries && o.Action == history.Read }
+			violation := checkLinearizable(append(writes, reads...), specification[uint64]{history.InitialStamp, apply, isQuery})
+			require.Equal(t, isLinearizable, violation == nil, "writes %+v, reads %+v, hasQueries %t", writes, reads, hasQueries)
+		}
 		verdictCounts[isLinearizable]++
 	}
 	require.Greater(t, verdictCounts[true], 1000)

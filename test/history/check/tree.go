@@ -40,7 +40,9 @@ func checkTree(operations []operation) *Violation {
 	for index := range initial {
 		initial[index] = "."
 	}
-	return checkLinearizable(steps, initial, applyTreeOperation)
+	return checkLinearizable(steps, specification[tree]{initial, applyTreeOperation, func(o *operation) bool {
+		return o.Action != history.RenameNoReplace || o.Answer != ""
+	}})
 }
 
 func applyTreeOperation(state tree, o *operation) (tree, bool) {

@@ -189,13 +189,30 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 	}
 	for _, source := range r.sources {
 		if <-source.segment.ready; source.segment.err != nil {
-			return 0, source.segment.err
+			return r.readSourcesAgain(ctx, offset, destination)
 		}
 	}
 	if send == nil || !r.trySend(offset, len(destination), send) {
 		for _, source := range r.sources {
 			copyChunk(destination, offset, source.getData(), source.getIndex())
 		}
+	}
+	return len(destination), nil
+}
+
+// readSourcesAgain bypasses the cache, because a segment also fails for a chunk that this read does not need.
+func (r *cachedRead) readSourcesAgain(ctx context.Context, offset uint64, destination []byte) (int, error) {
+	chunks := make([]meta.Chunk, len(r.sources))
+	for position, source := range r.sources {
+		chunks[position] = source.segment.chunks[source.position]
+	}
+	contents, err := r.session.readChunks(ctx, chunks)
+	if err != nil {
+		return 0, err
+	}
+	defer contents.Release()
+	for position, source := range r.sources {
+		copyChunk(destination, offset, contents.Data[position], source.getIndex())
 	}
 	return len(destination), nil
 }

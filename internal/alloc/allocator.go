@@ -34,10 +34,12 @@ type ownedArea struct {
 	index      uint64
 	free       []meta.Run
 	freeBlocks uint64
-	// unsettledBlocks were allocated, but may still be written or logged.
+	// unsettledBlocks were allocated, but may still be written or logged, or are being filled with zeros.
 	unsettledBlocks uint64
 	isRetired       bool
 	claimedAt       time.Duration
+	// firstHole is the block from which the free blocks may be holes of a sparse disk file.
+	firstHole uint64
 }
 
 // demandMeter counts the blocks that were allocated in the current and the previous demandWindow.
@@ -82,6 +84,7 @@ type Allocator struct {
 	active     []*ownedArea
 	freeBlocks uint64
 	demand     demandMeter
+	filler     holeFiller
 	lastUsed   time.Duration
 	// nextClaimAhead delays background claims after one has failed.
 	nextClaimAhead time.Duration
@@ -121,13 +124,16 @@ func (a *Allocator) retireUnusedAreas(ctx context.Context) error {
 // It waits as WaitForSpace does.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
 	for {
-		runs, isLow := a.takeBlocks(blockCount)
+		runs, filled, isLow := a.takeBlocks(blockCount)
 		if runs != nil {
 			if isLow && a.claiming.TryLock() {
 				go func() {
 					defer a.claiming.Unlock()
 					a.claimAhead()
 				}()
+			}
+			if filled != nil {
+				<-filled
 			}
 			return runs, nil
 		}
@@ -159,11 +165,16 @@ func (a *Allocator) Settle(chunks []meta.Chunk) {
 	defer a.mutex.Unlock()
 	for _, chunk := range chunks {
 		for _, run := range chunk.Runs {
-			area := a.areas[a.volume.GetArea(run.Block)]
-			area.unsettledBlocks -= run.Count
-			a.releaseIfFinished(area)
+			a.settleRun(run)
 		}
 	}
+}
+
+// settleRun requires mutex.
+func (a *Allocator) settleRun(run meta.Run) {
+	area := a.areas[a.volume.GetArea(run.Block)]
+	area.unsettledBlocks -= run.Count
+	a.releaseIfFinished(area)
 }
 
 // LogAllocated adds a log record for chunks that the operation makes referenced.
@@ -200,11 +211,12 @@ func (a *Allocator) getSupply() (freeBlocks, demandBlocks uint64) {
 }
 
 // takeBlocks returns nil if the active areas have fewer than blockCount free blocks. isLow asks for more areas.
-func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, isLow bool) {
+// filled is the result of advanceFill.
+func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, filled <-chan struct{}, isLow bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.freeBlocks < blockCount {
-		return nil, true
+		return nil, nil, true
 	}
 	a.lastUsed = a.incarnation.Now()
 	demandBlocks := min(a.demand.add(a.lastUsed, blockCount), a.demandLimit.Load())
@@ -216,7 +228,7 @@ func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, isLow bool) 
 		}
 	}
 	isLow = a.freeBlocks < demandBlocks || (len(a.active) <= 1 && a.freeBlocks < a.volume.AreaBlocks/2)
-	return runs, isLow && a.lastUsed >= a.nextClaimAhead
+	return runs, a.advanceFill(runs), isLow && a.lastUsed >= a.nextClaimAhead
 }
 
 // take appends blockCount of the area's free blocks to runs.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -22,6 +21,14 @@ func (m member) fillVolumeExcept(freeBlocks uint64) {
 	}
 	m.commitLog(m.LogFreed, freed)
 	require.Equal(m.t, m.volume.AreaCount*(memvolume.AreaBlocks-freeBlocks), m.mergeAndCountUsed())
+}
+
+func (m member) readAreaOwner(area uint64) meta.AreaOwner {
+	pair, err := m.Client.ReadKey(m.t.Context(), meta.ClassAreaOwner.Key(area))
+	require.NoError(m.t, err)
+	owner, err := meta.DecodeAreaOwner(pair)
+	require.NoError(m.t, err)
+	return owner
 }
 
 func TestAChunkSpansAreasThatAreEachTooFull(t *testing.T) {
@@ -50,42 +57,7 @@ func TestASlowWriterGivesUpItsAreaOnlyOnANearlyFullVolume(t *testing.T) {
 				writer.publishBlocks(1)
 				time.Sleep(1600 * time.Millisecond)
 			}
-			pair, err := writer.Client.ReadKey(t.Context(), meta.ClassAreaOwner.Key(0))
-			require.NoError(t, err)
-			owner, err := meta.DecodeAreaOwner(pair)
-			require.NoError(t, err)
-			require.Equal(t, meta.AreaOwner{Incarnation: writer.ID, Released: isNearlyFull}, owner)
+			require.Equal(t, meta.AreaOwner{Incarnation: writer.ID, Released: isNearlyFull}, writer.readAreaOwner(0))
 		})
 	}
-}
-
-func TestAnAreaThatIsClaimedAheadHasItsHolesFilled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v := memvolume.Format(t, 2)
-		writer := joinMember(t, v)
-		usedArea := v.GetArea(writer.publishBlocks(memvolume.AreaBlocks/2 + 1)[0].Runs[0].Block)
-		time.Sleep(time.Second)
-		countStoredBlocks := func(area uint64) int64 {
-			start := int64(v.GetFirstBlock(area)) * disk.BlockSize
-			return (writer.Writer.FindHole(start) - start) / disk.BlockSize
-		}
-		require.Zero(t, countStoredBlocks(usedArea))
-		require.EqualValues(t, memvolume.AreaBlocks, countStoredBlocks(1-usedArea))
-	})
-}
-
-func TestARememberedSearchHidesNoHoleOfAnotherArea(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const areaCount = 8
-		v := memvolume.Format(t, areaCount)
-		writer := joinMember(t, v)
-		for index := range areaCount {
-			area := v.GetArea(writer.publishBlocks(memvolume.AreaBlocks/2 + 1)[0].Runs[0].Block)
-			if start := int64(v.GetFirstBlock(area)) * disk.BlockSize; index > 0 { // The first area is not claimed ahead.
-				require.GreaterOrEqual(t, writer.Writer.FindHole(start), start+memvolume.AreaBlocks*disk.BlockSize, "area %d", area)
-			}
-			time.Sleep(500 * time.Millisecond)
-			writer.publishBlocks(memvolume.AreaBlocks/2 - 1)
-		}
-	})
 }

@@ -44,7 +44,7 @@ type areaSearch struct {
 // claimAhead claims areas before the active ones run out. On a full volume it searches only once
 // in each candidateLifetime.
 func (a *Allocator) claimAhead() {
-	if err := a.claimAreas(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize), true); err != nil {
+	if err := a.claimAreas(a.incarnation.Lifetime, meta.CountBlocks(meta.ChunkSize)); err != nil {
 		a.search.candidates = nil
 		a.mutex.Lock()
 		a.nextClaimAhead = a.incarnation.Now() + candidateLifetime
@@ -54,7 +54,7 @@ func (a *Allocator) claimAhead() {
 
 // claimAreas claims at least one area, and as many as cover the recent demand. The claims share a
 // commit. It returns errNoCandidate if all claimable areas together have fewer than minBlocks free.
-func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64, isAhead bool) error {
+func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64) error {
 	for {
 		if len(a.search.candidates) == 0 || a.incarnation.Now()-a.search.searchedAt > candidateLifetime {
 			candidates, err := a.findCandidates(ctx, minBlocks)
@@ -70,7 +70,7 @@ func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64, isAhead bo
 			next := a.search.candidates[0]
 			a.search.candidates, blockCount = a.search.candidates[1:], blockCount+next.freeBlocks
 			claims.Go(func() error {
-				err := a.takeOwnership(next.area, isAhead && demandBlocks < maxFillDemand)
+				err := a.takeOwnership(next.area)
 				hasClaimed.CompareAndSwap(false, err == nil)
 				return err
 			})
@@ -85,7 +85,7 @@ func (a *Allocator) claimAreas(ctx context.Context, minBlocks uint64, isAhead bo
 }
 
 // takeOwnership returns kv.ErrConflict if the area has an owner or no free block.
-func (a *Allocator) takeOwnership(index uint64, fillsHoles bool) error {
+func (a *Allocator) takeOwnership(index uint64) error {
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassAreaOwner.Key(index), 0)
 	operation.Put(meta.ClassAreaOwner.Key(index), meta.AreaOwner{Incarnation: a.incarnation.ID}.Encode())
@@ -96,8 +96,8 @@ func (a *Allocator) takeOwnership(index uint64, fillsHoles bool) error {
 	err := a.loadFreeRuns(area)
 	if err == nil && area.freeBlocks == 0 {
 		err = kv.ErrConflict
-	} else if err == nil && fillsHoles {
-		err = a.fillHoles(area)
+	} else if err == nil {
+		area.firstHole = a.findFirstHole(area)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -8,27 +8,90 @@ import (
 const (
 	// maxFillDemand is the demand, 80 MB/s, from which writes are large enough to allocate their own holes.
 	maxFillDemand = 1024
-	fillBlocks    = 512
+	// fillBlocks is the size of one write of zeros, and the number of stored free blocks below which it starts.
+	fillBlocks = 256
+	// fillCheckBlocks are allocated between two searches for a hole: a quarter of the smallest area.
+	fillCheckBlocks = 16
 )
 
 var zeros = make([]byte, fillBlocks*disk.BlockSize)
 
-// fillHoles writes zeros to the free blocks of an area that is not active yet, from its first hole on.
-// A synchronous write into a hole of a sparse disk file also has to save the host file system's
-// extent tree, and excludes all other writers meanwhile.
-func (a *Allocator) fillHoles(area *ownedArea) error {
-	writer, start := a.incarnation.Writer, area.free[0].Block
-	if known := a.holeFreeRun.Load(); known != nil && known.Block <= start && area.free[len(area.free)-1].GetEnd() <= known.GetEnd() {
-		return nil
+// holeFiller is the state of the goroutine that writes zeros to a sparse disk file just ahead of the
+// allocations, and so at their rate. A synchronous write into a hole also has to save the host file
+// system's extent tree, which one large write does for many small ones.
+//
+// Zeros never overwrite data: run is chosen among the free blocks, an allocation that overlaps it
+// waits for done, and its area is not released meanwhile.
+type holeFiller struct {
+	isRunning       bool
+	uncheckedBlocks uint64
+	// run is being written until done is closed.
+	run  meta.Run
+	done chan struct{}
+}
+
+// findFirstHole returns a block below which no free block of area is a hole.
+func (a *Allocator) findFirstHole(area *ownedArea) uint64 {
+	start, end := area.free[0].Block, area.free[len(area.free)-1].GetEnd()
+	if known := a.holeFreeRun.Load(); known != nil && known.Block <= start && end <= known.GetEnd() {
+		return end
 	}
-	hole := uint64(writer.FindHole(int64(start)*disk.BlockSize)) / disk.BlockSize
+	hole := uint64(a.incarnation.Writer.FindHole(int64(start)*disk.BlockSize)) / disk.BlockSize
 	a.holeFreeRun.Store(&meta.Run{Block: start, Count: hole - start})
-	for _, run := range area.free {
-		for block := max(run.Block, hole); block < run.GetEnd(); block += fillBlocks {
-			if err := writer.Write(int64(block)*disk.BlockSize, [][]byte{zeros[:min(run.GetEnd()-block, fillBlocks)*disk.BlockSize]}); err != nil {
-				return err
+	return hole
+}
+
+// advanceFill requires mutex. Unless filled is nil, the allocated runs must not be written before it is closed.
+func (a *Allocator) advanceFill(allocated []meta.Run) (filled <-chan struct{}) {
+	f := &a.filler
+	for _, run := range allocated {
+		f.uncheckedBlocks += run.Count
+		if run.Block < f.run.GetEnd() && f.run.Block < run.GetEnd() {
+			filled = f.done
+		}
+	}
+	if !f.isRunning && f.uncheckedBlocks >= fillCheckBlocks {
+		f.uncheckedBlocks = 0
+		if area, _ := a.findRunToFill(); area != nil {
+			f.isRunning = true
+			go a.fillHoles()
+		}
+	}
+	return filled
+}
+
+func (a *Allocator) fillHoles() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	f := &a.filler
+	for area, run := a.findRunToFill(); area != nil; area, run = a.findRunToFill() {
+		f.run, f.done, area.firstHole = run, make(chan struct{}), run.GetEnd()
+		area.unsettledBlocks += run.Count
+		a.mutex.Unlock()
+		// After an error the blocks stay holes, and the write of their data reports a lasting cause.
+		_ = a.incarnation.Writer.Write(int64(run.Block)*disk.BlockSize, [][]byte{zeros[:run.Count*disk.BlockSize]})
+		a.mutex.Lock()
+		close(f.done)
+		a.settleRun(run)
+	}
+	f.isRunning = false
+}
+
+// findRunToFill requires mutex. It returns a nil area if no fill is due.
+func (a *Allocator) findRunToFill() (*ownedArea, meta.Run) {
+	if a.demand.add(a.incarnation.Now(), 0) >= maxFillDemand {
+		return nil, meta.Run{}
+	}
+	var storedBlocks uint64
+	for _, area := range a.active {
+		for _, run := range area.free {
+			hole := min(max(run.Block, area.firstHole), run.GetEnd())
+			if storedBlocks += hole - run.Block; storedBlocks >= fillBlocks {
+				return nil, meta.Run{}
+			} else if hole < run.GetEnd() {
+				return area, meta.Run{Block: hole, Count: min(run.GetEnd()-hole, fillBlocks)}
 			}
 		}
 	}
-	return nil
+	return nil, meta.Run{}
 }

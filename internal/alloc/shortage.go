@@ -72,7 +72,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 
 func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
 	if freeBlocks, _ := a.getSupply(); freeBlocks < blockCount {
-		return a.claimAreas(ctx, blockCount-freeBlocks, false)
+		return a.claimAreas(ctx, blockCount-freeBlocks)
 	}
 	return nil
 }

@@ -99,11 +99,20 @@ func (d *Device) openFile(path string, extraFlags int) error {
 	}
 	// The file's name appears in I/O errors, so it is quoted.
 	d.file = os.NewFile(uintptr(descriptor), fmt.Sprintf("%q", d.path))
-	if d.queue, err = rawio.NewQueue(); err != nil {
+	if d.queue, err = rawio.NewQueue(prefersBlockingAIO(descriptor)); err != nil {
 		return errors.Join(fmt.Errorf("open disk %q: %w", d.path, err), d.file.Close())
 	}
 	d.descriptor, d.closeQueue = descriptor, sync.OnceValue(d.queue.Close)
 	return nil
+}
+
+// prefersBlockingAIO reports whether the file is on ext4. There a pwrite(2) into a hole locks the inode
+// exclusively until its data and metadata are durable, which stalls the I/O of all nodes, whereas
+// io_submit(2) unlocks it after the allocation. Some other file systems, such as FUSE, ignore O_DSYNC
+// in an asynchronous write.
+func prefersBlockingAIO(descriptor int) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.EXT4_SUPER_MAGIC
 }
 
 func (d *Device) checkSectorSize() error {

@@ -43,6 +43,19 @@ func TestReadAndWrite(t *testing.T) {
 	require.ErrorContains(t, device.WriteAt(written[1:BlockSize+1], 0), "not aligned")
 }
 
+func TestAWriteIntoAHoleUsesAIOOnExt4(t *testing.T) {
+	device := openWithContent(t, nil)
+	if !prefersBlockingAIO(device.descriptor) {
+		t.Skip("the temporary directory is not on ext4")
+	}
+	require.NoError(t, device.file.Truncate(3*BlockSize))
+	written, read := AllocateAligned(BlockSize), AllocateAligned(BlockSize)
+	copy(written, "data")
+	require.True(t, device.queue.TryWrite(device.descriptor, written, BlockSize))
+	require.NoError(t, device.ReadAt(read, BlockSize))
+	require.Equal(t, written, read)
+}
+
 func TestOpenRejectsOtherFileTypes(t *testing.T) {
 	directory := t.TempDir()
 	pipePath := filepath.Join(directory, "pipe")

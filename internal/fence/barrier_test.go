@@ -149,8 +149,13 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 			truncateOnly := func(victim Identity) error {
 				return method.applyToLiveWriter(t.Context(), victim, func(_ fileTarget, path string) error { return os.Truncate(path, 0) })
 			}
+			fenceVictim := func(victim Identity) error { return method.Fence(t.Context(), victim) }
+			require.False(t, landsAfterCutOff(t, loop, device, fenceVictim), "a write into a hole")
+			clearLateWrite := func() { require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), lateWriteOffset)) }
+			clearLateWrite()
 			require.True(t, landsAfterCutOff(t, loop, device, truncateOnly), "negative control: truncation without the barrier")
-			require.False(t, landsAfterCutOff(t, loop, device, func(victim Identity) error { return method.Fence(t.Context(), victim) }))
+			clearLateWrite()
+			require.False(t, landsAfterCutOff(t, loop, device, fenceVictim), "an overwrite")
 		})
 	}
 }
@@ -159,7 +164,6 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, cutOff func(victim Identity) error) bool {
 	t.Helper()
 	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), 0))
-	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), lateWriteOffset))
 	runCommand(t, "sync", "--file-system", device.Path())
 	victim := startVictim(t, waitBeforeSystemCall, device)
 	resume := loop.stallWrites(t)

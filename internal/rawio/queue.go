@@ -45,15 +45,17 @@ type slot struct {
 // Queue runs direct I/O through Linux AIO. Completions arrive through the runtime's poller, so a
 // goroutine that waits for the disk holds no thread. It is safe for concurrent use.
 type Queue struct {
-	context uintptr
-	events  *os.File
-	slots   [queueDepth]slot
-	free    chan *slot
+	context         uintptr
+	events          *os.File
+	slots           [queueDepth]slot
+	free            chan *slot
+	retriesBlocking bool
 }
 
-// NewQueue returns an empty queue.
-func NewQueue() (*Queue, error) {
-	q := &Queue{free: make(chan *slot, queueDepth)}
+// NewQueue returns an empty queue. With retriesBlocking, a transfer that the kernel cannot start without
+// blocking is submitted again, in a system call that may block.
+func NewQueue(retriesBlocking bool) (*Queue, error) {
+	q := &Queue{free: make(chan *slot, queueDepth), retriesBlocking: retriesBlocking}
 	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
@@ -68,7 +70,7 @@ func NewQueue() (*Queue, error) {
 	}
 	for index := range q.slots {
 		q.slots[index] = slot{
-			block:  controlBlock{data: uint64(index), transferFlags: unix.RWF_NOWAIT, flags: flagUsesEventFD, eventfdDescriptor: uint32(eventfd)},
+			block:  controlBlock{data: uint64(index), flags: flagUsesEventFD, eventfdDescriptor: uint32(eventfd)},
 			result: make(chan int64, 1),
 		}
 		q.free <- &q.slots[index]
@@ -106,8 +108,8 @@ func (q *Queue) deliverCompletions() {
 }
 
 // TryRead fills buffer from a descriptor that was opened with O_DIRECT, and reports whether it did.
-// It gives up where the kernel would have to block before it starts the transfer, so after false
-// the caller uses pread(2), which also tells whether there is an error.
+// Without retriesBlocking it gives up where the kernel would have to block before it starts the transfer.
+// After false the caller uses pread(2), which also tells whether there is an error.
 func (q *Queue) TryRead(descriptor int, buffer []byte, offset int64) bool {
 	return q.tryTransfer(commandRead, descriptor, buffer, offset)
 }
@@ -129,9 +131,27 @@ func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offse
 	s.buffer = buffer
 	s.block.command, s.block.descriptor, s.block.offset = command, uint32(descriptor), offset
 	s.block.buffer, s.block.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), uint64(len(buffer))
+	result := q.submitAndWait(s, unix.RWF_NOWAIT)
+	if result == -int64(syscall.EAGAIN) && q.retriesBlocking {
+		result = q.submitAndWait(s, 0)
+	}
+	return result == int64(len(buffer))
+}
+
+// submitAndWait returns the number of bytes transferred, or a negated errno.
+func (q *Queue) submitAndWait(s *slot, transferFlags uint32) int64 {
+	s.block.transferFlags = transferFlags
 	blocks := [1]*controlBlock{&s.block}
-	_, _, errno := syscall.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
-	return errno == 0 && <-s.result == int64(len(buffer))
+	var errno syscall.Errno
+	if transferFlags&unix.RWF_NOWAIT != 0 {
+		_, _, errno = syscall.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
+	} else {
+		_, _, errno = syscall.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
+	}
+	if errno != 0 {
+		return -int64(errno)
+	}
+	return <-s.result
 }
 
 // Close waits for the transfers in flight. Later ones report false. It must be called only once.

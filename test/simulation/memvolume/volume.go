@@ -16,7 +16,7 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
 
-// AreaBlocks is the size of each area.
+// AreaBlocks is the default size of an area.
 const AreaBlocks = 64
 
 // Volume is a store and a disk.
@@ -31,10 +31,15 @@ type Volume struct {
 	start time.Time
 }
 
-// Format returns an empty volume.
+// Format returns an empty volume with areas of AreaBlocks.
 func Format(t *testing.T, areaCount uint64) *Volume {
+	return FormatWithAreaBlocks(t, areaCount, AreaBlocks)
+}
+
+// FormatWithAreaBlocks returns an empty volume with areas of areaBlocks.
+func FormatWithAreaBlocks(t *testing.T, areaCount, areaBlocks uint64) *Volume {
 	v := &Volume{
-		Volume: meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: AreaBlocks, AreaCount: areaCount},
+		Volume: meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: areaBlocks, AreaCount: areaCount},
 		Store:  memstore.New(), Disk: &memdisk.Disk{}, t: t, start: time.Now().Add(-time.Second),
 	}
 	v.Store.OnInvalidRequest = func(err error) { t.Errorf("etcd would reject a transaction: %v", err) }

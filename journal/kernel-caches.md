@@ -91,3 +91,5 @@ second rename, because a dentry keeps its timeout under its new name.
 The hard part is to know when the kernel has moved the dentry, because no request follows. The barrier ends at the caller's next request,
 its exit, its next blocking system call, or the expiry of the name. So only a caller that computes after its rename makes
 other processes wait in that parent, for up to 1 s.
+
+`rm -r` of 1,041 empty directories took 1.9 to 2.5 s instead of 1.7 to 1.8, in three alternating runs on a busy machine.

@@ -122,14 +122,23 @@ func (d *directoryNodes) hasNode(id uint64) bool {
 // findInode returns the directory that the kernel knows under entry, or 0. It returns ambiguousInode if
 // there are several, because the last lookup may be that of another thread than the caller's.
 func (d *directoryNodes) findInode(entry entryName) uint64 {
+	switch inodes := d.listInodes(entry); len(inodes) {
+	case 0:
+		return 0
+	case 1:
+		return inodes[0]
+	}
+	return ambiguousInode
+}
+
+// listInodes returns the directories that the kernel may know under entry.
+func (d *directoryNodes) listInodes(entry entryName) (inodes []uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.byEntry[entry]) > 1 {
-		return ambiguousInode
-	} else if node := d.findLatest(entry); node != nil {
-		return node.inode
+	for _, node := range d.byEntry[entry] {
+		inodes = append(inodes, node.inode)
 	}
-	return 0
+	return inodes
 }
 
 // getInode returns the inode number of any node id.

@@ -2,9 +2,11 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -21,9 +23,11 @@ import (
 type walkBarrier struct {
 	directory uint64
 	thread    uint32
-	// noteReturn is called once the thread has left its system call.
-	noteReturn func()
-	removed    chan struct{}
+	// hasSucceeded means that the kernel updates the name before the thread leaves its system call.
+	hasSucceeded atomic.Bool
+	// remove closes removed. It may be called more than once.
+	remove  func()
+	removed chan struct{}
 }
 
 type walkBarriers struct {
@@ -39,24 +43,17 @@ func (w *walkBarriers) list() []*walkBarrier {
 	return nil
 }
 
-func (w *walkBarriers) add(barrier *walkBarrier) {
+func (w *walkBarriers) update(edit func([]*walkBarrier) []*walkBarrier) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.active.Store(new(append(slices.Clone(w.list()), barrier)))
-}
-
-func (w *walkBarriers) remove(barrier *walkBarrier) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.active.Store(new(slices.DeleteFunc(slices.Clone(w.list()), func(other *walkBarrier) bool { return other == barrier })))
-	close(barrier.removed)
+	w.active.Store(new(edit(slices.Clone(w.list()))))
 }
 
 // noteRequest ignores a READ or WRITE, which can belong to an earlier, asynchronous call of its thread.
 func (w *walkBarriers) noteRequest(header *fuse.InHeader) {
 	for _, barrier := range w.list() {
-		if header.Pid == barrier.thread && header.Pid != 0 && header.Opcode != opRead && header.Opcode != opWrite {
-			barrier.noteReturn()
+		if header.Pid == barrier.thread && header.Pid != 0 && header.Opcode != opRead && header.Opcode != opWrite && barrier.hasSucceeded.Load() {
+			barrier.remove()
 		}
 	}
 }
@@ -77,48 +74,82 @@ func (s *Server) uncacheAttributes(directory uint64) (finish func()) {
 	return s.grants.forbid(entryName{parent: directory})
 }
 
-// uncacheName keeps the kernel from using a cached name that thread is about to rename or remove.
-// The result must be called with the status of the reply.
+func (s *Server) addBarrier(directory uint64, thread uint32) *walkBarrier {
+	barrier := &walkBarrier{directory: directory, thread: thread, removed: make(chan struct{})}
+	allowAttributes := s.uncacheAttributes(directory)
+	barrier.remove = sync.OnceFunc(func() {
+		allowAttributes()
+		s.barriers.update(func(active []*walkBarrier) []*walkBarrier {
+			return slices.DeleteFunc(active, func(other *walkBarrier) bool { return other == barrier })
+		})
+		close(barrier.removed)
+	})
+	s.barriers.update(func(active []*walkBarrier) []*walkBarrier { return append(active, barrier) })
+	return barrier
+}
+
+// removeWhen polls condition in the background until the barrier is removed.
+func (b *walkBarrier) removeWhen(condition func() bool) {
+	time.AfterFunc(grantPoll, func() {
+		select {
+		case <-b.removed:
+		default:
+			if condition() {
+				b.remove()
+			} else {
+				b.removeWhen(condition)
+			}
+		}
+	})
+}
+
+// watchSystemCall returns a test of whether a thread, which waits for a reply, has left that call.
+// It stays false for a thread that computes without blocking, or that lives on and is hidden from this process.
+func watchSystemCall(ctx context.Context, thread uint32) (hasReturned func() bool) {
+	call, isKnown := readSystemCall(ctx, thread)
+	return func() bool {
+		if thread != 0 && errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) {
+			return true
+		}
+		poll, cancel := context.WithTimeout(context.Background(), grantPoll)
+		defer cancel()
+		current, isCurrentKnown := readSystemCall(poll, thread)
+		return isKnown && isCurrentKnown && current != call
+	}
+}
+
+// uncacheName keeps the kernel from using a cached name that thread is about to rename or remove, or the
+// attributes of its directory. The result must be called with the status of the reply, before that is sent.
 func (s *Server) uncacheName(ctx context.Context, thread uint32, parentNode uint64, name string) (finish func(fuse.Status)) {
 	entry := entryName{s.directories.getInode(parentNode), name}
-	allowName := s.grants.forbid(entry)
+	cleanups := []func(){s.grants.forbid(entry)}
 	// The kernel updates only the dentry under parentNode, so one under another node id has to expire first.
 	if len(s.directories.listAliases(entry.parent)) > 0 {
 		s.grants.waitForExpiry(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })
 	}
 	var grants []*grant
-	if s.directories.findInode(entryName{parentNode, name}) != 0 {
+	if directories := s.directories.listInodes(entryName{parentNode, name}); len(directories) > 0 {
+		for _, directory := range directories {
+			cleanups = append(cleanups, s.uncacheAttributes(directory))
+		}
 		grants = s.grants.listGrants(func(g *grant) bool { return g.entry == entry })
 	}
-	if s.grants.haveExpired(grants) {
-		return func(fuse.Status) { allowName() }
+	var barrier *walkBarrier
+	if !s.grants.haveExpired(grants) {
+		barrier = s.addBarrier(entry.parent, thread)
+		barrier.removeWhen(func() bool { return s.grants.haveExpired(grants) })
 	}
-	call, isKnown := readSystemCall(ctx, thread)
-	inCall, noteReturn := context.WithCancel(context.Background())
-	// hasReturned takes up to grantPoll. A thread that computes without a system call counts as not returned.
-	hasReturned := func() bool {
-		poll, cancel := context.WithTimeout(inCall, grantPoll)
-		defer cancel()
-		if <-poll.Done(); inCall.Err() != nil || (thread != 0 && unix.Kill(int(thread), 0) == unix.ESRCH) {
-			return true
-		}
-		current, isCurrentKnown := readSystemCall(poll, thread)
-		return isKnown && isCurrentKnown && current != call
-	}
-	barrier := &walkBarrier{entry.parent, thread, noteReturn, make(chan struct{})}
-	s.barriers.add(barrier)
-	allowAttributes := s.uncacheAttributes(entry.parent)
 	return func(status fuse.Status) {
-		allowName()
-		go func() {
-			if status == fuse.EIO { // The change may have committed, but the kernel keeps the name.
-				s.grants.waitForExpiry(func(g *grant) bool { return slices.Contains(grants, g) })
-			}
-			for isCached := status.Ok(); isCached; {
-				isCached = !s.grants.haveExpired(grants) && !hasReturned()
-			}
-			allowAttributes()
-			s.barriers.remove(barrier)
-		}()
+		for _, cleanup := range cleanups {
+			cleanup()
+		}
+		switch {
+		case barrier == nil:
+		case status.Ok():
+			barrier.hasSucceeded.Store(true)
+			barrier.removeWhen(watchSystemCall(ctx, thread))
+		case status != fuse.EIO: // After EIO the change may have committed, but the kernel keeps the name.
+			barrier.remove()
+		}
 	}
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -15,8 +16,8 @@ import (
 
 // directoryState is zero for an absent name.
 type directoryState struct {
-	inode uint64
-	mode  uint32
+	inode    uint64
+	isLinked bool
 }
 
 func readDirectoryState(path string) (directoryState, error) {
@@ -24,9 +25,10 @@ func readDirectoryState(path string) (directoryState, error) {
 	if err := unix.Stat(path, &status); err != nil && !os.IsNotExist(err) {
 		return directoryState{}, err
 	}
-	return directoryState{status.Ino, status.Mode}, nil
+	return directoryState{status.Ino, status.Nlink > 0}, nil
 }
 
+// These are the cases that TestLateCommitReplyLeavesNoStaleCache has no value for.
 func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
@@ -35,17 +37,13 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 	a := c.nodes[0]
 	for name, testCase := range map[string]struct {
 		// isRenamedFirst means that the kernel has cached the directory under another name.
-		isRenamedFirst bool
-		change         func(path, sibling string) error
+		isRenamedFirst     bool
+		isReadByDescriptor bool
+		change             func(path, sibling string) error
 	}{
-		"rename":        {change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
-		"second rename": {isRenamedFirst: true, change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
-		"replacement":   {change: func(path, sibling string) error { return unix.Rename(sibling, path) }},
-		"rmdir":         {change: func(path, _ string) error { return unix.Rmdir(path) }},
-		"chmod":         {change: func(path, _ string) error { return unix.Chmod(path, 0o700) }},
-		"exchange": {change: func(path, sibling string) error {
-			return unix.Renameat2(unix.AT_FDCWD, sibling, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE)
-		}},
+		"second rename":    {isRenamedFirst: true, change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
+		"replacement":      {change: func(path, sibling string) error { return unix.Rename(sibling, path) }},
+		"rmdir while open": {isReadByDescriptor: true, change: func(path, _ string) error { return unix.Rmdir(path) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			parent, directoryName := newFileName(), newFileName()
@@ -62,6 +60,13 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 			if testCase.isRenamedFirst {
 				require.NoError(t, unix.Rename(cachedPath, path))
 			}
+			readPath := path
+			if testCase.isReadByDescriptor {
+				directory, err := os.Open(path)
+				require.NoError(t, err)
+				defer func() { _ = directory.Close() }()
+				readPath = fmt.Sprintf("/proc/self/fd/%d", directory.Fd())
+			}
 
 			committed, replyAllowed := make(chan struct{}, 1), make(chan struct{})
 			defer interceptName(a, directoryName, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
@@ -77,7 +82,7 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 			require.NoError(t, waitUntil("the commit", waitTimeout, func() bool { return len(committed) > 0 }))
 			var state directoryState
 			stat := startCall(func() (err error) {
-				state, err = readDirectoryState(path)
+				state, err = readDirectoryState(readPath)
 				return err
 			})
 			stat.hasReturned(100 * time.Millisecond)

@@ -3,119 +3,84 @@ package fusefs
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // The kernel's fuse_direct_IO, which runs io_uring and io_submit transfers, sends requests that no
 // caller has asked for. The functions here refuse them. journal/asynchronous-calls.md has the evidence.
 //
-//   - It does not advance the position. io_uring continues a short read, and so would repeat the file's last
-//     bytes until the buffer is full. Transfers at the descriptor's position would all use one offset.
+//   - It does not advance the position, so transfers at the descriptor's position would all use one offset.
+//     Without FUSE_ASYNC_DIO, io_uring would also repeat a short read until the buffer is full.
 //   - After a failed write it truncates the file to its own size, which may predate other nodes' writes.
 
-// maxShortReads bounds the distinct short reads that a handle remembers.
-const maxShortReads = 256
-
-// shortRead is a READ that ended at the end of the file. count is how often it was not yet continued.
-type shortRead struct {
-	offset, end  uint64
-	missingBytes uint32
-	count        int
-}
-
-// transferHistory is the recent transfers of one file handle.
-type transferHistory struct {
-	// lastOffset is 1 plus the offset of the last transfer, or 0.
-	lastOffset     atomic.Uint64
-	hasFailedWrite atomic.Bool
-
-	mutex      sync.Mutex
-	shortReads []shortRead
-	// fullReadsByThread has the range of the consecutive full requests that were a thread's last reads.
-	fullReadsByThread map[uint32]byteRange
-	splitReads        []splitRead
-}
-
-func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn, seriesStart uint64, length int) {
-	if length == 0 {
-		history.lastOffset.Store(0) // The position has no reason to advance.
-	}
-	if !s.noteSplitRead(ctx, history, in, seriesStart, length) && length > 0 && length < int(in.Size) {
-		history.noteShortRead(in, length)
-	}
-}
-
-func (h *transferHistory) noteShortRead(in *fuse.ReadIn, length int) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	missingBytes := in.Size - uint32(length)
-	if index := h.findShortRead(in.Offset, missingBytes); index >= 0 {
-		h.shortReads[index].count++
-		return
-	}
-	h.shortReads = append(h.shortReads[len(h.shortReads)/maxShortReads:], shortRead{in.Offset, in.Offset + uint64(length), missingBytes, 1})
-}
-
-func (h *transferHistory) findShortRead(offset uint64, missingBytes uint32) int {
-	return slices.IndexFunc(h.shortReads, func(r shortRead) bool { return r.offset == offset && r.missingBytes == missingBytes })
-}
-
-// takeShortRead reports whether in asks for the missing length of a short read, at that read's offset.
-func (h *transferHistory) takeShortRead(in *fuse.ReadIn) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	index := h.findShortRead(in.Offset, in.Size)
-	if index >= 0 {
-		h.shortReads[index].count--
-	}
-	// A caller that reads on from the end has received its result.
-	h.shortReads = slices.DeleteFunc(h.shortReads, func(r shortRead) bool { return r.count == 0 || r.end == in.Offset })
-	return index >= 0
-}
-
-// checkRead fails the continuation of a short read. io_uring then reports the bytes that it already has.
-func (s *Server) checkRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn) error {
-	if (history.takeSplitRead(in) || history.takeShortRead(in)) && s.mayUseRing(ctx, &in.InHeader) {
-		return syscall.EINTR
-	}
-	return s.checkPosition(ctx, history, &in.InHeader, in.Offset)
-}
+// capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
+const capabilityXattr = "security.capability"
 
 // checkPosition fails an io_uring transfer at a descriptor's position if the previous one has not advanced it.
-func (s *Server) checkPosition(ctx context.Context, history *transferHistory, header *fuse.InHeader, offset uint64) error {
-	if history.lastOffset.Swap(offset+1) == offset+1 && s.mayUseRing(ctx, header) &&
+func (s *Server) checkPosition(ctx context.Context, file *openFile, header *fuse.InHeader, offset uint64, length uint32) error {
+	if file.lastOffset.Swap(offset+1) == offset+1 && !s.isSynchronousTransfer(ctx, header, length) &&
 		slices.ContainsFunc(s.listRingSubmissions(header.Pid, header.NodeId), func(e submission) bool { return e.offset == currentPosition }) {
 		return syscall.ESPIPE
 	}
 	return nil
 }
 
-// mayUseRing reports false if a transfer certainly comes from another call. io_uring can run one at the
-// end of any system call.
-func (s *Server) mayUseRing(ctx context.Context, header *fuse.InHeader) bool {
-	call, isKnown := readSystemCall(ctx, header.Pid)
-	if !isKnown || call.number == unix.SYS_IO_SUBMIT {
-		return !isKnown
+// isSynchronousTransfer reports whether the thread of a READ or WRITE waits for it in an ordinary call. io_uring can
+// start a transfer at the end of any system call, and the thread need not wait for it.
+func (s *Server) isSynchronousTransfer(ctx context.Context, header *fuse.InHeader, length uint32) bool {
+	call, state := pollSystemCall(ctx, header.Pid, shortRunTime)
+	if state != blockedInCall {
+		return false
 	}
-	return !s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId)
+	switch call.number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64:
+		if call.arguments[2] == uint64(length) {
+			return true
+		}
+	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE:
+	default:
+		return false
+	}
+	return s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId)
 }
 
 // checkTruncate fails the truncation that follows a failed asynchronous write. The kernel ignores the error.
-func (s *Server) checkTruncate(ctx context.Context, history *transferHistory, header *fuse.InHeader) error {
-	isUnrequested := history.hasFailedWrite.Swap(false)
-	call, isKnown := readSystemCall(ctx, header.Pid)
-	if isKnown && (call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_IO_SUBMIT) {
-		isUnrequested = call.number == unix.SYS_IO_SUBMIT
-	} else if entries := s.listRingSubmissions(header.Pid, header.NodeId); len(entries) > 0 && !isUnrequested {
-		isUnrequested = !slices.ContainsFunc(entries, func(e submission) bool { return e.kind == truncateSubmission })
+// If the file already has that size, it removes the size from change instead, which is right for any caller.
+func (o *operations) checkTruncate(ctx context.Context, file *openFile, header *fuse.InHeader, change *vfs.AttributeChange) error {
+	if o.server.isTruncateRequested(ctx, file, header, *change.Size) {
+		return ctx.Err()
 	}
-	if isUnrequested {
+	current, err := o.fs.GetAttributes(ctx, header.NodeId)
+	if err != nil {
+		return err
+	} else if current.Size != *change.Size {
 		return syscall.EINTR
 	}
-	return ctx.Err()
+	now := int64(vfs.TimeNow)
+	change.Size, change.ModifyTime = nil, &now
+	return nil
+}
+
+// isTruncateRequested also works for a hidden caller, because the kernel's own truncation is to its copy of
+// the size, and is not preceded by a read of capabilityXattr.
+func (s *Server) isTruncateRequested(ctx context.Context, file *openFile, header *fuse.InHeader, size uint64) bool {
+	followsFailedWrite, isAnnounced := file.hasFailedWrite.Swap(false), file.TakePrivilegeCheck()
+	if call, isKnown := readSystemCall(ctx, header.Pid); isKnown && (call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_IO_SUBMIT) {
+		return call.number == unix.SYS_FTRUNCATE
+	}
+	entries := s.listRingSubmissions(header.Pid, header.NodeId)
+	if len(entries) > 0 && !slices.ContainsFunc(entries, func(e submission) bool { return e.kind == truncateSubmission }) {
+		return false
+	} else if isAnnounced {
+		return true
+	}
+	if kernelSize, isKnown := s.readKernelSize(ctx, header); isKnown {
+		return size != kernelSize
+	}
+	return !followsFailedWrite
 }

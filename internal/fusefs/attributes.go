@@ -22,8 +22,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
-		o.files.get(in.Fh()).StartInvalidatingCall(in.Pid)
-		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, in.NodeId)
+		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, o.files.get(in.Fh()))
 		out.Attr = convertAttributes(&attributes)
 		return toStatus(err)
 	}
@@ -53,7 +52,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	if in.Valid&fuse.FATTR_FH != 0 {
 		file := o.files.get(in.Fh)
 		if change.Handle = file.Handle; change.Size != nil {
-			if err := o.server.checkTruncate(interruption(cancel), &file.history, &in.InHeader); err != nil {
+			if err := o.checkTruncate(interruption(cancel), file, &in.InHeader, &change); err != nil {
 				return toStatus(err)
 			}
 		}
@@ -95,6 +94,9 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
 	if err != nil {
 		return 0, toStatus(err)
+	}
+	if name == capabilityXattr {
+		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId))
 	}
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
 	if index < 0 {

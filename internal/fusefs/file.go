@@ -16,7 +16,13 @@ import (
 // openFile is the state of a FUSE file handle.
 type openFile struct {
 	*vfs.Handle
-	history transferHistory
+	isSynchronous bool
+	writes        writeOrder
+	// lastOffset is 1 plus the offset of the last transfer, or 0.
+	lastOffset atomic.Uint64
+	// appendEnd is 1 plus the kernel's offset for the end of the last append, or 0.
+	appendEnd      atomic.Uint64
+	hasFailedWrite atomic.Bool
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped atomic.Bool
 }
@@ -29,7 +35,8 @@ func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOpti
 }
 
 func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut {
-	out := fuse.OpenOut{Fh: o.files.add(&openFile{Handle: handle}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
+	file := &openFile{Handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0}
+	out := fuse.OpenOut{Fh: o.files.add(file), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
 	if flags&syscall.O_DIRECT != 0 {
 		// As on ext4 and XFS, O_DIRECT overwrites of one file run concurrently, and so can share a commit.
 		out.OpenFlags |= fuse.FOPEN_PARALLEL_DIRECT_WRITES
@@ -57,15 +64,16 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		o.server.redirectSplice(ctx, handle, in)
 		return fuse.ReadResultData(buffer[:length]), toStatus(err)
 	}
-	if err := o.server.checkRead(ctx, &handle.history, in); err != nil {
+	if err := o.server.checkPosition(ctx, handle, &in.InHeader, in.Offset, in.Size); err != nil {
 		return nil, toStatus(err)
 	}
-	seriesStart := handle.history.extendFullReads(in)
+	handle.StartInvalidatingCall(in.Pid) // The read may be asynchronous.
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
 		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
 	})
-	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
-	if length > 0 && handle.MayExceedKernelSize() {
+	if length == 0 {
+		handle.lastOffset.Store(0) // The position has no reason to advance.
+	} else if handle.MayExceedKernelSize() && !o.server.isSynchronousTransfer(ctx, &in.InHeader, in.Size) {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
 	}
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)

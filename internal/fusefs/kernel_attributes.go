@@ -29,7 +29,9 @@ func (s *Server) describeKernelCopy(file *vfs.Attributes) kernelCopy {
 //
 // The kernel seeks to its own size. It ignores this reply if it has applied another since the request,
 // although that one may be older. The invalidation makes it ignore all of them instead.
-func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, inode uint64) (vfs.Attributes, error) {
+func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, file *openFile) (vfs.Attributes, error) {
+	file.StartInvalidatingCall(thread)
+	inode, _ := file.Identify()
 	call, isKnown := readSystemCall(ctx, thread)
 	path := getDescriptorPath(thread, call.getDescriptor())
 	if !isKnown {
@@ -42,8 +44,10 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, in
 	}
 	o.server.invalidateInode(inode)
 	attributes, err := o.fs.GetAttributes(ctx, inode)
-	if err == nil {
-		err = updateKernelCopy(ctx, path, o.server.describeKernelCopy(&attributes))
+	if expected := o.server.describeKernelCopy(&attributes); err == nil && readKernelCopy(path) != expected {
+		defer o.server.memory.suspendLimit()()
+		defer file.SuspendInvalidatingCalls()()
+		err = updateKernelCopy(ctx, path, expected)
 	}
 	return attributes, err
 }
@@ -70,6 +74,7 @@ func (o *operations) updateKernelPermissions(ctx context.Context, caller uint32,
 	}
 	isNested := func() bool { return unix.Tgkill(os.Getpid(), int(caller), 0) == nil }
 	o.fs.UpdatePermissions(file.Inode, isNested, func(writer uint32) bool {
+		defer o.server.memory.suspendLimit()()
 		path, release := o.server.findInodePath(ctx, writer, file.Inode)
 		defer release()
 		for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {

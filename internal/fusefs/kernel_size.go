@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -22,14 +22,19 @@ const (
 	maxSizeRefreshes = 8
 )
 
+// readKernelSize returns the kernel's size of the open file of a request, if findInodePath finds that.
+func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (size uint64, isKnown bool) {
+	path, release := s.findInodePath(ctx, header.Pid, header.NodeId)
+	defer release()
+	current := readKernelCopy(path)
+	return current.size, current.inode == header.NodeId
+}
+
 // raiseKernelSizeForReader precedes the reply to a READ, so that the caller's next call does not end
 // before a size that this one has seen.
 func (o *operations) raiseKernelSizeForReader(ctx context.Context, thread uint32, handle *openFile) {
-	call, isKnown := readSystemCall(ctx, thread)
-	if !isKnown || slices.Contains([]uint64{unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER}, call.number) {
-		defer o.server.memory.suspendLimit()()
-		o.raiseKernelSize(ctx, thread, handle)
-	}
+	defer o.server.memory.suspendLimit()()
+	o.raiseKernelSize(ctx, thread, handle)
 }
 
 // raiseKernelSize looks for the file among the descriptors of thread first.

@@ -10,24 +10,26 @@ import (
 
 // The opcodes of linux/fuse.h that the server treats specially. go-fuse does not export them.
 const (
-	opLookup        = 1
-	opForget        = 2
-	opGetAttributes = 3
-	opReadLink      = 5
-	opMakeDirectory = 9
-	opUnlink        = 10
-	opRename        = 12
-	opRead          = 15
-	opWrite         = 16
-	opGetXattr      = 22
-	opListXattr     = 23
-	opInit          = 26
-	opReadDirectory = 28
-	opSetLockWait   = 33
-	opInterrupt     = 36
-	opIoctl         = 39
-	opBatchForget   = 42
-	opRename2       = 45
+	opLookup          = 1
+	opForget          = 2
+	opGetAttributes   = 3
+	opReadLink        = 5
+	opMakeDirectory   = 9
+	opUnlink          = 10
+	opRename          = 12
+	opRead            = 15
+	opWrite           = 16
+	opGetXattr        = 22
+	opListXattr       = 23
+	opInit            = 26
+	opReadDirectory   = 28
+	opSetLockWait     = 33
+	opInterrupt       = 36
+	opIoctl           = 39
+	opBatchForget     = 42
+	opRename2         = 45
+	opCopyFileRange   = 47
+	opCopyFileRange64 = 53
 )
 
 var operationNames = [...]string{

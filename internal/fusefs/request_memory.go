@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -36,7 +38,7 @@ type requestMemory struct {
 	extraBytes int64
 }
 
-// countDataBytes returns the memory that a large READ or WRITE holds, and 0 for other requests. A READ
+// countDataBytes returns the memory that a large transfer holds, and 0 for other requests. A READ
 // needs its reply, and as much again for the chunks.
 func countDataBytes(r request) (byteCount int) {
 	switch r.getHeader().Opcode {
@@ -44,6 +46,8 @@ func countDataBytes(r request) (byteCount int) {
 		byteCount = cap(r)
 	case opRead:
 		byteCount = 2 * chunkio.GetBufferCapacity(headerBytes+getPayloadLimit(r))
+	case opCopyFileRange, opCopyFileRange64:
+		byteCount = 2 * int(min(castPrefix[fuse.CopyFileRangeIn](r).Len, maxTransferBytes))
 	}
 	if byteCount <= uncountedBytes {
 		return 0

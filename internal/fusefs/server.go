@@ -37,7 +37,7 @@ const (
 	healthyInterruptDelay = 20 * time.Second
 
 	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 |
-		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO
 )
 
 // Server reads requests from a FUSE device and answers them.
@@ -149,6 +149,8 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		return false
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
+	case opWrite:
+		s.operations.enqueueWrite(castPrefix[fuse.WriteIn](r))
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)

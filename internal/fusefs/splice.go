@@ -18,30 +18,21 @@ import (
 // which has no other effect on a file of this mount. So the node sets it on the caller's descriptor.
 
 const (
-	// callerBlockTimeout limits the wait for the caller of a page fill to block. The caller of a splice
-	// soon does, but that of a readahead may keep running.
-	callerBlockTimeout = 500 * time.Millisecond
 	// splicedPageLifetime lets a splice use the pages of its one fill, and splicedRangeBytes covers its readahead.
 	splicedPageLifetime = 20 * time.Millisecond
 	splicedRangeBytes   = 2 * maxTransferBytes
 )
-
-// CopyFileRange declines each call, on which the kernel copies with a splice.
-func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	if call, isKnown := readSystemCall(interruption(cancel), in.Pid); isKnown {
-		o.server.bypassPageCache(interruption(cancel), call, in.NodeId)
-	}
-	return 0, fuse.ENOTSUP
-}
 
 // redirectSplice precedes the reply to a page fill. If that is for a splice, it is the descriptor's last.
 func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.ReadIn) {
 	if file.isMapped.Load() {
 		return
 	}
-	pollContext, cancel := context.WithTimeout(ctx, callerBlockTimeout)
-	defer cancel()
-	if call, isKnown := readSystemCall(pollContext, in.Pid); !isKnown || !s.bypassPageCache(ctx, call, in.NodeId) {
+	// The caller of a splice soon blocks, but that of a readahead may keep running.
+	call, state := pollSystemCall(ctx, in.Pid, shortRunTime)
+	if state == stillRunning {
+		return
+	} else if state != blockedInCall || !s.bypassPageCache(ctx, call, in.NodeId) {
 		file.isMapped.Store(true)
 		return
 	}
@@ -52,7 +43,7 @@ func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.Re
 
 // bypassPageCache sets O_DIRECT on the source of call, if that is a splice from inode, and reports whether it did.
 func (s *Server) bypassPageCache(ctx context.Context, call systemCall, inode uint64) bool {
-	if call.number != unix.SYS_SENDFILE && call.number != unix.SYS_SPLICE && call.number != unix.SYS_COPY_FILE_RANGE {
+	if !call.isSplice() {
 		return false
 	}
 	source := call.getDescriptor()

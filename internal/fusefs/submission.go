@@ -14,12 +14,18 @@ const (
 	// maxControlBlocks is the default of fs.aio-max-nr.
 	maxControlBlocks = 1 << 16
 
-	ringEntriesOffset   = 0x1000_0000
-	ringFixedFile       = 1
-	ringVectorRead      = 1
-	ringFixedVectorRead = 60
+	ringEntriesOffset    = 0x1000_0000
+	ringFixedFile        = 1
+	ringVectorWrite      = 2
+	ringFixedVectorWrite = 61
 	// currentPosition is the offset with which an io_uring entry asks for the descriptor's position.
 	currentPosition = 1<<64 - 1
+)
+
+// These end the lines of /proc/TID/maps that io_setup and io_uring add.
+const (
+	submitContextName = " /[aio] (deleted)\n"
+	ringName          = " anon_inode:[io_uring]\n"
 )
 
 type submissionKind int
@@ -32,19 +38,23 @@ const (
 
 // ringKinds has the opcodes of ftruncate, and of the vectored, fixed, plain and vectored fixed transfers.
 var ringKinds = map[uint8]submissionKind{
-	ringVectorRead: readSubmission, 4: readSubmission, 22: readSubmission, ringFixedVectorRead: readSubmission,
-	2: writeSubmission, 5: writeSubmission, 23: writeSubmission, 61: writeSubmission,
+	1: readSubmission, 4: readSubmission, 22: readSubmission, 60: readSubmission,
+	ringVectorWrite: writeSubmission, 5: writeSubmission, 23: writeSubmission, ringFixedVectorWrite: writeSubmission,
 	55: truncateSubmission,
 }
 
 // submission is an asynchronous operation, as found in its caller's memory.
 type submission struct {
-	kind  submissionKind
-	flags uint32
-	// length is 0 for a write through io_uring, whose callers may already have reused their vectors.
-	offset, length uint64
-	// path leads to the file.
-	path string
+	kind   submissionKind
+	flags  uint32
+	offset uint64
+	// buffers is set for a write. The caller of io_uring may already have reused a vector.
+	buffers    callerBuffers
+	descriptor uint32
+}
+
+func (s submission) getPath(thread uint32) string {
+	return getDescriptorPath(thread, uint64(s.descriptor))
 }
 
 // controlBlock is the start of struct iocb, on a little-endian machine.
@@ -65,15 +75,10 @@ type ringEntry struct {
 	_                  [4]uint64
 }
 
-// countReadBytes returns the length of a read, or 0 for another operation.
-func (e ringEntry) countReadBytes(thread uint32) uint64 {
-	switch {
-	case e.opcode == ringVectorRead || e.opcode == ringFixedVectorRead:
-		return countVectorBytes(thread, e.buffer, uint64(e.length))
-	case ringKinds[e.opcode] == readSubmission:
-		return uint64(e.length)
-	}
-	return 0
+// mayBeCutAt reports whether a request of pieceBytes can be full although the write has more. Each buffer
+// can leave two pages of a request almost empty.
+func (s submission) mayBeCutAt(pieceBytes uint32) bool {
+	return s.buffers.countBytes() > uint64(pieceBytes) && int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
 }
 
 // listSubmittedWrites returns the writes to inode of an io_submit.
@@ -81,38 +86,46 @@ func (s *Server) listSubmittedWrites(call systemCall, inode uint64) (writes []su
 	for _, address := range readCallerMemory[uint64](call.thread, call.arguments[2], min(call.arguments[1], maxControlBlocks)) {
 		for _, block := range readCallerMemory[controlBlock](call.thread, address, 1) {
 			path := getDescriptorPath(call.thread, uint64(block.descriptor))
-			if (block.opcode != aioWrite && block.opcode != aioVectorWrite) || !s.isPathOf(path, inode) {
-				continue
-			} else if block.opcode == aioVectorWrite {
-				block.length = countVectorBytes(call.thread, block.buffer, block.length)
+			if (block.opcode == aioWrite || block.opcode == aioVectorWrite) && s.isPathOf(path, inode) {
+				buffers := listBuffers(call.thread, block.buffer, block.length, block.opcode == aioVectorWrite)
+				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers, block.descriptor})
 			}
-			writes = append(writes, submission{writeSubmission, block.flags, block.offset, min(block.length, maxCallBytes), path})
 		}
 	}
 	return writes
 }
 
+// readMappings returns "" for a hidden thread.
+func readMappings(thread uint32) string {
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
+	return string(mappings)
+}
+
+func hasMapping(thread uint32, name string) bool { return strings.Contains(readMappings(thread), name) }
+
 // listRingSubmissions returns the entries for inode in the io_uring queues of a thread's process. They
 // include completed ones, and lack those that were overwritten or that name a registered file.
 func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions []submission) {
-	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread)) // The thread may be hidden.
-	pathsByDescriptor := map[uint32]string{}
-	for line := range strings.Lines(string(mappings)) {
+	matchesByDescriptor := map[uint32]bool{}
+	for line := range strings.Lines(readMappings(thread)) {
 		for _, entry := range readRingEntries(thread, line) {
 			kind := ringKinds[entry.opcode]
 			if kind == 0 || entry.entryFlags&ringFixedFile != 0 {
 				continue
 			}
-			path, isChecked := pathsByDescriptor[entry.descriptor]
+			isMatch, isChecked := matchesByDescriptor[entry.descriptor]
 			if !isChecked {
-				if path = getDescriptorPath(thread, uint64(entry.descriptor)); !s.isPathOf(path, inode) {
-					path = ""
-				}
-				pathsByDescriptor[entry.descriptor] = path
+				isMatch = s.isPathOf(getDescriptorPath(thread, uint64(entry.descriptor)), inode)
+				matchesByDescriptor[entry.descriptor] = isMatch
 			}
-			if path != "" {
-				submissions = append(submissions, submission{kind, entry.flags, entry.offset, entry.countReadBytes(thread), path})
+			if !isMatch {
+				continue
 			}
+			var buffers callerBuffers
+			if kind == writeSubmission {
+				buffers = listBuffers(thread, entry.buffer, uint64(entry.length), entry.opcode == ringVectorWrite || entry.opcode == ringFixedVectorWrite)
+			}
+			submissions = append(submissions, submission{kind, entry.flags, entry.offset, buffers, entry.descriptor})
 		}
 	}
 	return submissions
@@ -120,7 +133,7 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions [
 
 // readRingEntries returns nil unless a line of /proc/TID/maps describes a submission queue.
 func readRingEntries(thread uint32, line string) []ringEntry {
-	if !strings.HasSuffix(line, "anon_inode:[io_uring]\n") {
+	if !strings.HasSuffix(line, ringName) {
 		return nil
 	}
 	var start, end, offset uint64

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -22,6 +23,21 @@ const (
 	// yieldsBeforeSleep is how often readSystemCall yields the CPU to a thread before it polls on a timer.
 	yieldsBeforeSleep = 16
 	threadPoll        = 100 * time.Microsecond
+
+	// A thread blocks within microseconds of CPU time after it has queued its last request, unless the
+	// host charges it for a stall. So shortRunTime is evidence that it will not, and longRunTime is proof.
+	shortRunTime     = time.Millisecond
+	longRunTime      = 2 * time.Second
+	unlimitedRunTime = time.Duration(math.MaxInt64)
+)
+
+type threadState int
+
+const (
+	// callUnknown means that the thread is hidden, has exited, or has blocked outside a system call.
+	callUnknown threadState = iota
+	blockedInCall
+	stillRunning
 )
 
 // systemCall is the call in which a thread waits for a reply. It has what FUSE leaves out of a request.
@@ -34,25 +50,37 @@ type systemCall struct {
 // readSystemCall returns the call of a thread that waits for a reply. It reports false if the
 // thread is outside this process's PID namespace, or may not be traced by it.
 func readSystemCall(ctx context.Context, thread uint32) (systemCall, bool) {
+	call, state := pollSystemCall(ctx, thread, unlimitedRunTime)
+	return call, state == blockedInCall
+}
+
+// pollSystemCall is readSystemCall for a request whose thread need not wait for the reply, so the result can be
+// a later call. It gives up once the thread has used maxRunTime of CPU time.
+func pollSystemCall(ctx context.Context, thread uint32, maxRunTime time.Duration) (systemCall, threadState) {
 	if thread == 0 {
 		warnOfHiddenCaller()
-		return systemCall{}, false
+		return systemCall{}, callUnknown
 	}
 	var line [256]byte
+	meter := runTimeMeter{thread: thread}
 	for attempt := 0; ; attempt++ {
+		// The run time is read first, because it also advances when the thread blocks.
+		isLastAttempt := attempt > yieldsBeforeSleep && maxRunTime != unlimitedRunTime && meter.measure() > maxRunTime
 		length, err := threadFiles[thread%uint32(len(threadFiles))].read(thread, line[:])
 		switch {
 		case errors.Is(err, os.ErrPermission):
 			warnOfHiddenCaller()
-			return systemCall{}, false
+			return systemCall{}, callUnknown
 		case err != nil:
-			return systemCall{}, false
+			return systemCall{}, callUnknown
 		case !bytes.HasPrefix(line[:length], []byte("running")):
 			return parseSystemCall(thread, line[:length])
+		case isLastAttempt:
+			return systemCall{}, stillRunning
 		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case wait.Sleep(ctx, threadPoll) != nil:
-			return systemCall{}, false
+			return systemCall{}, callUnknown
 		}
 	}
 }
@@ -101,20 +129,23 @@ func (f *threadFile) readFromStart(line []byte) (int, error) {
 	return int(length), nil
 }
 
-func parseSystemCall(thread uint32, line []byte) (systemCall, bool) {
+func parseSystemCall(thread uint32, line []byte) (systemCall, threadState) {
 	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
 	fields := bytes.Fields(line)
 	if len(fields) < len(values) {
-		return systemCall{}, false
+		return systemCall{}, callUnknown
 	}
 	for index := range values {
 		var err error
 		if values[index], err = strconv.ParseUint(string(fields[index]), 0, 64); err != nil {
-			return systemCall{}, false
+			return systemCall{}, callUnknown
 		}
 	}
 	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
-	return systemCall{thread, values[0], [6]uint64(values[1:])}, values[7] != 0
+	if values[7] == 0 {
+		return systemCall{}, callUnknown
+	}
+	return systemCall{thread, values[0], [6]uint64(values[1:])}, blockedInCall
 }
 
 // isRemoval reports whether the call is a rename, an rmdir or an unlink.
@@ -129,10 +160,21 @@ func (c systemCall) isRemoval() bool {
 	return false
 }
 
+func (c systemCall) isSplice() bool {
+	return c.number == unix.SYS_SENDFILE || c.number == unix.SYS_SPLICE || c.number == unix.SYS_COPY_FILE_RANGE
+}
+
 // getDescriptor returns the descriptor that a read or splice reads, or that a write writes.
 func (c systemCall) getDescriptor() uint64 {
 	if c.number == unix.SYS_SENDFILE {
 		return c.arguments[1]
 	}
 	return c.arguments[0]
+}
+
+func (c systemCall) getSpliceDestination() uint64 {
+	if c.number == unix.SYS_SENDFILE {
+		return c.arguments[0]
+	}
+	return c.arguments[2]
 }

@@ -17,6 +17,8 @@ type kernelAttributes struct {
 	extended atomic.Pointer[meta.Inode]
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
+	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
+	privilegeChecks atomic.Int32
 	// updating is held without any other lock.
 	updating sync.RWMutex
 }
@@ -57,13 +59,48 @@ func (h *Handle) UpdateKernelSize(ctx context.Context, update func(size uint64) 
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a
-// write. It waits for an UpdatePermissions in progress.
+// write or an asynchronous read. It waits for an UpdatePermissions in progress.
 func (h *Handle) StartInvalidatingCall(thread uint32) {
 	k := &h.inode.kernel
 	k.invalidator.Store(thread + 1)
 	k.updating.RLock()
 	defer k.updating.RUnlock()
 }
+
+// TryStartInvalidatingCall is StartInvalidatingCall for a request that cannot wait, because the kernel ignores
+// replies for as long as it lasts. It reports false if the kernel's mode or owner needs an update.
+func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
+	h.inode.kernel.invalidator.Store(thread + 1)
+	return h.inode.kernel.changedPermissions.Load() == nil
+}
+
+// HasMapping reports whether the kernel may have pages of the file.
+func (h *Handle) HasMapping() bool { return h.inode.open.hasMapping() }
+
+// SuspendInvalidatingCalls makes StartInvalidatingCall wait until the result is called.
+func (h *Handle) SuspendInvalidatingCalls() (resume func()) {
+	h.inode.kernel.updating.Lock()
+	return h.inode.kernel.updating.Unlock
+}
+
+// NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before an ftruncate.
+func (fs *FileSystem) NotePrivilegeCheck(number uint64) {
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	n.kernel.privilegeChecks.Add(1)
+}
+
+// TakePrivilegeCheck removes one record of NotePrivilegeCheck, and reports whether there was one.
+func (h *Handle) TakePrivilegeCheck() bool {
+	for checks := &h.inode.kernel.privilegeChecks; ; {
+		if count := checks.Load(); count == 0 || checks.CompareAndSwap(count, count-1) {
+			return count != 0
+		}
+	}
+}
+
+// ClearPrivilegeChecks removes all records of NotePrivilegeCheck.
+func (h *Handle) ClearPrivilegeChecks() { h.inode.kernel.privilegeChecks.Store(0) }
 
 // UpdatePermissions calls update if the kernel may have ignored a change of a file's mode or owner, and
 // starts no invalidating call meanwhile. thread made the last such call. update reports whether the

@@ -32,7 +32,7 @@ type AppendCall struct {
 
 // splitAppend is an append of which some pieces are still to come. It is immutable.
 //
-// The kernel sends the pieces in order, and no other write to the file between them. The node keeps
+// The pieces arrive in order, and no other write extends the file between them. The node keeps
 // the exclusive lock meanwhile, but for a limited time, because the caller may have stopped or
 // failed. A piece that would then follow another node's data fails, which makes the call a short write.
 type splitAppend struct {
@@ -41,6 +41,8 @@ type splitAppend struct {
 	nextOffset, size uint64
 	remainingBytes   uint64
 	expiresAt        time.Duration
+	// mayBeComplete means that the next piece can be a new call, so it must not fail.
+	mayBeComplete bool
 }
 
 // getSplitAppend returns the append that a write continues, or nil.
@@ -81,7 +83,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	size, remainingBytes, length := n.getWorkingRecord().Size, options.Call.Length, uint64(len(data))
 	if err := h.getFailure(); err != nil {
 		return err
-	} else if previous != nil && previous.size != size {
+	} else if previous != nil && previous.size != size && !previous.mayBeComplete {
 		return syscall.EINTR
 	}
 	timeout := pieceTimeout
@@ -94,7 +96,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	if err = s.bufferWrite(ctx, n, size, data, options); err == nil && remainingBytes > length {
 		n.open.splitAppend.Store(&splitAppend{
 			callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, expiresAt: s.Now() + timeout,
+			remainingBytes: remainingBytes - length, expiresAt: s.Now() + timeout, mayBeComplete: remainingBytes == UnboundedLength,
 		})
 	}
 	return err

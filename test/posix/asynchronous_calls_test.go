@@ -18,6 +18,21 @@ type transfer struct {
 	flags   uint32
 	// entryFlags has the IOSQE flags of io_uring.
 	entryFlags uint8
+	// vector, if set, divides the buffer of a write through io_uring.
+	vector []unix.Iovec
+	// afterSubmit, if set, runs on the submitting thread before it waits for the result.
+	afterSubmit func()
+}
+
+const (
+	registeredFile = 1 << 0 // IOSQE_FIXED_FILE
+	forceWorker    = 1 << 4 // IOSQE_ASYNC
+)
+
+func (r transfer) runAfterSubmit() {
+	if r.afterSubmit != nil {
+		r.afterSubmit()
+	}
 }
 
 // asynchronousInterfaces submit a transfer and wait for its result.
@@ -34,7 +49,20 @@ func convertCompletion(result int64, errno unix.Errno) (int, error) {
 	return int(result), nil
 }
 
-func transferByAIO(r transfer) (int, error) {
+// readByAIO makes a series of reads, without the long pauses of io_destroy.
+func readByAIO(file *os.File) (int64, error) {
+	buffer, err := unix.Mmap(-1, 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return 0, err
+	}
+	length, err := repeatByAIO(transfer{file: file, buffer: buffer}, 1000)
+	return int64(length), errors.Join(err, unix.Munmap(buffer))
+}
+
+func transferByAIO(r transfer) (int, error) { return repeatByAIO(r, 1) }
+
+// repeatByAIO returns the result of the last transfer, or of the first that fails.
+func repeatByAIO(r transfer, count int) (length int, err error) {
 	// The layouts are struct iocb and struct io_event of linux/aio_abi.h.
 	type controlBlock struct {
 		_                      [3]uint32
@@ -48,6 +76,8 @@ func transferByAIO(r transfer) (int, error) {
 		_         [2]uint64
 		result, _ int64
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	var aioContext uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
 		return 0, os.NewSyscallError("io_setup", errno)
@@ -57,14 +87,18 @@ func transferByAIO(r transfer) (int, error) {
 	if r.isWrite {
 		block.opcode = 1 // IOCB_CMD_PWRITE
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		return 0, os.NewSyscallError("io_submit", errno)
+	for ; count > 0 && err == nil; count-- {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
+			return 0, os.NewSyscallError("io_submit", errno)
+		}
+		r.runAfterSubmit()
+		errno := unix.EINTR
+		for errno == unix.EINTR { // io_getevents is never restarted after a signal.
+			_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+		}
+		length, err = convertCompletion(event.result, errno)
 	}
-	errno := unix.EINTR
-	for errno == unix.EINTR { // io_getevents is never restarted after a signal.
-		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
-	}
-	return convertCompletion(event.result, errno)
+	return length, err
 }
 
 // errNoRing means that the kernel or a sandbox refuses io_uring.
@@ -73,6 +107,7 @@ var errNoRing = errors.New("io_uring_setup failed")
 func transferByRing(r transfer) (int, error) {
 	// The constants and layouts are from linux/io_uring.h.
 	const opRead, opWrite, getEvents, entriesOffset, mappingBytes = 22, 23, 1, 0x1000_0000, 4096
+	const opVectorWrite, registerFiles = 2, 2
 	type submission struct {
 		opcode, entryFlags uint8
 		descriptor         int32
@@ -104,7 +139,20 @@ func transferByRing(r transfer) (int, error) {
 	if r.isWrite {
 		entry.opcode = opWrite
 	}
+	if r.vector != nil {
+		entry.opcode, entry.buffer, entry.length = opVectorWrite, uint64(uintptr(unsafe.Pointer(&r.vector[0]))), uint32(len(r.vector))
+	}
+	if r.entryFlags&registeredFile != 0 {
+		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring, registerFiles, uintptr(unsafe.Pointer(&entry.descriptor)), 1, 0, 0); errno != 0 {
+			return 0, os.NewSyscallError("io_uring_register", errno)
+		}
+		entry.descriptor = 0
+	}
 	*(*submission)(unsafe.Pointer(&mappings[1][0])), *getField(parameters.submissions.tail) = entry, 1
+	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0); errno != 0 {
+		return 0, os.NewSyscallError("io_uring_enter", errno)
+	}
+	r.runAfterSubmit()
 	for *getField(parameters.completions.tail) == 0 {
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 1, getEvents, 0, 0); errno != 0 && errno != unix.EINTR {
 			return 0, os.NewSyscallError("io_uring_enter", errno)

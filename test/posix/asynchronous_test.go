@@ -52,11 +52,7 @@ func TestAsynchronousAppendsStayWhole(t *testing.T) {
 					file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
 					transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
 				}
-				require.Zero(t, requireTransfer(t, submit, transfer{file: transfers[0].file, buffer: transfers[0].buffer}))
-				requireWholeAppends(t, []*os.File{transfers[0].file, transfers[1].file}, recordBytes, func(side int, value byte) (int, error) {
-					copy(transfers[side].buffer, bytes.Repeat([]byte{value}, recordBytes))
-					return submit(transfers[side])
-				})
+				requireWholeAsynchronousAppends(t, submit, transfers)
 			})
 		}
 	})
@@ -81,65 +77,69 @@ func TestAsynchronousAppendFlags(t *testing.T) {
 }
 
 func TestFailedAsynchronousWriteKeepsRemoteData(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
-	for name, submit := range asynchronousInterfaces {
-		for expected, offset := range map[unix.Errno]int{unix.EFAULT: 0, unix.EFBIG: 1 << 62} {
-			suite.Run(name+" "+unix.ErrnoName(expected), func(t *testing.T, a, b string) {
-				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 4*kib)
-				require.Zero(t, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
-				testfs.Append(t, b+"/f", "remote")
-				if expected == unix.EFAULT {
-					require.NoError(t, unix.Mprotect(buffer, unix.PROT_NONE))
-				}
-				_, err := submit(transfer{file: file, isWrite: true, buffer: buffer, offset: offset})
-				require.ErrorIs(t, err, expected)
-				testfs.RequireContent(t, b+"/f", "remote")
-				require.NoError(t, file.Truncate(2))
-				testfs.RequireContent(t, b+"/f", "re")
-			})
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, submit := range asynchronousInterfaces {
+			for expected, offset := range map[unix.Errno]int{unix.EFAULT: 0, unix.EFBIG: 1 << 62} {
+				suite.Run(name+" "+unix.ErrnoName(expected), func(t *testing.T, a, b string) {
+					file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 4*kib)
+					require.Zero(t, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
+					testfs.Append(t, b+"/f", "remote")
+					if expected == unix.EFAULT {
+						require.NoError(t, unix.Mprotect(buffer, unix.PROT_NONE))
+					}
+					for _, entryFlags := range []uint8{0, registeredFile} {
+						_, err := submit(transfer{file: file, isWrite: true, buffer: buffer, offset: offset, entryFlags: entryFlags})
+						require.ErrorIs(t, err, expected)
+						testfs.RequireContent(t, b+"/f", "remote")
+					}
+					require.NoError(t, file.Truncate(2))
+					testfs.RequireContent(t, b+"/f", "re")
+				})
+			}
 		}
-	}
+	})
 }
 
 func TestReadsAcrossTheEndOfAFile(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
-	readers := maps.Clone(asynchronousInterfaces)
-	readers["pread"] = func(r transfer) (int, error) { return unix.Pread(int(r.file.Fd()), r.buffer, int64(r.offset)) }
-	for name, read := range readers {
-		suite.Run(name, func(t *testing.T, a, _ string) {
-			testfs.WriteFile(t, a+"/f", "abc")
-			file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 4*kib)
-			// Each of the last two has the length that the read before it did not get.
-			for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
-				require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
-			}
-		})
-	}
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		readers := maps.Clone(asynchronousInterfaces)
+		readers["pread"] = func(r transfer) (int, error) { return unix.Pread(int(r.file.Fd()), r.buffer, int64(r.offset)) }
+		for name, read := range readers {
+			suite.Run(name, func(t *testing.T, a, _ string) {
+				testfs.WriteFile(t, a+"/f", "abc")
+				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 4*kib)
+				// Each of the last two has the length that the read before it did not get.
+				for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
+					require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
+				}
+			})
+		}
+	})
 }
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
-	const forceWorker = 1 << 4 // IOSQE_ASYNC
-	suite := testfs.NewSuite(t, 2)
-	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
-	} {
-		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
-			expected := testfs.GenerateBytes(1, testCase.fileBytes)
-			testfs.WriteFile(t, a+"/f", expected)
-			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
-			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-			// Each read also shows that the node does not take it for a continuation of the previous one.
-			for index, read := range []transfer{
-				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
-				{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
-			} {
-				clear(buffer)
-				read.file = file
-				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
-			}
-		})
-	}
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
+			{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+		} {
+			suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+				expected := testfs.GenerateBytes(1, testCase.fileBytes)
+				testfs.WriteFile(t, a+"/f", expected)
+				file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
+				buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
+				for index, read := range []transfer{
+					{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+					{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
+					{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
+				} {
+					clear(buffer)
+					read.file = file
+					testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+				}
+			})
+		}
+	})
 }
 
 // Depending on the kernel, the position advances or the second write fails.
@@ -155,5 +155,86 @@ func TestRingWritesAtTheCurrentPositionDoNotOverlap(t *testing.T) {
 			expected = "1"
 		}
 		testfs.RequireDescriptorContent(t, write.file, expected)
+	})
+}
+
+func TestRingAppendsFromSmallBuffersStayWhole(t *testing.T) {
+	const bufferCount, bufferBytes = 1024, 3
+	testfs.NewSuite(t, 2).RunOnAllMounts("O_DSYNC", func(t *testing.T, directories []string) {
+		var transfers []transfer
+		for _, directory := range directories {
+			file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
+			write := transfer{file: file, isWrite: true, buffer: allocateAligned(t, bufferCount*bufferBytes)}
+			for index := range bufferCount {
+				write.vector = append(write.vector, unix.Iovec{Base: &write.buffer[index*bufferBytes], Len: bufferBytes})
+			}
+			transfers = append(transfers, write)
+		}
+		requireWholeAsynchronousAppends(t, transferByRing, transfers)
+	})
+}
+
+func requireWholeAsynchronousAppends(t *testing.T, submit func(transfer) (int, error), transfers []transfer) {
+	recordBytes := len(transfers[0].buffer)
+	require.Zero(t, requireTransfer(t, submit, transfer{file: transfers[0].file, buffer: transfers[0].buffer}))
+	requireWholeAppends(t, []*os.File{transfers[0].file, transfers[1].file}, recordBytes, func(side int, value byte) (int, error) {
+		copy(transfers[side].buffer, bytes.Repeat([]byte{value}, recordBytes))
+		return submit(transfers[side])
+	})
+}
+
+// The node can find the thread of an overwrite in any later call, or in none.
+func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
+	const recordBytes, recordCount = 512, 30
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		for _, flags := range []struct{ open, overwrite, append int }{{0, 0, unix.RWF_APPEND}, {unix.O_APPEND, unix.RWF_NOAPPEND, 0}} {
+			for _, logName := range []string{"f", "log"} {
+				suite.Run(fmt.Sprintf("%s %+v %s", name, flags, logName), func(t *testing.T, a, b string) {
+					expected := map[string][]byte{"f": testfs.GenerateBytes(0, recordCount*recordBytes)}
+					testfs.WriteFile(t, b+"/f", expected["f"])
+					file, log := testfs.OpenFile(t, a+"/f", unix.O_RDWR|flags.open), testfs.OpenFile(t, a+"/"+logName, unix.O_CREAT|unix.O_RDWR|flags.open)
+					buffer := allocateAligned(t, recordBytes)
+					for index := range recordCount {
+						copy(buffer, testfs.GenerateBytes(1+index, recordBytes))
+						copy(expected["f"][index*recordBytes:], buffer)
+						record, descriptor := testfs.GenerateBytes(1+recordCount+index, recordBytes), int(log.Fd())
+						expected[logName] = append(expected[logName], record...)
+						overwrite := transfer{file: file, isWrite: true, buffer: buffer, offset: index * recordBytes, flags: uint32(flags.overwrite)}
+						overwrite.afterSubmit = func() {
+							_, err := unix.Pwritev2(descriptor, [][]byte{record}, 0, flags.append)
+							require.NoError(t, err)
+						}
+						requireTransfer(t, submit, overwrite)
+						require.NoError(t, errors.Join(file.Sync(), log.Sync()))
+					}
+					for fileName, content := range expected {
+						testfs.RequireContent(t, b+"/"+fileName, content)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The kernel ignores attributes whose request overlaps the completion of an asynchronous read.
+func TestSeekBesideAsynchronousReads(t *testing.T) {
+	testfs.NewSuite(t, 2).Run("the file grows and shrinks", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", "x")
+		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
+		testfs.RepeatDuring(t, func() error {
+			_, err := readByAIO(file)
+			return err
+		}, func() error {
+			for version := range int64(100) {
+				size := 1 + version*37%100
+				if err := os.Truncate(a+"/f", size); err != nil {
+					return err
+				} else if end, err := file.Seek(0, unix.SEEK_END); err != nil || end != size {
+					return errors.Join(fmt.Errorf("expected size %d, got %d from SEEK_END", size, end), err)
+				}
+			}
+			return nil
+		})
 	})
 }

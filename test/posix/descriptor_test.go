@@ -137,12 +137,17 @@ func readByMapping(t *testing.T, file *os.File) []byte {
 	return data
 }
 
-// readAsynchronously makes one O_DIRECT read by io_submit.
+// readAsynchronously reads with O_DIRECT by io_submit. The kernel ends a read after the whole number of MiB that
+// covers its own size, so only such a read is continued.
 func readAsynchronously(t *testing.T, file *os.File) []byte {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	require.NoError(t, err)
 	buffer := allocateAligned(t, readLimit)
-	return buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})]
+	length := requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})
+	if length%mib == 0 {
+		length += requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer[length:], offset: length})
+	}
+	return buffer[:length]
 }
 
 // copyRange calls copy_file_range until it reports the end of source.

@@ -193,13 +193,21 @@ func addModeChangeCases(suite *testfs.Suite) {
 		"writes": func(file *os.File) (int64, error) {
 			return io.Copy(io.NewOffsetWriter(file, 0), strings.NewReader("data"))
 		},
-		"appends": func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
-		"seeks":   func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
+		"appends":              func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
+		"seeks":                func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
+		"reads asynchronously": readByAIO,
+		"copies":               copyRepeatedly,
 	} {
 		suite.Run("mode bits apply at once while the other mount "+name, func(t *testing.T, a, b string) {
-			file := openSharedAppenders(t, a, b)[1]
+			var file *os.File
+			if name == "copies" || name == "reads asynchronously" { // No write may alert the node to the file.
+				testfs.WriteFile(t, a+"/f", "data")
+				testfs.WriteFile(t, a+"/f.source", "data")
+			} else {
+				file = openSharedAppenders(t, a, b)[1]
+			}
 			if name != "appends" {
-				file = testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
+				file = testfs.OpenFile(t, b+"/f", unix.O_RDWR)
 			}
 			testfs.RepeatDuring(t, func() error {
 				_, err := call(file)

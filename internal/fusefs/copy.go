@@ -1,0 +1,39 @@
+package fusefs
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// CopyFileRange copies what fits in one transfer. It declines any other call, on which the kernel copies
+// with a splice, because the kernel ignores all attributes of the destination until the reply, and then
+// discards the pages of the range, even dirty ones.
+func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	ctx, destination := interruption(cancel), o.files.get(in.FhOut)
+	if in.Len <= maxTransferBytes && in.NodeId != in.NodeIdOut && !destination.HasMapping() && destination.TryStartInvalidatingCall(in.Pid) {
+		length, err := o.copyRange(ctx, in, destination)
+		return uint32(length), toStatus(err)
+	}
+	if call, isKnown := readSystemCall(ctx, in.Pid); isKnown {
+		o.server.bypassPageCache(ctx, call, in.NodeId)
+	}
+	return 0, fuse.ENOTSUP
+}
+
+func (o *operations) copyRange(ctx context.Context, in *fuse.CopyFileRangeIn, destination *openFile) (int, error) {
+	source, buffer := o.files.get(in.FhIn), chunkio.GetBuffer(int(in.Len))
+	defer chunkio.PutBuffer(buffer)
+	length, err := source.Read(ctx, in.OffIn, buffer)
+	if err != nil || length == 0 {
+		return 0, err
+	}
+	if source.MayExceedKernelSize() {
+		o.raiseKernelSizeForReader(ctx, in.Pid, source)
+	}
+	options := vfs.WriteOptions{IsSynchronous: destination.isSynchronous, ClearsPrivileges: in.Uid != 0}
+	return length, destination.Write(ctx, in.OffOut, buffer[:length], options)
+}

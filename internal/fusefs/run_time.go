@@ -1,0 +1,35 @@
+package fusefs
+
+import (
+	"fmt"
+	"os"
+	"time"
+)
+
+// wallTimeFactor converts wall time to an assumed CPU time, for a kernel without /proc/TID/schedstat.
+const wallTimeFactor = 50
+
+// runTimeMeter measures a lower bound of the CPU time that a thread of another process uses.
+type runTimeMeter struct {
+	thread uint32
+	// The kernel updates the total at timer ticks and context switches, so its first change can be for
+	// earlier work. start is the total after that change.
+	initial, start time.Duration
+	startedAt      time.Time
+}
+
+// measure returns the CPU time since its first call.
+func (m *runTimeMeter) measure() time.Duration {
+	var total time.Duration
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", m.thread))
+	_, err := fmt.Sscan(string(content), &total)
+	switch {
+	case m.startedAt.IsZero():
+		m.initial, m.start, m.startedAt = total, total, time.Now()
+	case err != nil:
+		return time.Since(m.startedAt) / wallTimeFactor
+	case m.start == m.initial:
+		m.start = total
+	}
+	return total - m.start
+}

@@ -79,13 +79,16 @@ func TestStopWithChunksCachedAtPublication(t *testing.T) {
 	})()
 	fsync := startCall(func() error { return publishOldData("unacknowledged") })
 	require.NoError(t, startCall(func() error { return <-paused }).wait())
+	time.Sleep(hookDelay)              // The reply to the commit reaches the node's socket.
+	unblock := a.proxy.Replies.Block() // Only its clock tells the resumed node that its locks may be gone.
 	var reads []*pendingCall
 	for name, file := range files {
 		overwriteFile(t, b.getPath(name), newData)
 		reads = append(reads, startReadAt(file, newData))
 	}
-	time.Sleep(hookDelay) // The reads are the node's first requests.
 	require.NoError(t, a.resume())
+	time.Sleep(hookDelay)
+	unblock()
 	for _, call := range append(reads, fsync) {
 		requireSuccessOrEIO(t, call)
 	}

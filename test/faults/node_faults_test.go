@@ -174,12 +174,15 @@ func delayCommits(in *injector) error {
 	})
 }
 
-// slowCommitReplies widens the interval in which other nodes see a change that one node has not yet applied
-// to its caches. It has a lane of its own, so another fault may hit the same node.
+// slowCommitReplies widens the interval in which other nodes see a change that its node has not yet applied
+// to its caches. It hits a quarter of the nodes from a lane of its own, beside their other faults.
 var slowCommitReplies = faultKind{name: "slow_commit_replies", causesNoError: true, inject: func(in *injector) error {
-	gate := &in.nodes[in.random.IntN(len(in.nodes))].proxy.CommitReplies
+	var gates []*proxy.Gate
+	for _, index := range in.random.Perm(len(in.nodes))[:(len(in.nodes)+3)/4] {
+		gates = append(gates, &in.nodes[index].proxy.CommitReplies)
+	}
 	for range 25 {
-		unblock := gate.Block()
+		unblock := blockGates(gates...)
 		in.sleepBetween(0.05, 0.35)
 		unblock()
 		time.Sleep(2 * time.Millisecond)

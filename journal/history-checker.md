@@ -131,3 +131,42 @@ the reply. A delayed reply to the commit reproduces it every time without a kill
 - At first any node could use any namespace group. With 16 mounts and stalls of 30 s, about 25 calls
   piled up on one group and the search timed out. Each group now has about four nodes.
 - Free ports from a shared range collided between clusters. Each cluster now has its own loopback address.
+
+## A node's own changes
+
+The stale name during a directory rename showed once in four hours of faults. Three things must coincide: the changing node
+has the old state cached, another node sees the commit, and a second local thread reads before the reply. No workload had
+that second thread on purpose, and the window is one store reply long. The `owned` workload and the fault
+`slow_commit_replies` arrange all three. Each row is one run on 19fdb53, which has the bug:
+
+| Step | Run | Objects with a violation |
+|---|---|---|
+| `owned`, and slow replies on one node at a time | 4 mounts, 1 minute, seeds 1 and 2 | 0, 0 |
+| | 16 mounts, 2 minutes | 2: the mode and the mtime of a directory, which nobody had reported. No name |
+| The observer waits by listing | 4 mounts, 1 minute, seeds 1 and 2; with only that fault | 0, 0; 1 name |
+| | 16 mounts, 6 minutes, seed 4 | 1 |
+| Slow replies on a quarter of the nodes | The same | 12: chmod 4, utimes 3, rename 2, rmdir, ACL, and one in `tree` |
+
+An observer that calls `stat` locks the directory. The rename then waits for that recall, and the renaming node's own
+timeout runs out meanwhile, which hides the bug. The new fault draws from its own lane, so each seed keeps its other faults.
+
+A minute on four mounts is too short to rely on, so CI has a directed test over the same 18 changes. It fails for six on
+19fdb53, all of directories: rename, exchange, rmdir, chmod, utimes and ACL.
+
+**The review of the fix** (a5a1816) ran the same test through descriptors. `fstat` of a directory kept its link count during
+the node's own rmdir. Two more stale answers needed no race at all: `..` after another node had moved the directory, and
+`fgetxattr` of a file's ACL after another node had changed it.
+
+**Slow replies made `tree` undecidable.** Porcupine timed out after 60 s on a legal history of 4,025 steps, because it tries
+every subset of the lookups that overlap a slow rename. A lookup changes nothing, so it may take the first state that admits
+it. As two events without duration and a set of pending queries, the same history takes 0.4 s. The reduction is exact, and a
+test compares it with the plain search on 5,000 random histories.
+
+**Two directed pause tests** cover replies that are sent from the cache, and chunks that an fsync leaves there. Both first
+passed with their mechanism removed from the product:
+
+| Mutation | Why it went unseen | After the repair |
+|---|---|---|
+| The cache's memory is released before the reply | The later reads used buffers of another size | Fails 3 of 3 |
+| The cache is not emptied with the lock | Not investigated; the rejoined node does not serve those chunks | The test targets the time before the rejoin instead |
+| No check of the lease's validity | | Fails 3 of 3, with the store's replies held back for 100 ms after the resume |

@@ -93,3 +93,21 @@ its exit, its next blocking system call, or the expiry of the name. So only a ca
 other processes wait in that parent, for up to 1 s.
 
 `rm -r` of 1,041 empty directories took 1.9 to 2.5 s instead of 1.7 to 1.8, in three alternating runs on a busy machine.
+
+## `..` after another node's move
+
+A review of that fix found that `cat ../name` read the old parent's file after another node had moved the working directory. The
+kernel follows its dentry, and sends no request for `..`. It does check the directory's permissions first, and that GETATTR shows
+the node that the dentry has the wrong parent.
+
+| Option | Verdict |
+|---|---|
+| Fail the GETATTR with ESTALE | It would break every relative path, not only `..` |
+| A notification that moves a dentry | There is none |
+| **The node looks up the new path through its own mount, and answers with the old node id** | Chosen. `d_splice_alias` moves the dentry, which also repairs getcwd |
+
+- If a process has already entered the new path, a second node id has that name. The old one then gets a substitute name.
+- `d_splice_alias` only tries its locks. Beside a loop of renames between both parents it failed for a whole second in six
+  runs of six. Retries now put walk barriers on both parents, for a growing time.
+- My first version read the store from the isolated thread, which has its own descriptor table. Replies went to the wrong
+  requests, and the client's check for a revision that goes backwards stopped the node.

@@ -27,14 +27,18 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
-	o.server.barriers.waitForRemoval(inode)
+	if o.getDentryMove(in.Pid) == nil {
+		o.server.barriers.waitForRemoval(inode)
+	}
 	attributes, err := o.fs.GetAttributes(interruption(cancel), inode)
 	if err != nil {
 		return toStatus(err)
 	}
 	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
 	out.Attr = convertAttributes(&attributes)
-	out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
+	if o.followMove(interruption(cancel), &in.InHeader, &attributes) {
+		out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
+	}
 	return fuse.OK
 }
 

@@ -112,6 +112,40 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) (
 	return moved != nil || replaced != nil
 }
 
+// getParent returns the inode under which the kernel has the dentry of a node id, or 0.
+func (d *directoryNodes) getParent(id uint64) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	node := d.byID[id]
+	if node == nil {
+		return 0
+	} else if parent := d.byID[node.entry.parent]; parent != nil {
+		return parent.inode
+	}
+	return node.entry.parent &^ movedBit
+}
+
+// tryAddLookup counts a reply that moves a node id to entry, unless another id of its directory is there.
+func (d *directoryNodes) tryAddLookup(id uint64, entry entryName) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	node := d.byID[id]
+	if node == nil || slices.ContainsFunc(d.byEntry[entry], func(other *directoryNode) bool { return other != node && other.inode == node.inode }) {
+		return false
+	}
+	node.lookupCount++
+	return true
+}
+
+// noteMove follows a reply of tryAddLookup that the kernel has accepted.
+func (d *directoryNodes) noteMove(id uint64, entry entryName) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.byID[id]; node != nil {
+		d.setEntry(node, entry)
+	}
+}
+
 // hasNode reports whether a node id is that of a directory.
 func (d *directoryNodes) hasNode(id uint64) bool {
 	d.mutex.Lock()

@@ -15,7 +15,8 @@ import (
 // or for the end of ctx. The descriptors that task opens are closed, in the background, after exit is called.
 //
 // A thread that waits for a reply cannot be killed. If it shared the FUSE descriptor, a killed node
-// would never close that, and its mount would hang. So the thread gets a descriptor table of its own.
+// would never close that, and its mount would hang. So the thread gets a descriptor table of its own,
+// and task must use no descriptor of the process: it may not call the store or the disk.
 func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), err error) {
 	done, exiting := make(chan error, 1), make(chan struct{})
 	runOnDisposableThread(func() {

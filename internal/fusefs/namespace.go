@@ -13,6 +13,8 @@ import (
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if err := o.waitForStalledChange(interruption(cancel), header.Pid); err != nil {
 		return toStatus(err)
+	} else if o.tryOfferMovedNode(interruption(cancel), header, name, out) {
+		return fuse.OK
 	}
 	entry := entryName{o.getInode(header.NodeId), name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)

@@ -30,7 +30,9 @@ type operations struct {
 	conflictedNames sync.Map
 	// pendingRetries maps a thread to its *pendingRetry.
 	pendingRetries sync.Map
-	watchdog       watchdog
+	// dentryMoves maps a thread to its *dentryMove.
+	dentryMoves sync.Map
+	watchdog    watchdog
 }
 
 func newOperations(fs *vfs.FileSystem, server *Server) *operations {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/hook"
 )
 
 // sendFullRead answers a large READ that is still running, as acknowledgeWrite does for a WRITE. It declines
@@ -23,6 +25,7 @@ func (s *Server) sendFullRead(in *fuse.ReadIn, parts [][]byte) (isSent bool) {
 	if header.Length != headerLength+in.Size {
 		return false
 	}
+	hook.Pause(hook.BeforeEarlyReadReply)
 	_ = s.connection.Control(func(descriptor uintptr) {
 		_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
 		isSent = errno == 0

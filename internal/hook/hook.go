@@ -18,15 +18,16 @@ type Name string
 
 // Pause points.
 const (
-	BeforeDiskWrite    Name = "before-disk-write"
-	BeforeCommit       Name = "before-commit"
-	BeforeDiskRead     Name = "before-disk-read"
-	BeforeReply        Name = "before-reply"
-	BeforeCachingReply Name = "before-caching-reply"
-	BeforeRecall       Name = "before-recall"
-	BeforeFence        Name = "before-fence"
-	AfterFence         Name = "after-fence"
-	BeforeFenceRecord  Name = "before-fence-record"
+	BeforeDiskWrite      Name = "before-disk-write"
+	BeforeCommit         Name = "before-commit"
+	BeforeDiskRead       Name = "before-disk-read"
+	BeforeReply          Name = "before-reply"
+	BeforeCachingReply   Name = "before-caching-reply"
+	BeforeEarlyReadReply Name = "before-early-read-reply"
+	BeforeRecall         Name = "before-recall"
+	BeforeFence          Name = "before-fence"
+	AfterFence           Name = "after-fence"
+	BeforeFenceRecord    Name = "before-fence-record"
 )
 
 // Faults. DiskDelay and ClockOffset hold a duration such as "50ms" or "-1h".

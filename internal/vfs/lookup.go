@@ -16,6 +16,9 @@ type Attributes struct {
 	Size, Blocks                       uint64
 	AccessTime, ModifyTime, ChangeTime int64
 	HasACL                             bool
+	// Parent and Name are meaningful only for a directory.
+	Parent uint64
+	Name   string
 	// Lease tells whether the kernel may cache the attributes.
 	Lease CacheLease
 }
@@ -24,7 +27,7 @@ func getAttributesOf(record *meta.Inode) Attributes {
 	_, hasACL := record.GetXattr(accessACLXattr)
 	return Attributes{
 		HasACL: hasACL, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
-		Device: record.Device, Size: record.Size, Blocks: record.Blocks,
+		Device: record.Device, Size: record.Size, Blocks: record.Blocks, Parent: record.Parent, Name: record.Name,
 		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime,
 	}
 }

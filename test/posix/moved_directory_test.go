@@ -2,10 +2,13 @@ package posix
 
 import (
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/testfs"
@@ -35,5 +38,51 @@ func TestChangeThroughADescriptorOfAMovedDirectory(t *testing.T) {
 		require.NoError(t, unix.Renameat(descriptor, "child", descriptor, "renamed"))
 		require.NoDirExists(t, a+"/new/child")
 		require.DirExists(t, a+"/new/renamed")
+	})
+}
+
+func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	const setup = `mkdir -p p/d/e q r; echo p >p/name; echo q >q/name; echo r >r/name; cd p/d/e; cat ../../name; `
+	for name, testCase := range map[string]struct{ script, expected string }{
+		"follows each move":       {`mv "$2/p/d" "$2/q/d"; cat ../../name; mv "$2/q/d" "$2/r/x"; cat ../../name`, "p q r"},
+		"the old one is gone":     {`mv "$2/p/d" "$2/q/d"; rm -r "$2/p"; cat ../../name`, "p q"},
+		"the old one is below it": {`mv "$2/p/d" "$2/q/d"; mv "$2/p" "$2/q/d/e"; cat p/../../../name`, "p q"},
+		"getcwd follows too":      {`mv "$2/p/d/e" "$2/q/x"; cat ../name; path=$(env pwd -P); echo "${path#"$1"}"`, "p q /q/x"},
+		"a process inside the new path keeps getcwd": {
+			`exec 3<.; mv "$2/p/d/e" "$2/q/x"; cd "$1/q/x"; cat /dev/fd/3/../name; path=$(env pwd -P); echo "${path#"$1"}"; ls -A ..`,
+			"p q /q/x name x",
+		},
+	} {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			require.Equal(t, strings.Fields(testCase.expected), strings.Fields(testfs.RunScript(t, a, setup+testCase.script, a, b)))
+		})
+	}
+
+	suite.Run("beside calls that lock both parents", func(t *testing.T, a, b string) {
+		parents := []string{"/p", "/q"}
+		testfs.MakeDirectory(t, a+"/q")
+		descriptor, err := unix.Open(testfs.MakeDirectory(t, a+"/p/d"), unix.O_PATH|unix.O_CLOEXEC, 0)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, unix.Close(descriptor)) }()
+		testfs.WriteFile(t, a+"/p/file", "")
+		var isDone atomic.Bool
+		var renamer errgroup.Group
+		renamer.Go(func() (err error) {
+			for index := 0; err == nil && !isDone.Load(); index++ {
+				err = unix.Rename(a+parents[index%2]+"/file", a+parents[1-index%2]+"/file")
+			}
+			return err
+		})
+		defer func() {
+			isDone.Store(true)
+			require.NoError(t, renamer.Wait())
+		}()
+		for index := range 20 {
+			require.NoError(t, unix.Rename(b+parents[index%2]+"/d", b+parents[1-index%2]+"/d"))
+			var status unix.Stat_t
+			require.NoError(t, unix.Fstatat(descriptor, "..", &status, 0))
+			require.Equal(t, testfs.GetStat(t, b+parents[1-index%2]).Ino, status.Ino, "move %d", index)
+		}
 	})
 }

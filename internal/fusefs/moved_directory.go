@@ -1,0 +1,152 @@
+package fusefs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// The kernel resolves ".." through a directory's dentry, which stays under the old parent when another node moves
+// the directory. But it first checks the directory's permissions. Before the reply to that GETATTR, this process
+// looks the directory up under its new parent and answers itself with the old node id, so the kernel moves the dentry.
+
+const (
+	// dentryMoveTimeout bounds a deadlock: the move needs kernel locks, and the caller of the GETATTR may hold one.
+	dentryMoveTimeout = 3 * time.Second
+	// removalMoveTimeout applies to a call that may be a rename or removal, which often holds one.
+	removalMoveTimeout = 100 * time.Millisecond
+	maxDrainTime       = 250 * time.Millisecond
+)
+
+// dentryMove is the state of a thread of this process that moves the dentry of node.
+type dentryMove struct {
+	node, inode uint64
+	// offered is the entry, with the parent's node id, whose lookup was last answered with node.
+	offered atomic.Pointer[entryName]
+}
+
+// getSubstituteName returns the name that the dentry gets if another node id has the directory's own.
+// Replacing that one would break getcwd inside it, and detach the mounts below it.
+func getSubstituteName(node uint64) string { return fmt.Sprintf(".leasefs-moved-%x", node) }
+
+func (o *operations) getDentryMove(thread uint32) *dentryMove {
+	value, _ := o.dentryMoves.Load(thread)
+	move, _ := value.(*dentryMove)
+	return move
+}
+
+// hasOldParent reports whether the kernel has the dentry of node under another parent than that of attributes.
+func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool {
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || attributes.Links == 0 {
+		return false
+	}
+	parent := o.server.directories.getParent(node)
+	return parent != 0 && parent != attributes.Parent
+}
+
+// followMove runs before the reply to a GETATTR, and reports false if it leaves a directory's dentry under an old parent.
+func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) bool {
+	if !o.hasOldParent(header.NodeId, attributes) {
+		return true
+	} else if o.getDentryMove(header.Pid) != nil {
+		return false
+	}
+	timeout := dentryMoveTimeout
+	if call, isKnown := readSystemCall(ctx, header.Pid); !isKnown || call.isRemoval() {
+		timeout = removalMoveTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	return o.moveDentry(ctx, header.NodeId, attributes.Inode) == nil
+}
+
+// moveDentry repeats its lookups if the directory has moved again, or if the kernel has
+// found a lock taken, for which it does not wait.
+func (o *operations) moveDentry(ctx context.Context, node, inode uint64) error {
+	for drainTime := time.Duration(0); ctx.Err() == nil; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {
+		attributes, err := o.fs.GetAttributes(ctx, inode)
+		if err != nil || !o.hasOldParent(node, &attributes) {
+			return err
+		}
+		parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
+		if err != nil {
+			return err
+		}
+		if drainTime > 0 {
+			o.server.drainCalls(drainTime, o.server.directories.getParent(node), attributes.Parent)
+		}
+		for _, name := range []string{attributes.Name, getSubstituteName(node)} {
+			exit, err := runOnIsolatedThread(ctx, func() error {
+				return o.lookUpForMove(&dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, name))
+			})
+			if exit(); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// drainCalls keeps new calls out of directories for twice drainTime, and returns in the middle of that period.
+func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
+	time.Sleep(drainTime) // A call that the previous barriers have blocked under its lock gets past them.
+	for _, directory := range directories {
+		time.AfterFunc(2*drainTime, s.addBarrier(directory, 0).remove)
+	}
+	time.Sleep(drainTime)
+}
+
+// lookUpForMove needs an isolated thread. It returns ESTALE if target has led to another node id.
+func (o *operations) lookUpForMove(move *dentryMove, target string) error {
+	thread := uint32(unix.Gettid())
+	o.dentryMoves.Store(thread, move)
+	defer o.dentryMoves.Delete(thread)
+	_, err := statPath(target, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
+	if entry := move.offered.Load(); err == nil && entry != nil {
+		o.server.directories.noteMove(move.node, *entry)
+		return nil
+	}
+	return cmp.Or[error](err, unix.ESTALE)
+}
+
+// findDirectoryPath returns a path from the root, which concurrent renames can make wrong.
+func (o *operations) findDirectoryPath(ctx context.Context, inode uint64) (relativePath string, _ error) {
+	for inode != fuse.FUSE_ROOT_ID {
+		attributes, err := o.fs.GetAttributes(ctx, inode)
+		if err != nil {
+			return "", err
+		} else if attributes.Links == 0 || len(relativePath) > unix.PathMax {
+			return "", syscall.ENOENT
+		}
+		inode, relativePath = attributes.Parent, path.Join(attributes.Name, relativePath)
+	}
+	return relativePath, nil
+}
+
+// tryOfferMovedNode answers a LOOKUP if it is the last one of moveDentry.
+func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) bool {
+	move := o.getDentryMove(header.Pid)
+	if move == nil {
+		return false
+	}
+	move.offered.Store(nil)
+	entry := entryName{header.NodeId, name}
+	attributes, err := o.fs.GetAttributes(ctx, move.inode)
+	if err != nil || !o.hasOldParent(move.node, &attributes) || attributes.Parent != o.getInode(header.NodeId) ||
+		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.tryAddLookup(move.node, entry) {
+		return false
+	}
+	move.offered.Store(&entry)
+	out.NodeId, out.Attr = move.node, convertAttributes(&attributes)
+	return true
+}

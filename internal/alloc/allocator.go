@@ -38,7 +38,7 @@ type ownedArea struct {
 	unsettledBlocks uint64
 	isRetired       bool
 	claimedAt       time.Duration
-	// firstHole is the block from which the free blocks may be holes of a sparse disk file.
+	// firstHole is the block from which the free blocks may be holes of a sparse disk file, or 0 before a search.
 	firstHole uint64
 }
 
@@ -72,8 +72,6 @@ type Allocator struct {
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit        atomic.Uint64
 	isShort, isStalled atomic.Bool
-	// holeFreeRun is the result of the last search for a hole, which can traverse the whole disk file.
-	holeFreeRun atomic.Pointer[meta.Run]
 
 	claiming wait.Mutex
 	search   areaSearch

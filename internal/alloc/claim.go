@@ -96,8 +96,6 @@ func (a *Allocator) takeOwnership(index uint64) error {
 	err := a.loadFreeRuns(area)
 	if err == nil && area.freeBlocks == 0 {
 		err = kv.ErrConflict
-	} else if err == nil {
-		area.firstHole = a.findFirstHole(area)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -10,7 +10,7 @@ const (
 	maxFillDemand = 1024
 	// fillBlocks is the size of one write of zeros, and the number of stored free blocks below which it starts.
 	fillBlocks = 256
-	// fillCheckBlocks are allocated between two searches for a hole: a quarter of the smallest area.
+	// fillCheckBlocks are allocated between two checks whether a fill is due: a quarter of the smallest area.
 	fillCheckBlocks = 16
 )
 
@@ -25,20 +25,24 @@ var zeros = make([]byte, fillBlocks*disk.BlockSize)
 type holeFiller struct {
 	isRunning       bool
 	uncheckedBlocks uint64
+	// holeFreeRun is the result of the last search for a hole.
+	holeFreeRun meta.Run
 	// run is being written until done is closed.
 	run  meta.Run
 	done chan struct{}
 }
 
-// findFirstHole returns a block below which no free block of area is a hole.
+// findFirstHole returns a block below which no free block of area is a hole. It requires mutex, and
+// releases it during a search, which can traverse the whole disk file.
 func (a *Allocator) findFirstHole(area *ownedArea) uint64 {
-	start, end := area.free[0].Block, area.free[len(area.free)-1].GetEnd()
-	if known := a.holeFreeRun.Load(); known != nil && known.Block <= start && end <= known.GetEnd() {
-		return end
+	known, start, end := &a.filler.holeFreeRun, area.free[0].Block, area.free[len(area.free)-1].GetEnd()
+	if start < known.Block || end > known.GetEnd() {
+		a.mutex.Unlock()
+		hole := uint64(a.incarnation.Writer.FindHole(int64(start)*disk.BlockSize)) / disk.BlockSize
+		a.mutex.Lock()
+		*known = meta.Run{Block: start, Count: hole - start}
 	}
-	hole := uint64(a.incarnation.Writer.FindHole(int64(start)*disk.BlockSize)) / disk.BlockSize
-	a.holeFreeRun.Store(&meta.Run{Block: start, Count: hole - start})
-	return hole
+	return known.GetEnd()
 }
 
 // advanceFill requires mutex. Unless filled is nil, the allocated runs must not be written before it is closed.
@@ -65,6 +69,10 @@ func (a *Allocator) fillHoles() {
 	defer a.mutex.Unlock()
 	f := &a.filler
 	for area, run := a.findRunToFill(); area != nil; area, run = a.findRunToFill() {
+		if area.firstHole == 0 {
+			area.firstHole = a.findFirstHole(area)
+			continue
+		}
 		f.run, f.done, area.firstHole = run, make(chan struct{}), run.GetEnd()
 		area.unsettledBlocks += run.Count
 		a.mutex.Unlock()

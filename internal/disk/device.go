@@ -44,8 +44,10 @@ type Device struct {
 	path          string
 	isBlockDevice bool
 	descriptor    int
-	queue         *rawio.Queue
-	closeQueue    func() error
+	// fileSystemType is the magic number of the file system that holds the file, or 0 if unknown.
+	fileSystemType int64
+	queue          *rawio.Queue
+	closeQueue     func() error
 	// avoidsAIOWrites makes every write a pwrite(2).
 	avoidsAIOWrites bool
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
@@ -99,20 +101,18 @@ func (d *Device) openFile(path string, extraFlags int) error {
 	}
 	// The file's name appears in I/O errors, so it is quoted.
 	d.file = os.NewFile(uintptr(descriptor), fmt.Sprintf("%q", d.path))
-	if d.queue, err = rawio.NewQueue(prefersBlockingAIO(descriptor)); err != nil {
+	var status unix.Statfs_t
+	if unix.Fstatfs(descriptor, &status) == nil {
+		d.fileSystemType = status.Type
+	}
+	// On ext4 a pwrite(2) into a hole locks the inode exclusively until its data and metadata are durable,
+	// which stalls the I/O of all nodes, whereas io_submit(2) unlocks it after the allocation. Some other
+	// file systems, such as FUSE, ignore O_DSYNC in an asynchronous write.
+	if d.queue, err = rawio.NewQueue(d.fileSystemType == unix.EXT4_SUPER_MAGIC); err != nil {
 		return errors.Join(fmt.Errorf("open disk %q: %w", d.path, err), d.file.Close())
 	}
 	d.descriptor, d.closeQueue = descriptor, sync.OnceValue(d.queue.Close)
 	return nil
-}
-
-// prefersBlockingAIO reports whether the file is on ext4. There a pwrite(2) into a hole locks the inode
-// exclusively until its data and metadata are durable, which stalls the I/O of all nodes, whereas
-// io_submit(2) unlocks it after the allocation. Some other file systems, such as FUSE, ignore O_DSYNC
-// in an asynchronous write.
-func prefersBlockingAIO(descriptor int) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(descriptor, &status) == nil && status.Type == unix.EXT4_SUPER_MAGIC
 }
 
 func (d *Device) checkSectorSize() error {
@@ -203,9 +203,10 @@ func (d *Device) Size() (int64, error) {
 }
 
 // FindHole returns the first offset from offset on that a sparse file has never stored, or a value
-// that is not below the size of the disk.
+// that is not below the size of the disk. It reports no holes on tmpfs, where a write into one is cheap
+// and a search visits every page under the inode lock.
 func (d *Device) FindHole(offset int64) int64 {
-	if !d.isBlockDevice {
+	if !d.isBlockDevice && d.fileSystemType != unix.TMPFS_MAGIC {
 		if hole, err := d.file.Seek(offset, unix.SEEK_HOLE); err == nil {
 			return hole
 		}

@@ -45,7 +45,7 @@ func TestReadAndWrite(t *testing.T) {
 
 func TestAWriteIntoAHoleUsesAIOOnExt4(t *testing.T) {
 	device := openWithContent(t, nil)
-	if !prefersBlockingAIO(device.descriptor) {
+	if device.fileSystemType != unix.EXT4_SUPER_MAGIC {
 		t.Skip("the temporary directory is not on ext4")
 	}
 	require.NoError(t, device.file.Truncate(3*BlockSize))

@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel's fuse_direct_IO, which runs io_uring and io_submit transfers, sends requests that no
-// caller has asked for. The functions here refuse them. journal/asynchronous-calls.md has the evidence.
+// caller has asked for. checkPosition and checkTruncate refuse them. journal/asynchronous-calls.md has the evidence.
 //
 //   - It does not advance the position, so transfers at the descriptor's position would all use one offset.
 //     Without FUSE_ASYNC_DIO, io_uring would also repeat a short read until the buffer is full.
@@ -20,15 +20,6 @@ import (
 
 // capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
 const capabilityXattr = "security.capability"
-
-// checkPosition fails an io_uring transfer at a descriptor's position if the previous one has not advanced it.
-func (s *Server) checkPosition(ctx context.Context, file *openFile, header *fuse.InHeader, offset uint64, length uint32) error {
-	if file.lastOffset.Swap(offset+1) == offset+1 && !s.isSynchronousTransfer(ctx, header, length) &&
-		slices.ContainsFunc(s.listRingSubmissions(header.Pid, header.NodeId), func(e submission) bool { return e.offset == currentPosition }) {
-		return syscall.ESPIPE
-	}
-	return nil
-}
 
 // isSynchronousTransfer reports whether the thread of a READ or WRITE waits for it in an ordinary call. io_uring can
 // start a transfer at the end of any system call, and the thread need not wait for it.

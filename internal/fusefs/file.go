@@ -18,8 +18,7 @@ type openFile struct {
 	*vfs.Handle
 	isSynchronous bool
 	writes        writeOrder
-	// lastOffset is 1 plus the offset of the last transfer, or 0.
-	lastOffset atomic.Uint64
+	lastTransfer  lastTransfer
 	// appendEnd is 1 plus the kernel's offset for the end of the last append, or 0.
 	appendEnd      atomic.Uint64
 	hasFailedWrite atomic.Bool
@@ -64,7 +63,7 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		o.server.redirectSplice(ctx, handle, in)
 		return fuse.ReadResultData(buffer[:length]), toStatus(err)
 	}
-	if err := o.server.checkPosition(ctx, handle, &in.InHeader, in.Offset, in.Size); err != nil {
+	if err := o.server.checkPosition(ctx, &in.InHeader, in.ReadFlags, in.Size); err != nil {
 		return nil, toStatus(err)
 	}
 	handle.StartInvalidatingCall(in.Pid) // The read may be asynchronous.
@@ -72,7 +71,7 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
 	})
 	if length == 0 {
-		handle.lastOffset.Store(0) // The position has no reason to advance.
+		handle.lastTransfer.noteEmptyRead(in.Offset)
 	} else if handle.MayExceedKernelSize() && !o.server.isSynchronousTransfer(ctx, &in.InHeader, in.Size) {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
 	}
@@ -105,7 +104,9 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 	if in.Mode&^(unix.FALLOC_FL_KEEP_SIZE|zeroingModes) != 0 {
 		return fuse.ENOTSUP
 	}
-	return toStatus(o.files.get(in.Fh).Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
+	file := o.files.get(in.Fh)
+	file.TryStartInvalidatingCall(in.Pid) // The request has no fallback, so an update of permissions waits for it.
+	return toStatus(file.Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
 		KeepsSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, Zeroes: in.Mode&zeroingModes != 0, ClearsPrivileges: in.Uid != 0,
 	}))
 }

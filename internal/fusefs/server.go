@@ -129,6 +129,7 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.followOpenFiles(ctx)
+	go s.operations.warnOfLocalLocks(ctx)
 	detector := serialDetector{load: cpuLoad{countRunnable: countRunnableThreads}}
 	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer, detector: detector}).serve()
 }
@@ -149,8 +150,8 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		return false
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
-	case opWrite:
-		s.operations.enqueueWrite(castPrefix[fuse.WriteIn](r))
+	case opRead, opWrite:
+		s.operations.noteArrival(r)
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)

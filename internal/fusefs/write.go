@@ -18,13 +18,6 @@ var fullRequestBytes = maxTransferBytes - unix.Getpagesize()
 // earlyReplyBytes is the length from which the copy of a WRITE takes longer than a second reply.
 const earlyReplyBytes = 32 << 10
 
-// enqueueWrite precedes Write, in order of arrival.
-func (o *operations) enqueueWrite(in *fuse.WriteIn) {
-	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
-		o.files.get(in.Fh).writes.enqueue(in)
-	}
-}
-
 func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
@@ -46,7 +39,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 // append is the size that the kernel last saw, and nothing marks the pieces of one call.
 func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
 	if in.Flags&syscall.O_APPEND == 0 {
-		if err := o.server.checkPosition(ctx, handle, &in.InHeader, in.Offset, in.Size); err != nil {
+		if err := o.server.checkPosition(ctx, &in.InHeader, in.WriteFlags, in.Size); err != nil {
 			return err
 		}
 	}

@@ -142,20 +142,34 @@ func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
 	})
 }
 
-// Depending on the kernel, the position advances or the second write fails.
-func TestRingWritesAtTheCurrentPositionDoNotOverlap(t *testing.T) {
-	testfs.NewSuite(t, 2).Run("two writes", func(t *testing.T, a, _ string) {
-		write := transfer{file: testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), isWrite: true, buffer: allocateAligned(t, 1), offset: -1}
-		write.buffer[0] = '1'
-		requireTransfer(t, transferByRing, write)
-		write.buffer[0] = '2'
-		expected := "12"
-		if _, err := transferByRing(write); err != nil {
-			require.ErrorIs(t, err, unix.ESPIPE)
-			expected = "1"
+// Depending on the kernel, the position advances or the second transfer fails.
+func TestRingTransfersAtTheCurrentPositionDoNotOverlap(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for _, length := range []int{1, 3 * mib} {
+		for name, isWrite := range map[string]bool{"reads": false, "writes": true} {
+			suite.Run(fmt.Sprintf("two %s of %d bytes", name, length), func(t *testing.T, a, _ string) {
+				expected := testfs.GenerateBytes(1, 2*length)
+				if !isWrite {
+					testfs.WriteFile(t, a+"/f", expected)
+				}
+				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 2*length)
+				if isWrite {
+					copy(buffer, expected)
+				}
+				requireTransfer(t, transferByRing, transfer{file: file, isWrite: isWrite, buffer: buffer[:length], offset: -1})
+				transferredBytes := 2 * length
+				if _, err := transferByRing(transfer{file: file, isWrite: isWrite, buffer: buffer[length:], offset: -1}); err != nil {
+					require.ErrorIs(t, err, unix.ESPIPE)
+					transferredBytes = length
+				}
+				if isWrite {
+					testfs.RequireDescriptorContent(t, file, expected[:transferredBytes])
+				} else {
+					testfs.RequireBytes(t, expected[:transferredBytes], buffer[:transferredBytes], "buffer")
+				}
+			})
 		}
-		testfs.RequireDescriptorContent(t, write.file, expected)
-	})
+	}
 }
 
 func TestRingAppendsFromSmallBuffersStayWhole(t *testing.T) {

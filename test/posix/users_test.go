@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -197,10 +198,17 @@ func addModeChangeCases(suite *testfs.Suite) {
 		"seeks":                func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
 		"reads asynchronously": readByAIO,
 		"copies":               copyRepeatedly,
+		"allocates": func(file *os.File) (size int64, err error) {
+			for ; size < 50 && err == nil; size++ {
+				err = unix.Fallocate(int(file.Fd()), 0, 0, 1)
+			}
+			time.Sleep(10 * time.Millisecond) // A permission check waits for a pause.
+			return size, err
+		},
 	} {
 		suite.Run("mode bits apply at once while the other mount "+name, func(t *testing.T, a, b string) {
 			var file *os.File
-			if name == "copies" || name == "reads asynchronously" { // No write may alert the node to the file.
+			if name == "copies" || name == "allocates" || name == "reads asynchronously" { // No write may alert the node to the file.
 				testfs.WriteFile(t, a+"/f", "data")
 				testfs.WriteFile(t, a+"/f.source", "data")
 			} else {

@@ -85,13 +85,12 @@ func (o *operations) moveDentry(ctx context.Context, node, inode uint64) error {
 		if drainTime > 0 {
 			o.server.drainCalls(drainTime, o.server.directories.getParent(node), attributes.Parent)
 		}
-		for _, name := range []string{attributes.Name, getSubstituteName(node)} {
-			exit, err := runOnIsolatedThread(ctx, func() error {
-				return o.lookUpForMove(&dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, name))
-			})
-			if exit(); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
-				return err
-			}
+		err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, attributes.Name))
+		if errors.Is(err, unix.EEXIST) {
+			err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node)))
+		}
+		if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
+			return err
 		}
 	}
 	return ctx.Err()
@@ -106,17 +105,21 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 	time.Sleep(drainTime)
 }
 
-// lookUpForMove needs an isolated thread. It returns ESTALE if target has led to another node id.
-func (o *operations) lookUpForMove(move *dentryMove, target string) error {
-	thread := uint32(unix.Gettid())
-	o.dentryMoves.Store(thread, move)
-	defer o.dentryMoves.Delete(thread)
-	_, err := statPath(target, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
-	if entry := move.offered.Load(); err == nil && entry != nil {
-		o.server.directories.noteMove(move.node, *entry)
-		return nil
-	}
-	return cmp.Or[error](err, unix.ESTALE)
+// lookUpForMove returns EEXIST if relativePath has led to another node id.
+func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, relativePath string) error {
+	exit, err := runOnIsolatedThread(ctx, func() error {
+		thread := uint32(unix.Gettid())
+		o.dentryMoves.Store(thread, move)
+		defer o.dentryMoves.Delete(thread)
+		_, err := statPath(path.Join(o.server.mountPoint, relativePath), unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
+		if entry := move.offered.Load(); err == nil && entry != nil {
+			o.server.directories.noteMove(move.node, *entry)
+			return nil
+		}
+		return cmp.Or[error](err, unix.EEXIST)
+	})
+	exit()
+	return err
 }
 
 // findDirectoryPath returns a path from the root, which concurrent renames can make wrong.

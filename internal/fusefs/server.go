@@ -197,7 +197,7 @@ func (s *Server) answer(r request) {
 	start, header := time.Now(), *r.getHeader()
 	reply := chunkio.GetBuffer(headerBytes + getPayloadLimit(r))
 	defer chunkio.PutBuffer(reply)
-	length, status := s.handleRequest(r, reply)
+	length, status := s.protocol.HandleRequest([][]byte{r}, [][]byte{reply})
 	if chunkio.PutBuffer(r); !status.Ok() {
 		length = int(unsafe.Sizeof(fuse.OutHeader{}))
 		*castPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: header.Unique}

@@ -152,6 +152,29 @@ seconds: nodes that start together reach the middle of their first area together
 fill is the next step. I did not run 0.1.0 on an equally new disk file, and a test suite shared the machine during the
 repetition, so the cause is likely but not proven.
 
+## Fourth round
+
+I first asked what the slow creates have in common, with a generator that timed each call. 48 mounts on 32 cores, from the
+quietest of three runs, in ms:
+
+| Files/s | Mean `open`; `close` | The same in the slowest 2% | Writer p99 | Without renames | Also without the 9 busiest directories and files over 200 kB |
+|---|---|---|---|---|---|
+| 5,000 | 4.9; 4.8 | 10.3; 9.3 | 24.4 | 22.3 | 22.0 |
+| 7,000 | 7.2; 6.3 | 18.4; 12.9 | 37.4 | 35.1 | 34.4 |
+| 8,500 | 13.3; 10.4 | 39.4; 19.2 | 70.0 | 64.3 | 59.1 |
+
+I had expected the busiest directory to make the tail. It does not: every step slows down together, in bursts of 50 to 200 ms.
+A `write`, which is one FUSE request and no I/O, took 0.3, 0.5 and 1.0 ms, and a `close` took 10 to 16 times that.
+
+| Attempt | Result |
+|---|---|
+| An idle-priority thread that spins on each core, so that no virtual CPU halts. This bounds what polling in the nodes could gain | 5,740 and 5,520 files/s saturated, against 5,910 and 6,290, on 20 disturbed cores |
+| The same at normal priority with `sched_yield`, as a polling node would run | 5,240 and 5,530, and an offered 4,000 files/s were not held |
+| Decoding the nine frequent requests without go-fuse, whose 1 KiB for each is half of what a node allocates (commit cd82c68) | Node CPU -6.6%, -6.2% and -4.7% beside unchanged nodes; writer p99 67, 126 and 157 ms against 62, 134 and 146 |
+| With that, answering OPEN, CREATE, WRITE and RELEASE on the reader's goroutine | No further change in CPU time |
+
+The decoder would save about 3% of all CPU time, and would need its own copy of go-fuse's interrupt handling, so the next commit removes it.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |

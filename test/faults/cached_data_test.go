@@ -79,7 +79,7 @@ func TestStopWithChunksCachedAtPublication(t *testing.T) {
 	})()
 	fsync := startCall(func() error { return publishOldData("unacknowledged") })
 	require.NoError(t, startCall(func() error { return <-paused }).wait())
-	time.Sleep(hookDelay)              // The reply to the commit reaches the node's socket.
+	time.Sleep(hookDelay) // The reply to the commit reaches the node's socket.
 	unblock := a.proxy.Replies.Block() // Only its clock tells the resumed node that its locks may be gone.
 	var reads []*pendingCall
 	for name, file := range files {
@@ -96,4 +96,43 @@ func TestStopWithChunksCachedAtPublication(t *testing.T) {
 		c.requireContent(name, newData)
 		requireSuccessOrEIO(t, startReadAt(file, newData))
 	}
+}
+
+// A large READ is answered straight from the cache's memory, after the node has released the inode's mutex.
+func TestStopBeforeEarlyReadReply(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b, versions := c.nodes[0], c.nodes[1], [][]byte{newLongMarker(), newLongMarker(), newLongMarker()}
+	const readLength = 32 << 10 // A read that leaves most of the file takes its lock.
+	require.NoError(t, os.WriteFile(b.getPath("file"), bytes.Repeat(versions[0], 64), 0o644))
+	file, err := os.OpenFile(a.getPath("file"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+
+	// A recall empties the cache under a blocked reply, and other reads reuse all memory that it has released.
+	unset, err := c.setHook(a, hook.BeforeEarlyReadReply, blockCaller)
+	require.NoError(t, err)
+	read := startReadAt(file, versions[0][:readLength])
+	require.NotNil(t, c.waitForPause(hook.BeforeEarlyReadReply, waitTimeout, a))
+	overwriteFile(t, b.getPath("file"), bytes.Repeat(versions[1], 64))
+	require.NoError(t, os.WriteFile(b.getPath("other"), bytes.Repeat(versions[1], 256), 0o644))
+	_, err = runDD(t.Context(), nil, "if="+a.getPath("other"), "of=/dev/null", "bs=16K")
+	require.NoError(t, err)
+	unset()
+	require.NoError(t, read.wait())
+
+	// The whole node stops before the reply, until after its fence.
+	read = c.stopAt(a, hook.BeforeEarlyReadReply, func() error {
+		_, err := file.WriteAt(versions[1], int64(len(versions[1]))) // A read alone takes no lock on a contended file.
+		return cmp.Or(err, file.Sync(), startReadAt(file, versions[1][:readLength]).wait())
+	})
+	overwriteFile(t, b.getPath("file"), bytes.Repeat(versions[2], 64))
+	laterRead := startReadAt(file, versions[2][:readLength])
+	time.Sleep(hookDelay)
+	require.NoError(t, a.resume())
+	require.NoError(t, read.wait())
+	requireSuccessOrEIO(t, laterRead)
+	c.requireContent("file", bytes.Repeat(versions[2], 64))
 }

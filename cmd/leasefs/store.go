@@ -50,7 +50,7 @@ func parseInitialCluster(entries []string) (map[string]string, error) {
 
 func newStoreServeCommand() *cobra.Command {
 	var config store.Config
-	var cacheBytes, historyBytes, retainedLogBytes int64
+	var cacheBytes, historyBytes, retainedLogBytes, workerBytes int64
 	command := &cobra.Command{Use: "serve", Short: "Run one replica", Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of this replica in --initial-cluster")
@@ -69,6 +69,7 @@ func newStoreServeCommand() *cobra.Command {
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
+	addSizeFlag(flags, &workerBytes, "apply-backlog", 12<<10, "committed requests for which the leader applies on one more core; 0 for one core")
 	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)
@@ -83,6 +84,7 @@ func newStoreServeCommand() *cobra.Command {
 		config.ClientAddress = cmp.Or(config.ClientAddress, replaceWildcardHost(config.ListenClient, config.InitialCluster[config.Name]))
 		config.State.RecordCacheBytes, config.State.BlockCacheBytes = int(cacheBytes/3), cacheBytes*2/3
 		config.State.HistoryBytes, config.RetainedLogBytes = int(historyBytes), int(retainedLogBytes)
+		config.State.WorkerBytes = int(workerBytes)
 		if config.ServerTLS, err = tls.buildServerConfig(); err != nil {
 			return err
 		}

@@ -49,6 +49,12 @@ func RegisterGauges() {
 	register("leasefs_store_apply_cache_misses", "Pebble seeks by the apply loop since the start.", func(current *server) float64 {
 		return float64(current.replica.Engine.GetStatistics().CacheMissCount)
 	})
+	register("leasefs_store_apply_parallel_requests", "Requests applied on several cores since the start.", func(current *server) float64 {
+		return float64(current.replica.Engine.GetStatistics().ParallelCount)
+	})
+	register("leasefs_store_apply_serial_fallbacks", "Requests that interrupted parallel apply since the start.", func(current *server) float64 {
+		return float64(current.replica.Engine.GetStatistics().FallbackCount)
+	})
 }
 
 // CheckHealth returns nil if this process's replica has recovered and knows a leader.

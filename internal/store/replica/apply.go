@@ -14,14 +14,40 @@ import (
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
+// Queued messages are merged up to these sizes, so that the engine can apply them in parallel. The leader's
+// limit is lower, because the first response waits for the last command.
+const (
+	maxLeaderApplyBytes   = 256 << 10
+	maxFollowerApplyBytes = 2 << 20
+)
+
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
-	for index, message := range messages {
-		replica.throttleApply(message)
-		if err := replica.applyMessage(message, index == len(messages)-1); err != nil {
+	limitBytes := maxFollowerApplyBytes
+	if replica.GetStatus().Serving {
+		limitBytes = maxLeaderApplyBytes
+	}
+	for len(messages) > 0 {
+		var merged *raftpb.Message
+		merged, messages = mergeMessages(messages, limitBytes)
+		replica.throttleApply(merged)
+		if err := replica.applyMessage(merged, len(messages) == 0); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mergeMessages concatenates the entries and responses of the first messages, until they have limitBytes.
+func mergeMessages(messages []*raftpb.Message, limitBytes int) (merged *raftpb.Message, remaining []*raftpb.Message) {
+	if len(messages) == 1 {
+		return messages[0], nil
+	}
+	merged = &raftpb.Message{}
+	for size := 0; len(messages) > 0 && size < limitBytes; messages = messages[1:] {
+		merged.Entries, merged.Responses = append(merged.Entries, messages[0].Entries...), append(merged.Responses, messages[0].Responses...)
+		size += countEntryBytes(messages[0])
+	}
+	return merged, messages
 }
 
 // throttleApply delays message while checkpoints lag, at a rate that falls with the remaining room.

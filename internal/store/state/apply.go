@@ -65,6 +65,20 @@ type Entry struct {
 	Members []Member
 }
 
+// pendingCommand is a command of the entries in Apply. result is nil if no client waits on this replica.
+type pendingCommand struct {
+	Command
+	result *Result
+}
+
+// getParsedRequest returns the request if the proposer has parsed it, or nil.
+func (command pendingCommand) getParsedRequest() *wire.Operation {
+	if command.result == nil {
+		return nil
+	}
+	return command.result.Request
+}
+
 // Apply applies entries in order and skips those that the state already reflects. After an error
 // the state is undefined and the engine must be closed.
 func (engine *Engine) Apply(entries []Entry) error {
@@ -74,10 +88,17 @@ func (engine *Engine) Apply(entries []Entry) error {
 		if entry.Index <= engine.metadata.Index {
 			continue
 		}
-		if err := engine.applyEntry(entry); err != nil {
+		if err := engine.queueEntry(entry); err != nil {
 			engine.failure = fmt.Errorf("apply log entry %d: %w", entry.Index, err)
 			return engine.failure
 		}
+	}
+	engine.applyCommands(engine.commands)
+	clear(engine.commands)
+	engine.commands = engine.commands[:0]
+	if err := engine.cache.disk.err; err != nil {
+		engine.failure = fmt.Errorf("apply log entries up to %d: %w", engine.metadata.Index, err)
+		return engine.failure
 	}
 	if engine.eagerPublishes > 0 {
 		engine.eagerPublishes--
@@ -87,41 +108,53 @@ func (engine *Engine) Apply(entries []Entry) error {
 	}
 	engine.revision.Store(engine.metadata.Revision)
 	engine.History.appendEvents(engine.events, engine.metadata.Revision)
+	engine.parallel.partitions.sampleEvents(engine.events)
 	clear(engine.events)
 	engine.events = engine.events[:0]
 	return nil
 }
 
-func (engine *Engine) applyEntry(entry Entry) error {
-	var discarded Result
+// queueEntry appends the commands of entry to engine.commands, and applies the rest of it.
+func (engine *Engine) queueEntry(entry Entry) error {
 	for index, remaining := 0, entry.Commands; len(remaining) > 0; index++ {
-		command, next, ok := cutCommand(remaining)
-		if !ok {
+		var command pendingCommand
+		var ok bool
+		if command.Command, remaining, ok = cutCommand(remaining); !ok {
 			return fmt.Errorf("command %d is truncated", index)
 		}
-		remaining = next
-		result := &discarded
 		if entry.Results != nil {
-			result = entry.Results[index]
-		} else {
-			discarded.Response = engine.writer.Buffer[:0]
+			command.result = entry.Results[index]
 		}
-		engine.writer = executor{
-			Encoder: wire.Encoder{Buffer: result.Response}, engine: engine, disk: &engine.cache.disk,
-			revision: engine.metadata.Revision, writeRevision: engine.metadata.Revision + 1,
-			discardResponse: entry.Results == nil, matches: engine.writer.matches,
-		}
-		result.Err = engine.applyCommand(command, result.Request)
-		result.Response, engine.metadata.Revision = engine.writer.Buffer, engine.writer.revision
-		if entry.Results != nil {
-			engine.writer.Buffer = nil // the buffer belongs to the client's goroutine
-		}
+		engine.commands = append(engine.commands, command)
 	}
 	if entry.Members != nil {
 		engine.metadata.Members = entry.Members
 	}
 	engine.metadata.Index, engine.metadata.Term = entry.Index, entry.Term
-	return engine.cache.disk.err
+	return nil
+}
+
+func (engine *Engine) applySerially(commands []pendingCommand) {
+	var discarded Result
+	for _, command := range commands {
+		if engine.cache.disk.err != nil {
+			return
+		}
+		result := command.result
+		if result == nil {
+			result, discarded.Response = &discarded, engine.executor.Buffer[:0]
+		}
+		engine.executor = executor{
+			Encoder: wire.Encoder{Buffer: result.Response}, writer: &engine.writer, leases: engine.metadata.Leases, disk: &engine.cache.disk,
+			revision: engine.metadata.Revision, writeRevision: engine.metadata.Revision + 1,
+			discardResponse: command.result == nil, matches: engine.executor.matches,
+		}
+		result.Err = engine.applyCommand(command.Command, command.getParsedRequest())
+		result.Response, engine.metadata.Revision = engine.executor.Buffer, engine.executor.revision
+		if command.result != nil {
+			engine.executor.Buffer = nil // the buffer belongs to the client's goroutine
+		}
+	}
 }
 
 func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (err error) {
@@ -134,7 +167,10 @@ func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (
 		if engine.cache.hints.isEnabled = len(command.Payload) >= minHintedBytes; engine.cache.hints.isEnabled {
 			engine.prefetcher.prefetchRequest(&engine.cache.tree, operation)
 		}
-		return engine.writer.executeRequest(operation)
+		eventStart := len(engine.events)
+		err = engine.executor.executeRequest(operation)
+		engine.updateLeaseKeys(engine.events[eventStart:])
+		return err
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))
 	lease := engine.metadata.Leases[id]
@@ -147,41 +183,21 @@ func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (
 		return rpctypes.ErrGRPCLeaseNotFound
 	default:
 		for _, key := range slices.Sorted(maps.Keys(lease.keys)) {
-			engine.writer.executeDeleteRange(&wire.Operation{Span: wire.Span{Key: key}})
+			engine.executor.executeDeleteRange(&wire.Operation{Span: wire.Span{Key: key}})
 		}
 		delete(engine.metadata.Leases, id)
 	}
 	return nil
 }
 
-// putKey applies a put at the writer's revision and returns the previous record, or nil.
-func (engine *Engine) putKey(put *wire.Operation) *record {
-	written, previous := engine.cache.putKey(put.Key, put.Value, put.Lease, engine.writer.writeRevision)
-	engine.detachLease(previous)
-	if put.Lease != 0 {
-		engine.metadata.Leases[put.Lease].keys[written.getKey()] = struct{}{}
-	}
-	engine.events = append(engine.events, event{revision: written.modRevision, subject: written, previous: previous})
-	return previous
-}
-
-func (engine *Engine) deleteKey(previous *record) {
-	engine.cache.deleteKey(previous.getKey(), engine.writer.writeRevision)
-	engine.detachLease(previous)
-	deletion := event{revision: engine.writer.writeRevision, subject: previous, previous: previous, isDelete: true}
-	if previous.modRevision == deletion.revision { // this transaction has put the key
-		for _, earlier := range slices.Backward(engine.events) {
-			if earlier.revision == deletion.revision && earlier.subject.getKey() == previous.getKey() {
-				deletion.previous = earlier.previous
-			}
+func (engine *Engine) updateLeaseKeys(events []event) {
+	for _, change := range events {
+		if change.detachesLease() {
+			delete(engine.metadata.Leases[change.getReplaced().lease].keys, change.subject.getKey())
 		}
-	}
-	engine.events = append(engine.events, deletion)
-}
-
-func (engine *Engine) detachLease(previous *record) {
-	if previous != nil && previous.lease != 0 {
-		delete(engine.metadata.Leases[previous.lease].keys, previous.getKey())
+		if !change.isDelete && change.subject.lease != 0 {
+			engine.metadata.Leases[change.subject.lease].keys[change.subject.getKey()] = struct{}{}
+		}
 	}
 }
 

@@ -1,5 +1,7 @@
 package state
 
+import "slices"
+
 // maxLoadCount bounds the records that one miss of a range adds to the cache.
 const maxLoadCount = 64
 
@@ -15,6 +17,8 @@ type cache struct {
 	// frozenRevision is the revision of the last checkpoint that was started.
 	frozenRevision int64
 	missCount      uint64
+	// A partition covers [startKey, endKey), and always has a record of startKey. Both are empty in the whole cache.
+	startKey, endKey string
 }
 
 // resolveKey seeks the floor of key, after loading whatever is needed to know the state of key.
@@ -41,12 +45,13 @@ func (current *cache) isKnownEmpty(start, end string) bool {
 // that is at least end, the next cached record, or maxLoadCount records.
 func (current *cache) loadRange(start, end string) {
 	current.missCount++
-	gapEnd := ""
+	gapEnd := current.endKey
 	current.root.ascendFromFloor(start, func(cached *record) bool {
-		if cached.getKey() > start {
-			gapEnd = cached.getKey()
+		if cached.getKey() <= start {
+			return true
 		}
-		return gapEnd == ""
+		gapEnd = cached.getKey()
+		return false
 	})
 	loaded := []*record{newRecord(start, "")}
 	reachedGapEnd := current.disk.scanRecords(start, gapEnd, func(stored *record) bool {
@@ -65,27 +70,26 @@ func (current *cache) loadRange(start, end string) {
 	}
 }
 
-// putKey writes key and returns its new record and its previous one, which is nil for a new key.
-func (current *cache) putKey(key, value string, lease, revision int64) (written, previous *record) {
+// putKey writes key and returns its new record and the replaced one, which may be a tombstone or nil.
+func (current *cache) putKey(key, value string, lease, revision int64) (written, replaced *record) {
 	floor := current.resolveKey(key)
 	written = newRecord(key, value)
 	written.createRevision, written.modRevision, written.firstRevision = revision, revision, revision
 	written.version, written.lease, written.epoch, written.gapKnown = 1, lease, current.epoch, floor.gapKnown
 	if floor.getKey() == key {
-		written.firstRevision = floor.firstRevision
+		replaced, written.firstRevision = floor, floor.firstRevision
 		if floor.exists() {
-			previous = floor
 			written.createRevision, written.version = floor.createRevision, floor.version+1
 		}
 	}
 	current.setAtPosition(written)
-	return written, previous
+	return written, replaced
 }
 
 // deleteKey deletes an existing key. A key that no checkpoint has written leaves no tombstone.
 func (current *cache) deleteKey(key string, revision int64) {
 	previous := current.resolveKey(key)
-	if previous.firstRevision > current.frozenRevision && current.getPredecessor().gapKnown == previous.gapKnown {
+	if previous.firstRevision > current.frozenRevision && key != current.startKey && current.getPredecessor().gapKnown == previous.gapKnown {
 		current.removeAtPosition()
 		return
 	}
@@ -93,6 +97,21 @@ func (current *cache) deleteKey(key string, revision int64) {
 	tombstone.modRevision, tombstone.firstRevision = revision, previous.firstRevision
 	tombstone.epoch, tombstone.gapKnown = current.epoch, previous.gapKnown
 	current.setAtPosition(tombstone)
+}
+
+// revertEvents reverts the events from firstRevision on. They must be the latest changes, with no eviction since.
+func (current *cache) revertEvents(events []event, firstRevision int64) {
+	for _, change := range slices.Backward(events) {
+		if change.revision < firstRevision {
+			return
+		}
+		current.seekFloor(change.subject.getKey())
+		if replaced := change.getReplaced(); replaced != nil {
+			current.setAtPosition(replaced)
+		} else {
+			current.removeAtPosition()
+		}
+	}
 }
 
 // evictKey removes the record of key if it was not modified after cleanRevision and is either a

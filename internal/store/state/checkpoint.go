@@ -72,6 +72,7 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	engine.cache.frozenRevision, engine.checkpointGeneration = frozen.revision, engine.cache.generation
 	engine.cache.epoch++
 	engine.cache.recycler = recycler{} // a free node that is never reused would keep its old subtree alive
+	engine.parallel.releaseMemory()
 	engine.mutex.Unlock()
 
 	frozen.root.visitGenerations(frozen.firstGeneration, func(item *record) {

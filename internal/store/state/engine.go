@@ -36,6 +36,8 @@ type Options struct {
 	BlockCacheBytes  int64
 	// HistoryBytes bounds the events kept for watches.
 	HistoryBytes int
+	// WorkerBytes is the size of commands in one call of Apply for which it uses one more core. With 0, it uses one.
+	WorkerBytes int
 }
 
 // Engine is the state machine.
@@ -55,19 +57,19 @@ type Engine struct {
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
 
-	mutex          sync.Mutex
-	db             *database // written under both mutexes
-	failure        error     // set once the state must no longer be read or saved
-	cache          cache
+	mutex   sync.Mutex
+	db      *database // written under both mutexes
+	failure error     // set once the state must no longer be read or saved
+	writer
 	metadata       Metadata
 	eagerPublishes int
 	// replacedViews may still have readers. Checkpoints use only generations below checkpointGeneration.
 	replacedViews        []*view
 	checkpointGeneration uint64
 	parser               wire.Parser
-	prefetcher           prefetcher
-	writer               executor
-	events               []event
+	executor             executor
+	commands             []pendingCommand
+	parallel             parallelApplier
 }
 
 const databasePattern = "state-????????????????"
@@ -202,17 +204,21 @@ func (engine *Engine) GetMetadata() Metadata {
 type Statistics struct {
 	DiskBytes      uint64
 	CacheMissCount uint64
+	// ParallelCount counts the commands that were applied in parallel, and FallbackCount those that interrupted that.
+	ParallelCount, FallbackCount uint64
 }
 
 // GetStatistics returns current statistics, or zeros after Close.
 func (engine *Engine) GetStatistics() Statistics {
 	engine.mutex.Lock()
-	snapshot, missCount := engine.cache.disk.snapshot, engine.cache.missCount
+	snapshot := engine.cache.disk.snapshot
+	statistics := Statistics{CacheMissCount: engine.cache.missCount, ParallelCount: engine.parallel.appliedCount, FallbackCount: engine.parallel.fallbackCount}
 	isOpen := snapshot != nil && snapshot.tryAcquire()
 	engine.mutex.Unlock()
 	if !isOpen {
 		return Statistics{}
 	}
 	defer snapshot.release()
-	return Statistics{DiskBytes: snapshot.owner.Metrics().DiskSpaceUsage(), CacheMissCount: missCount}
+	statistics.DiskBytes = snapshot.owner.Metrics().DiskSpaceUsage()
+	return statistics
 }

@@ -190,20 +190,18 @@ func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 }
 
 func TestHeldViewIsNotChangedByNodeReuse(t *testing.T) {
-	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30})
+	t.Run("serial", func(t *testing.T) { checkHeldViews(t, 0) })
+	t.Run("parallel", func(t *testing.T) { checkHeldViews(t, 1) })
+}
+
+func checkHeldViews(t *testing.T, workerBytes int) {
+	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30, WorkerBytes: workerBytes})
 	require.NoError(t, err)
-	listRecords := func(held *view) (records []*record) {
-		held.root.ascendFromFloor("", func(item *record) bool {
-			records = append(records, item)
-			return true
-		})
-		return records
-	}
 	random, expected := rand.New(rand.NewPCG(1, 0)), map[*view][]*record{}
 	for index := range uint64(3000) {
-		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Commands: encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, random.IntN(500))})}}))
+		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Results: []*Result{{}}, Commands: encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, random.IntN(500))})}}))
 		for held, records := range expected {
-			require.True(t, slices.Equal(records, listRecords(held)), "view of revision %d at index %d", held.revision, index)
+			require.True(t, slices.Equal(records, listRecords(held.root)), "view of revision %d at index %d", held.revision, index)
 			if int64(index) >= held.revision+held.revision%9 {
 				held.release()
 				delete(expected, held)
@@ -212,10 +210,11 @@ func TestHeldViewIsNotChangedByNodeReuse(t *testing.T) {
 		if index%5 == 0 && index < 2980 {
 			held, err := engine.acquireView()
 			require.NoError(t, err)
-			expected[held] = listRecords(held)
+			expected[held] = listRecords(held.root)
 		}
 	}
 	require.NotEmpty(t, engine.cache.recycler.freeLeaves)
+	require.Equal(t, workerBytes > 0, engine.GetStatistics().ParallelCount > 0)
 	require.NoError(t, engine.Close())
 }
 

@@ -18,12 +18,15 @@ const maxResponseBytes = 256 << 20
 var errResponseTooLarge = status.Errorf(codes.ResourceExhausted, "leasefs store: response exceeds %d bytes; set a limit on the range", maxResponseBytes)
 
 // executor runs one request with etcd's semantics and encodes its response. It either reads an
-// immutable view, or reads and writes the engine while Engine.mutex is held.
+// immutable view, or reads and writes a cache while Engine.mutex is held.
 type executor struct {
 	wire.Encoder
-	engine *Engine // nil for a read-only request
-	root   *node   // the view of a read-only request
+	writer *writer // nil for a read-only request
+	leases map[int64]*Lease
+	root   *node // the view of a read-only request
 	disk   *diskReader
+	// replayed, if not nil, has the outputs of the writes, which partitions have executed.
+	replayed *segment
 	// revision becomes writeRevision at the first write.
 	revision, writeRevision int64
 	// discardResponse skips reads whose only effect is the response.
@@ -44,21 +47,21 @@ func (current *executor) visitSpan(span wire.Span, visit func(*record) bool) {
 		return
 	}
 	start, end := span.Bounds()
-	if current.engine == nil {
+	if current.writer == nil {
 		if firstMiss := current.disk.scanMerged(current.root, start, end, visit); firstMiss != "" {
 			current.lastMiss.start, current.lastMiss.end = firstMiss, end
 		}
-	} else if current.engine.cache.isKnownEmpty(start, end) {
+	} else if current.writer.cache.isKnownEmpty(start, end) {
 		return
-	} else if firstMiss := current.disk.scanMerged(current.engine.cache.root, start, end, visit); firstMiss != "" {
-		current.engine.cache.loadRange(firstMiss, end)
+	} else if firstMiss := current.disk.scanMerged(current.writer.cache.root, start, end, visit); firstMiss != "" {
+		current.writer.cache.loadRange(firstMiss, end)
 	}
 }
 
 func (current *executor) getRecord(key string) *record {
 	var floor *record
-	if current.engine != nil {
-		floor = current.engine.cache.resolveKey(key)
+	if current.writer != nil {
+		floor = current.writer.cache.resolveKey(key)
 	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.getKey() != key {
 		current.lastMiss.start, current.lastMiss.end = key, key
 		return current.disk.getRecord(key)
@@ -74,6 +77,11 @@ func (current *executor) executeRequest(operation *wire.Operation) error {
 	if err := current.planOperation(operation); err != nil {
 		return err
 	}
+	return current.executePlannedRequest(operation)
+}
+
+// executePlannedRequest runs the branches that Succeeded selects.
+func (current *executor) executePlannedRequest(operation *wire.Operation) error {
 	current.executeOperation(operation)
 	if operation.Kind == wire.KindTxn {
 		current.AppendHeader(wire.Header{Revision: current.revision})
@@ -85,7 +93,7 @@ func (current *executor) executeRequest(operation *wire.Operation) error {
 }
 
 func (current *executor) planOperation(operation *wire.Operation) error {
-	if operation.Lease != 0 && current.engine.metadata.Leases[operation.Lease] == nil {
+	if operation.Lease != 0 && current.leases[operation.Lease] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
 	operation.Succeeded = true
@@ -151,13 +159,8 @@ func (current *executor) executeOperation(operation *wire.Operation) {
 		if !current.discardResponse {
 			current.executeRange(operation)
 		}
-	case wire.KindPut:
-		current.revision = current.writeRevision
-		if previous := current.engine.putKey(operation); previous != nil && operation.PrevKV {
-			current.appendKeyValue(2, previous, false)
-		}
-	case wire.KindDeleteRange:
-		current.executeDeleteRange(operation)
+	case wire.KindPut, wire.KindDeleteRange:
+		current.executeWrite(operation)
 	case wire.KindTxn:
 		current.executeTxn(operation)
 		return
@@ -167,12 +170,36 @@ func (current *executor) executeOperation(operation *wire.Operation) {
 	}
 }
 
+// executeWrite runs a put or a delete, and encodes its response without the header.
+func (current *executor) executeWrite(operation *wire.Operation) {
+	switch {
+	case current.replayed != nil:
+		response, hasEvents := current.replayed.replayWrite()
+		if current.Buffer = append(current.Buffer, response...); hasEvents {
+			current.revision = current.writeRevision
+		}
+	case operation.Kind == wire.KindPut:
+		current.revision = current.writeRevision
+		if previous := current.writer.putKey(operation, current.writeRevision); previous != nil && operation.PrevKV {
+			current.appendKeyValue(2, previous, false)
+		}
+	default:
+		current.executeDeleteRange(operation)
+	}
+}
+
 func (current *executor) executeTxn(txn *wire.Operation) {
+	branch := txn.SelectBranch()
+	if current.discardResponse {
+		for index := range branch {
+			current.executeOperation(&branch[index])
+		}
+		return
+	}
 	current.AppendHeader(wire.Header{})
 	if txn.Succeeded {
 		current.AppendInteger(2, 1)
 	}
-	branch := txn.SelectBranch()
 	for index := range branch {
 		responseOp := current.BeginMessage(3)
 		response := current.BeginMessage(byte(branch[index].Kind))
@@ -189,7 +216,7 @@ func (current *executor) executeDeleteRange(operation *wire.Operation) {
 	})
 	for _, item := range current.matches {
 		current.revision = current.writeRevision
-		current.engine.deleteKey(item)
+		current.writer.deleteKey(item, current.writeRevision)
 		if operation.PrevKV {
 			current.appendKeyValue(3, item, false)
 		}

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// event is the put or the delete of subject. previous is the key's record one revision earlier, if any.
+// event is the put or the delete of subject. previous is the key's record one revision earlier, a tombstone or nil.
 type event struct {
 	revision          int64
 	subject, previous *record
@@ -16,6 +16,27 @@ type event struct {
 }
 
 func (current event) estimateSize() int { return current.subject.estimateSize() }
+
+// getPrevious returns the key's record one revision earlier, or nil if the key did not exist.
+func (current event) getPrevious() *record {
+	if current.previous == nil || !current.previous.exists() {
+		return nil
+	}
+	return current.previous
+}
+
+// getReplaced returns the record that the cache held for the key before this event, or nil.
+func (current event) getReplaced() *record {
+	if current.isDelete {
+		return current.subject
+	}
+	return current.previous
+}
+
+func (current event) detachesLease() bool {
+	replaced := current.getReplaced()
+	return replaced != nil && replaced.lease != 0
+}
 
 func convertRecord(item *record) *mvccpb.KeyValue {
 	return &mvccpb.KeyValue{
@@ -140,7 +161,10 @@ func (history *History) appendEvents(events []event, revision int64) {
 		history.rebuildIndex()
 	}
 	size := 0
-	for _, current := range events {
+	for index, current := range events {
+		if index+prefetchWidth < len(events) { // another core may have written the record
+			prefetchRecord(events[index+prefetchWidth].subject)
+		}
 		size += current.estimateSize()
 		for _, watch := range history.matching[history.findInterval(current.subject.getKey())] {
 			history.queueEvent(watch, current)
@@ -215,8 +239,8 @@ func (history *History) TakeEvents(watch *Watch) (events []*mvccpb.Event, revisi
 			converted.Type = mvccpb.Event_DELETE
 			converted.Kv = &mvccpb.KeyValue{Key: []byte(current.subject.getKey()), ModRevision: current.revision}
 		}
-		if watch.PrevKV && current.previous != nil {
-			converted.PrevKv = convertRecord(current.previous)
+		if previous := current.getPrevious(); watch.PrevKV && previous != nil {
+			converted.PrevKv = convertRecord(previous)
 		}
 		events = append(events, converted)
 	}

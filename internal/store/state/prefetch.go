@@ -11,6 +11,7 @@ const (
 	cacheLineBytes = 64
 	leafLines      = int(unsafe.Sizeof(node{})) / cacheLineBytes
 	innerLines     = leafLines + int(unsafe.Sizeof(innerSlots{}))/cacheLineBytes
+	operationLines = int(unsafe.Sizeof(wire.Operation{}))/cacheLineBytes + 1
 	// recordLines covers the header and a typical key.
 	recordLines = 2
 	// prefetchWidth is the number of searches that descend together.
@@ -33,10 +34,27 @@ type search struct {
 // prefetchRequest prefetches the keys of the compares and of the success branches.
 func (current *prefetcher) prefetchRequest(target *tree, request *wire.Operation) {
 	current.collectKeys(target, request)
-	depth := 0
-	for visited := target.root; !visited.isLeaf(); visited = visited.children[0] {
-		depth++
+	current.runSearches(target)
+}
+
+// prefetchSteps prefetches the operations of steps, which another core has parsed, and their keys' paths.
+func (current *prefetcher) prefetchSteps(target *tree, steps []step) {
+	for _, next := range steps {
+		if next.compare != nil {
+			prefetchLines(unsafe.Pointer(next.compare), 2)
+		} else {
+			prefetchLines(unsafe.Pointer(next.write), operationLines)
+		}
+		prefetchLines(unsafe.Pointer(unsafe.StringData(next.key)), recordLines)
 	}
+	for _, next := range steps {
+		current.addKey(target, next.key)
+	}
+	current.runSearches(target)
+}
+
+func (current *prefetcher) runSearches(target *tree) {
+	depth := target.root.getHeight()
 	for searches := range slices.Chunk(current.searches, prefetchWidth) {
 		prefetchPaths(searches, depth)
 	}

@@ -295,11 +295,16 @@ func (current *tree) setRecord(item *record) {
 func (current *tree) setAtPosition(item *record) {
 	current.recordBytes += item.estimateSize()
 	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
-		root := newNode(false, current.generation)
-		root.insertSlot(0, current.root.records[0], current.root)
-		root.insertSlot(1, sibling.records[0], sibling)
-		current.root = root
+		current.root = current.newParent(current.root, sibling)
 	}
+}
+
+func (current *tree) newParent(children ...*node) *node {
+	parent := newNode(false, current.generation)
+	for index, child := range children {
+		parent.insertSlot(index, child.records[0], child)
+	}
+	return parent
 }
 
 // setBelow returns the new right sibling of *link if the node was split.
@@ -321,12 +326,17 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	if target.width < maxNodeWidth {
 		return nil
 	}
-	sibling, splitIndex := newNode(target.isLeaf(), current.generation), maxNodeWidth/2
 	if index+1 == maxNodeWidth-1 {
-		splitIndex = maxNodeWidth - 2 // ascending keys leave full nodes behind
+		return current.splitNode(target, maxNodeWidth-2) // ascending keys leave full nodes behind
 	}
-	sibling.appendSlots(target, splitIndex)
-	target.removeSlots(splitIndex, maxNodeWidth)
+	return current.splitNode(target, maxNodeWidth/2)
+}
+
+// splitNode moves the slots of target from index on to a new node, and returns that.
+func (current *tree) splitNode(target *node, index int) *node {
+	sibling := newNode(target.isLeaf(), current.generation)
+	sibling.appendSlots(target, index)
+	target.removeSlots(index, target.width)
 	target.recomputeAbbreviations()
 	return sibling
 }
@@ -334,6 +344,10 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 // removeAtPosition removes the record at the position, which must not be the empty key.
 func (current *tree) removeAtPosition() {
 	current.removeBelow(&current.root, current.path)
+	current.collapseRoot()
+}
+
+func (current *tree) collapseRoot() {
 	for !current.root.isLeaf() && current.root.width == 1 {
 		current.root = current.root.children[0]
 	}
@@ -353,7 +367,7 @@ func (current *tree) removeBelow(link **node, path []int) {
 		target.removeSlots(index, index+1)
 		return
 	}
-	if !slices.ContainsFunc(path[1:], func(slot int) bool { return slot != 0 }) {
+	if isLeftmostPath(path[1:]) {
 		target.setSlot(index, child.records[0])
 	}
 	if child.width >= mergeWidth/2 {

@@ -49,6 +49,7 @@ func (engine *Engine) publishView() {
 		firstFreeGeneration = max(firstFreeGeneration, replaced.generation+1)
 	}
 	engine.cache.recycler.advanceView(firstFreeGeneration)
+	engine.parallel.partitions.advanceView(firstFreeGeneration)
 	next := &view{generation: engine.cache.generation, disk: engine.cache.disk.snapshot, revision: engine.metadata.Revision}
 	next.root = engine.cache.takeSnapshot()
 	next.disk.Add(1)

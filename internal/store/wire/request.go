@@ -103,8 +103,18 @@ type Parser struct {
 
 // Parse decodes and validates a request. The result is valid until the next call.
 func (parser *Parser) Parse(kind Kind, request []byte) (*Operation, error) {
-	parser.HasWrites = false
+	parser.Reset()
+	return parser.ParseNext(kind, request)
+}
+
+// Reset invalidates all results and keeps their memory.
+func (parser *Parser) Reset() {
 	parser.operations, parser.compares = parser.operations[:0], parser.compares[:0]
+}
+
+// ParseNext is Parse without Reset, so earlier results stay valid.
+func (parser *Parser) ParseNext(kind Kind, request []byte) (*Operation, error) {
+	parser.HasWrites = false
 	operation := &reserveElements(&parser.operations, 1)[0]
 	return operation, parser.parseOperation(operation, kind, ViewAsString(request), 0)
 }

@@ -12,13 +12,17 @@ import (
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
-// BenchmarkApply measures the serial apply loop alone, in ns per file, with 240,000 live files.
+// BenchmarkApply measures the state machine alone, in ns per file, with 240,000 live files.
 // The leader also encodes responses and publishes a view after each entry.
 func BenchmarkApply(b *testing.B) {
-	const clientCount, txnsPerEntry, liveFilesPerClient, batchFiles = 48, 6, 5000, 2
-	for _, isLeader := range []bool{false, true} {
-		b.Run(fmt.Sprintf("leader=%t", isLeader), func(b *testing.B) {
-			engine, err := state.Open(state.Options{Directory: b.TempDir(), RecordCacheBytes: 256 << 20, HistoryBytes: 64 << 20})
+	const clientCount, liveFilesPerClient, batchFiles = 48, 5000, 2
+	for _, variant := range []struct {
+		isLeader                  bool
+		txnsPerEntry, workerBytes int
+	}{{false, 6, 0}, {true, 6, 0}, {true, 96, 0}, {true, 96, 12 << 10}} {
+		isLeader, txnsPerEntry := variant.isLeader, variant.txnsPerEntry
+		b.Run(fmt.Sprintf("leader=%t/txns=%d/parallel=%t", isLeader, txnsPerEntry, variant.workerBytes > 0), func(b *testing.B) {
+			engine, err := state.Open(state.Options{Directory: b.TempDir(), RecordCacheBytes: 256 << 20, HistoryBytes: 16 << 20, WorkerBytes: variant.workerBytes})
 			require.NoError(b, err)
 			defer engine.Close()
 			var clients []*client

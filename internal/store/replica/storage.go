@@ -23,7 +23,10 @@ const (
 	checkpointBytes  = 192 << 20
 	throttledBytes   = 240 << 20
 	maxUnsavedBytes  = 368 << 20
-	maxThrottledRate = 64 << 20
+	maxThrottledRate = 256 << 20
+	// checkpointFrameCount log writes also trigger a checkpoint. Each takes at least 4 KiB, so under small
+	// commits the log's size would otherwise grow with the speed of the disk.
+	checkpointFrameCount = 16 << 10
 	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
 	maxCatchUpBytes = 768 << 20
 	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
@@ -54,6 +57,9 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 func (replica *Replica) appendToLog(hardState raftlog.HardState, entries []*raftpb.Entry) error {
 	err := replica.log.Append(hardState, entries)
 	replica.witness.frameNumber.Store(replica.log.GetFrameNumber())
+	if replica.uncheckpointedFrames.Add(1) >= checkpointFrameCount {
+		signalChannel(replica.checkpointRequests)
+	}
 	return err
 }
 
@@ -153,6 +159,7 @@ func (replica *Replica) runCheckpointer() error {
 		if savedBytes == 0 {
 			continue
 		}
+		replica.uncheckpointedFrames.Store(0)
 		index, err := replica.Engine.WriteCheckpoint(state.CheckpointHooks{
 			ReportDurable: func() { replica.uncheckpointedBytes.Add(-savedBytes) },
 			HasTime: func() bool {

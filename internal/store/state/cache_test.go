@@ -58,3 +58,26 @@ func TestCheckpointsKeepTheCacheWithinItsBudget(t *testing.T) {
 	}
 	require.Greater(t, engine.cache.recordBytes, budgetBytes/2)
 }
+
+func TestParallelEvictionKeepsAllKeysAndRemovesAllTombstones(t *testing.T) {
+	for _, budgetBytes := range []int{1 << 20, 1 << 30} {
+		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20, WorkerBytes: 1 << 20})
+		require.NoError(t, err)
+		const keyCount = 2*parallelGroupSize + 100
+		for _, prefix := range []string{"a", "b", "c"} {
+			putAndCheckpoint(t, engine, prefix, keyCount)
+		}
+		deletion := encodeCommand(t, wire.KindDeleteRange, &pb.DeleteRangeRequest{Key: []byte("b"), RangeEnd: []byte("c")})
+		require.NoError(t, engine.Apply([]Entry{{Index: engine.GetMetadata().Index + 1, Commands: deletion}}))
+		putAndCheckpoint(t, engine, "a5", 10)
+
+		pairs, _ := readSpan(t, engine, allKeys)
+		require.Equal(t, 2*keyCount, len(pairs))
+		require.Equal(t, checkSubtree(t, engine.cache.root), engine.cache.recordBytes)
+		require.LessOrEqual(t, engine.cache.recordBytes, budgetBytes)
+		for _, item := range listRecords(engine.cache.root)[1:] {
+			require.True(t, item.exists(), "tombstone of key %q", item.getKey())
+		}
+		require.NoError(t, engine.Close())
+	}
+}

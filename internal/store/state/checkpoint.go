@@ -17,7 +17,28 @@ type checkpoint struct {
 	revision        int64
 	epoch           uint32
 	cachedBytes     int
-	modified        []*record
+	// modified are the records to write. batchBytes is their size in a Pebble batch.
+	modified   []*record
+	batchBytes int
+	// tombstoneKeys has those in the written leaves, and deletedBytes is the cached size of the modified ones.
+	tombstoneKeys []string
+	deletedBytes  int
+}
+
+// collectChanges reads each record once, because most have left the processor's cache.
+func (frozen *checkpoint) collectChanges(cleanRevision int64) {
+	frozen.root.visitGenerations(frozen.firstGeneration, func(item *record) {
+		if !item.exists() && item.getKey() != "" {
+			frozen.tombstoneKeys = append(frozen.tombstoneKeys, item.getKey())
+		}
+		if item.modRevision <= cleanRevision {
+			return
+		}
+		frozen.modified = append(frozen.modified, item)
+		if frozen.batchBytes += len(item.getKey()) + len(item.getValue()) + batchOverheadBytes; !item.exists() {
+			frozen.deletedBytes += item.estimateSize()
+		}
+	})
 }
 
 // Bootstrap makes the state of a new cluster durable as log entry 1 of term 1.
@@ -75,13 +96,9 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	engine.parallel.releaseMemory()
 	engine.mutex.Unlock()
 
-	frozen.root.visitGenerations(frozen.firstGeneration, func(item *record) {
-		if item.modRevision > cleanRevision {
-			frozen.modified = append(frozen.modified, item)
-		}
-	})
+	frozen.collectChanges(cleanRevision)
 	if err == nil {
-		err = writeRecords(engine.db, frozen.modified, metadata)
+		err = frozen.writeRecords(engine.db, metadata)
 		engine.db.updatePacing()
 	}
 	engine.mutex.Lock()
@@ -100,16 +117,13 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 }
 
 // writeRecords durably writes metadata and the modified records, atomically.
-func writeRecords(db *database, modified []*record, metadata []byte) error {
+func (frozen *checkpoint) writeRecords(db *database, metadata []byte) error {
 	// A growing batch is copied without preemption, which delays every pause of the garbage collector.
-	size := len(metadata) + 1024
-	for _, item := range modified {
-		size += len(item.getKey()) + len(item.getValue()) + batchOverheadBytes
-	}
-	batch := db.NewBatchWithSize(size)
+	batch := db.NewBatchWithSize(len(metadata) + 1024 + frozen.batchBytes)
 	err := batch.Set([]byte(metadataKey), metadata, nil)
 	var key, value []byte
-	for _, item := range modified {
+	for index, item := range frozen.modified {
+		prefetchRecord(frozen.modified[min(index+prefetchWidth, len(frozen.modified)-1)])
 		if key = appendDiskKey(key[:0], item.getKey()); item.exists() {
 			value = appendDiskValue(value[:0], item)
 			err = errors.Join(err, batch.Set(key, value, nil))

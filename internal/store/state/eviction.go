@@ -2,6 +2,7 @@ package state
 
 import (
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -11,7 +12,9 @@ const (
 	evictionGroupSize = 32
 	pacedEvictionHold = 250 * time.Microsecond
 	evictionPause     = time.Millisecond
-	maxEvictionHold   = 2 * time.Millisecond
+	maxEvictionHold   = 10 * time.Millisecond
+	// parallelGroupSize is the group of an urgent eviction, which uses several cores.
+	parallelGroupSize = 512 * partitionCount
 	// maxTrackedAge is the age in checkpoints above which eviction treats records alike.
 	maxTrackedAge = 255
 )
@@ -19,26 +22,16 @@ const (
 // shrinkCache evicts the redundant tombstones of a durable checkpoint. If the cache exceeds its budget, it also
 // evicts the oldest records. That takes two scans of all records, so it frees an eighth of the budget more.
 func (engine *Engine) shrinkCache(saved checkpoint, hasTime func() bool) {
-	minimumEpoch, firstGeneration := uint32(0), saved.firstGeneration
-	if budget := engine.options.RecordCacheBytes; saved.cachedBytes-saved.countDeletedBytes() > budget {
-		minimumEpoch, firstGeneration = selectMinimumEpoch(saved.root, saved.epoch, budget-budget/8), 0
+	minimumEpoch, keys := uint32(0), saved.tombstoneKeys
+	if budget := engine.options.RecordCacheBytes; saved.cachedBytes-saved.deletedBytes > budget {
+		minimumEpoch, keys = selectMinimumEpoch(saved.root, saved.epoch, budget-budget/8), keys[:0]
+		saved.root.visitGenerations(0, func(item *record) {
+			if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {
+				keys = append(keys, item.getKey())
+			}
+		})
 	}
-	var keys []string
-	saved.root.visitGenerations(firstGeneration, func(item *record) {
-		if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {
-			keys = append(keys, item.getKey())
-		}
-	})
 	engine.evictKeys(keys, saved.revision, minimumEpoch, hasTime)
-}
-
-func (saved checkpoint) countDeletedBytes() (size int) {
-	for _, item := range saved.modified {
-		if !item.exists() {
-			size += item.estimateSize()
-		}
-	}
-	return size
 }
 
 // selectMinimumEpoch returns the oldest epoch whose records, with all newer ones, fit budgetBytes.
@@ -70,8 +63,11 @@ func (engine *Engine) evictKeys(keys []string, cleanRevision int64, minimumEpoch
 		engine.cache.hints.isEnabled = true // the keys are in order
 		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
 			count := min(len(keys), evictionGroupSize)
-			for _, key := range keys[:count] {
-				engine.cache.evictKey(key, cleanRevision, minimumEpoch)
+			if isPaced || len(keys) < parallelGroupSize || engine.options.WorkerBytes <= 0 {
+				engine.cache.evictKeys(keys[:count], cleanRevision, minimumEpoch)
+			} else {
+				count = parallelGroupSize
+				engine.evictInParallel(keys[:count], cleanRevision, minimumEpoch)
 			}
 			keys = keys[count:]
 		}
@@ -80,6 +76,39 @@ func (engine *Engine) evictKeys(keys []string, cleanRevision int64, minimumEpoch
 			time.Sleep(evictionPause)
 		} else {
 			runtime.Gosched() // lets a waiting Apply take the mutex
+		}
+	}
+}
+
+// evictInParallel is cache.evictKeys on several cores. The caller holds mutex.
+func (engine *Engine) evictInParallel(keys []string, cleanRevision int64, minimumEpoch uint32) {
+	var splitKeys [partitionCount]string
+	for index := range splitKeys {
+		splitKeys[index] = keys[index*len(keys)/partitionCount]
+	}
+	partitions := &engine.parallel.partitions
+	partitions.splitCache(&engine.cache, &splitKeys)
+	runTasks(maxWorkerCount, len(partitions.active), func(index int) {
+		part := &partitions.active[index].cache
+		start, _ := slices.BinarySearch(keys, part.startKey+"\x00")
+		end := len(keys)
+		if part.endKey != "" {
+			end, _ = slices.BinarySearch(keys, part.endKey)
+		}
+		part.evictKeys(keys[start:end], cleanRevision, minimumEpoch)
+	})
+	partitions.joinCache(&engine.cache)
+	engine.cache.evictKeys(partitions.startKeys[1:], cleanRevision, minimumEpoch)
+}
+
+// evictKeys calls evictKey for each of the sorted keys.
+func (current *cache) evictKeys(keys []string, cleanRevision int64, minimumEpoch uint32) {
+	for group := range slices.Chunk(keys, evictionGroupSize) {
+		for _, key := range group {
+			prefetchKey(key)
+		}
+		for _, key := range group {
+			current.evictKey(key, cleanRevision, minimumEpoch)
 		}
 	}
 }

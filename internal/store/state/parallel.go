@@ -116,7 +116,7 @@ func (engine *Engine) applyWindow(window []pendingCommand, workerCount int) int 
 	segments := engine.parallel.segments[:min(2*workerCount, len(window))]
 	var limit revisionLimit
 	limit.Store(firstRevision + int64(len(window)))
-	partitions.splitCache(&engine.cache)
+	partitions.splitCache(&engine.cache, &partitions.splitKeys)
 	runTasks(workerCount, len(segments), func(index int) {
 		start, end := index*len(window)/len(segments), (index+1)*len(window)/len(segments)
 		segments[index].resetTo(window[start:end], firstRevision+int64(start))

@@ -50,11 +50,12 @@ func (set *partitionSet) sampleEvents(events []event) {
 	}
 }
 
-// splitCache moves the records of whole to the partitions. whole must not be used until joinCache.
-func (set *partitionSet) splitCache(whole *cache) {
+// splitCache moves the records of whole to partitions that start at the floors of the sorted splitKeys.
+// whole must not be used until joinCache.
+func (set *partitionSet) splitCache(whole *cache, splitKeys *[partitionCount]string) {
 	set.active, set.startKeys = set.active[:0], set.startKeys[:0]
 	endKey := ""
-	for index, splitKey := range slices.Backward(set.splitKeys[:]) {
+	for index, splitKey := range slices.Backward(splitKeys[:]) {
 		root := whole.root
 		if index > 0 {
 			if endKey != "" && splitKey >= endKey { // it has the same floor as the next split key

@@ -45,7 +45,7 @@ func (current *prefetcher) prefetchSteps(target *tree, steps []step) {
 		} else {
 			prefetchLines(unsafe.Pointer(next.write), operationLines)
 		}
-		prefetchLines(unsafe.Pointer(unsafe.StringData(next.key)), recordLines)
+		prefetchKey(next.key)
 	}
 	for _, next := range steps {
 		current.addKey(target, next.key)
@@ -101,6 +101,8 @@ func prefetchPaths(searches []search, depth int) {
 		prefetchRecord(current.visited.records[(low+high-1)/2])
 	}
 }
+
+func prefetchKey(key string) { prefetchLines(unsafe.Pointer(unsafe.StringData(key)), recordLines) }
 
 func prefetchRecord(item *record) { prefetchLines(unsafe.Pointer(item), recordLines) }
 

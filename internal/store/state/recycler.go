@@ -11,23 +11,40 @@ const maxFreeNodes = 4096
 // A node of generation g is reachable only from snapshots taken in generation g or later, and before
 // it was retired. Nodes wait one view in cooling, so that the readers of that view can finish.
 type recycler struct {
-	retired, cooling      []*node
+	retired, cooling      []retiredNode
 	freeLeaves, freeInner []*node
 }
 
-func (current *recycler) selectFreeList(like *node) *[]*node {
-	if like.isLeaf() {
+// retiredNode repeats two fields of its node, which has left the processor's cache when they are needed.
+type retiredNode struct {
+	node       *node
+	generation uint64
+	isLeaf     bool
+}
+
+func (current *recycler) selectFreeList(isLeaf bool) *[]*node {
+	if isLeaf {
 		return &current.freeLeaves
 	}
 	return &current.freeInner
 }
 
-// copyNode returns a copy of original and retires original.
-func (current *recycler) copyNode(original *node) (clone *node) {
+// retireNode remembers a node that has left the tree, but that snapshots may still use.
+func (current *recycler) retireNode(replaced *node) {
 	if len(current.retired) < maxFreeNodes {
-		current.retired = append(current.retired, original)
+		current.retired = append(current.retired, retiredNode{replaced, replaced.generation, replaced.isLeaf()})
 	}
-	if free := current.selectFreeList(original); len(*free) > 0 {
+}
+
+// releaseNode allows the reuse of a node that nothing uses.
+func (current *recycler) releaseNode(unused *node, isLeaf bool) {
+	if free := current.selectFreeList(isLeaf); len(*free) < maxFreeNodes {
+		*free = append(*free, unused)
+	}
+}
+
+func (current *recycler) copyNode(original *node) (clone *node) {
+	if free := current.selectFreeList(original.isLeaf()); len(*free) > 0 {
 		clone, *free = (*free)[len(*free)-1], (*free)[:len(*free)-1]
 		if len(*free) > 0 {
 			prefetchLines(unsafe.Pointer((*free)[len(*free)-1]), leafLines)
@@ -46,8 +63,8 @@ func (current *recycler) copyNode(original *node) (clone *node) {
 // the previous call, none taken in firstFreeGeneration or later may still be in use.
 func (current *recycler) advanceView(firstFreeGeneration uint64) {
 	for _, candidate := range current.cooling {
-		if free := current.selectFreeList(candidate); candidate.generation >= firstFreeGeneration && len(*free) < maxFreeNodes {
-			*free = append(*free, candidate)
+		if candidate.generation >= firstFreeGeneration {
+			current.releaseNode(candidate.node, candidate.isLeaf)
 		}
 	}
 	clear(current.cooling)

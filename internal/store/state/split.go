@@ -49,8 +49,7 @@ func (current *tree) appendTree(right *node) {
 // appendBelow merges the adjacent edges of two subtrees of one height. It returns what remains of right, or nil.
 func (current *tree) appendBelow(link **node, right *node) *node {
 	left := current.makeWritable(link)
-	if !left.isLeaf() {
-		current.makeWritable(&right)
+	if current.makeWritable(&right); !left.isLeaf() {
 		if child := current.appendBelow(&left.children[left.width-1], right.children[0]); child != nil {
 			right.children[0], right.records[0] = child, child.records[0]
 		} else {
@@ -60,6 +59,7 @@ func (current *tree) appendBelow(link **node, right *node) *node {
 	if left.width+right.width >= maxNodeWidth {
 		return right
 	}
-	left.appendSlots(right, 0)
+	left.appendSlots(right)
+	current.recycler.releaseNode(right, right.isLeaf())
 	return nil
 }

@@ -54,7 +54,7 @@ func TestRepeatedSplitsKeepTheTreeCompactAndSnapshotsUnchanged(t *testing.T) {
 			partitions.splitKeys[index] = generateSpan(random, false).Key
 		}
 		slices.Sort(partitions.splitKeys[:])
-		partitions.splitCache(&whole)
+		partitions.splitCache(&whole, &partitions.splitKeys)
 		partitions.joinCache(&whole)
 	}
 	for _, root := range []*node{snapshot, whole.root} {

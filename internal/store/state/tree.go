@@ -215,7 +215,15 @@ func (current *node) abbreviateSlot(index int) {
 	}
 }
 
+// extendPrefix reads the node's records only if their abbreviations start with the same byte.
+func (current *node) extendPrefix() {
+	if (current.abbreviations[1]^current.abbreviations[current.width-1])>>56 == 0 {
+		current.recomputeAbbreviations()
+	}
+}
+
 func (current *node) recomputeAbbreviations() {
+	current.prefetchRecords()
 	first, last := current.records[min(1, current.width-1)].getKey(), current.records[current.width-1].getKey()
 	length := 0
 	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
@@ -258,19 +266,26 @@ func (current *node) removeSlots(start, end int) {
 	current.width -= end - start
 }
 
-// appendSlots appends the slots of source from start on.
-func (current *node) appendSlots(source *node, start int) {
+// appendSlots appends the slots of source.
+func (current *node) appendSlots(source *node) {
+	start := current.width
 	if !source.isLeaf() {
-		copy(current.children[current.width:], source.children[start:source.width])
+		copy(current.children[start:], source.children[:source.width])
+		copy(current.tails[start:], source.tails[:source.width])
 	}
-	current.width += copy(current.records[current.width:], source.records[start:source.width])
-	current.recomputeAbbreviations()
+	copy(current.abbreviations[start:], source.abbreviations[:source.width])
+	if current.width += copy(current.records[start:], source.records[:source.width]); source.width > 1 && current.getPrefix() != source.getPrefix() {
+		current.recomputeAbbreviations()
+	} else if source.width > 0 {
+		current.setSlot(start, source.records[0])
+	}
 }
 
 // makeWritable replaces *link with a copy if a snapshot may share it.
 func (current *tree) makeWritable(link **node) *node {
 	if (*link).generation != current.generation {
 		clone := current.recycler.copyNode(*link)
+		current.recycler.retireNode(*link)
 		clone.generation = current.generation
 		*link = clone
 	}
@@ -326,18 +341,21 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	if target.width < maxNodeWidth {
 		return nil
 	}
+	splitIndex := maxNodeWidth / 2
 	if index+1 == maxNodeWidth-1 {
-		return current.splitNode(target, maxNodeWidth-2) // ascending keys leave full nodes behind
+		splitIndex = maxNodeWidth - 2 // ascending keys leave full nodes behind
 	}
-	return current.splitNode(target, maxNodeWidth/2)
+	sibling := current.splitNode(target, splitIndex)
+	target.extendPrefix()
+	sibling.extendPrefix()
+	return sibling
 }
 
-// splitNode moves the slots of target from index on to a new node, and returns that.
+// splitNode moves the slots of the writable target from index on to a new node with the same prefix.
 func (current *tree) splitNode(target *node, index int) *node {
-	sibling := newNode(target.isLeaf(), current.generation)
-	sibling.appendSlots(target, index)
+	sibling := current.recycler.copyNode(target)
+	sibling.removeSlots(0, index)
 	target.removeSlots(index, target.width)
-	target.recomputeAbbreviations()
 	return sibling
 }
 
@@ -375,7 +393,7 @@ func (current *tree) removeBelow(link **node, path []int) {
 	}
 	for left := max(index-1, 0); left <= index && left+1 < target.width; left++ {
 		if target.children[left].width+target.children[left+1].width <= mergeWidth {
-			current.makeWritable(&target.children[left]).appendSlots(target.children[left+1], 0)
+			current.makeWritable(&target.children[left]).appendSlots(target.children[left+1])
 			target.removeSlots(left+1, left+2)
 			return
 		}

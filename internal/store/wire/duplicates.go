@@ -2,11 +2,18 @@ package wire
 
 import (
 	"cmp"
+	"hash/maphash"
+	"math/bits"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
+
+// maxScannedRanges is how many deleted ranges are compared with every put. More are cheaper to check after a sort.
+const maxScannedRanges = 8
+
+var hashSeed = maphash.MakeSeed()
 
 // branch is the success or failure list of a transaction.
 type branch struct {
@@ -23,6 +30,8 @@ type branchWrite struct {
 type duplicateChecker struct {
 	branches      []branch
 	puts, deletes []branchWrite
+	// putHashes is a hash table with linear probing, in which 0 marks a free slot.
+	putHashes []uint64
 }
 
 // CheckDuplicateKeys rejects the same transactions as etcd does: those that may put a key twice, or
@@ -32,6 +41,9 @@ func (parser *Parser) CheckDuplicateKeys(txn *Operation) error {
 	checker.branches, checker.puts, checker.deletes = checker.branches[:0], checker.puts[:0], checker.deletes[:0]
 	checker.collectWrites(txn.Success, branch{parent: -1})
 	checker.collectWrites(txn.Failure, branch{parent: -1})
+	if !checker.mayOverlap() {
+		return nil
+	}
 	puts := checker.puts
 	slices.SortFunc(puts, func(left, right branchWrite) int {
 		return cmp.Or(strings.Compare(left.span.Key, right.span.Key), left.branch-right.branch)
@@ -58,6 +70,39 @@ func (parser *Parser) CheckDuplicateKeys(txn *Operation) error {
 		}
 	}
 	return nil
+}
+
+// mayOverlap returns false only if no other put or delete covers the key of any put.
+func (checker *duplicateChecker) mayOverlap() bool {
+	checker.putHashes = append(checker.putHashes[:0], make([]uint64, 2<<bits.Len(uint(len(checker.puts))))...)
+	for _, put := range checker.puts {
+		slot, hash := checker.findSlot(put.span.Key)
+		if *slot != 0 {
+			return true
+		}
+		*slot = hash
+	}
+	rangeCount := 0
+	return slices.ContainsFunc(checker.deletes, func(deletion branchWrite) bool {
+		if deletion.span.End == "" {
+			slot, _ := checker.findSlot(deletion.span.Key)
+			return *slot != 0
+		}
+		rangeCount++
+		return rangeCount > maxScannedRanges || slices.ContainsFunc(checker.puts, func(put branchWrite) bool {
+			return put.span.Key >= deletion.span.Key && put.span.Key < deletion.span.End
+		})
+	})
+}
+
+// findSlot returns the hash of key, and its slot in putHashes or else a free one.
+func (checker *duplicateChecker) findSlot(key string) (slot *uint64, hash uint64) {
+	hash = maphash.String(hashSeed, key) | 1<<63
+	for index := hash; ; index++ {
+		if slot = &checker.putHashes[index&uint64(len(checker.putHashes)-1)]; *slot == 0 || *slot == hash {
+			return slot, hash
+		}
+	}
 }
 
 func (checker *duplicateChecker) collectWrites(operations []Operation, current branch) {

@@ -75,8 +75,8 @@ func TestParallelEvictionKeepsAllKeysAndRemovesAllTombstones(t *testing.T) {
 		require.Equal(t, 2*keyCount, len(pairs))
 		require.Equal(t, checkSubtree(t, engine.cache.root), engine.cache.recordBytes)
 		require.LessOrEqual(t, engine.cache.recordBytes, budgetBytes)
-		for _, item := range listRecords(engine.cache.root)[1:] {
-			require.True(t, item.exists(), "tombstone of key %q", item.getKey())
+		for _, item := range listRecords(engine.cache.root) {
+			require.True(t, item.exists() || item.modRevision == 0, "tombstone of key %q", item.getKey())
 		}
 		require.NoError(t, engine.Close())
 	}

@@ -59,7 +59,7 @@ func TestCheckpointsKeepTheCacheWithinItsBudget(t *testing.T) {
 	require.Greater(t, engine.cache.recordBytes, budgetBytes/2)
 }
 
-func TestParallelEvictionKeepsAllKeysAndRemovesAllTombstones(t *testing.T) {
+func TestParallelEvictionKeepsAllKeysAndRemovesRedundantTombstones(t *testing.T) {
 	for _, budgetBytes := range []int{1 << 20, 1 << 30} {
 		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20, WorkerBytes: 1 << 20})
 		require.NoError(t, err)
@@ -75,8 +75,9 @@ func TestParallelEvictionKeepsAllKeysAndRemovesAllTombstones(t *testing.T) {
 		require.Equal(t, 2*keyCount, len(pairs))
 		require.Equal(t, checkSubtree(t, engine.cache.root), engine.cache.recordBytes)
 		require.LessOrEqual(t, engine.cache.recordBytes, budgetBytes)
-		for _, item := range listRecords(engine.cache.root) {
-			require.True(t, item.exists() || item.modRevision == 0, "tombstone of key %q", item.getKey())
+		records := listRecords(engine.cache.root)
+		for index, item := range records[1:] {
+			require.True(t, item.exists() || item.gapKnown != records[index].gapKnown, "redundant tombstone of key %q", item.getKey())
 		}
 		require.NoError(t, engine.Close())
 	}

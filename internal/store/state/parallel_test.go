@@ -119,7 +119,11 @@ func (engine observedEngine) applyAndObserve(t *testing.T, entry Entry, resultCo
 	require.Zero(t, compactRevision)
 	encodedEvents, err := proto.Marshal(&pb.WatchResponse{Events: events})
 	require.NoError(t, err)
-	encodedKeys, err := engine.Read(&wire.Operation{Kind: wire.KindRange, Span: allKeys}, nil)
+	query := &wire.Operation{Kind: wire.KindRange, Span: allKeys}
+	if entry.Index%20 != 0 {
+		query.Key, query.Limit = fmt.Sprint(entry.Index%20), 50
+	}
+	encodedKeys, err := engine.Read(query, nil)
 	require.NoError(t, err)
 	_, leaseKeys := engine.GetLease(testLeaseID, true)
 	return entry.Results, append(leaseKeys, encodedEvents, encodedKeys)

@@ -69,7 +69,7 @@ func newStoreServeCommand() *cobra.Command {
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
-	addSizeFlag(flags, &workerBytes, "apply-backlog", 12<<10, "committed requests for which the leader applies on one more core; 0 for one core")
+	addSizeFlag(flags, &workerBytes, "apply-backlog", 24<<10, "committed requests for which the leader applies on one more core; 0 for one core")
 	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)

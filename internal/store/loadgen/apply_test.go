@@ -19,7 +19,7 @@ func BenchmarkApply(b *testing.B) {
 	for _, variant := range []struct {
 		isLeader                  bool
 		txnsPerEntry, workerBytes int
-	}{{false, 6, 0}, {true, 6, 0}, {true, 96, 0}, {true, 96, 12 << 10}} {
+	}{{false, 6, 0}, {true, 6, 0}, {true, 96, 0}, {true, 96, 24 << 10}} {
 		isLeader, txnsPerEntry := variant.isLeader, variant.txnsPerEntry
 		b.Run(fmt.Sprintf("leader=%t/txns=%d/parallel=%t", isLeader, txnsPerEntry, variant.workerBytes > 0), func(b *testing.B) {
 			engine, err := state.Open(state.Options{Directory: b.TempDir(), RecordCacheBytes: 256 << 20, HistoryBytes: 16 << 20, WorkerBytes: variant.workerBytes})

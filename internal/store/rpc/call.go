@@ -60,6 +60,21 @@ func (call *Call) peekMessage() (message, remaining []byte, err error) {
 	return call.input[PrefixSize : PrefixSize+length], call.input[PrefixSize+length:], nil
 }
 
+// appendInput starts the input in the memory of an earlier request if there is any.
+func (call *Call) appendInput(data []byte) {
+	if spares := call.connection.spareInputs; call.input == nil && len(spares) > 0 && call.method.fastPath != nil {
+		call.input, call.connection.spareInputs = spares[len(spares)-1], spares[:len(spares)-1]
+	}
+	call.input = append(call.input, data...)
+}
+
+func (call *Call) recycleInput() {
+	if current := call.connection; len(current.spareInputs) < maxSpareInputs && cap(call.input) <= maxReservedBytes {
+		current.spareInputs = append(current.spareInputs, call.input[:0])
+	}
+	call.input = nil
+}
+
 func (call *Call) closeLocked() {
 	call.closed = true
 	delete(call.connection.calls, call.id)
@@ -165,11 +180,12 @@ func (call *Call) finishAndFlush(err error) {
 }
 
 // Respond ends the call from within its FastPath or Defer, with err or with the message that follows the
-// first PrefixSize bytes of buffer. It does not block, and does not keep buffer.
+// first PrefixSize bytes of buffer. It does not block, and does not keep buffer. It reuses the request's memory.
 func (call *Call) Respond(buffer []byte, err error) {
 	current := call.connection
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
+	call.recycleInput()
 	if err == nil && !call.closed {
 		writePrefix(buffer)
 		if remaining := call.queueData(buffer); len(remaining) > 0 {

@@ -33,6 +33,7 @@ const (
 	maxQueuedBytes = 4 << 20
 	// maxReservedBytes bounds the memory for a message whose data has not arrived.
 	maxReservedBytes = 128 << 10
+	maxSpareInputs   = 4
 	handshakeTimeout = 10 * time.Second
 )
 
@@ -62,6 +63,7 @@ type connection struct {
 	encoder       *hpack.Encoder
 	headerBlock   bytes.Buffer
 	calls         map[uint32]*Call
+	spareInputs   [][]byte
 	// sendWindow is the connection's window, and initialWindow that of a new stream.
 	sendWindow, initialWindow int
 }
@@ -271,7 +273,8 @@ func (current *connection) handleData(frame *http2.DataFrame) error {
 		current.mutex.Unlock()
 		return nil
 	}
-	call.input, call.inputEnded = append(call.input, frame.Data()...), frame.StreamEnded()
+	call.appendInput(frame.Data())
+	call.inputEnded = frame.StreamEnded()
 	request, _, err := call.peekMessage()
 	if request == nil && err == nil && len(call.input) >= PrefixSize {
 		length := PrefixSize + int(binary.BigEndian.Uint32(call.input[1:]))

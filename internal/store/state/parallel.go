@@ -9,9 +9,9 @@ const (
 	maxWorkerCount = 6
 	// unattendedFactor multiplies Options.WorkerBytes where no client waits for the results, as on a
 	// follower, which therefore uses more cores only when it falls behind.
-	unattendedFactor = 24
+	unattendedFactor = 12
 	// A window has between these multiples of Options.WorkerBytes.
-	minWindowFactor, maxWindowFactor = 2, 32
+	minWindowFactor, maxWindowFactor = 2, 16
 )
 
 // parallelApplier applies a window of consecutive commands on several cores, with the results of serial execution.

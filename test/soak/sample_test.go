@@ -51,6 +51,8 @@ func takeSample(t *testing.T, cluster *harness.Cluster, elapsed time.Duration, w
 		{"write_p50_ms", writes.Latency.GetPercentile(50).Seconds() * 1000, false},
 		{"write_p99_ms", writes.Latency.GetPercentile(99).Seconds() * 1000, false},
 		{"steal_percent", stealPercent, false},
+		{"probe_write_us", measureSyncedWriteMicroseconds(t), false},
+		{"probe_memory_ns", measureMemoryLoadNanoseconds(), false},
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 
 // FastPath tries to serve a unary call on its connection's reader, so it must not block. It either
 // returns false, or arranges exactly one call of Respond or RunHandler. It may keep
-// request.
+// request until Respond.
 type FastPath func(call *Call, request []byte) bool
 
 type method struct {

@@ -6,9 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,26 +18,12 @@ func tuneStoreRuntime(configuredBytes int64) []byte {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 2) // the readers of two peers block in read(2)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-		go collectGarbageEarly()
+		debug.SetGCPercent(150)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(2<<30 + configuredBytes)
 	}
 	return make([]byte, 64<<20)
-}
-
-// collectGarbageEarly starts each collection at five sixths of the heap goal. Most of the heap has no pointers,
-// so the runtime would start almost at the goal, and make the goroutines that serve requests do the marking.
-func collectGarbageEarly() {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for range time.Tick(100 * time.Millisecond) {
-		metrics.Read(samples)
-		heapBytes, goalBytes, liveBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if heapBytes > (liveBytes+3*goalBytes)/4 {
-			runtime.GC()
-		}
-	}
 }
 
 // setNiceness sets the priority of all threads. Every client waits for the store, so on a busy

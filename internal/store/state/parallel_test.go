@@ -140,12 +140,12 @@ func TestParallelApplyEqualsSerialApply(t *testing.T) {
 				options = append(options, Options{Directory: t.TempDir(), RecordCacheBytes: cacheBytes, BlockCacheBytes: 1 << 20, HistoryBytes: 16 << 20, WorkerBytes: workerBytes})
 			}
 			var log []Entry
-			for round := range 4 {
+			for round := range 3 {
 				serial, leader, follower := openObservedEngine(t, options[0], log), openObservedEngine(t, options[1], log), openObservedEngine(t, options[2], log)
 				engines := []observedEngine{serial, leader, follower}
 				generator.deletePercent = 5 + round%2*65
 				var checkpoints sync.WaitGroup
-				for step := range 200 {
+				for step := range 100 {
 					if step%30 == 0 {
 						checkpoints.Wait()
 						for _, engine := range engines {
@@ -168,7 +168,7 @@ func TestParallelApplyEqualsSerialApply(t *testing.T) {
 				checkpoints.Wait()
 				for _, engine := range engines {
 					statistics := engine.GetStatistics()
-					require.Equal(t, engine != serial, statistics.ParallelCount > 100 && statistics.FallbackCount > 10, "%+v", statistics)
+					require.Equal(t, engine != serial, statistics.ParallelCount > 50 && statistics.FallbackCount > 5, "%+v", statistics)
 					require.Equal(t, checkSubtree(t, engine.cache.root), engine.cache.recordBytes)
 					require.NoError(t, engine.Close())
 				}

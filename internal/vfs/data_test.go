@@ -60,10 +60,14 @@ func TestScatteredOverwritesAreVisibleBeforeAndAfterPublication(t *testing.T) {
 type countingDisk struct {
 	chunkio.Disk
 	byteCount atomic.Int64
+	latency   time.Duration
 }
 
 func (d *countingDisk) ReadAt(buffer []byte, offset int64) error {
 	d.byteCount.Add(int64(len(buffer)))
+	if d.latency > 0 {
+		time.Sleep(d.latency)
+	}
 	return d.Disk.ReadAt(buffer, offset)
 }
 
@@ -152,6 +156,27 @@ func TestConcurrentStreamsDoNotEvictEachOthersReadahead(t *testing.T) {
 		}
 		require.Less(t, device.byteCount.Load(), int64(streamCount*size*5/4))
 	})
+}
+
+// The first call loads two segments, so the third is the first that can wait for readahead.
+func TestReadaheadGrowsOnlyForAReaderThatWaitsForTheDisk(t *testing.T) {
+	const size, callSize, callCount, diskLatency = 7 << 20, 1 << 20, 3, 10 * time.Millisecond
+	for callInterval, expectedReadahead := range map[time.Duration]int{2 * diskLatency: 1 << 20, diskLatency / 10: 2 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			v, expected := memvolume.Format(t, 64), model.GetData(1, size)
+			output, inode := createFile(t, startNode(t, v, nil), "file")
+			require.NoError(t, output.Write(t.Context(), 0, expected, vfs.WriteOptions{}))
+			require.NoError(t, output.Flush(t.Context(), 0))
+			reader, device := startCountingNode(t, v)
+			device.latency = diskLatency
+			input := openFile(t, reader, inode, vfs.OpenOptions{})
+			for offset := 0; offset < callCount*callSize; offset += callSize {
+				requireContent(t, input, offset, expected[offset:offset+callSize])
+				time.Sleep(callInterval)
+			}
+			require.EqualValues(t, callCount*callSize+expectedReadahead, device.byteCount.Load(), "call interval %v", callInterval)
+		})
+	}
 }
 
 func TestSharedLogCanBeEmptiedOnAFullVolume(t *testing.T) {

@@ -26,8 +26,8 @@ type Handle struct {
 	inode   *inode
 	options OpenOptions
 	failure atomic.Pointer[error]
-	// nextOffset and sequentialBytes drive readahead.
-	nextOffset, sequentialBytes atomic.Uint64
+	// These three drive readahead.
+	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
 	// isStreaming means that the handle counts in FileSystem.streamCount.
 	isStreaming atomic.Bool
 	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.

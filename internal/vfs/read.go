@@ -10,7 +10,6 @@ import (
 const (
 	chunksPerSegment = 16
 	segmentBytes     = chunksPerSegment * meta.ChunkSize
-	maxReadahead     = 8 << 20
 	// A reader locks at once, to get readahead, if the file has lockedReadSize and its rest takes more
 	// than maxUnlockedReads calls. Fewer are faster than the commit of a lock.
 	lockedReadSize   = 256 << 10
@@ -177,7 +176,7 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 	defer r.releaseSources()
 	err := r.planRange(ctx, offset, destination)
 	if err == nil {
-		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination), size))
+		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination), size, r.isReadaheadLate()))
 	}
 	// The only reader of a file that is larger than the cache would evict its own data before it reads it again.
 	if h.sequentialBytes.Load() >= maxReadahead && size > uint64(s.fs.cache.limitBytes) && n.open.countHandles() == 1 {
@@ -252,55 +251,6 @@ func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 		}
 	}
 	return nil
-}
-
-// advanceReadahead returns how many bytes to read ahead, which grows with the sequential run. The
-// streams of a node share half of the cache, so that they do not evict each other's unread segments.
-func (h *Handle) advanceReadahead(offset uint64, length int, size uint64) uint64 {
-	end := offset + uint64(length)
-	isStreaming := h.nextOffset.Swap(end) == offset && end < size
-	if h.setStreaming(isStreaming); !isStreaming {
-		h.sequentialBytes.Store(0)
-		return 0
-	}
-	share := h.fs.cache.limitBytes/2/max(h.fs.streamCount.Load(), 1) - segmentBytes
-	return min(2*h.sequentialBytes.Add(uint64(length)), maxReadahead, uint64(max(share, 0)))
-}
-
-func (h *Handle) setStreaming(isStreaming bool) {
-	if wasStreaming := h.isStreaming.Swap(isStreaming); isStreaming && !wasStreaming {
-		h.fs.streamCount.Add(1)
-	} else if wasStreaming && !isStreaming {
-		h.fs.streamCount.Add(-1)
-	}
-}
-
-// planReadahead loads whole aligned segments, so that a stream of small reads makes large requests.
-func (r *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
-	s, n := r.session, r.inode
-	first, end := getChunkRange(offset, int(length))
-	if length >= meta.ChunkSize {
-		end += (chunksPerSegment - end%chunksPerSegment) % chunksPerSegment
-	}
-	end = min(end, (n.record.Load().Size+meta.ChunkSize-1)/meta.ChunkSize)
-	if end <= first || s.fs.cache.contains(n, end-1) {
-		return
-	}
-	if count := len(r.loads); count > 0 {
-		first = max(first, r.loads[count-1].indexes[len(r.loads[count-1].indexes)-1]+1)
-	}
-	for index := first; index < end; index++ {
-		if (n.buffer != nil && n.buffer.chunks[index] != nil) || s.fs.cache.contains(n, index) {
-			continue
-		}
-		page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)
-		if err != nil {
-			return
-		}
-		if chunk := page.GetChunk(index); !chunk.IsHole() {
-			r.addToLoad(index, chunk)
-		}
-	}
 }
 
 func (r *cachedRead) addToLoad(index uint64, chunk meta.Chunk) cachedChunk {

@@ -21,23 +21,36 @@ import (
 // capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
 const capabilityXattr = "security.capability"
 
-// isSynchronousTransfer reports whether the thread of a READ or WRITE waits for it in an ordinary call. io_uring can
+type transferKind int
+
+const (
+	hiddenTransfer transferKind = iota
+	ordinaryTransfer
+	otherTransfer
+)
+
+// classifyTransfer tells whether the thread of a READ or WRITE waits for it in an ordinary call. io_uring can
 // start a transfer at the end of any system call, and the thread need not wait for it.
-func (s *Server) isSynchronousTransfer(ctx context.Context, header *fuse.InHeader, length uint32) bool {
+func (s *Server) classifyTransfer(ctx context.Context, header *fuse.InHeader, length uint32) transferKind {
 	call, state := pollSystemCall(ctx, header.Pid, shortRunTime)
-	if state != blockedInCall {
-		return false
+	if state == callUnknown {
+		return hiddenTransfer
+	} else if state != blockedInCall {
+		return otherTransfer
 	}
 	switch call.number {
 	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64:
 		if call.arguments[2] == uint64(length) {
-			return true
+			return ordinaryTransfer
 		}
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE:
 	default:
-		return false
+		return otherTransfer
 	}
-	return s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId)
+	if s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId) {
+		return ordinaryTransfer
+	}
+	return otherTransfer
 }
 
 // checkTruncate fails the truncation that follows a failed asynchronous write. The kernel ignores the error.

@@ -20,8 +20,9 @@ type openFile struct {
 	writes        writeOrder
 	lastTransfer  lastTransfer
 	// appendEnd is 1 plus the kernel's offset for the end of the last append, or 0.
-	appendEnd      atomic.Uint64
-	hasFailedWrite atomic.Bool
+	appendEnd        atomic.Uint64
+	hasFailedWrite   atomic.Bool
+	cutReadRefusedAt atomic.Int64
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped atomic.Bool
 }
@@ -67,13 +68,17 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		return nil, toStatus(err)
 	}
 	handle.StartInvalidatingCall(in.Pid) // The read may be asynchronous.
+	earliestSubmission := handle.getEarliestSubmission()
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
-		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
+		return !handle.MayExceedKernelSize() && !o.staleSizes.isCoveredBy(in, earliestSubmission) && o.server.sendFullRead(in, parts)
 	})
 	if length == 0 {
 		handle.lastTransfer.noteEmptyRead(in.Offset)
-	} else if handle.MayExceedKernelSize() && !o.server.isSynchronousTransfer(ctx, &in.InHeader, in.Size) {
+	} else if handle.MayExceedKernelSize() && o.server.classifyTransfer(ctx, &in.InHeader, in.Size) != ordinaryTransfer {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
+	}
+	if err == nil && length == int(in.Size) {
+		err = o.checkCutRead(ctx, handle, in, earliestSubmission)
 	}
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)
 }

@@ -44,9 +44,11 @@ func (o *operations) raiseKernelSize(ctx context.Context, thread uint32, handle 
 		path, release := o.server.findInodePath(ctx, thread, inode)
 		defer release()
 		for range maxSizeRefreshes {
-			if current := readKernelCopy(path); current.inode != inode || current.size >= size {
+			now, current := wait.GetBootTime(), readKernelCopy(path)
+			if current.inode != inode || current.size >= size {
 				return current.inode == inode
 			}
+			o.staleSizes.add(staleSize{inode, current.size, now})
 			reply, err := refreshKernelCopy(ctx, path)
 			if err != nil {
 				break

@@ -32,6 +32,7 @@ type operations struct {
 	pendingRetries sync.Map
 	// dentryMoves maps a thread to its *dentryMove.
 	dentryMoves sync.Map
+	staleSizes  staleSizes
 	watchdog    watchdog
 }
 

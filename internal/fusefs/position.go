@@ -61,7 +61,7 @@ func (o *operations) noteArrival(r request) {
 
 // checkPosition fails an io_uring transfer at a descriptor's position if the previous one has not advanced it.
 func (s *Server) checkPosition(ctx context.Context, header *fuse.InHeader, flags, length uint32) error {
-	if flags&repeatedOffsetFlag != 0 && !s.isSynchronousTransfer(ctx, header, length) &&
+	if flags&repeatedOffsetFlag != 0 && s.classifyTransfer(ctx, header, length) != ordinaryTransfer &&
 		slices.ContainsFunc(s.listRingSubmissions(header.Pid, header.NodeId), func(e submission) bool { return e.offset == currentPosition }) {
 		return syscall.ESPIPE
 	}

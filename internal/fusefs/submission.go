@@ -103,6 +103,10 @@ func readMappings(thread uint32) string {
 
 func hasMapping(thread uint32, name string) bool { return strings.Contains(readMappings(thread), name) }
 
+func hasAsynchronousContext(thread uint32) bool {
+	return hasMapping(thread, submitContextName) || hasMapping(thread, ringName)
+}
+
 // listRingSubmissions returns the entries for inode in the io_uring queues of a thread's process. They
 // include completed ones, and lack those that were overwritten or that name a registered file.
 func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions []submission) {

@@ -34,9 +34,11 @@ const (
 type threadState int
 
 const (
-	// callUnknown means that the thread is hidden, has exited, or has blocked outside a system call.
+	// callUnknown means that the thread is hidden or has exited.
 	callUnknown threadState = iota
 	blockedInCall
+	// blockedOutsideCall is the state of a page fault, and of a worker of io_uring.
+	blockedOutsideCall
 	stillRunning
 )
 
@@ -133,7 +135,7 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, threadState) {
 	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
 	fields := bytes.Fields(line)
 	if len(fields) < len(values) {
-		return systemCall{}, callUnknown
+		return systemCall{}, blockedOutsideCall
 	}
 	for index := range values {
 		var err error
@@ -143,7 +145,7 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, threadState) {
 	}
 	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
 	if values[7] == 0 {
-		return systemCall{}, callUnknown
+		return systemCall{}, blockedOutsideCall
 	}
 	return systemCall{thread, values[0], [6]uint64(values[1:])}, blockedInCall
 }

@@ -58,7 +58,7 @@ func (s *Server) isFromAnotherCall(ctx context.Context, in *fuse.WriteIn, data [
 		return false
 	}
 	return !s.isPathOf(writes[0].getPath(in.Pid), in.NodeId) ||
-		(appends && (hasMapping(in.Pid, submitContextName) || hasMapping(in.Pid, ringName)) && s.isWithinKernelSize(ctx, in))
+		(appends && hasAsynchronousContext(in.Pid) && s.isWithinKernelSize(ctx, in))
 }
 
 func (s *Server) isWithinKernelSize(ctx context.Context, in *fuse.WriteIn) bool {

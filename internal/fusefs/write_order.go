@@ -17,6 +17,7 @@ type writeOrder struct {
 
 type pendingWrite struct {
 	unique, end uint64
+	thread      uint32
 	// turn receives the result of the preceding piece, and nextTurn is that of the following one. Each can be nil.
 	turn, nextTurn chan error
 }
@@ -25,10 +26,15 @@ type pendingWrite struct {
 func (o *writeOrder) enqueue(in *fuse.WriteIn) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	write := &pendingWrite{unique: in.Unique, end: in.Offset + uint64(in.Size)}
-	if last := len(o.pending) - 1; last >= 0 && o.pending[last].end == in.Offset {
-		write.turn = make(chan error, 1)
-		o.pending[last].nextTurn = write.turn
+	write := &pendingWrite{unique: in.Unique, end: in.Offset + uint64(in.Size), thread: in.Pid}
+	for _, previous := range slices.Backward(o.pending) {
+		if previous.thread == in.Pid {
+			if previous.end == in.Offset && previous.nextTurn == nil {
+				write.turn = make(chan error, 1)
+				previous.nextTurn = write.turn
+			}
+			break
+		}
 	}
 	o.pending = append(o.pending, write)
 }

@@ -26,3 +26,18 @@ func TestOnlyAnAdjacentWriteWaitsAndInheritsTheError(t *testing.T) {
 		require.ErrorIs(t, <-result, syscall.ENOSPC)
 	})
 }
+
+func TestWriteOfAnotherThreadDoesNotInheritTheError(t *testing.T) {
+	var order writeOrder
+	for unique, write := range []struct {
+		thread uint32
+		offset uint64
+	}{{1, 0}, {2, 10}, {1, 10}} {
+		in := &fuse.WriteIn{Offset: write.offset, Size: 10}
+		in.Unique, in.Pid = uint64(unique), write.thread
+		order.enqueue(in)
+	}
+	order.finish(0, syscall.EINTR)
+	require.NoError(t, order.waitForTurn(1))
+	require.ErrorIs(t, order.waitForTurn(2), syscall.EINTR)
+}

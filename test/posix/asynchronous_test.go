@@ -103,7 +103,7 @@ func TestFailedAsynchronousWriteKeepsRemoteData(t *testing.T) {
 func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
 		readers := maps.Clone(asynchronousInterfaces)
-		readers["pread"] = func(r transfer) (int, error) { return unix.Pread(int(r.file.Fd()), r.buffer, int64(r.offset)) }
+		readers["pread"] = transferByPread
 		for name, read := range readers {
 			suite.Run(name, func(t *testing.T, a, _ string) {
 				testfs.WriteFile(t, a+"/f", "abc")
@@ -251,4 +251,30 @@ func TestSeekBesideAsynchronousReads(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestOneLargeReadReachesTheNewSize(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for _, testCase := range []struct{ oldBytes, misalignment int }{{1, 0}, {mib, 0}, {mib, 16}, {2*mib + 1, 16}} {
+		for name, reader := range map[string]struct {
+			submit     func(transfer) (int, error)
+			entryFlags uint8
+		}{
+			"io_uring": {transferByRing, 0}, "registered file": {transferByRing, registeredFile}, "pread": {transferByPread, 0},
+			"worker": {repeatCutRead(transferByRing), forceWorker}, "io_submit": {repeatCutRead(transferByAIO), 0},
+		} {
+			suite.Run(fmt.Sprintf("%s %+v", name, testCase), func(t *testing.T, a, b string) {
+				expected := testfs.GenerateBytes(1, 4*mib+1)
+				testfs.WriteFile(t, a+"/f", expected[:testCase.oldBytes])
+				file, buffer := testfs.OpenFile(t, b+"/f", unix.O_RDONLY), allocateAligned(t, 6*mib)[testCase.misalignment:]
+				testfs.Append(t, a+"/f", expected[testCase.oldBytes:])
+				length := requireTransfer(t, reader.submit, transfer{file: file, buffer: buffer, entryFlags: reader.entryFlags})
+				testfs.RequireBytes(t, expected, buffer[:length], name)
+			})
+		}
+	}
+}
+
+func transferByPread(r transfer) (int, error) {
+	return unix.Pread(int(r.file.Fd()), r.buffer, int64(r.offset))
 }

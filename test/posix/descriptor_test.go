@@ -2,6 +2,7 @@ package posix
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -137,17 +138,25 @@ func readByMapping(t *testing.T, file *os.File) []byte {
 	return data
 }
 
-// readAsynchronously reads with O_DIRECT by io_submit. The kernel ends a read after the whole number of MiB that
-// covers its own size, so only such a read is continued.
+// readAsynchronously makes one O_DIRECT read by io_submit.
 func readAsynchronously(t *testing.T, file *os.File) []byte {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	require.NoError(t, err)
 	buffer := allocateAligned(t, readLimit)
-	length := requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})
-	if length%mib == 0 {
-		length += requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer[length:], offset: length})
+	return buffer[:requireTransfer(t, repeatCutRead(transferByAIO), transfer{file: file, buffer: buffer})]
+}
+
+// repeatCutRead accepts one EAGAIN from a read that the kernel can have cut at an old size, so one of over 1 MiB.
+func repeatCutRead(submit func(transfer) (int, error)) func(transfer) (int, error) {
+	return func(read transfer) (int, error) {
+		length, err := submit(read)
+		if errors.Is(err, unix.EAGAIN) {
+			if length, err := submit(read); length > mib {
+				return length, err
+			}
+		}
+		return length, err
 	}
-	return buffer[:length]
 }
 
 // copyRange calls copy_file_range until it reports the end of source.

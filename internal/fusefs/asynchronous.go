@@ -3,6 +3,9 @@ package fusefs
 import (
 	"context"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,45 +15,71 @@ import (
 )
 
 // The kernel's fuse_direct_IO, which runs io_uring and io_submit transfers, sends requests that no
-// caller has asked for. checkPosition and checkTruncate refuse them. journal/asynchronous-calls.md has the evidence.
+// caller has asked for. The check functions refuse them. journal/asynchronous-calls.md has the evidence.
 //
-//   - It does not advance the position, so transfers at the descriptor's position would all use one offset.
-//     Without FUSE_ASYNC_DIO, io_uring would also repeat a short read until the buffer is full.
+//   - It does not advance the position. io_uring continues a short read, and so would repeat the file's last
+//     bytes until the buffer is full. Transfers at the descriptor's position would all use one offset.
 //   - After a failed write it truncates the file to its own size, which may predate other nodes' writes.
 
 // capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
 const capabilityXattr = "security.capability"
 
-type transferKind int
+type byteRange struct{ start, end uint64 }
 
-const (
-	hiddenTransfer transferKind = iota
-	ordinaryTransfer
-	otherTransfer
-)
+// transferHistory is the recent transfers of one file handle.
+type transferHistory struct {
+	// lastOffset is 1 plus the offset of the last request, or 0. lastSeriesStart is the same for its series.
+	lastOffset, lastSeriesStart      atomic.Uint64
+	hasFailedWrite, isPolledForReads atomic.Bool
 
-// classifyTransfer tells whether the thread of a READ or WRITE waits for it in an ordinary call. io_uring can
-// start a transfer at the end of any system call, and the thread need not wait for it.
-func (s *Server) classifyTransfer(ctx context.Context, header *fuse.InHeader, length uint32) transferKind {
-	call, state := pollSystemCall(ctx, header.Pid, shortRunTime)
-	if state == callUnknown {
-		return hiddenTransfer
-	} else if state != blockedInCall {
-		return otherTransfer
+	mutex      sync.Mutex
+	shortReads []shortRead
+	// seriesByThread has the range of the consecutive full requests that were a thread's last transfers.
+	seriesByThread map[uint32]byteRange
+}
+
+// extendSeries returns the first offset of a request and the full ones of its thread that directly precede it,
+// which can be pieces of one call. It must run before the transfer, whose early reply lets the next request arrive.
+func (h *transferHistory) extendSeries(thread uint32, offset uint64, length uint32) uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	covered := byteRange{offset, offset + uint64(length)}
+	if previous := h.seriesByThread[thread]; previous.end == offset {
+		covered.start = previous.start
 	}
-	switch call.number {
-	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64:
-		if call.arguments[2] == uint64(length) {
-			return ordinaryTransfer
-		}
-	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE:
+	switch {
+	case int(length) < fullRequestBytes:
+		delete(h.seriesByThread, thread)
+	case h.seriesByThread == nil:
+		h.seriesByThread = map[uint32]byteRange{thread: covered}
 	default:
-		return otherTransfer
+		h.seriesByThread[thread] = covered
 	}
-	if s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId) {
-		return ordinaryTransfer
+	return covered.start
+}
+
+// checkPosition fails an io_uring transfer at a descriptor's position if the previous one has not advanced it.
+// It returns the result of extendSeries.
+func (s *Server) checkPosition(ctx context.Context, history *transferHistory, header *fuse.InHeader, offset uint64, length uint32) (uint64, error) {
+	seriesStart := history.extendSeries(header.Pid, offset, length)
+	lastOffset, lastSeriesStart := history.lastOffset.Swap(offset+1), history.lastSeriesStart.Swap(seriesStart+1)
+	if (lastOffset == offset+1 || lastSeriesStart == offset+1) && s.mayUseRing(ctx, history, header, length) &&
+		slices.ContainsFunc(s.listRingSubmissions(header.Pid, header.NodeId), func(e submission) bool { return e.offset == currentPosition }) {
+		return 0, syscall.ESPIPE
 	}
-	return otherTransfer
+	return seriesStart, nil
+}
+
+// mayUseRing reports false if a transfer of length bytes certainly comes from another call. io_uring can run
+// one at the end of any system call.
+func (s *Server) mayUseRing(ctx context.Context, history *transferHistory, header *fuse.InHeader, length uint32) bool {
+	if call, isKnown := readSystemCall(ctx, header.Pid); isKnown {
+		isSameTransfer := (call.number == unix.SYS_PREAD64 || call.number == unix.SYS_PWRITE64) && call.arguments[2] == uint64(length)
+		return call.number != unix.SYS_IO_SUBMIT && !isSameTransfer && !s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId)
+	} else if mappings := readMappings(header.Pid); mappings != "" { // Yama does not restrict this file.
+		return strings.Contains(mappings, ringMappingName) || isRingThread(header.Pid, "")
+	}
+	return history.isPolledForReads.Load() || s.hasDeclinedPolls.Load()
 }
 
 // checkTruncate fails the truncation that follows a failed asynchronous write. The kernel ignores the error.
@@ -73,7 +102,7 @@ func (o *operations) checkTruncate(ctx context.Context, file *openFile, header *
 // isTruncateRequested also works for a hidden caller, because the kernel's own truncation is to its copy of
 // the size, and is not preceded by a read of capabilityXattr.
 func (s *Server) isTruncateRequested(ctx context.Context, file *openFile, header *fuse.InHeader, size uint64) bool {
-	followsFailedWrite, isAnnounced := file.hasFailedWrite.Swap(false), file.TakePrivilegeCheck()
+	followsFailedWrite, isAnnounced := file.history.hasFailedWrite.Swap(false), file.TakePrivilegeCheck()
 	if call, isKnown := readSystemCall(ctx, header.Pid); isKnown && (call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_IO_SUBMIT) {
 		return call.number == unix.SYS_FTRUNCATE
 	}

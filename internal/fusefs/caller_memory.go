@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"bytes"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -31,23 +30,13 @@ func (b callerBuffers) countBytes() (total uint64) {
 	return min(total, maxCallBytes)
 }
 
-func (b callerBuffers) startsWith(thread uint32, data []byte) bool {
-	prefix := make([]byte, min(len(data), unix.Getpagesize()))
-	return b.countBytes() >= uint64(len(data)) && b.readPrefix(thread, prefix) && bytes.HasPrefix(data, prefix)
-}
-
-// readPrefix reports whether it has filled destination.
-func (b callerBuffers) readPrefix(thread uint32, destination []byte) bool {
-	vector := []unix.Iovec{{Base: unsafe.SliceData(destination), Len: uint64(len(destination))}}
-	readBytes, err := unix.ProcessVMReadv(int(thread), vector, b, 0)
-	return err == nil && readBytes == len(destination)
-}
-
 // readCallerMemory returns an array from the memory of thread, or nil if it is not readable.
 func readCallerMemory[Element uint64 | unix.RemoteIovec | controlBlock | ringEntry](thread uint32, address, count uint64) []Element {
 	elements := make([]Element, count)
-	length := count * uint64(unsafe.Sizeof(*new(Element)))
-	if !listBuffers(thread, address, length, false).readPrefix(thread, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), length)) {
+	length := len(elements) * int(unsafe.Sizeof(*new(Element)))
+	destination := unix.Iovec{Base: (*byte)(unsafe.Pointer(unsafe.SliceData(elements))), Len: uint64(length)}
+	source := unix.RemoteIovec{Base: uintptr(address), Len: length}
+	if readBytes, err := unix.ProcessVMReadv(int(thread), []unix.Iovec{destination}, []unix.RemoteIovec{source}, 0); err != nil || readBytes < length {
 		return nil
 	}
 	return elements

@@ -17,12 +17,7 @@ import (
 type openFile struct {
 	*vfs.Handle
 	isSynchronous bool
-	writes        writeOrder
-	lastTransfer  lastTransfer
-	// appendEnd is 1 plus the kernel's offset for the end of the last append, or 0.
-	appendEnd        atomic.Uint64
-	hasFailedWrite   atomic.Bool
-	cutReadRefusedAt atomic.Int64
+	history       transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped atomic.Bool
 }
@@ -36,6 +31,9 @@ func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOpti
 
 func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut {
 	file := &openFile{Handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0}
+	if _, opener := handle.Identify(); flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		handle.TryStartInvalidatingCall(opener) // A copy or fallocate makes the kernel ignore replies before its request arrives.
+	}
 	out := fuse.OpenOut{Fh: o.files.add(file), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
 	if flags&syscall.O_DIRECT != 0 {
 		// As on ext4 and XFS, O_DIRECT overwrites of one file run concurrently, and so can share a commit.
@@ -64,21 +62,16 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		o.server.redirectSplice(ctx, handle, in)
 		return fuse.ReadResultData(buffer[:length]), toStatus(err)
 	}
-	if err := o.server.checkPosition(ctx, &in.InHeader, in.ReadFlags, in.Size); err != nil {
+	seriesStart, err := o.server.checkRead(ctx, &handle.history, in)
+	if err != nil {
 		return nil, toStatus(err)
 	}
-	handle.StartInvalidatingCall(in.Pid) // The read may be asynchronous.
-	earliestSubmission := handle.getEarliestSubmission()
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
-		return !handle.MayExceedKernelSize() && !o.staleSizes.isCoveredBy(in, earliestSubmission) && o.server.sendFullRead(in, parts)
+		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
 	})
-	if length == 0 {
-		handle.lastTransfer.noteEmptyRead(in.Offset)
-	} else if handle.MayExceedKernelSize() && o.server.classifyTransfer(ctx, &in.InHeader, in.Size) != ordinaryTransfer {
+	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
+	if length > 0 && handle.MayExceedKernelSize() {
 		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
-	}
-	if err == nil && length == int(in.Size) {
-		err = o.checkCutRead(ctx, handle, in, earliestSubmission)
 	}
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)
 }

@@ -44,10 +44,8 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 	}
 	o.server.invalidateInode(inode)
 	attributes, err := o.fs.GetAttributes(ctx, inode)
-	if expected := o.server.describeKernelCopy(&attributes); err == nil && readKernelCopy(path) != expected {
-		defer o.server.memory.suspendLimit()()
-		defer file.SuspendInvalidatingCalls()()
-		err = updateKernelCopy(ctx, path, expected)
+	if err == nil {
+		err = updateKernelCopy(ctx, path, o.server.describeKernelCopy(&attributes))
 	}
 	return attributes, err
 }
@@ -73,18 +71,23 @@ func (o *operations) updateKernelPermissions(ctx context.Context, caller uint32,
 		return
 	}
 	isNested := func() bool { return unix.Tgkill(os.Getpid(), int(caller), 0) == nil }
-	o.fs.UpdatePermissions(file.Inode, isNested, func(writer uint32) bool {
-		defer o.server.memory.suspendLimit()()
-		path, release := o.server.findInodePath(ctx, writer, file.Inode)
-		defer release()
-		for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
-			current := readKernelCopy(path)
-			if expected.size = current.size; current == expected || current.inode != file.Inode {
-				return current.inode == file.Inode
-			}
-		}
-		return false
+	o.fs.UpdatePermissions(file, isNested, func(writer uint32) bool {
+		// The writer can exit or close its descriptor meanwhile.
+		return o.server.applyPermissions(ctx, writer, file) || o.server.applyPermissions(ctx, 0, file)
 	})
+}
+
+// applyPermissions reports whether the kernel's mode and owner are those of file, or newer.
+func (s *Server) applyPermissions(ctx context.Context, thread uint32, file *vfs.Attributes) bool {
+	path, release := s.findInodePath(ctx, thread, file.Inode)
+	defer release()
+	for expected, err := s.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
+		current := readKernelCopy(path)
+		if expected.size = current.size; current == expected || current.inode != file.Inode {
+			return current.inode == file.Inode
+		}
+	}
+	return false
 }
 
 func statPath(path string, flags int) (kernelCopy, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -33,8 +34,11 @@ func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (siz
 // raiseKernelSizeForReader precedes the reply to a READ, so that the caller's next call does not end
 // before a size that this one has seen.
 func (o *operations) raiseKernelSizeForReader(ctx context.Context, thread uint32, handle *openFile) {
-	defer o.server.memory.suspendLimit()()
-	o.raiseKernelSize(ctx, thread, handle)
+	call, isKnown := readSystemCall(ctx, thread)
+	if !isKnown || slices.Contains([]uint64{unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER}, call.number) {
+		defer o.server.memory.suspendLimit()()
+		o.raiseKernelSize(ctx, thread, handle)
+	}
 }
 
 // raiseKernelSize looks for the file among the descriptors of thread first.
@@ -44,11 +48,9 @@ func (o *operations) raiseKernelSize(ctx context.Context, thread uint32, handle 
 		path, release := o.server.findInodePath(ctx, thread, inode)
 		defer release()
 		for range maxSizeRefreshes {
-			now, current := wait.GetBootTime(), readKernelCopy(path)
-			if current.inode != inode || current.size >= size {
+			if current := readKernelCopy(path); current.inode != inode || current.size >= size {
 				return current.inode == inode
 			}
-			o.staleSizes.add(staleSize{inode, current.size, now})
 			reply, err := refreshKernelCopy(ctx, path)
 			if err != nil {
 				break

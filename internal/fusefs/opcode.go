@@ -26,6 +26,7 @@ const (
 	opSetLockWait     = 33
 	opInterrupt       = 36
 	opIoctl           = 39
+	opPoll            = 40
 	opBatchForget     = 42
 	opRename2         = 45
 	opCopyFileRange   = 47

@@ -32,7 +32,6 @@ type operations struct {
 	pendingRetries sync.Map
 	// dentryMoves maps a thread to its *dentryMove.
 	dentryMoves sync.Map
-	staleSizes  staleSizes
 	watchdog    watchdog
 }
 

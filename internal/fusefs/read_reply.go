@@ -10,7 +10,7 @@ import (
 )
 
 // sendFullRead answers a large READ that is still running, as acknowledgeWrite does for a WRITE. It declines
-// a short read, because the handle must know of an empty one before the caller's next request.
+// a short read, which transferHistory must know of before the caller's next request.
 func (s *Server) sendFullRead(in *fuse.ReadIn, parts [][]byte) (isSent bool) {
 	const headerLength = uint32(unsafe.Sizeof(fuse.OutHeader{}))
 	if in.Size < earlyReplyBytes {

@@ -37,7 +37,7 @@ const (
 	healthyInterruptDelay = 20 * time.Second
 
 	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 |
-		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO
+		fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
 )
 
 // Server reads requests from a FUSE device and answers them.
@@ -58,8 +58,9 @@ type Server struct {
 	directories  directoryNodes
 	memory       *requestMemory
 	// tracksEvictions means that the kernel's protocol has at least evictionTrackingMinor.
-	tracksEvictions atomic.Bool
-	workers         workerPool
+	tracksEvictions  atomic.Bool
+	workers          workerPool
+	hasDeclinedPolls atomic.Bool
 	// lockWaits has the ids of the blocking lock requests in flight.
 	lockWaits sync.Map
 	ready     chan struct{}
@@ -150,8 +151,11 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		return false
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
-	case opRead, opWrite:
-		s.operations.noteArrival(r)
+	case opPoll:
+		if s.tryAnswerPoll(castPrefix[pollRequest](r)) {
+			chunkio.PutBuffer(r)
+			return false
+		}
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"unsafe"
 )
@@ -14,19 +15,14 @@ const (
 	// maxControlBlocks is the default of fs.aio-max-nr.
 	maxControlBlocks = 1 << 16
 
-	ringEntriesOffset    = 0x1000_0000
-	ringFixedFile        = 1
-	ringVectorWrite      = 2
-	ringFixedVectorWrite = 61
+	ringEntriesOffset = 0x1000_0000
+	ringFixedFile     = 1
 	// currentPosition is the offset with which an io_uring entry asks for the descriptor's position.
 	currentPosition = 1<<64 - 1
 )
 
-// These end the lines of /proc/TID/maps that io_setup and io_uring add.
-const (
-	submitContextName = " /[aio] (deleted)\n"
-	ringName          = " anon_inode:[io_uring]\n"
-)
+// ringMappingName ends the lines of /proc/TID/maps for the queues of io_uring.
+const ringMappingName = " anon_inode:[io_uring]\n"
 
 type submissionKind int
 
@@ -39,18 +35,21 @@ const (
 // ringKinds has the opcodes of ftruncate, and of the vectored, fixed, plain and vectored fixed transfers.
 var ringKinds = map[uint8]submissionKind{
 	1: readSubmission, 4: readSubmission, 22: readSubmission, 60: readSubmission,
-	ringVectorWrite: writeSubmission, 5: writeSubmission, 23: writeSubmission, ringFixedVectorWrite: writeSubmission,
+	2: writeSubmission, 5: writeSubmission, 23: writeSubmission, 61: writeSubmission,
 	55: truncateSubmission,
 }
+
+var ringVectorOpcodes = []uint8{1, 2, 60, 61}
 
 // submission is an asynchronous operation, as found in its caller's memory.
 type submission struct {
 	kind   submissionKind
 	flags  uint32
 	offset uint64
-	// buffers is set for a write. The caller of io_uring may already have reused a vector.
-	buffers    callerBuffers
-	descriptor uint32
+	// certainBytes is the length, or 0 for a vector of io_uring, which its caller may already have reused.
+	certainBytes uint64
+	buffers      callerBuffers
+	descriptor   uint32
 }
 
 func (s submission) getPath(thread uint32) string {
@@ -75,10 +74,19 @@ type ringEntry struct {
 	_                  [4]uint64
 }
 
+func (e ringEntry) toSubmission(thread uint32) submission {
+	certainBytes, isVector := uint64(e.length), slices.Contains(ringVectorOpcodes, e.opcode)
+	if isVector {
+		certainBytes = 0
+	}
+	return submission{ringKinds[e.opcode], e.flags, e.offset, certainBytes, listBuffers(thread, e.buffer, uint64(e.length), isVector), e.descriptor}
+}
+
 // mayBeCutAt reports whether a request of pieceBytes can be full although the write has more. Each buffer
 // can leave two pages of a request almost empty.
 func (s submission) mayBeCutAt(pieceBytes uint32) bool {
-	return s.buffers.countBytes() > uint64(pieceBytes) && int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
+	return s.kind == writeSubmission && s.buffers.countBytes() > uint64(pieceBytes) &&
+		int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
 }
 
 // listSubmittedWrites returns the writes to inode of an io_submit.
@@ -88,7 +96,7 @@ func (s *Server) listSubmittedWrites(call systemCall, inode uint64) (writes []su
 			path := getDescriptorPath(call.thread, uint64(block.descriptor))
 			if (block.opcode == aioWrite || block.opcode == aioVectorWrite) && s.isPathOf(path, inode) {
 				buffers := listBuffers(call.thread, block.buffer, block.length, block.opcode == aioVectorWrite)
-				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers, block.descriptor})
+				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers.countBytes(), buffers, block.descriptor})
 			}
 		}
 	}
@@ -101,20 +109,13 @@ func readMappings(thread uint32) string {
 	return string(mappings)
 }
 
-func hasMapping(thread uint32, name string) bool { return strings.Contains(readMappings(thread), name) }
-
-func hasAsynchronousContext(thread uint32) bool {
-	return hasMapping(thread, submitContextName) || hasMapping(thread, ringName)
-}
-
 // listRingSubmissions returns the entries for inode in the io_uring queues of a thread's process. They
 // include completed ones, and lack those that were overwritten or that name a registered file.
 func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions []submission) {
 	matchesByDescriptor := map[uint32]bool{}
 	for line := range strings.Lines(readMappings(thread)) {
 		for _, entry := range readRingEntries(thread, line) {
-			kind := ringKinds[entry.opcode]
-			if kind == 0 || entry.entryFlags&ringFixedFile != 0 {
+			if ringKinds[entry.opcode] == 0 || entry.entryFlags&ringFixedFile != 0 {
 				continue
 			}
 			isMatch, isChecked := matchesByDescriptor[entry.descriptor]
@@ -125,11 +126,7 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions [
 			if !isMatch {
 				continue
 			}
-			var buffers callerBuffers
-			if kind == writeSubmission {
-				buffers = listBuffers(thread, entry.buffer, uint64(entry.length), entry.opcode == ringVectorWrite || entry.opcode == ringFixedVectorWrite)
-			}
-			submissions = append(submissions, submission{kind, entry.flags, entry.offset, buffers, entry.descriptor})
+			submissions = append(submissions, entry.toSubmission(thread))
 		}
 	}
 	return submissions
@@ -137,7 +134,7 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions [
 
 // readRingEntries returns nil unless a line of /proc/TID/maps describes a submission queue.
 func readRingEntries(thread uint32, line string) []ringEntry {
-	if !strings.HasSuffix(line, ringName) {
+	if !strings.HasSuffix(line, ringMappingName) {
 		return nil
 	}
 	var start, end, offset uint64

@@ -24,21 +24,17 @@ const (
 	yieldsBeforeSleep = 16
 	threadPoll        = 100 * time.Microsecond
 
-	// A thread blocks within microseconds of CPU time after it has queued its last request, unless the
-	// host charges it for a stall. So shortRunTime is evidence that it will not, and longRunTime is proof.
+	// shortRunTime is far more CPU time than a thread needs to block after it has queued its last request.
 	shortRunTime     = time.Millisecond
-	longRunTime      = 2 * time.Second
 	unlimitedRunTime = time.Duration(math.MaxInt64)
 )
 
 type threadState int
 
 const (
-	// callUnknown means that the thread is hidden or has exited.
+	// callUnknown means that the thread is hidden, has exited, or has blocked outside a system call.
 	callUnknown threadState = iota
 	blockedInCall
-	// blockedOutsideCall is the state of a page fault, and of a worker of io_uring.
-	blockedOutsideCall
 	stillRunning
 )
 
@@ -135,7 +131,7 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, threadState) {
 	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
 	fields := bytes.Fields(line)
 	if len(fields) < len(values) {
-		return systemCall{}, blockedOutsideCall
+		return systemCall{}, callUnknown
 	}
 	for index := range values {
 		var err error
@@ -145,7 +141,7 @@ func parseSystemCall(thread uint32, line []byte) (systemCall, threadState) {
 	}
 	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
 	if values[7] == 0 {
-		return systemCall{}, blockedOutsideCall
+		return systemCall{}, callUnknown
 	}
 	return systemCall{thread, values[0], [6]uint64(values[1:])}, blockedInCall
 }
@@ -172,11 +168,4 @@ func (c systemCall) getDescriptor() uint64 {
 		return c.arguments[1]
 	}
 	return c.arguments[0]
-}
-
-func (c systemCall) getSpliceDestination() uint64 {
-	if c.number == unix.SYS_SENDFILE {
-		return c.arguments[0]
-	}
-	return c.arguments[2]
 }

@@ -23,14 +23,10 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
-	err := handle.writes.waitForTurn(in.Unique)
-	if err == nil {
-		err = o.writeForCaller(ctx, handle, in, data)
-	}
-	if handle.hasFailedWrite.Store(err != nil); err != nil {
+	err := o.writeForCaller(ctx, handle, in, data)
+	if handle.history.hasFailedWrite.Store(err != nil); err != nil {
 		handle.ClearPrivilegeChecks()
 	}
-	handle.writes.finish(in.Unique, err)
 	return uint32(len(data)), toStatus(err)
 }
 
@@ -39,7 +35,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 // append is the size that the kernel last saw, and nothing marks the pieces of one call.
 func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
 	if in.Flags&syscall.O_APPEND == 0 {
-		if err := o.server.checkPosition(ctx, &in.InHeader, in.WriteFlags, in.Size); err != nil {
+		if _, err := o.server.checkPosition(ctx, &handle.history, &in.InHeader, in.Offset, in.Size); err != nil {
 			return err
 		}
 	}
@@ -49,10 +45,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
 	}
 	if len(data) >= earlyReplyBytes {
-		options.Acknowledge = func() {
-			handle.writes.finish(in.Unique, nil)
-			o.server.acknowledgeWrite(in.Unique, len(data))
-		}
+		options.Acknowledge = func() { o.server.acknowledgeWrite(in.Unique, len(data)) }
 	}
 	if !options.IsAppend && len(data) < fullRequestBytes {
 		options.MayBeAppend = true
@@ -61,7 +54,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		}
 		options.MayBeAppend = false
 	}
-	if err := o.server.applyWriteCall(ctx, handle, in, data, &options); err != nil {
+	if err := o.server.applyWriteCall(ctx, in, &options); err != nil {
 		return err
 	}
 	return handle.Write(ctx, in.Offset, data, options)

@@ -14,56 +14,32 @@ import (
 var callSeed = maphash.MakeSeed()
 
 // applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call.
-//
-// The caller of an append waits in its call, as for any write that exceeds the kernel's size. That of an
-// asynchronous overwrite does not, so it can be running, or waiting in a later call, even in an append.
-func (s *Server) applyWriteCall(ctx context.Context, file *openFile, in *fuse.WriteIn, data []byte, options *vfs.WriteOptions) error {
-	call, state := pollSystemCall(ctx, in.Pid, shortRunTime)
-	if state == stillRunning && !s.isWithinKernelSize(ctx, in) {
-		call, state = pollSystemCall(ctx, in.Pid, longRunTime)
-	}
-	var writes []submission
-	if state == blockedInCall {
-		if call.isSplice() && s.isPathOf(getDescriptorPath(call.thread, call.getSpliceDestination()), in.NodeId) {
-			options.IsAppend = false
-			return nil
+func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *vfs.WriteOptions) error {
+	call, isKnown := readSystemCall(ctx, in.Pid)
+	var length uint64
+	switch {
+	case !isKnown || call.number == unix.SYS_IO_URING_ENTER:
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		writes = s.listCallWrites(call, in)
-	}
-	appends, length := classifyWrite(in, writes, options.IsAppend)
-	continuesAppend := file.appendEnd.Load() == in.Offset+1
-	if len(writes) == 0 || (!continuesAppend && s.isFromAnotherCall(ctx, in, data, writes, appends)) {
 		entries := s.listRingSubmissions(in.Pid, in.NodeId)
-		appends, length = isRingAppend(in, entries, options.IsAppend), 0
-		if appends && len(entries) == 0 && state != callUnknown && !continuesAppend && hasMapping(in.Pid, submitContextName) {
-			appends = !s.isWithinKernelSize(ctx, in) // An io_submit that has returned leaves no flags to read.
-		}
+		options.IsAppend = isRingAppend(in, entries, options.IsAppend)
+		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
+		call = systemCall{thread: in.Pid, arguments: [6]uint64{in.Fh, in.LockOwner}}
 		if int(in.Size) >= fullRequestBytes || slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
 			length = vfs.UnboundedLength
 		}
-		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
-		call = systemCall{thread: in.Pid, arguments: [6]uint64{in.Fh, in.LockOwner}}
+	case call.number == unix.SYS_IO_SUBMIT:
+		options.IsAppend, length = classifyWrite(in, s.listSubmittedWrites(call, in.NodeId), options.IsAppend)
+	default:
+		if options.IsAppend = isAppend(options.IsAppend, call.getWriteFlags()); options.IsAppend {
+			length = call.countWriteBytes()
+		}
 	}
-	if options.IsAppend = appends; appends {
-		file.appendEnd.Store(in.Offset + uint64(in.Size) + 1)
+	if options.IsAppend {
 		options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length}
 	}
-	return ctx.Err()
-}
-
-// isFromAnotherCall reports whether a WRITE certainly belongs to none of writes. Other data is no proof of that,
-// because the WRITE can be a later piece, and another thread can change a buffer.
-func (s *Server) isFromAnotherCall(ctx context.Context, in *fuse.WriteIn, data []byte, writes []submission, appends bool) bool {
-	if slices.ContainsFunc(writes, func(w submission) bool { return w.buffers.startsWith(in.Pid, data) }) {
-		return false
-	}
-	return !s.isPathOf(writes[0].getPath(in.Pid), in.NodeId) ||
-		(appends && hasAsynchronousContext(in.Pid) && s.isWithinKernelSize(ctx, in))
-}
-
-func (s *Server) isWithinKernelSize(ctx context.Context, in *fuse.WriteIn) bool {
-	size, isKnown := s.readKernelSize(ctx, &in.InHeader)
-	return isKnown && in.Offset+uint64(in.Size) <= size
+	return nil
 }
 
 func isAppend(isAppendDescriptor bool, callFlags uint32) bool {
@@ -78,15 +54,15 @@ func classifyWrite(in *fuse.WriteIn, submissions []submission, isAppendDescripto
 		switch {
 		case write.kind != writeSubmission:
 		case isAppend(isAppendDescriptor, write.flags):
-			hasAppend, appendBytes = true, appendBytes+write.buffers.countBytes()
-		case in.Offset == write.offset || (in.Offset > write.offset && in.Offset < write.offset+write.buffers.countBytes()):
+			hasAppend, appendBytes = true, appendBytes+write.certainBytes
+		case in.Offset == write.offset || (in.Offset > write.offset && in.Offset < write.offset+write.certainBytes):
 			return false, 0
 		}
 	}
 	return isAppendDescriptor || hasAppend, appendBytes
 }
 
-// isRingAppend is classifyWrite for io_uring or a hidden caller. The queue may lack the write's own
+// isRingAppend is classifyWrite for an io_uring worker or a hidden caller. The queue may lack the write's own
 // entry, so in doubt the offset decides: that of an append is the kernel's size.
 func isRingAppend(in *fuse.WriteIn, submissions []submission, isAppendDescriptor bool) bool {
 	if appends, _ := classifyWrite(in, submissions, isAppendDescriptor); appends == isAppendDescriptor {
@@ -99,19 +75,21 @@ func isRingAppend(in *fuse.WriteIn, submissions []submission, isAppendDescriptor
 	return in.Offset == size || !slices.ContainsFunc(submissions, func(e submission) bool { return e.kind == writeSubmission && !isAppend(false, e.flags) })
 }
 
-// listCallWrites returns the write that call makes, or those to the file of in if it is an io_submit.
-func (s *Server) listCallWrites(call systemCall, in *fuse.WriteIn) []submission {
-	write := submission{kind: writeSubmission, offset: in.Offset, descriptor: uint32(call.getDescriptor())}
-	switch call.number {
-	case unix.SYS_IO_SUBMIT:
-		return s.listSubmittedWrites(call, in.NodeId)
-	case unix.SYS_PWRITEV2:
-		write.flags = uint32(call.arguments[5])
-	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV:
-	default:
-		return nil
+// getWriteFlags returns the RWF flags of the call.
+func (c systemCall) getWriteFlags() uint32 {
+	if c.number != unix.SYS_PWRITEV2 {
+		return 0
 	}
-	isVector := call.number != unix.SYS_WRITE && call.number != unix.SYS_PWRITE64
-	write.buffers = listBuffers(call.thread, call.arguments[1], call.arguments[2], isVector)
-	return []submission{write}
+	return uint32(c.arguments[5])
+}
+
+// countWriteBytes returns the length of a write call, or 0 if it is unknown.
+func (c systemCall) countWriteBytes() uint64 {
+	switch c.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return min(c.arguments[2], maxCallBytes)
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return listBuffers(c.thread, c.arguments[1], c.arguments[2], true).countBytes()
+	}
+	return 0
 }

@@ -59,7 +59,7 @@ func (h *Handle) UpdateKernelSize(ctx context.Context, update func(size uint64) 
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a
-// write or an asynchronous read. It waits for an UpdatePermissions in progress.
+// write. It waits for an UpdatePermissions in progress.
 func (h *Handle) StartInvalidatingCall(thread uint32) {
 	k := &h.inode.kernel
 	k.invalidator.Store(thread + 1)
@@ -76,12 +76,6 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 
 // HasMapping reports whether the kernel may have pages of the file.
 func (h *Handle) HasMapping() bool { return h.inode.open.hasMapping() }
-
-// SuspendInvalidatingCalls makes StartInvalidatingCall wait until the result is called.
-func (h *Handle) SuspendInvalidatingCalls() (resume func()) {
-	h.inode.kernel.updating.Lock()
-	return h.inode.kernel.updating.Unlock
-}
 
 // NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before an ftruncate.
 func (fs *FileSystem) NotePrivilegeCheck(number uint64) {
@@ -105,8 +99,8 @@ func (h *Handle) ClearPrivilegeChecks() { h.inode.kernel.privilegeChecks.Store(0
 // UpdatePermissions calls update if the kernel may have ignored a change of a file's mode or owner, and
 // starts no invalidating call meanwhile. thread made the last such call. update reports whether the
 // kernel is now current. isNested reports whether the caller serves a request of update.
-func (fs *FileSystem) UpdatePermissions(number uint64, isNested func() bool, update func(thread uint32) bool) {
-	n := fs.table.acquire(number)
+func (fs *FileSystem) UpdatePermissions(file *Attributes, isNested func() bool, update func(thread uint32) bool) {
+	n := fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
 	k := &n.kernel
 	change, invalidator := k.changedPermissions.Load(), k.invalidator.Load()
@@ -115,9 +109,9 @@ func (fs *FileSystem) UpdatePermissions(number uint64, isNested func() bool, upd
 	}
 	k.updating.Lock()
 	defer k.updating.Unlock()
-	if update(invalidator - 1) {
-		k.changedPermissions.CompareAndSwap(change, nil)
-	} else {
+	if !update(invalidator - 1) {
 		k.invalidator.CompareAndSwap(invalidator, 0)
+	} else if file.Mode == change.Mode && file.UID == change.UID && file.GID == change.GID { // file can predate the change.
+		k.changedPermissions.CompareAndSwap(change, nil)
 	}
 }

@@ -32,7 +32,7 @@ type AppendCall struct {
 
 // splitAppend is an append of which some pieces are still to come. It is immutable.
 //
-// The pieces arrive in order, and no other write extends the file between them. The node keeps
+// The kernel sends the pieces in order, and no other write to the file between them. The node keeps
 // the exclusive lock meanwhile, but for a limited time, because the caller may have stopped or
 // failed. A piece that would then follow another node's data fails, which makes the call a short write.
 type splitAppend struct {

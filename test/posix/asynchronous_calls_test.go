@@ -49,20 +49,7 @@ func convertCompletion(result int64, errno unix.Errno) (int, error) {
 	return int(result), nil
 }
 
-// readByAIO makes a series of reads, without the long pauses of io_destroy.
-func readByAIO(file *os.File) (int64, error) {
-	buffer, err := unix.Mmap(-1, 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return 0, err
-	}
-	length, err := repeatByAIO(transfer{file: file, buffer: buffer}, 1000)
-	return int64(length), errors.Join(err, unix.Munmap(buffer))
-}
-
-func transferByAIO(r transfer) (int, error) { return repeatByAIO(r, 1) }
-
-// repeatByAIO returns the result of the last transfer, or of the first that fails.
-func repeatByAIO(r transfer, count int) (length int, err error) {
+func transferByAIO(r transfer) (int, error) {
 	// The layouts are struct iocb and struct io_event of linux/aio_abi.h.
 	type controlBlock struct {
 		_                      [3]uint32
@@ -87,18 +74,15 @@ func repeatByAIO(r transfer, count int) (length int, err error) {
 	if r.isWrite {
 		block.opcode = 1 // IOCB_CMD_PWRITE
 	}
-	for ; count > 0 && err == nil; count-- {
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-			return 0, os.NewSyscallError("io_submit", errno)
-		}
-		r.runAfterSubmit()
-		errno := unix.EINTR
-		for errno == unix.EINTR { // io_getevents is never restarted after a signal.
-			_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
-		}
-		length, err = convertCompletion(event.result, errno)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
+		return 0, os.NewSyscallError("io_submit", errno)
 	}
-	return length, err
+	r.runAfterSubmit()
+	errno := unix.EINTR
+	for errno == unix.EINTR { // io_getevents is never restarted after a signal.
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	return convertCompletion(event.result, errno)
 }
 
 // errNoRing means that the kernel or a sandbox refuses io_uring.

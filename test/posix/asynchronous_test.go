@@ -119,27 +119,27 @@ func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-			{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
-		} {
-			suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
-				expected := testfs.GenerateBytes(1, testCase.fileBytes)
-				testfs.WriteFile(t, a+"/f", expected)
-				file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
-				buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-				for index, read := range []transfer{
-					{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
-					{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
-					{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
-				} {
-					clear(buffer)
-					read.file = file
-					testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
-				}
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
+		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+	} {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+			expected := testfs.GenerateBytes(1, testCase.fileBytes)
+			testfs.WriteFile(t, a+"/f", expected)
+			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
+			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
+			// Each read also shows that the node does not take it for a continuation of the previous one.
+			for index, read := range []transfer{
+				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+				{buffer: buffer, entryFlags: forceWorker},
+				{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
+			} {
+				clear(buffer)
+				read.file = file
+				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+			}
+		})
+	}
 }
 
 // Depending on the kernel, the position advances or the second transfer fails.
@@ -197,7 +197,7 @@ func requireWholeAsynchronousAppends(t *testing.T, submit func(transfer) (int, e
 	})
 }
 
-// The node can find the thread of an overwrite in any later call, or in none.
+// With FUSE_ASYNC_DIO the node would find the thread of an overwrite in its next call.
 func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
 	const recordBytes, recordCount = 512, 30
 	suite := testfs.NewSuite(t, 2)
@@ -212,7 +212,7 @@ func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
 					for index := range recordCount {
 						copy(buffer, testfs.GenerateBytes(1+index, recordBytes))
 						copy(expected["f"][index*recordBytes:], buffer)
-						record, descriptor := testfs.GenerateBytes(1+recordCount+index, recordBytes), int(log.Fd())
+						record, descriptor := buffer, int(log.Fd())
 						expected[logName] = append(expected[logName], record...)
 						overwrite := transfer{file: file, isWrite: true, buffer: buffer, offset: index * recordBytes, flags: uint32(flags.overwrite)}
 						overwrite.afterSubmit = func() {
@@ -231,28 +231,7 @@ func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
 	}
 }
 
-// The kernel ignores attributes whose request overlaps the completion of an asynchronous read.
-func TestSeekBesideAsynchronousReads(t *testing.T) {
-	testfs.NewSuite(t, 2).Run("the file grows and shrinks", func(t *testing.T, a, b string) {
-		testfs.WriteFile(t, a+"/f", "x")
-		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
-		testfs.RepeatDuring(t, func() error {
-			_, err := readByAIO(file)
-			return err
-		}, func() error {
-			for version := range int64(100) {
-				size := 1 + version*37%100
-				if err := os.Truncate(a+"/f", size); err != nil {
-					return err
-				} else if end, err := file.Seek(0, unix.SEEK_END); err != nil || end != size {
-					return errors.Join(fmt.Errorf("expected size %d, got %d from SEEK_END", size, end), err)
-				}
-			}
-			return nil
-		})
-	})
-}
-
+// FUSE_ASYNC_DIO would cut these reads within 1 MiB after the old size.
 func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for _, testCase := range []struct{ oldBytes, misalignment int }{{1, 0}, {mib, 0}, {mib, 16}, {2*mib + 1, 16}} {
@@ -260,8 +239,8 @@ func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 			submit     func(transfer) (int, error)
 			entryFlags uint8
 		}{
-			"io_uring": {transferByRing, 0}, "registered file": {transferByRing, registeredFile}, "pread": {transferByPread, 0},
-			"worker": {repeatCutRead(transferByRing), forceWorker}, "io_submit": {repeatCutRead(transferByAIO), 0},
+			"io_uring": {transferByRing, 0}, "pread": {transferByPread, 0},
+			"worker": {transferByRing, forceWorker}, "io_submit": {transferByAIO, 0},
 		} {
 			suite.Run(fmt.Sprintf("%s %+v", name, testCase), func(t *testing.T, a, b string) {
 				expected := testfs.GenerateBytes(1, 4*mib+1)

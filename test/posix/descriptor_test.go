@@ -2,7 +2,6 @@ package posix
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -143,20 +142,7 @@ func readAsynchronously(t *testing.T, file *os.File) []byte {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	require.NoError(t, err)
 	buffer := allocateAligned(t, readLimit)
-	return buffer[:requireTransfer(t, repeatCutRead(transferByAIO), transfer{file: file, buffer: buffer})]
-}
-
-// repeatCutRead accepts one EAGAIN from a read that the kernel can have cut at an old size, so one of over 1 MiB.
-func repeatCutRead(submit func(transfer) (int, error)) func(transfer) (int, error) {
-	return func(read transfer) (int, error) {
-		length, err := submit(read)
-		if errors.Is(err, unix.EAGAIN) {
-			if length, err := submit(read); length > mib {
-				return length, err
-			}
-		}
-		return length, err
-	}
+	return buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})]
 }
 
 // copyRange calls copy_file_range until it reports the end of source.

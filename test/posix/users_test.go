@@ -194,10 +194,9 @@ func addModeChangeCases(suite *testfs.Suite) {
 		"writes": func(file *os.File) (int64, error) {
 			return io.Copy(io.NewOffsetWriter(file, 0), strings.NewReader("data"))
 		},
-		"appends":              func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
-		"seeks":                func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
-		"reads asynchronously": readByAIO,
-		"copies":               copyRepeatedly,
+		"appends": func(file *os.File) (int64, error) { return io.Copy(file, strings.NewReader("data")) },
+		"seeks":   func(file *os.File) (int64, error) { return file.Seek(0, io.SeekEnd) },
+		"copies":  copyRepeatedly,
 		"allocates": func(file *os.File) (size int64, err error) {
 			for ; size < 50 && err == nil; size++ {
 				err = unix.Fallocate(int(file.Fd()), 0, 0, 1)
@@ -208,7 +207,7 @@ func addModeChangeCases(suite *testfs.Suite) {
 	} {
 		suite.Run("mode bits apply at once while the other mount "+name, func(t *testing.T, a, b string) {
 			var file *os.File
-			if name == "copies" || name == "allocates" || name == "reads asynchronously" { // No write may alert the node to the file.
+			if name == "copies" || name == "allocates" { // No write may alert the node to the file.
 				testfs.WriteFile(t, a+"/f", "data")
 				testfs.WriteFile(t, a+"/f.source", "data")
 			} else {

@@ -1,0 +1,38 @@
+package fusefs
+
+import (
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// pollRequest and pollReply contain fuse_poll_in and fuse_poll_out, which go-fuse does not export.
+type pollRequest struct {
+	fuse.InHeader
+	handle, _ uint64
+	_, events uint32
+}
+
+type pollReply struct {
+	fuse.OutHeader
+	events, _ uint32
+}
+
+// tryAnswerPoll answers the POLL of a caller outside this process's PID namespace, because that is its only
+// sign of io_uring, which polls before it continues a read. Any other caller gets ENOSYS, after which the
+// kernel sends no POLL at all. That saves a request for each file that a Go program opens.
+func (s *Server) tryAnswerPoll(in *pollRequest) (isAnswered bool) {
+	if in.Pid != 0 {
+		s.hasDeclinedPolls.Store(true)
+		return false
+	}
+	if in.events&unix.EPOLLOUT == 0 { // The Go runtime asks for both directions.
+		s.operations.files.get(in.handle).history.isPolledForReads.Store(true)
+	}
+	const alwaysReady = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDNORM | unix.EPOLLWRNORM
+	reply := make([]byte, unsafe.Sizeof(pollReply{}))
+	*castPrefix[pollReply](reply) = pollReply{OutHeader: fuse.OutHeader{Length: uint32(len(reply)), Unique: in.Unique}, events: alwaysReady}
+	s.writeReply(reply)
+	return true
+}

@@ -1,0 +1,110 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// maxShortReads bounds the distinct short reads that a handle remembers.
+const maxShortReads = 256
+
+// shortRead is a call that ended at the end of the file. io_uring continues it from its first offset.
+type shortRead struct {
+	// thread and missingBytes describe the continuation. Each is 0 if it is unknown.
+	thread, missingBytes uint32
+	// starts has each offset that can be the first.
+	starts []uint64
+	end    uint64
+	// count is how often the call was not yet continued.
+	count int
+}
+
+// checkRead fails the continuation of a short read. io_uring then reports the bytes that it already has.
+func (s *Server) checkRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn) (seriesStart uint64, err error) {
+	if history.takeShortRead(in) && s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
+		return 0, syscall.EINTR
+	}
+	return s.checkPosition(ctx, history, &in.InHeader, in.Offset, in.Size)
+}
+
+// noteRead follows a READ that returned length bytes. seriesStart is the result of checkRead.
+func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn, seriesStart uint64, length int) {
+	if length == int(in.Size) {
+		return
+	}
+	covered := byteRange{seriesStart, in.Offset + uint64(length)}
+	if starts := s.findSplitReads(ctx, history, in, covered); len(starts) > 0 {
+		read := shortRead{starts: starts, end: covered.end}
+		if !isRingThread(in.Pid, "wrk-") { // The submitting thread continues the read of a worker.
+			read.thread = in.Pid
+		}
+		history.addShortRead(read)
+	} else if length > 0 {
+		history.addShortRead(shortRead{missingBytes: in.Size - uint32(length), starts: []uint64{in.Offset}, end: covered.end})
+	} else { // The position has no reason to advance.
+		history.lastOffset.Store(0)
+		history.lastSeriesStart.Store(0)
+	}
+}
+
+// findSplitReads returns the offsets of the io_uring reads that exceed one request, and of which in can be the
+// last. Their requests do not reveal their length.
+func (s *Server) findSplitReads(ctx context.Context, history *transferHistory, in *fuse.ReadIn, covered byteRange) (starts []uint64) {
+	mayBeSplit := covered.start < in.Offset || (covered.end > in.Offset && int(in.Size) >= fullRequestBytes)
+	if !mayBeSplit || !s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
+		return nil
+	}
+	for _, entry := range s.listRingSubmissions(in.Pid, in.NodeId) {
+		if entry.offset == currentPosition {
+			entry.offset = covered.start
+		}
+		if length := entry.buffers.countBytes(); entry.kind == readSubmission && length > uint64(in.Size) &&
+			covered.start <= entry.offset && entry.offset <= in.Offset && entry.offset < covered.end && covered.end < entry.offset+length {
+			starts = append(starts, entry.offset)
+		}
+	}
+	return starts
+}
+
+func (h *transferHistory) addShortRead(read shortRead) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index, r := range h.shortReads {
+		if r.thread == read.thread && r.missingBytes == read.missingBytes && r.end == read.end && slices.Equal(r.starts, read.starts) {
+			h.shortReads[index].count++
+			return
+		}
+	}
+	read.count = 1
+	h.shortReads = append(h.shortReads[len(h.shortReads)/maxShortReads:], read)
+}
+
+// takeShortRead reports whether in can continue a short read.
+func (h *transferHistory) takeShortRead(in *fuse.ReadIn) (isContinuation bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range h.shortReads {
+		switch r := &h.shortReads[index]; {
+		case r.thread != 0 && r.thread != in.Pid:
+		case r.end == in.Offset: // The caller has received its result, or the kernel has advanced the position.
+			r.count = 0
+		case !isContinuation && (r.missingBytes == 0 || r.missingBytes == in.Size) && slices.Contains(r.starts, in.Offset):
+			r.count--
+			isContinuation = true
+		}
+	}
+	h.shortReads = slices.DeleteFunc(h.shortReads, func(r shortRead) bool { return r.count == 0 })
+	return isContinuation
+}
+
+// isRingThread reports whether io_uring has started thread, in a role whose name starts with rolePrefix.
+func isRingThread(thread uint32, rolePrefix string) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", thread)) // The thread waits for the reply, so it exists.
+	return bytes.HasPrefix(name, []byte("iou-"+rolePrefix))
+}

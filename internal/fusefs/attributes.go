@@ -45,6 +45,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	change := vfs.AttributeChange{
 		Caller:           getCaller(&in.InHeader),
+		OwnerCheck:       selectAttributeOwnerCheck(in),
 		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
 		UID:              selectIf(in.Valid&fuse.FATTR_UID, in.Uid),
 		GID:              selectIf(in.Valid&fuse.FATTR_GID, in.Gid),
@@ -136,13 +137,13 @@ func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name 
 	return o.changeInode(cancel, &in.InHeader, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
 			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
-			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0,
+			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0, OwnerCheck: selectXattrOwnerCheck(&in.InHeader, name),
 		})
 	})
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return o.changeInode(cancel, header, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
-		return o.fs.RemoveXattr(ctx, inode, name)
+		return o.fs.RemoveXattr(ctx, inode, name, selectXattrOwnerCheck(header, name))
 	})
 }

@@ -51,7 +51,7 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 		c.victim = &victimState{apply: r.apply}
 	}
 	return o.runChange(cancel, c, func(ctx context.Context, retry *pendingRetry) error {
-		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayOverrideOwner(thread) }}
+		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayHaveCapability(thread, unix.CAP_FOWNER) }}
 		switch {
 		case !r.hasVictim || thread == 0:
 		case retry == nil:
@@ -98,11 +98,4 @@ func (r *pendingRetry) canRemove(ctx context.Context, entry entryName, inode uin
 	check.err = r.victim.apply(ctx, check.scope, vfs.RemovalOptions{IsDryRun: true})
 	r.victim.lastCheck.Store(check)
 	return check.err == nil
-}
-
-// mayOverrideOwner reports whether a thread has CAP_FOWNER, or is outside this process's PID namespace.
-func mayOverrideOwner(thread uint32) bool {
-	var sets [2]unix.CapUserData
-	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(thread)}
-	return thread == 0 || unix.Capget(&header, &sets[0]) != nil || sets[0].Effective&(1<<unix.CAP_FOWNER) != 0
 }

@@ -21,6 +21,8 @@ type AttributeChange struct {
 	ClearsPrivileges bool
 	// Handle is set for ftruncate, which fails like a write once the handle has failed.
 	Handle *Handle
+	// OwnerCheck does not apply if Size is set.
+	OwnerCheck OwnerCheck
 }
 
 // SetAttributes changes attributes, and returns the result.
@@ -62,6 +64,9 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 		return err
 	}
 	record := records[0]
+	if !change.OwnerCheck.allowsChange(record) {
+		return syscall.EPERM
+	}
 	change.apply(record, t.now)
 	if record.SharedAppend && (change.ModifyTime != nil || hasPrivileges(record)) {
 		return t.requestEndOfSharedAppend(n)
@@ -82,7 +87,7 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 		return false, err
 	}
 	defer n.mutex.Unlock()
-	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) {
+	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.getWorkingRecord()) {
 		return false, nil
 	}
 	current := n.getWorkingRecord()

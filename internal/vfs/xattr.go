@@ -37,6 +37,7 @@ type XattrChange struct {
 	Flags uint32
 	// ClearsSetgid is set when the caller of an access ACL change is not in the file's group.
 	ClearsSetgid bool
+	OwnerCheck   OwnerCheck
 }
 
 // SetXattr sets an extended attribute. Setting an access ACL also sets the permission bits.
@@ -46,7 +47,7 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 	if !isACL && namespace != "user" && namespace != "trusted" && namespace != "security" {
 		return syscall.EOPNOTSUPP
 	}
-	return fs.changeRecord(ctx, number, func(record *meta.Inode) error {
+	return fs.changeRecord(ctx, number, change.OwnerCheck, func(record *meta.Inode) error {
 		if _, exists := record.GetXattr(change.Name); exists && change.Flags&unix.XATTR_CREATE != 0 {
 			return syscall.EEXIST
 		} else if !exists && change.Flags&unix.XATTR_REPLACE != 0 {
@@ -69,8 +70,8 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 }
 
 // RemoveXattr removes an extended attribute.
-func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string) error {
-	return fs.changeRecord(ctx, number, func(record *meta.Inode) error {
+func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck) error {
+	return fs.changeRecord(ctx, number, ownerCheck, func(record *meta.Inode) error {
 		if _, exists := record.GetXattr(name); !exists && name != accessACLXattr && name != defaultACLXattr {
 			return syscall.ENODATA
 		}
@@ -79,7 +80,7 @@ func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name strin
 	})
 }
 
-func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, change func(*meta.Inode) error) error {
+func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerCheck OwnerCheck, change func(*meta.Inode) error) error {
 	s, n, err := fs.enter(ctx, number)
 	if err != nil {
 		return err
@@ -89,6 +90,8 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, change fu
 		records, err := t.edit(n)
 		if err != nil {
 			return err
+		} else if !ownerCheck.allowsChange(records[0]) {
+			return syscall.EPERM
 		}
 		records[0].ChangeTime = t.now
 		if err = change(records[0]); err == nil && records[0].SharedAppend && hasPrivileges(records[0]) {

@@ -283,7 +283,7 @@ func (c *client) changeMode() {
 func (c *client) changeXattr() {
 	if inode := c.drawInode(); inode != 0 && c.random.DrawBool(0.3) {
 		c.callNamespace(&model.NameOperation{Kind: model.RemoveXattr, Inode: inode}, func(ctx context.Context, fs *vfs.FileSystem) error {
-			return fs.RemoveXattr(ctx, inode, xattrName)
+			return fs.RemoveXattr(ctx, inode, xattrName, nil)
 		})
 	} else if inode != 0 {
 		// A large value keeps the record out of its directory entry.

@@ -1,0 +1,69 @@
+package posix
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// raiseCapability restores one of the capabilities that setfsuid(2) has taken from the calling thread.
+func raiseCapability(capability uint) error {
+	var sets [2]unix.CapUserData
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return err
+	}
+	sets[0].Effective |= 1 << capability
+	return unix.Capset(&header, &sets[0])
+}
+
+// These calls reach the node without a lookup, so the kernel still has the old owner.
+func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
+	const aclName = "system.posix_acl_access"
+	const aclOfMode777 = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x07\x00\xff\xff\xff\xff"
+	testfs.SkipUnlessRoot(t)
+	suite := testfs.NewSuite(t, 2)
+	for name, testCase := range map[string]struct {
+		capability uint
+		change     func(descriptor int) error
+	}{
+		"fchmod":     {unix.CAP_FOWNER, func(descriptor int) error { return unix.Fchmod(descriptor, 0o4777) }},
+		"fchown":     {unix.CAP_CHOWN, func(descriptor int) error { return unix.Fchown(descriptor, owner.uid, -1) }},
+		"set ACL":    {unix.CAP_FOWNER, func(descriptor int) error { return unix.Fsetxattr(descriptor, aclName, []byte(aclOfMode777), 0) }},
+		"remove ACL": {unix.CAP_FOWNER, func(descriptor int) error { return unix.Fremovexattr(descriptor, aclName) }},
+		"futimes":    {unix.CAP_FOWNER, func(descriptor int) error { return unix.Futimes(descriptor, make([]unix.Timeval, 2)) }},
+	} {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+			require.NoError(t, file.Chown(owner.uid, owner.gid))
+			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+			expected := testfs.GetStat(t, b+"/f")
+
+			require.ErrorIs(t, owner.runCall(func() error { return testCase.change(int(file.Fd())) }), unix.EPERM)
+			require.Equal(t, expected, testfs.GetStat(t, b+"/f"))
+			require.NoError(t, owner.runCall(func() error {
+				if err := raiseCapability(testCase.capability); err != nil {
+					return err
+				}
+				return testCase.change(int(file.Fd()))
+			}))
+		})
+	}
+
+	suite.Run("fchmod after a buffered write", func(t *testing.T, a, b string) {
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
+		require.NoError(t, file.Chown(owner.uid, owner.gid))
+		require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+		require.ErrorIs(t, owner.runCall(func() error {
+			if _, err := file.WriteString("data"); err != nil {
+				return err
+			}
+			return file.Chmod(0o777)
+		}), unix.EPERM)
+		require.NoError(t, file.Close())
+		testfs.RequireContent(t, b+"/f", "data")
+	})
+}

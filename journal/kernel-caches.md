@@ -89,8 +89,9 @@ second rename, because a dentry keeps its timeout under its new name.
 | **Withdraw the parent's attributes, and hold the GETATTR that each walk then sends** | Chosen |
 
 The hard part is to know when the kernel has moved the dentry, because no request follows. The barrier ends at the caller's next request,
-its exit, its next blocking system call, or the expiry of the name. So only a caller that computes after its rename makes
-other processes wait in that parent, for up to 1 s.
+its exit, its next blocking system call, or the expiry of the name. I had thought that enough. But a caller outside the node's
+PID namespace shows none of these, and its `rm -r` of 20 directories took 16.7 s instead of 0.04. So after 2 ms the node also sends
+FUSE_NOTIFY_INVAL_ENTRY, which returns once the caller has dropped the lock. The watchdog covers a kill meanwhile.
 
 `rm -r` of 1,041 empty directories took 1.9 to 2.5 s instead of 1.7 to 1.8, in three alternating runs on a busy machine.
 

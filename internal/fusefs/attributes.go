@@ -36,10 +36,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	}
 	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
 	out.Attr = convertAttributes(&attributes)
-	if o.followMove(interruption(cancel), &in.InHeader, &attributes) {
+	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
+	if mayCache {
 		out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
 	}
-	return fuse.OK
+	return toStatus(err)
 }
 
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -29,6 +28,8 @@ const (
 	writeAllowance = 50 * time.Millisecond
 	grantPoll      = 2 * time.Millisecond
 )
+
+const everyName = "/"
 
 // grantedName is a dentry. entry has the inode number of the parent, and parentNode its node id.
 type grantedName struct {
@@ -70,7 +71,7 @@ type grantTracker struct {
 	names    map[*grant]struct{}
 	prunedAt time.Duration
 	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
-	// the directory itself.
+	// the directory itself, and everyName for all its entries.
 	forbidden map[entryName]int
 }
 
@@ -86,7 +87,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.forbidden[entry] > 0 || t.forbidden[entryName{parent: attributes.Inode}] > 0 {
+	if t.forbidden[entry] > 0 || t.forbidden[entryName{entry.parent, everyName}] > 0 || t.forbidden[entryName{parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
@@ -247,52 +248,4 @@ func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
 		hook.Pause(hook.BeforeCachingReply)
 		s.writeReply(reply)
 	})
-}
-
-// InvalidateDirectory implements vfs.Kernel.
-func (s *Server) InvalidateDirectory(inode uint64) {
-	s.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode && g.coveringDirectory == 0 })
-	s.invalidateAttributes(inode)
-}
-
-// invalidateAttributes drops the attributes of a directory under all its node ids.
-func (s *Server) invalidateAttributes(inode uint64) {
-	// The kernel also discards the attributes in replies to requests from before this notification.
-	for _, id := range append(s.directories.listAliases(inode), inode) {
-		s.invalidateInode(id)
-	}
-}
-
-// InvalidatePages implements vfs.Kernel.
-func (s *Server) InvalidatePages(inode uint64) { s.invalidatePageRange(inode, 0, 0) }
-
-// invalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
-func (s *Server) invalidatePageRange(inode uint64, offset, length int64) {
-	s.operations.watchdog.start(s.deviceNumber)
-	defer s.memory.suspendLimit()()
-	s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: offset, Length: length})
-}
-
-// invalidateInode drops an inode's attributes. It reports whether the kernel has the inode.
-func (s *Server) invalidateInode(inode uint64) (isKnown bool) {
-	return s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1})
-}
-
-func (s *Server) sendInvalidation(invalidation fuse.NotifyInvalInodeOut) (isKnown bool) {
-	type notification struct {
-		fuse.OutHeader
-		fuse.NotifyInvalInodeOut
-	}
-	message := make([]byte, unsafe.Sizeof(notification{}))
-	*castPrefix[notification](message) = notification{
-		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
-		invalidation,
-	}
-	// The write can block on pages, so it must not hold the lock of os.File.Write, for which the
-	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.
-	_ = s.connection.Control(func(descriptor uintptr) {
-		_, err := syscall.Write(int(descriptor), message)
-		isKnown = err == nil
-	})
-	return isKnown
 }

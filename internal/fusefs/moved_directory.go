@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"sync/atomic"
 	"syscall"
@@ -21,12 +22,16 @@ import (
 // looks the directory up under its new parent and answers itself with the old node id, so the kernel moves the dentry.
 
 const (
-	// dentryMoveTimeout bounds a deadlock: the move needs kernel locks, and the caller of the GETATTR may hold one.
-	dentryMoveTimeout = 3 * time.Second
-	// removalMoveTimeout applies to a call that may be a rename or removal, which often holds one.
-	removalMoveTimeout = 100 * time.Millisecond
-	maxDrainTime       = 250 * time.Millisecond
+	// A move needs kernel locks, and the caller of the GETATTR may hold one. Attempts are counted and not
+	// timed, so that a pause of this node uses up only one.
+	moveAttemptCount = 20
+	// removalAttemptCount applies to a call that may be a rename or removal, which often holds such a lock.
+	removalAttemptCount = 3
+	moveLookupTimeout   = 50 * time.Millisecond
+	maxDrainTime        = 250 * time.Millisecond
 )
+
+var errUnreachable = errors.New("this process cannot resolve the path of the directory")
 
 // dentryMove is the state of a thread of this process that moves the dentry of node.
 type dentryMove struct {
@@ -55,49 +60,55 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 }
 
 // followMove runs before the reply to a GETATTR, and reports false if it leaves a directory's dentry under an old parent.
-func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) bool {
+// It repeats its attempt if the directory has moved again, or if the kernel has found a lock taken, for which it does not wait.
+func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (bool, error) {
 	if !o.hasOldParent(header.NodeId, attributes) {
-		return true
-	} else if o.getDentryMove(header.Pid) != nil {
-		return false
+		return true, nil
+	} else if o.getDentryMove(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.deviceNumber {
+		return false, nil
 	}
-	timeout := dentryMoveTimeout
+	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
 	if call, isKnown := readSystemCall(ctx, header.Pid); !isKnown || call.isRemoval() {
-		timeout = removalMoveTimeout
+		attemptCount, failure = removalAttemptCount, nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-	defer cancel()
-	return o.moveDentry(ctx, header.NodeId, attributes.Inode) == nil
+	for attempt := range attemptCount {
+		drainTime := min((1<<attempt-1)*grantPoll, maxDrainTime)
+		if isMoved, err := o.tryMoveDentry(ctx, header.NodeId, attributes.Inode, drainTime); errors.Is(err, errUnreachable) {
+			return false, nil
+		} else if isMoved || err != nil {
+			return isMoved, err
+		}
+	}
+	return false, failure
 }
 
-// moveDentry repeats its lookups if the directory has moved again, or if the kernel has
-// found a lock taken, for which it does not wait.
-func (o *operations) moveDentry(ctx context.Context, node, inode uint64) error {
-	for drainTime := time.Duration(0); ctx.Err() == nil; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {
-		attributes, err := o.fs.GetAttributes(ctx, inode)
-		if err != nil || !o.hasOldParent(node, &attributes) {
-			return err
-		}
-		parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
-		if err != nil {
-			return err
-		}
-		if drainTime > 0 {
-			o.server.drainCalls(drainTime, o.server.directories.getParent(node), attributes.Parent)
-		}
-		err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, attributes.Name))
+// tryMoveDentry also reports true if the dentry needs no move any more.
+func (o *operations) tryMoveDentry(ctx context.Context, node, inode uint64, drainTime time.Duration) (bool, error) {
+	attributes, err := o.fs.GetAttributes(ctx, inode)
+	if err != nil || !o.hasOldParent(node, &attributes) {
+		return err == nil, err
+	}
+	parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
+	if err == nil {
+		o.server.drainCalls(drainTime, o.server.directories.getParent(node), attributes.Parent)
+		lookups, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout+2*drainTime)
+		defer cancel()
+		err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(parentPath, attributes.Name))
 		if errors.Is(err, unix.EEXIST) {
-			err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node)))
-		}
-		if !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE) {
-			return err
+			err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node)))
 		}
 	}
-	return ctx.Err()
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENAMETOOLONG) {
+		return false, errUnreachable
+	}
+	return err == nil, nil
 }
 
 // drainCalls keeps new calls out of directories for twice drainTime, and returns in the middle of that period.
 func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
+	if drainTime == 0 {
+		return
+	}
 	time.Sleep(drainTime) // A call that the previous barriers have blocked under its lock gets past them.
 	for _, directory := range directories {
 		time.AfterFunc(2*drainTime, s.addBarrier(directory, 0).remove)
@@ -128,8 +139,10 @@ func (o *operations) findDirectoryPath(ctx context.Context, inode uint64) (relat
 		attributes, err := o.fs.GetAttributes(ctx, inode)
 		if err != nil {
 			return "", err
-		} else if attributes.Links == 0 || len(relativePath) > unix.PathMax {
+		} else if attributes.Links == 0 {
 			return "", syscall.ENOENT
+		} else if len(relativePath) > unix.PathMax {
+			return "", syscall.ENAMETOOLONG
 		}
 		inode, relativePath = attributes.Parent, path.Join(attributes.Name, relativePath)
 	}

@@ -108,7 +108,7 @@ func (b *walkBarrier) removeWhen(condition func() bool) {
 func watchSystemCall(ctx context.Context, thread uint32) (hasReturned func() bool) {
 	call, isKnown := readSystemCall(ctx, thread)
 	return func() bool {
-		if thread != 0 && errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) {
+		if errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) {
 			return true
 		}
 		poll, cancel := context.WithTimeout(context.Background(), grantPoll)
@@ -116,6 +116,22 @@ func watchSystemCall(ctx context.Context, thread uint32) (hasReturned func() boo
 		current, isCurrentKnown := readSystemCall(poll, thread)
 		return isKnown && isCurrentKnown && current != call
 	}
+}
+
+// removeAfterReturn removes a barrier once the kernel has updated the name, even if the thread sends no further request.
+//
+// An expiry of the name proves that for any caller. But it can queue behind a call that holds the directory's lock
+// and waits at the barrier, so the thread is watched too.
+func (s *Server) removeAfterReturn(ctx context.Context, barrier *walkBarrier, parentNode uint64, name string) {
+	if barrier.thread != 0 {
+		barrier.removeWhen(watchSystemCall(ctx, barrier.thread))
+	} else { // A caller outside this process's PID namespace cannot be watched, so its next removals are to need no barrier.
+		time.AfterFunc(2*maxTimeout, s.grants.forbid(entryName{barrier.directory, everyName}))
+	}
+	barrier.removeWhen(func() bool {
+		s.expireName(parentNode, name)
+		return true
+	})
 }
 
 // uncacheName keeps the kernel from using a cached name that thread is about to rename or remove, or the
@@ -147,7 +163,7 @@ func (s *Server) uncacheName(ctx context.Context, thread uint32, parentNode uint
 		case barrier == nil:
 		case status.Ok():
 			barrier.hasSucceeded.Store(true)
-			barrier.removeWhen(watchSystemCall(ctx, thread))
+			s.removeAfterReturn(ctx, barrier, parentNode, name)
 		case status != fuse.EIO: // After EIO the change may have committed, but the kernel keeps the name.
 			barrier.remove()
 		}

@@ -1,0 +1,77 @@
+package fusefs
+
+import (
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// InvalidateDirectory implements vfs.Kernel.
+func (s *Server) InvalidateDirectory(inode uint64) {
+	s.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode && g.coveringDirectory == 0 })
+	s.invalidateAttributes(inode)
+}
+
+// invalidateAttributes drops the attributes of a directory under all its node ids.
+func (s *Server) invalidateAttributes(inode uint64) {
+	// The kernel also discards the attributes in replies to requests from before this notification.
+	for _, id := range append(s.directories.listAliases(inode), inode) {
+		s.invalidateInode(id)
+	}
+}
+
+// InvalidatePages implements vfs.Kernel.
+func (s *Server) InvalidatePages(inode uint64) { s.invalidatePageRange(inode, 0, 0) }
+
+// invalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
+func (s *Server) invalidatePageRange(inode uint64, offset, length int64) {
+	s.operations.watchdog.start(s.deviceNumber)
+	defer s.memory.suspendLimit()()
+	s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: offset, Length: length})
+}
+
+// invalidateInode drops an inode's attributes. It reports whether the kernel has the inode.
+func (s *Server) invalidateInode(inode uint64) (isKnown bool) {
+	return s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1})
+}
+
+func (s *Server) sendInvalidation(invalidation fuse.NotifyInvalInodeOut) (isKnown bool) {
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyInvalInodeOut
+	}
+	message := make([]byte, unsafe.Sizeof(notification{}))
+	*castPrefix[notification](message) = notification{
+		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
+		invalidation,
+	}
+	return s.writeNotification(message)
+}
+
+// expireName returns once the kernel has no valid dentry of a name. If it has one, that needs the parent's lock.
+func (s *Server) expireName(parentNode uint64, name string) {
+	const expireOnly = 1 // FUSE_EXPIRE_ONLY
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyInvalEntryOut
+	}
+	message := slices.Concat(make([]byte, unsafe.Sizeof(notification{})), []byte(name+"\x00"))
+	*castPrefix[notification](message) = notification{
+		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_ENTRY},
+		fuse.NotifyInvalEntryOut{Parent: parentNode &^ movedBit, NameLen: uint32(len(name)), Flags: expireOnly},
+	}
+	s.operations.watchdog.start(s.deviceNumber)
+	s.writeNotification(message)
+}
+
+func (s *Server) writeNotification(message []byte) (isKnown bool) {
+	// The write can block on pages or a directory, so it must not hold the lock of os.File.Write, for which the
+	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.
+	_ = s.connection.Control(func(descriptor uintptr) {
+		_, err := syscall.Write(int(descriptor), message)
+		isKnown = err == nil
+	})
+	return isKnown
+}

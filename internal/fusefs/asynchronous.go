@@ -29,8 +29,8 @@ type byteRange struct{ start, end uint64 }
 // transferHistory is the recent transfers of one file handle.
 type transferHistory struct {
 	// lastOffset is 1 plus the offset of the last request, or 0. lastSeriesStart is the same for its series.
-	lastOffset, lastSeriesStart      atomic.Uint64
-	hasFailedWrite, isPolledForReads atomic.Bool
+	lastOffset, lastSeriesStart                      atomic.Uint64
+	hasFailedWrite, isPolledForReads, isPolledByRing atomic.Bool
 
 	mutex      sync.Mutex
 	shortReads []shortRead

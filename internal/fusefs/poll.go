@@ -27,8 +27,12 @@ func (s *Server) tryAnswerPoll(in *pollRequest) (isAnswered bool) {
 		s.hasDeclinedPolls.Store(true)
 		return false
 	}
+	history := &s.operations.files.get(in.handle).history
 	if in.events&unix.EPOLLOUT == 0 { // The Go runtime asks for both directions.
-		s.operations.files.get(in.handle).history.isPolledForReads.Store(true)
+		history.isPolledForReads.Store(true)
+	}
+	if in.events == unix.EPOLLIN { // poll, select and epoll always add other events.
+		history.isPolledByRing.Store(true)
 	}
 	const alwaysReady = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDNORM | unix.EPOLLWRNORM
 	reply := make([]byte, unsafe.Sizeof(pollReply{}))

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // maxShortReads bounds the distinct short reads that a handle remembers.
@@ -18,8 +19,8 @@ const maxShortReads = 256
 type shortRead struct {
 	// thread and missingBytes describe the continuation. Each is 0 if it is unknown.
 	thread, missingBytes uint32
-	// starts has each offset that can be the first.
-	starts []uint64
+	// starts has the offsets that can be the first.
+	starts []byteRange
 	end    uint64
 	// count is how often the call was not yet continued.
 	count int
@@ -46,7 +47,7 @@ func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fus
 		}
 		history.addShortRead(read)
 	} else if length > 0 {
-		history.addShortRead(shortRead{missingBytes: in.Size - uint32(length), starts: []uint64{in.Offset}, end: covered.end})
+		history.addShortRead(shortRead{missingBytes: in.Size - uint32(length), starts: []byteRange{{in.Offset, in.Offset + 1}}, end: covered.end})
 	} else { // The position has no reason to advance.
 		history.lastOffset.Store(0)
 		history.lastSeriesStart.Store(0)
@@ -55,18 +56,22 @@ func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fus
 
 // findSplitReads returns the offsets of the io_uring reads that exceed one request, and of which in can be the
 // last. Their requests do not reveal their length.
-func (s *Server) findSplitReads(ctx context.Context, history *transferHistory, in *fuse.ReadIn, covered byteRange) (starts []uint64) {
+func (s *Server) findSplitReads(ctx context.Context, history *transferHistory, in *fuse.ReadIn, covered byteRange) (starts []byteRange) {
 	mayBeSplit := covered.start < in.Offset || (covered.end > in.Offset && int(in.Size) >= fullRequestBytes)
 	if !mayBeSplit || !s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
 		return nil
 	}
-	for _, entry := range s.listRingSubmissions(in.Pid, in.NodeId) {
+	entries := s.listRingSubmissions(in.Pid, in.NodeId)
+	if len(entries) == 0 && isCertainlyRing(ctx, history, in.Pid) { // The file is registered, or the queue is hidden.
+		return listRequestStarts(covered.start, in.Offset)
+	}
+	for _, entry := range entries {
 		if entry.offset == currentPosition {
 			entry.offset = covered.start
 		}
 		if length := entry.buffers.countBytes(); entry.kind == readSubmission && length > uint64(in.Size) &&
 			covered.start <= entry.offset && entry.offset <= in.Offset && entry.offset < covered.end && covered.end < entry.offset+length {
-			starts = append(starts, entry.offset)
+			starts = append(starts, byteRange{entry.offset, entry.offset + 1})
 		}
 	}
 	return starts
@@ -94,13 +99,30 @@ func (h *transferHistory) takeShortRead(in *fuse.ReadIn) (isContinuation bool) {
 		case r.thread != 0 && r.thread != in.Pid:
 		case r.end == in.Offset: // The caller has received its result, or the kernel has advanced the position.
 			r.count = 0
-		case !isContinuation && (r.missingBytes == 0 || r.missingBytes == in.Size) && slices.Contains(r.starts, in.Offset):
+		case !isContinuation && (r.missingBytes == 0 || r.missingBytes == in.Size) &&
+			slices.ContainsFunc(r.starts, func(b byteRange) bool { return b.start <= in.Offset && in.Offset < b.end }):
 			r.count--
 			isContinuation = true
 		}
 	}
 	h.shortReads = slices.DeleteFunc(h.shortReads, func(r shortRead) bool { return r.count == 0 })
 	return isContinuation
+}
+
+// listRequestStarts returns where the requests of one call can have started, if all but the last were full.
+func listRequestStarts(seriesStart, lastOffset uint64) (starts []byteRange) {
+	span := min(lastOffset-seriesStart, maxCallBytes)
+	for count := range span/uint64(fullRequestBytes) + 1 {
+		starts = append(starts, byteRange{lastOffset - min(count*maxTransferBytes, span), lastOffset - count*uint64(fullRequestBytes) + 1})
+	}
+	return starts
+}
+
+func isCertainlyRing(ctx context.Context, history *transferHistory, thread uint32) bool {
+	if call, isKnown := readSystemCall(ctx, thread); isKnown {
+		return call.number == unix.SYS_IO_URING_ENTER
+	}
+	return history.isPolledByRing.Load() || isRingThread(thread, "")
 }
 
 // isRingThread reports whether io_uring has started thread, in a role whose name starts with rolePrefix.

@@ -119,27 +119,29 @@ func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
-	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
-	} {
-		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
-			expected := testfs.GenerateBytes(1, testCase.fileBytes)
-			testfs.WriteFile(t, a+"/f", expected)
-			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
-			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-			// Each read also shows that the node does not take it for a continuation of the previous one.
-			for index, read := range []transfer{
-				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
-				{buffer: buffer, entryFlags: forceWorker},
-				{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
-			} {
-				clear(buffer)
-				read.file = file
-				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
-			}
-		})
-	}
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
+			{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+		} {
+			suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+				expected := testfs.GenerateBytes(1, testCase.fileBytes)
+				testfs.WriteFile(t, a+"/f", expected)
+				file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
+				buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
+				// Each read also shows that the node does not take it for a continuation of the previous one.
+				for index, read := range []transfer{
+					{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+					{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
+					{buffer: buffer, entryFlags: registeredFile | forceWorker},
+					{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
+				} {
+					clear(buffer)
+					read.file = file
+					testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+				}
+			})
+		}
+	})
 }
 
 // Depending on the kernel, the position advances or the second transfer fails.

@@ -23,6 +23,18 @@ func TestOrdinaryCallsAreNotTakenForContinuations(t *testing.T) {
 			require.NoError(t, file.Close())
 			testfs.RequireContent(t, b+"/f", slices.Concat(record, []byte("remotelocal")))
 		})
+		suite.Run("large short reads after a poll", func(t *testing.T, a, _ string) {
+			testfs.WriteFile(t, a+"/f", "abc")
+			descriptor := int(testfs.OpenFile(t, a+"/f", unix.O_RDONLY).Fd())
+			for range 3 {
+				readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+				require.NoError(t, err)
+				require.Equal(t, 1, readyCount)
+				length, err := unix.Pread(descriptor, make([]byte, 2*mib), 0)
+				require.NoError(t, err)
+				require.Equal(t, 3, length)
+			}
+		})
 		for name, testCase := range map[string]struct {
 			allocates, failsWrite bool
 			remoteData, expected  string

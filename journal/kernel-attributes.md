@@ -80,7 +80,7 @@ or in the FUSE maintainer's tree. So they stopped at the old size, and returned 
 | Keep the kernel's size huge, and give `stat` the real one in replies that the kernel is made to ignore | `FIONREAD`, locks relative to `SEEK_END` and the position after an append use that size, so they would be wrong on a quiet file. Not run |
 | Have the writer wait until every node with the file open has raised its size | A commit for each open, and 47 acknowledgements for each fsync of a shared log. Not built |
 | A fanotify permission event before each access | It precedes a splice and blocks under a pause, but needs root, and adds an open and a close to every `read`. Not built |
-| Copy in the node for COPY_FILE_RANGE | The kernel ignores all attributes of the destination during the request, which would hide a chmod. Not built |
+| Copy in the node for COPY_FILE_RANGE | The kernel ignores all attributes of the destination during the request, which would hide a chmod. Built later, for at most 1 MiB and only while no change of permissions is pending |
 | **Set O_DIRECT on the caller's descriptor, through `pidfd_getfd`** | Chosen. `do_splice_read` then sends ordinary reads. The node declines COPY_FILE_RANGE after it has set the flag, and drops the pages of a first fill after 20 ms |
 
 The first version read /proc at every page fill, which slowed mappings. The second does so only until a handle has had one
@@ -94,6 +94,19 @@ fill that is not a splice. Each had three runs, alternating with the old binary,
 | A new mapping, MB/s | 472, 486, 492 | 206, 392, 432 | 692, 512, 483 | 252, 609, 520 |
 | `sendfile`, ms for a small file | 2.1, 2.0, 1.6 | 3.9, 4.5, 3.1 | 2.6, 2.6, 2.9 | 4.9, 4.4, 4.4 |
 | `cp -r`, ms for a small file | 5.4, 5.2, 4.5 | 6.6, 6.3, 4.9 | 6.8, 7.3, 6.3 | 8.0, 8.2, 7.0 |
+
+Two costs of this showed later. The isolated thread dominated a small `copy_file_range`, so the node now copies those itself. And a
+page fill waited up to 500 ms for its caller to block, which that of a prefetch need not do. It now waits until the caller has used
+1 ms of CPU time; wall time would misjudge a preempted thread. Five alternating runs with 2 nodes on tmpfs on an 8-core VM:
+
+| | Before | After |
+|---|---|---|
+| Open, `copy_file_range` of 5,000 bytes, close | 2.1-2.9 ms | 0.21-0.28 ms |
+| A load from a page that a computing process has prefetched | 501-503 ms | 8-11 ms |
+
+`fallocate` sets `FUSE_I_SIZE_UNSTABLE` like a copy, and a series of them hid a remote chmod in the first test. A writable open now counts as a
+write. That test failed once more after the first fix. I found three possible causes by reading, and fixed all without learning which it was:
+the first request had not arrived yet, the writer's thread had exited, or a `stat` from before the chmod had ended the update.
 
 Separately, a READ of `copy_file_range` or of an asynchronous call now raises the kernel's size before its reply, if it has
 seen the file grow.
@@ -110,11 +123,16 @@ pass now. Refusing all hidden callers would give only clear errors, but also to 
 |---|---|
 | A call that starts at the old size | `filemap_splice_read`, `generic_copy_file_checks` and `fuse_direct_IO` return 0 at `i_size` before any request. The node polls the sizes of files that stay open, with at most 64 store reads a second |
 | A first splice from cached pages during a pause | No request either; see [kernel-caches.md](kernel-caches.md#regular-files) |
-| `flock` on a directory or FIFO | `fuse_dir_operations` and the pipe's operations have no `flock`, so the call goes to `locks_lock_file_wait`, and the node can neither forward nor refuse it |
-| A remount without root shows the underlying directory for a moment | Only root can mount beneath the dead mount, and `fusermount3` requires a directory that the user can enter and write to |
+| A lock on a directory or FIFO | `fuse_dir_operations` and the pipe's operations have no `flock` or `lock`, so the call goes to `locks_lock_file_wait`, and the node can neither forward nor refuse it. It can only find it in /proc/locks afterwards, and warn. The open of a FIFO sends no request that would prompt that |
+| A remount without root shows the underlying directory for a moment | Only root can mount beneath the dead mount. `check_perm` in `fusermount3` makes an `lstat`, which fails on the dead mount, then a `chdir` and `access(W_OK)`, which rule out an inaccessible underlying directory. A second process could keep the connection alive, but can be killed too, and the new node would inherit handles that it does not know. Not built |
+| io_uring at offset -1 | `kiocb_done` stores `ki_pos`, which `fuse_direct_IO` has not advanced, after the node's reply. That would also undo an `lseek` by the node |
+| `RWF_APPEND` without a readable call or queue entry | `fuse_write_flags` leaves it out, and its offset equals that of a plain write at the old size |
+| `fgetxattr` of an ACL | `__get_acl` returns its cached copy without a request. An invalidation before each reply would keep it from caching, but makes the kernel drop concurrent attribute replies, which hides a chmod from `open`. Not run |
+| A load from a mapping | No system call |
 
 ## The link count of a directory
 
 It stays 1, which `find` and `fts` take to mean unknown. A stored count would make each mkdir and rmdir rewrite the parent,
 and so conflict with each other and recall the parent's lock, which takes up to 1 s. Counting at each stat would end the caching
 of a directory's attributes, on which every create relies for its permission check.
+A count that is too low would make `find` skip files, so a lagging one is no option. The four assertions of pjdfstest stay exceptions.

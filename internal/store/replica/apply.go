@@ -86,12 +86,12 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	}
 	finishProposals(proposals, nil)
 	applySeconds.Observe(time.Since(start).Seconds())
-	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes {
+	last := entries[len(entries)-1]
+	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes || last.Index > replica.checkpointIndex.Load()+checkpointEntryCount {
 		signalChannel(replica.checkpointRequests)
 	}
 	replica.driveRaft(func() {
 		replica.applyQueue.isClaimed = !endsGroup
-		last := entries[len(entries)-1]
 		replica.advanceApplied(entryID{last.Term, last.Index})
 		for index, entry := range entries {
 			// Raft has already taken the configuration of a later snapshot.

@@ -103,10 +103,10 @@ type Replica struct {
 	leaseExpiry atomic.Int64
 
 	// loggedState belongs to the goroutine that has claimed appendQueue.
-	loggedState          raftlog.HardState
-	checkpointRequests   chan struct{}
-	uncheckpointedBytes  atomic.Int64
-	uncheckpointedFrames atomic.Int64
+	loggedState         raftlog.HardState
+	checkpointRequests  chan struct{}
+	uncheckpointedBytes atomic.Int64
+	checkpointIndex     atomic.Uint64
 	transferLocks
 
 	mutex     sync.Mutex

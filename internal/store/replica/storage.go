@@ -24,9 +24,9 @@ const (
 	throttledBytes   = 240 << 20
 	maxUnsavedBytes  = 368 << 20
 	maxThrottledRate = 256 << 20
-	// checkpointFrameCount log writes also trigger a checkpoint. Each takes at least 4 KiB, so under small
-	// commits the log's size would otherwise grow with the speed of the disk.
-	checkpointFrameCount = 16 << 10
+	// checkpointEntryCount applied entries also trigger a checkpoint. Each may take a block of 4 KiB, so under
+	// small commits the log's size would otherwise grow with the speed of the disk, and double at a restart.
+	checkpointEntryCount = 16 << 10
 	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
 	maxCatchUpBytes = 768 << 20
 	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
@@ -57,9 +57,6 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 func (replica *Replica) appendToLog(hardState raftlog.HardState, entries []*raftpb.Entry) error {
 	err := replica.log.Append(hardState, entries)
 	replica.witness.frameNumber.Store(replica.log.GetFrameNumber())
-	if replica.uncheckpointedFrames.Add(1) >= checkpointFrameCount {
-		signalChannel(replica.checkpointRequests)
-	}
 	return err
 }
 
@@ -75,6 +72,7 @@ func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 	replica.clusterID, replica.members = metadata.ClusterID, metadata.Members
 	replica.applied = entryID{metadata.Term, metadata.Index}
 	replica.lastEntry = replica.applied
+	replica.checkpointIndex.Store(metadata.Index)
 	if metadata.Index == 0 {
 		return nil
 	}
@@ -159,7 +157,6 @@ func (replica *Replica) runCheckpointer() error {
 		if savedBytes == 0 {
 			continue
 		}
-		replica.uncheckpointedFrames.Store(0)
 		index, err := replica.Engine.WriteCheckpoint(state.CheckpointHooks{
 			ReportDurable: func() { replica.uncheckpointedBytes.Add(-savedBytes) },
 			HasTime: func() bool {
@@ -170,6 +167,7 @@ func (replica *Replica) runCheckpointer() error {
 			return fmt.Errorf("write checkpoint: %w", err)
 		}
 		checkpointSeconds.Observe(time.Since(start).Seconds())
+		replica.checkpointIndex.Store(index)
 		// Requests that arrived meanwhile counted the bytes that are now saved.
 		select {
 		case <-replica.checkpointRequests:

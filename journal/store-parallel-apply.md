@@ -1,0 +1,84 @@
+# Applying on several cores
+
+**Problem.** One goroutine applied all writes, at 23 to 40 µs for each file of `store bench`. That ended the store near
+30,000 files/s on any number of cores. [store-state-machine.md](store-state-machine.md) has the work on the loop itself.
+
+## Profile and roofline
+
+The saturated leader, with three replicas and the generator on 8 cores. A file is 14 writes and 10 compares.
+
+| Part of the loop | Share |
+|---|---|
+| Searches, with their prefetching | 47% |
+| Inserts, of which node copies are over half | 16% |
+| New records | 14% |
+| Removals, responses, events and the rest | 23% |
+
+By estimate, a file needs 2.5 µs of instructions and at least 8 dependent cache misses. A dependent load within 8 MiB took 120 to
+190 ns on this VM, so one core's floor is about 4 µs. The loop is far above that because its time is in cache misses, mostly one
+behind another. Decoding and reply framing were already off the leader's loop, and all that could still move was under a fifth. So only more cores could double it.
+
+## Options
+
+| Option | Assessment | Built |
+|---|---|---|
+| Helpers evaluate compares on a snapshot, the loop validates and writes | The writes stay serial and become colder: under 2x, and each key is searched twice | No |
+| Key ranges on separate cores that agree on each transaction's outcome | A wait of all cores for each transaction, so they must spin, and one preempted core stops all | No |
+| Detect conflicts, then run independent transactions | Range compares need a sort of all written keys | No |
+| Key ranges on separate cores that assume that all compares hold | No conflict detection and no wait inside a window. A false compare costs a revert | Yes |
+
+The last works because the file system's compares are guards. With every write forced through it under `bench publish`,
+17 of 4,170 a second ran serially. Dependent transactions need no special case, since each key range sees its operations in log order.
+
+The store knows nothing about key classes, so the ranges are the quantiles of a sample of the written keys. There is still one tree: it is
+cut along 11 paths for a window and joined afterwards, so readers, checkpoints and the formats are unchanged.
+
+## Steps
+
+One replica and the generator on 8 cores, `store bench --batch 8 --rate 100000` for 27 s, one run each, cumulative:
+
+| Step | Files/s | What limited it |
+|---|---|---|
+| Before | 42,500 | The loop, 98% busy |
+| Parallel windows (commit 0271e13) | 51,300 | Checkpoints: 89% busy, and the throttle's 64 MiB/s |
+| Throttle from 256 MiB/s; one pass over the records for a checkpoint in place of five; eviction may hold the mutex for 10 ms; splits and joins of nodes read fewer records. Not measured apart | 62,800 | The machine, with 1.2 cores idle |
+
+Parallel eviction, a hash table before the sort in the duplicate key check, and the reuse of request buffers followed, and were
+not measured alone. The final code, alternated for 30 s each:
+
+| One replica on 8 cores | Files/s | Its cores |
+|---|---|---|
+| 0.2.0 | 40,900; 39,900; 41,800 | 2.4 |
+| All changes, with `--apply-backlog 0` | 42,400; 43,300; 47,200 | 2.3 |
+| All changes | 53,400; 56,400; 68,000 | 3.4 to 3.6 |
+
+With three replicas on those 8 cores, the same variants gave 30,000, 33,100 and 32,100 in one run each: there is no idle core to use.
+
+## The threshold
+
+A window has three phases, and each wakes the workers. One replica at 30,000 files/s, one run each:
+
+| Bytes for each core | Mean write in the leader, ms | Cores |
+|---|---|---|
+| Serial | 5.2 | 2.63 |
+| 12 KiB | 3.9 | 3.06 |
+| 32 KiB, on a disturbed host | 5.1 | 3.04 |
+
+With three replicas at 20,000 files/s, 12 KiB cost the leader 0.32 cores and 32 KiB 0.20, for 0.6 and 0.4 ms. The default of 24 KiB is a compromise between those.
+
+## What did not help
+
+| Change | Result |
+|---|---|
+| Transparent huge pages for everything | 52,600 against 51,300 files/s, while checkpoints were the limit |
+| Starting each garbage collection before the runtime would (commit 454ef6a, removed in 559341c) | p99 at 20,000 files/s: 39, 34 and 23 ms against 25, 36 and 17 |
+
+## What keeps the p99 above 10 ms
+
+In a run of 42 s with one replica at 20,000 files/s, each of one client's writes above 32 ms fell in a mark phase of the garbage collector.
+Those take 30 to 55 ms about every 6 s, and slow apply several times. I blamed assists, but only two of eight cycles had much of them,
+and the earlier start above removed those. The likely cause is the write barrier: each node copy shades up to 64 pointers
+to cold objects. Most writes between 12 and 32 ms fell in a checkpoint or its eviction.
+
+Records and nodes outside the Go heap would end the first cause. That needs manual reclamation across views, checkpoints and the
+watch history, and was not built. Slabs of records were rejected on paper, because one surviving record keeps its whole slab.

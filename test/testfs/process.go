@@ -27,6 +27,7 @@ const (
 	Mkdir    // Path
 	Stat     // Path
 	Sendfile // the whole file
+	Store    // Data, to the start of a shared mapping that the first Store creates and that stays mapped
 )
 
 // Call is one Operation with its arguments.
@@ -199,7 +200,10 @@ func serveCalls() {
 	}
 }
 
-type callExecutor struct{ file *os.File }
+type callExecutor struct {
+	file    *os.File
+	mapping []byte
+}
 
 func (e *callExecutor) execute(call Call, result *Result) (err error) {
 	switch call.Operation {
@@ -211,6 +215,11 @@ func (e *callExecutor) execute(call Call, result *Result) (err error) {
 		result.Data, err = ReadDescriptor(e.file)
 	case Sendfile:
 		result.Data, err = ReadBySendfile(e.file, 0)
+	case Store:
+		if e.mapping == nil {
+			e.mapping, err = unix.Mmap(int(e.file.Fd()), 0, len(call.Data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		}
+		copy(e.mapping, call.Data)
 	case Fsync:
 		err = e.file.Sync()
 	case Close:

@@ -79,7 +79,7 @@ func TestStopWithChunksCachedAtPublication(t *testing.T) {
 	})()
 	fsync := startCall(func() error { return publishOldData("unacknowledged") })
 	require.NoError(t, startCall(func() error { return <-paused }).wait())
-	time.Sleep(hookDelay) // The reply to the commit reaches the node's socket.
+	time.Sleep(hookDelay)              // The reply to the commit reaches the node's socket.
 	unblock := a.proxy.Replies.Block() // Only its clock tells the resumed node that its locks may be gone.
 	var reads []*pendingCall
 	for name, file := range files {

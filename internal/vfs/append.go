@@ -62,7 +62,7 @@ func (s *session) bufferAppend(h *Handle, data []byte) error {
 	a.isPending.Store(true)
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
-	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || dirtyBytes > s.fs.config.MemoryLimit/4 {
+	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
 		return errors.Join(s.publishAppends(s.Lifetime, n), h.getFailure())
 	}
 	return nil

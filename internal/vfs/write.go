@@ -145,7 +145,7 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 		}
 		b.applyWrite(offset, data)
 		s.markModified(b.record, options.ClearsPrivileges)
-		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/4 {
+		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/dirtyMemoryShare {
 			_ = b.writeOut() // The error is writeErr.
 		}
 	}

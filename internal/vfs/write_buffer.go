@@ -13,6 +13,8 @@ import (
 const (
 	chunksPerFlight = 16
 	maxFlights      = 8
+	// dirtyMemoryShare is the inverse of the share of the memory limit that buffered writes can take.
+	dirtyMemoryShare = 8
 	// A buffer is published when it reaches these limits, so that it always fits one transaction. A
 	// chunk that fills a hole with one run frees nothing and has a short record, so only its page counts.
 	maxDirtyChunks = 1024

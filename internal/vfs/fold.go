@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"github.com/leasefs/leasefs/internal/experiment"
 	"log/slog"
 	"sync"
 	"time"
@@ -45,6 +46,7 @@ func (s *session) startFolding(n *inode) {
 			} else if err == nil && s.Now()-lastAppendAt > sharedAppendTimeout {
 				err = s.closeGate(n)
 			}
+			delay = max(delay, time.Duration(experiment.Get("fold"))*time.Millisecond)
 			if isGone(err) || (err == nil && !v.record.SharedAppend) {
 				return
 			} else if err != nil && !errors.Is(err, kv.ErrConflict) && ctx.Err() == nil {

@@ -2,7 +2,6 @@ package alloc
 
 import (
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -88,7 +87,7 @@ func (a *Allocator) fillHoles() {
 
 // findRunToFill requires mutex. It returns a nil area if no fill is due.
 func (a *Allocator) findRunToFill() (*ownedArea, meta.Run) {
-	if a.demand.add(a.incarnation.Now(), 0) >= maxFillDemand || experiment.Get("nofill") == 1 {
+	if a.demand.add(a.incarnation.Now(), 0) >= maxFillDemand {
 		return nil, meta.Run{}
 	}
 	var storedBlocks uint64

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"slices"
 	"time"
 
@@ -108,10 +107,7 @@ func readRuns(device Disk, runs []meta.Run, buffer []byte) error {
 func readBlocks(device Disk, block uint64, buffer []byte) error {
 	start := time.Now()
 	time.Sleep(hook.GetDuration(hook.DiskDelay))
-	var err error
-	for offset, step := 0, cmp.Or(experiment.Get("split")<<10, len(buffer)); offset < len(buffer) && err == nil; offset += step {
-		err = device.ReadAt(buffer[offset:min(offset+step, len(buffer))], int64(block)*disk.BlockSize+int64(offset))
-	}
+	err := device.ReadAt(buffer, int64(block)*disk.BlockSize)
 	metrics.DiskReadDuration.Observe(time.Since(start).Seconds())
 	metrics.DiskReadBytes.Add(float64(len(buffer)))
 	return err

@@ -3,7 +3,6 @@ package rawio
 import (
 	"errors"
 	"fmt"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"os"
 	"syscall"
 	"unsafe"
@@ -23,7 +22,7 @@ const (
 type controlBlock struct {
 	data                     uint64
 	_, transferFlags         uint32
-	command, priority        uint16
+	command, _               uint16
 	descriptor               uint32
 	buffer, length           uint64
 	offset                   int64
@@ -132,12 +131,8 @@ func (q *Queue) tryTransfer(command uint16, descriptor int, buffer []byte, offse
 	s.buffer = buffer
 	s.block.command, s.block.descriptor, s.block.offset = command, uint32(descriptor), offset
 	s.block.buffer, s.block.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), uint64(len(buffer))
-	s.block.flags, s.block.priority = flagUsesEventFD, 0
-	if class := experiment.Get("class"); class != 0 && command == commandRead && len(buffer) == 1<<20 {
-		s.block.flags, s.block.priority = flagUsesEventFD|2, uint16(class<<13)
-	}
 	result := q.submitAndWait(s, unix.RWF_NOWAIT)
-	if result == -int64(syscall.EAGAIN) && q.retriesBlocking && experiment.Get("pwrite") == 0 {
+	if result == -int64(syscall.EAGAIN) && q.retriesBlocking {
 		result = q.submitAndWait(s, 0)
 	}
 	return result == int64(len(buffer))

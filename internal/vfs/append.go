@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -129,8 +128,6 @@ func (s *session) discardAppends(n *inode, cause error) {
 // otherwise under the exclusive lock.
 func (s *session) commitAppends(n *inode, data []byte) error {
 	ctx := s.Lifetime
-	pacing := time.After(time.Duration(experiment.Get("pace")) * time.Millisecond)
-	defer func() { <-pacing }()
 	if err := s.limitUnfoldedAppends(ctx, n); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"log/slog"
 	"sync"
 	"time"
@@ -46,7 +45,6 @@ func (s *session) startFolding(n *inode) {
 			} else if err == nil && s.Now()-lastAppendAt > sharedAppendTimeout {
 				err = s.closeGate(n)
 			}
-			delay = max(delay, time.Duration(experiment.Get("fold"))*time.Millisecond)
 			if isGone(err) || (err == nil && !v.record.SharedAppend) {
 				return
 			} else if err != nil && !errors.Is(err, kv.ErrConflict) && ctx.Err() == nil {

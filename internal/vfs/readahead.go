@@ -1,9 +1,7 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
@@ -29,14 +27,11 @@ func (h *Handle) advanceReadahead(offset uint64, length int, size uint64, isLate
 	}
 	limit := max(h.readaheadLimit.Load(), segmentBytes)
 	if isLate {
-		limit = min(limit+max(segmentBytes, limit*uint64(experiment.Get("double"))), maxReadahead)
+		limit = min(limit+segmentBytes, maxReadahead)
 		h.readaheadLimit.Store(limit)
 	}
-	if fixed := experiment.Get("ra"); fixed > 0 {
-		limit = uint64(fixed) << 10
-	}
 	share := h.fs.cache.limitBytes/2/max(h.fs.streamCount.Load(), 1) - segmentBytes
-	return min(2*h.sequentialBytes.Add(uint64(length))/uint64(cmp.Or(experiment.Get("slow"), 1)), limit, uint64(max(share, 0)))
+	return min(2*h.sequentialBytes.Add(uint64(length)), limit, uint64(max(share, 0)))
 }
 
 func (h *Handle) setStreaming(isStreaming bool) {

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"context"
-	"github.com/leasefs/leasefs/internal/experiment"
 	"maps"
 	"slices"
 
@@ -191,7 +190,7 @@ func (b *writeBuffer) applyWrite(offset uint64, data []byte) {
 			b.nextFlight = append(b.nextFlight, chunk)
 		}
 	}
-	if b.record.Size = max(b.record.Size, endOffset); len(b.nextFlight) >= max(chunksPerFlight, experiment.Get("flight")) {
+	if b.record.Size = max(b.record.Size, endOffset); len(b.nextFlight) >= chunksPerFlight {
 		count := len(b.nextFlight)
 		if b.nextFlight[count-1].hasWaitingPatch() {
 			count-- // The next write may continue this one.

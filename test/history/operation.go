@@ -50,6 +50,7 @@ const (
 	RenameNoReplace Action = "rename_noreplace"
 	RenameExchange  Action = "rename_exchange"
 	Stat            Action = "stat"
+	StatParent      Action = "stat_parent"
 	List            Action = "list"
 	Open            Action = "open"
 	Close           Action = "close"

@@ -114,7 +114,10 @@ func TestCheckNames(t *testing.T) {
 func TestCheckTree(t *testing.T) {
 	move := newCall(history.RenameNoReplace, "d0", "d1/d0", 0)
 	nested := newCall(history.Stat, "d1/d0", "", 0)
+	listing := newListing(".", history.Entry{Name: "d1", Inode: 11}, history.Entry{Name: "d2"}, history.Entry{Name: "d3"})
 	runScenarios(t, checkTree, map[string]scenario{
+		"new parent":       {[]operation{move, listing, newCall(history.StatParent, "d0", "", 11)}, ""},
+		"stale parent":     {[]operation{move, listing, newCall(history.StatParent, "d0", "", 1)}, illegal},
 		"moved directory":  {[]operation{move, nested, newListing("d1", history.Entry{Name: "d0"})}, ""},
 		"cycle":            {[]operation{withLateReturn(move), withLateReturn(newCall(history.RenameNoReplace, "d1", "d0/d1", 0))}, illegal},
 		"stale ancestor":   {[]operation{move, newCall(history.RenameNoReplace, "d1", "d2/d1", 0), nested}, illegal},

@@ -19,7 +19,19 @@ const lookUp history.Action = "look_up"
 // within the interval of the call.
 func checkTree(operations []operation) *Violation {
 	var steps []operation
+	namesByInode := map[uint64]string{} // It lacks the root.
 	for _, o := range operations {
+		for _, entry := range o.Entries {
+			namesByInode[entry.Inode] = entry.Name
+		}
+	}
+	for _, o := range operations {
+		if o.Action == history.StatParent {
+			if o.Name = path.Join(namesByInode[o.Inode], o.Name); !o.HasFailed() {
+				steps = append(steps, o)
+			}
+			continue
+		}
 		if o.Action == history.RenameNoReplace || o.Answer != "" || o.Action == history.List && !o.IsPaged && !o.HasFailed() {
 			steps = append(steps, o)
 		}
@@ -55,7 +67,7 @@ func applyTreeOperation(state tree, o *operation) (tree, bool) {
 		return state, isStale || state.isWithin(newParent, name)
 	case o.Answer == "EEXIST":
 		return state, state.hasEntry(o.Target)
-	case o.Action == lookUp:
+	case o.Action == lookUp || o.Action == history.StatParent:
 		return state, state.hasEntry(o.Name)
 	case o.Action == history.List:
 		var expected, actual []string

@@ -33,6 +33,7 @@ func newTreeStep(c *client) func() {
 		source := paths[1+c.random.IntN(len(paths)-1)]
 		if !c.chooseOneIn(3) {
 			c.recordStat(operation{Object: group, Action: history.Stat, Name: source})
+			c.recordParent(group, source)
 			return
 		}
 		target := path.Join(paths[c.random.IntN(len(paths))], path.Base(source))
@@ -41,6 +42,28 @@ func newTreeStep(c *client) func() {
 			paths = append(paths, target)
 		}
 	}
+}
+
+// recordParent resolves ".." through a descriptor of directory, which stays open while that moves.
+func (c *client) recordParent(group, directory string) {
+	key := path.Join(group, path.Base(directory))
+	file, isOpen := c.retained[key]
+	if !isOpen {
+		c.record(operation{Object: group, Action: history.Open, Name: directory}, func(result *operation) error {
+			fd, err := c.openPath(path.Join(group, directory), unix.O_PATH)
+			if err == nil {
+				c.retainDescriptor(key, descriptor{fd, result.Call})
+			}
+			return acceptAnswer(result, err, unix.ENOENT)
+		})
+		return
+	}
+	c.record(operation{Object: group, Action: history.StatParent, Name: path.Base(directory)}, func(result *operation) error {
+		var stat unix.Stat_t
+		err := unix.Fstatat(file.fd, "..", &stat, 0)
+		result.Inode = stat.Ino
+		return err
+	})
 }
 
 func auditTree(c *client) {

@@ -47,3 +47,22 @@ also had a round with 34% steal time and a p99 of 7.5 s, and later rounds with a
 The run of 61 minutes in [Scaling](../docs/scaling.md#one-machine) passed with the check unchanged, but its middle period would not
 have, so that check can fail by chance. Its p99 doubled in the last 12 minutes at a low steal time, while the mean
 disk read went from 0.12 to 0.15 ms. The first 4 minutes were as slow, so age is an unlikely cause; the cause was not found.
+
+## The directory, explained
+
+The log holds one checkpoint interval, and each entry takes at least 4 KiB of it. That made its size vary in two ways:
+
+- A faster machine makes smaller batches, so more entries for the same load. Rounds with a fast host had 113 MiB, and those after minutes of 13% steal time 73 to 81.
+- A restart began a new interval while the log kept the old one, and the spare segments of that peak stayed for 16 checkpoints.
+
+A checkpoint after 16,384 log writes was the first fix. It left the second cause, since a restart reset the count too: two of three replica kills were
+followed by a step, from 89 to 131 MiB and from 112 to 138. The count is now the distance from the last checkpoint's index. An 18-minute
+soak then passed with the check unchanged, at 81 to 107 MiB, and 88 to 92 in 14 of its 21 rounds. A replica that catches up can still add two
+segments for a few minutes, which is more than the check's 15%, so a soak with few rounds in a period can still fail by chance.
+
+## Latency, again
+
+Each round now times a synced write and a chain of memory loads that do not involve leasefs. In 33 rounds of two soaks, p99 was
+10 to 20 ms in all 23 with at most 2.1% steal time, and 23 to 77 ms in the other ten. The last period of the 18 minutes was the fastest.
+Without steal time the probes still ranged from 114 to 196 µs and from 31 to 175 ns, so the VM's speed varies in ways that steal time does not show.
+The load is about 75% of what 8 cores carry, which magnifies that. This is the likely cause of the 38 ms above, but no such period recurred, so it is not shown.

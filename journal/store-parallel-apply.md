@@ -82,3 +82,19 @@ to cold objects. Most writes between 12 and 32 ms fell in a checkpoint or its ev
 
 Records and nodes outside the Go heap would end the first cause. That needs manual reclamation across views, checkpoints and the
 watch history, and was not built. Slabs of records were rejected on paper, because one surviving record keeps its whole slab.
+
+## On 32 cores
+
+Three replicas on an empty store, commits 5aaf4dc and 3d2e5f1 alternately:
+
+| | Before | After |
+|---|---|---|
+| `store bench --batch 8 --rate 100000`, 18 s: files/s | 37,300; 48,300; 49,300 | 69,000; 78,700; 75,400 |
+| Then `--rate 20000`, 14 s: write p99, ms | 20.7; 23.4; 16.1 | 15.0; 12.4; 12.1 |
+| `bench publish --rate 7000`, 48 mounts: writer p99, ms | 26.9; 20.9; 21.1 | 24.4; 21.4; 18.6 |
+| The same: CPU seconds of all replicas | 43.0; 43.1; 44.4 | 42.7; 43.7; 45.1 |
+| Saturated `bench publish`: files/s | 9,790; 10,210; 10,930 | 10,720; 10,050; 11,100 |
+
+The `bench publish` rows are the three pairs on a quiet host. In four more pairs the host disturbed at least one run: p99 24 to 84 ms before and
+32 to 41 after, saturation 8,930 to 10,820 and 8,120 to 10,070. So it neither gains nor loses. A sixth of its writes ran in parallel, but apply is
+only a tenth of the leader's CPU time there; system calls and the scheduler are half.

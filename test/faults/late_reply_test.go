@@ -41,7 +41,7 @@ func TestLateCommitReplyLeavesNoStaleCache(t *testing.T) {
 	}
 }
 
-// changeWithLateReply changes value on a while another thread rereads it there. The reply to the commit
+// changeWithLateReply changes value on a while other threads reread it there. The reply to the commit
 // arrives only after b has read the new stamp.
 func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
 	const newStamp = history.InitialStamp + 1
@@ -50,9 +50,12 @@ func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
 		return err
 	}
 	var isSeenOnB, hasReturned atomic.Bool
-	reader := startCall(func() error {
+	rereadValue := func(startsBeforeCommit bool) error {
 		for ; !hasReturned.Load(); time.Sleep(time.Millisecond) {
 			isNewStampExpected := isSeenOnB.Load()
+			if !isNewStampExpected && !startsBeforeCommit {
+				continue
+			}
 			if stamp, err := value.Read(directory, history.InitialStamp); err != nil {
 				return err
 			} else if isNewStampExpected && stamp != newStamp {
@@ -60,7 +63,9 @@ func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
 			}
 		}
 		return nil
-	})
+	}
+	// The first reader can block until the reply in a call that precedes the commit.
+	reader, lateReader := startCall(func() error { return rereadValue(true) }), startCall(func() error { return rereadValue(false) })
 	time.Sleep(300 * time.Millisecond) // The kernel's timeouts grow with the age of the lock.
 	defer a.proxy.InterceptCommits(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
 		response, err := send(ctx)
@@ -74,5 +79,5 @@ func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
 	if hasReturned.Store(true); err == nil && !isSeenOnB.Load() {
 		err = fmt.Errorf("%s did not see the change after any commit", b.name)
 	}
-	return errors.Join(err, reader.wait())
+	return errors.Join(err, reader.wait(), lateReader.wait())
 }

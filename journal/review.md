@@ -178,3 +178,33 @@ built, because it would fail a reread in the same batch.
 | Timing in new tests | Those of asynchronous calls, splices, stalled changes, lock owners, the device reader and the read rate passed 2 to 10 times each, together on two cores with four busy loops |
 
 Two assertions were too weak: any error counted as a lock conflict, and `EOPNOTSUPP` skipped any asynchronous test.
+
+## Fourth review: the changes for 0.3.0
+
+It covered the product code and tests from 19fdb53 to 5ea7302. The reviewer wrote only the owner check. The sources were
+parts of Linux 6.12.124 (`fs/fuse`, `io_uring/rw.c`) and go-fuse's opcode table; the tests ran on Linux 7.3. Those of etcd, Raft
+and Pebble were not read again. Each probe ran on ext4 or 0.2.0, mostly both, and on the new code.
+
+| Finding | 0.2.0 | Under review | Outcome |
+|---|---|---|---|
+| With FUSE_ASYNC_DIO, an `io_submit` overwrite whose thread then appends the same buffer, even to another file | 0 of 200 misplaced | 17 to 190 of 200 appended | **Data corruption.** The capability was removed. The test had used different data for the two calls |
+| A hidden caller's `rm -r` of 20 directories | 0.04 s | 16.7 s | Fixed in b711214 |
+| A `stat` after a directory rename by a thread that then computes | 0.00 s | 0.98 s | Fixed in b711214 |
+| The slowest `mkdir` and `rmdir` of 8 hidden callers in one directory, after that fix | 0.06 s | 0.58 s | Documented |
+| One batch of 1 MiB reads at 0, 1, 2 and 0 MiB, on a registered file that ends 5,000 bytes after 2 MiB | Right | 10,000 bytes, and `EINTR` | **Wrong answer**, kept and documented; see below |
+| The former owner calls `fchmod`, `fchown` or `futimens`, or sets an ACL, after another node's `chown` | Succeeds | Succeeds | **Wrong answer.** The node now checks the owner too |
+| The same calls by the new owner; `FIONREAD` or a new mapping after an extension; `F_SETLEASE`; a rename below a moved ancestor; `flock` of a renamed directory | Old state | Old state | Documented. The kernel decides these without a request |
+
+be196c3 repairs single reads of more than 1 MiB across the end of a registered file, and the batch sends the same requests. An
+attempt to refuse both possible continuations was dropped: the unused one later matched a piece of another read, which then
+returned wrong data. The single read was judged the more common case.
+
+| Checked without a finding | Method |
+|---|---|
+| Parallel apply | 1.25 million parallel transactions that keep the key count constant, beside failed comparisons, readers and checkpoints, at three cache sizes. The tree's height stayed at 4 or below |
+| A notification that waits for a directory's lock does not keep a node alive | 6 SIGTERM and 3 SIGKILL beside 8 renaming processes |
+| Fence takeovers, released turns, hole filling, readahead, reuse of request memory | Reading |
+| Timing in new tests | 20 tests on mounts passed 4 or 8 times each with `-race`, together on 4 cores. New unit tests passed 20 to 1,127 times |
+
+Ten faults were put into a copy of the product, and each failed a new test. `TestLateCommitReplyLeavesNoStaleCache` missed the
+absent walk barrier, because its one reader was blocked in a call from before the commit. It now has a second reader.

@@ -133,13 +133,81 @@ wrote 1,964. Of a call's 0.63 ms, the kernel's copy into the node takes 0.27, an
 **Wrong guess: that copy is slow because other cores have the buffer in their caches.** Clearing the next buffer while the
 reader polls left it at 318 to 451 µs, against 347 to 396, on 8 cores.
 
+### Three more attempts
+
+A profile of the device's reader had 50% of its time in the kernel's copy and in polling, 12% in `process_vm_readv`, which
+matches a large WRITE to its call, and 15% in the rest of the answer. MB/s as lowest, median and highest:
+
+| Variant, each by itself | 32 cores, six runs in this order | 8 disturbed cores, nine runs |
+|---|---|---|
+| Unchanged | 1,514, 1,559, 1,781 | 1,095, 1,598, 1,732 |
+| Answer the small second request of a call early too | 1,518, 1,673, 1,920 | 1,199, 1,475, 1,759 |
+| Do not read the caller's system call, which is incorrect | 1,400, 1,737, 1,881 | 1,178, 1,523, 1,920 |
+| Disk writes of 2 MiB instead of 1 | 1,604, 1,775, 1,931 | 1,120, 1,487, 1,893 |
+| The raw disk | 1,753, 2,107, 2,587 | |
+
+**Wrong guess: 2 MiB writes gain 14%.** They won all six rounds, but always ran last on a new cluster, and the unchanged code
+first. With a new cluster for each build, five times in turn, and four such writes in flight instead of eight, the medians of 15
+streams were 1,330 against 1,375 unchanged. The raw disk wrote 1,717. Calls of 64 KiB gave 566-717 against 569-665. None of the three was kept.
+
 ## Cold reads beside publishing
 
 At 2 GB/s of cold reads the writer's p99 of `bench publish --rate 4000` rose from 11-24 ms to 198-256 ms, with 45% of the CPU
 idle. The control was fio reading the disk file at that rate, with no node involved: 65-128 ms, and a higher median (30-56
 against 13-18 ms). So the disk's queue, which the replicas' logs share on that machine, already breaks the latency target.
-The longer tail is probably the readahead of 48 streams that start their next file together, 384 MiB or about 120 ms of the
-disk. A slower growth of the readahead was not tried.
+The longer tail was the readahead of 48 streams that start their next file together: 384 MiB, or about 120 ms of the disk.
+
+Commit 90f50b4 has switches for the variants. Three runs each on 48 mounts; in the first the host took 1 to 5 cores away.
+
+| Variant | Writer p99 at 4,000 files/s | Saturated files/s |
+|---|---|---|
+| Readahead of twice the sequential run, up to 8 MiB | 369, 242, 213 | 4,570, 6,150, 8,170 |
+| The same in the idle I/O class, under mq-deadline | 226, 204, 190 | 3,950, 7,330, 6,870 |
+| An eighth of the run | 127, 51, 64 | 3,210, 6,790, 7,960 |
+| 1 MiB | 97, 52, 31 | 4,900, 6,730, 8,250 |
+| 1 MiB, in consecutive requests of 256 KiB | 52, 36, 46 | 4,330, 7,240, 8,910 |
+| Control: fio makes the reads | 108, 34, 53 | 5,120, 10,070, 8,480 |
+
+Only the depth matters, and only for the tail. The I/O class probably fails because requests wait in the device's queue, beyond the
+scheduler. But 1 MiB slows a single stream from 1,693-2,140 MB/s to 1,164-1,650. So the depth now starts at 1 MiB and grows
+only when a read finds its readahead unfinished. On two more VMs:
+
+| Growth | Writer p99, six runs | Unlimited cold reads, MB/s, six runs | One stream, MB/s, three runs |
+|---|---|---|---|
+| With the run, as before | 182-225 | 3,945-4,261 | 1,693-2,140 |
+| Doubling after a wait | 35-69 | 3,964-4,170 | 1,704-2,290 |
+| **1 MiB more after a wait** | 31-52, and 90 and 116 while the host took over 2 cores | 3,983-4,203 | 1,772-2,320 |
+
+`cat` of 40 files of 8 MiB took 1.0-1.7 s, against 1.0-1.8 before. An earlier series gave p99 of 68 to 1,565 ms with no order
+among the variants. It started to publish after a fixed delay, which could overlap the writing of the cold files, and lost up to 7 cores.
+A repetition on the final code lost up to 15 cores, and gave 122, 4,391 and 270 ms. On 8 cores, with 6 mounts,
+48 streams at 1,500 MB/s and 500 files/s, that code gave 34, 40 and 46 ms in turn with 123, 258 and 233 for 0.2.0.
+
+### The disk's limit for that mix
+
+fio ran on the disk file with `--direct=1 --ioengine=libaio` and huge pages, three times. Small I/O is `--rw=randrw --bs=32k --sync=dsync`
+in four jobs, of which a file needs one write and one read. Three more jobs wrote synchronously, as Raft logs do.
+
+| Load | 1 MiB reads, MB/s | Small pairs/s | Writes/s of one log |
+|---|---|---|---|
+| Large reads alone | 3,430-3,530 | | |
+| Small I/O alone, 96 in flight | | 20,900-22,400 | 275-297 |
+| Both, 16 and 96 in flight | 2,000 | 3,200-5,300 | 40-67 |
+| Both, 48 and 192 in flight | 2,000 | 5,800-9,000 | 35-57 |
+
+So the disk cannot hold 15,000 files/s beside 2 GB/s, and leasefs saturates in the same range as fio. A first series with one
+job and small pages read at most 2,130 MB/s, which would have understated the disk. A control with the cluster on tmpfs has no
+result: the first attempt met the slow search for holes below, and in the second the host took 7 to 13 cores.
+
+## Memory under a mixed load
+
+Each load alone stayed within 512 MiB. `du` of a million files in 16 processes, beside 32 reading and 32 writing streams on the same
+node, did not. The live heap exceeded the collector's limit of 384 MiB. Three alternating runs on 8 cores:
+
+| Limit of buffered writes | Peak RSS, MiB | Largest live heap | MB/s written | `du`, s |
+|---|---|---|---|---|
+| A quarter of the memory | 526, 515, 509 | 414, 397, 388 | 1,072, 920, 1,146 | 33, 35, 31 |
+| **An eighth** | 481, 470, 463 | 360, 343, 342 | 1,192, 938, 990 | 28, 32, 29 |
 
 ## Requests in flight
 
@@ -220,3 +288,29 @@ errors, no node lost its lease, and no block leaked.
 The fill doubles the bytes of a first write, so a node above 80 MB/s skips it, and a stream into holes still ran at three
 quarters of the rate. Preferring written areas was not built: the search already starts at the lowest area, so a volume of
 constant size stops meeting holes.
+
+### The stall on 48 mounts
+
+A long run on a new file had [a p99 of 1,286 ms](publish-path.md#third-round), and the guess was that all nodes fill their next
+area at once. That was the smaller part. With areas of 128 MiB, each second's p99 was 110 to 220 ms from the start, because a
+node's first area was never filled. It rose to 550-1,160 during the fills, and fell to 12-35 once the nodes used filled areas.
+
+The kernel refuses `RWF_NOWAIT` for a hole, and the fallback was `pwrite`. On ext4 that holds the inode lock exclusively until the
+data and the extent tree are durable, so all nodes' I/O waited for each such write. `io_submit` without the flag holds it only
+for the allocation. The fence's barrier drains that write too, which `TestBarrierDrainsStalledWrite` now checks.
+
+48 mounts on 32 cores, a new 32 GiB file, no deletes, three runs in rotation. In the first, the host took 1 to 4 cores away.
+
+| Write into a hole | Fill | Writer p99 at 5,000 files/s | Saturated files/s |
+|---|---|---|---|
+| `pwrite` | The next area (commit 19fdb53) | 1,597, 426, 242 | 5,690, 7,720, 8,220 |
+| `pwrite` | None | 416, 169, 151 | 4,280, 5,480, 5,730 |
+| `pwrite` | 1 MiB at a time, just ahead of the allocations | 126, 22, 22 | 6,640, 8,720, 8,870 |
+| `io_submit` | None | 35, 19, 17 | 8,700, 10,530, 10,930 |
+| **`io_submit`** | **1 MiB at a time** | 19, 15, 15 | 11,360, 13,010, 12,500 |
+| A preallocated file of 6 GiB | | 15, 12, 11 | 13,050, 15,350, 14,970 |
+
+The fill stays for its 14 to 30% at saturation, and for file systems on which the fallback is still `pwrite`.
+
+The first version searched for the first hole inside each claim. On tmpfs `SEEK_HOLE` visits every page under the inode lock, and
+48 streams wrote 85 MB/s. The search now runs only in the filler, and not on tmpfs: 1,450 to 3,530 MB/s on a disturbed host.

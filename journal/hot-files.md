@@ -76,6 +76,26 @@ to 27-37 ms, against 12-13 alone. The cores were 85% busy in that mix, and at 2,
 The first append of every node also waited for its own turn, although the first in the queue had started shared append mode.
 They now leave the queue together. With 32 simulated nodes that took the start from 112 store round trips to 48.
 
+### A control on another volume
+
+To separate interference inside the file system from competition for the machine, the hot file was also put on a second volume with
+48 nodes and a store of its own. Writer p99 of `bench publish --rate 2000`, three runs; in the first the host took 1 to 2 cores away.
+
+| Other workload | Same volume | Other volume |
+|---|---|---|
+| None, six runs | 9-13 | |
+| `append --rate 10000` | 31, 15, 16 | 33, 15, 17 |
+| The same, with a fold every 100 ms instead of 2 | 124, 40, 42 | |
+| The same, with 4 ms between a node's append commits | 29, 15, 24 | |
+| 200,000 buffered appends/s | 25, 13, 23 | 22, 20, 17 |
+| `rewrite` | 31, 22, 21 | 18, 15, 17 |
+| 47 spinning processes, each in its own session | 2,458, 1,958, 2,572 | |
+
+Appends cost the same when they share only cores and disk, so priorities inside a node or the store have nothing to gain. Rarer
+folds and paced commits (switches in commit 90f50b4) also raised the appends' own p99 in the quieter runs, from 33-48 ms to 147-532. Only
+`rewrite` costs more on the same volume, probably through its 68,000 store reads a second. Slowing its readers down was not tried.
+A repetition on the final code has no result: the host took up to 15 cores, and the p99 with no other workload was 24 to 2,245 ms.
+
 ## The lock queue
 
 A hand-over of a contended flock took seven commits in a row: grant, queue for the inode, recall, release, lock,

@@ -150,7 +150,7 @@ A 300 s run on 40 million files had a writer p99 of 1,286 ms, where the earlier 
 pacing of compactions. A repetition with disk counters showed the sparse disk file growing by 500 to 830 MB/s in the bad
 seconds: nodes that start together reach the middle of their first area together, and each fills its next one. Pacing that
 fill is the next step. I did not run 0.1.0 on an equally new disk file, and a test suite shared the machine during the
-repetition, so the cause is likely but not proven.
+repetition, so the cause is likely but not proven. It was only [a part of the cause](data-path.md#the-stall-on-48-mounts).
 
 ## Fourth round
 

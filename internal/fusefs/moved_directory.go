@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -40,6 +43,32 @@ type dentryMove struct {
 	offered atomic.Pointer[entryName]
 }
 
+// runningChanges has the start time of each request in runChange, by its id.
+type runningChanges struct {
+	mutex      sync.Mutex
+	startTimes map[uint64]time.Time
+}
+
+func (r *runningChanges) add(unique uint64) (remove func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.startTimes == nil {
+		r.startTimes = map[uint64]time.Time{}
+	}
+	r.startTimes[unique] = time.Now()
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.startTimes, unique)
+	}
+}
+
+func (r *runningChanges) hasOlderThan(limit time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.startTimes)), limit.After)
+}
+
 // getSubstituteName returns the name that the dentry gets if another node id has the directory's own.
 // Replacing that one would break getcwd inside it, and detach the mounts below it.
 func getSubstituteName(node uint64) string { return fmt.Sprintf(".leasefs-moved-%x", node) }
@@ -71,12 +100,18 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 	if call, isKnown := readSystemCall(ctx, header.Pid); !isKnown || call.isRemoval() {
 		attemptCount, failure = removalAttemptCount, nil
 	}
-	for attempt := range attemptCount {
-		drainTime := min((1<<attempt-1)*grantPoll, maxDrainTime)
+	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {
+		attemptStart := time.Now()
 		if isMoved, err := o.tryMoveDentry(ctx, header.NodeId, attributes.Inode, drainTime); errors.Is(err, errUnreachable) {
 			return false, nil
 		} else if isMoved || err != nil {
 			return isMoved, err
+		} else if ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		// A slow change holds kernel locks without waiting for this caller, so that is no deadlock.
+		if failure == nil || !o.runningChanges.hasOlderThan(attemptStart) {
+			attemptCount--
 		}
 	}
 	return false, failure

@@ -30,6 +30,7 @@ type operations struct {
 	conflictedNames sync.Map
 	// pendingRetries maps a thread to its *pendingRetry.
 	pendingRetries sync.Map
+	runningChanges runningChanges
 	// dentryMoves maps a thread to its *dentryMove.
 	dentryMoves sync.Map
 	watchdog    watchdog

@@ -61,6 +61,7 @@ func (o *operations) getPendingRetry(thread uint32) *pendingRetry {
 
 // runChange calls apply, whose retry is nil unless the kernel has used up its retry.
 func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx context.Context, retry *pendingRetry) error) error {
+	defer o.runningChanges.add(c.header.Unique)()
 	ctx, thread := interruption(cancel), c.header.Pid
 	if thread == 0 { // It stands for any caller outside this process's PID namespace.
 		return apply(ctx, nil)

@@ -98,3 +98,16 @@ Three replicas on an empty store, commits 5aaf4dc and 3d2e5f1 alternately:
 The `bench publish` rows are the three pairs on a quiet host. In four more pairs the host disturbed at least one run: p99 24 to 84 ms before and
 32 to 41 after, saturation 8,930 to 10,820 and 8,120 to 10,070. So it neither gains nor loses. A sixth of its writes ran in parallel, but apply is
 only a tenth of the leader's CPU time there; system calls and the scheduler are half.
+
+## On a large store
+
+Three replicas and the generator on 8 cores, over 73 million keys, alternately on the same directories:
+
+| `store bench --batch 8` | 0.2.0 | After |
+|---|---|---|
+| `--rate 30000`, 45 s: files/s | 29,940; 29,050; 28,590 | 29,990; 29,970; 29,980 |
+| The same: write p99, ms | 328; 1,270; 2,703 | 163; 477; 387 |
+| `--rate 20000`, 30 s: write p99, ms | 61; 92; 130 | 77; 118; 76 |
+
+The new code also held 30,000 files/s for 10 minutes. 0.2.0 did not run that long on this VM, and its short runs suggest that
+part of the gain over the earlier 23,400 and 27,400 is a faster VM.

@@ -27,14 +27,17 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
-	if o.getDentryMove(in.Pid) == nil {
-		o.server.barriers.waitForRemoval(inode)
+	if err := o.server.barriers.waitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
+		return toStatus(err)
 	}
 	attributes, err := o.fs.GetAttributes(interruption(cancel), inode)
 	if err != nil {
 		return toStatus(err)
 	}
 	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
+	if err := o.server.sizeBarriers.waitForRemoval(interruption(cancel), in.Pid, in.NodeId); err != nil {
+		return toStatus(err)
+	}
 	out.Attr = convertAttributes(&attributes)
 	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
 	if mayCache {
@@ -54,6 +57,9 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		AccessTime:       selectIf(in.Valid&fuse.FATTR_ATIME, joinTime(in.Atime, in.Atimensec, in.Valid&fuse.FATTR_ATIME_NOW != 0)),
 		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
+	}
+	if change.Size != nil {
+		defer o.server.blockStats(interruption(cancel), in.Pid, in.NodeId)()
 	}
 	if in.Valid&fuse.FATTR_FH != 0 {
 		file := o.files.get(in.Fh)
@@ -97,6 +103,9 @@ func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.
 }
 
 func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	if err := o.server.xattrBarriers.waitForRemoval(interruption(cancel), header.Pid, o.getInode(header.NodeId)); err != nil {
+		return 0, toStatus(err)
+	}
 	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
 	if err != nil {
 		return 0, toStatus(err)

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,13 +61,21 @@ func (w *walkBarriers) noteRequest(header *fuse.InHeader) {
 
 // waitForRemoval returns once the present barriers of a directory are gone. A later one belongs
 // to a change that had not committed when the caller's walk began.
-func (w *walkBarriers) waitForRemoval(directory uint64) {
+// A thread of this process does not wait, because the change may be waiting for it.
+func (w *walkBarriers) waitForRemoval(ctx context.Context, thread uint32, directory uint64) error {
 	for _, barrier := range w.list() {
-		if barrier.directory == directory {
-			<-barrier.removed
+		if barrier.directory == directory && !isOwnThread(thread) {
+			select {
+			case <-barrier.removed:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 	}
+	return nil
 }
+
+func isOwnThread(thread uint32) bool { return unix.Tgkill(os.Getpid(), int(thread), 0) == nil }
 
 // uncacheAttributes keeps a directory's attributes out of the kernel's cache until the result is called.
 func (s *Server) uncacheAttributes(directory uint64) (finish func()) {
@@ -74,18 +83,32 @@ func (s *Server) uncacheAttributes(directory uint64) (finish func()) {
 	return s.grants.forbid(entryName{parent: directory})
 }
 
-func (s *Server) addBarrier(directory uint64, thread uint32) *walkBarrier {
-	barrier := &walkBarrier{directory: directory, thread: thread, removed: make(chan struct{})}
-	allowAttributes := s.uncacheAttributes(directory)
+func (w *walkBarriers) add(inode uint64, thread uint32, onRemoval func()) *walkBarrier {
+	barrier := &walkBarrier{directory: inode, thread: thread, removed: make(chan struct{})}
 	barrier.remove = sync.OnceFunc(func() {
-		allowAttributes()
-		s.barriers.update(func(active []*walkBarrier) []*walkBarrier {
+		onRemoval()
+		w.update(func(active []*walkBarrier) []*walkBarrier {
 			return slices.DeleteFunc(active, func(other *walkBarrier) bool { return other == barrier })
 		})
 		close(barrier.removed)
 	})
-	s.barriers.update(func(active []*walkBarrier) []*walkBarrier { return append(active, barrier) })
+	w.update(func(active []*walkBarrier) []*walkBarrier { return append(active, barrier) })
 	return barrier
+}
+
+func (s *Server) addBarrier(directory uint64, thread uint32) *walkBarrier {
+	return s.barriers.add(directory, thread, s.uncacheAttributes(directory))
+}
+
+// blockStats delays the replies to a file's GETATTRs until a call that sets its size has returned, because
+// meanwhile the kernel replaces their size with its own copy. The result must be called before the call's reply.
+func (s *Server) blockStats(ctx context.Context, thread uint32, node uint64) (finish func()) {
+	barrier := s.sizeBarriers.add(node, thread, func() {})
+	return func() {
+		barrier.hasSucceeded.Store(true)
+		hasReturned, start := watchSystemCall(ctx, thread), time.Now()
+		barrier.removeWhen(func() bool { return thread == 0 || hasReturned() || time.Since(start) > kernelDelay })
+	}
 }
 
 // removeWhen polls condition in the background until the barrier is removed.

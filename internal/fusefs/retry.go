@@ -95,6 +95,8 @@ func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx 
 func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(systemCall) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
 	inode := o.getInode(header.NodeId)
 	if o.server.directories.hasNode(header.NodeId) {
+		// The kernel would cache an ACL that it reads between the withdrawal and the commit.
+		defer o.server.xattrBarriers.add(inode, 0, func() {}).remove()
 		defer o.server.uncacheAttributes(inode)()
 	}
 	c := change{header: header, scope: vfs.Scope{Inode: inode}, directory: inode, hasRetry: hasRetry}

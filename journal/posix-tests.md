@@ -59,3 +59,14 @@ polling and permission updates. The VM's own noise was larger than the differenc
 
 Both builds send the same kinds and about the same numbers of requests for each file. None of the three series is
 precise enough to prove the limit of 5%.
+
+Many short runs are. Each has a new cluster on tmpfs and lasts 4 s, and the order within a pair alternates. The build without the features
+now also answers GETXATTR with ENOSYS and keeps no transfer history, and in the second series releases no advisory locks at close.
+The interval is two standard errors of the mean logarithm of the pairs' ratios.
+
+| Commit | Pairs | Without: median (range) | With | Ratio, with its interval |
+|---|---|---|---|---|
+| e691cb3 | 73 | 2,212 (1,301-3,521) | 2,289 (1,363-3,320) | 1.022 (0.995-1.049) |
+| 36753ff | 70 | 2,518 (1,911-2,957) | 2,473 (1,776-2,865) | 0.985 (0.963-1.008) |
+
+Both exclude a loss of 5%.

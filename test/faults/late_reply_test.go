@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/faults/proxy"
@@ -80,4 +82,52 @@ func changeWithLateReply(a, b *node, value workload.OwnedValue) error {
 		err = fmt.Errorf("%s did not see the change after any commit", b.name)
 	}
 	return errors.Join(err, reader.wait(), lateReader.wait())
+}
+
+// While a change waits for a recall, another thread must not put the old ACL back into the kernel's cache.
+func TestACLReadDuringRecallIsNotCached(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	const aclName, newStamp = "system.posix_acl_access", history.InitialStamp + 1
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b, newACL := c.nodes[0], c.nodes[1], make([]byte, 64)
+	value := workload.OwnedValues[slices.IndexFunc(workload.OwnedValues, func(v workload.OwnedValue) bool { return v.Name == "directory-acl" })]
+	require.NoError(t, cmp.Or(value.Create(b.mount), value.Write(b.mount, newStamp)))
+	aclLength, err := unix.Getxattr(b.getPath("value"), aclName, newACL)
+	require.NoError(t, cmp.Or(err, value.Write(b.mount, history.InitialStamp)))
+	directory, err := os.Open(a.getPath("value"))
+	require.NoError(t, err)
+	defer directory.Close()
+	readNewACL := func() error {
+		acl := make([]byte, len(newACL))
+		if _, err := unix.Fgetxattr(int(directory.Fd()), aclName, acl); err != nil || slices.Equal(acl, newACL) {
+			return err
+		}
+		return errViolation
+	}
+	for range 50 { // b locks a directory that it reuses.
+		require.DirExists(t, b.getPath("value"))
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	unset, err := c.setHook(b, hook.BeforeRecall, blockCaller)
+	require.NoError(t, err)
+	change := startCall(func() error { return unix.Fsetxattr(int(directory.Fd()), aclName, newACL[:aclLength], 0) })
+	require.NotNil(t, c.waitForPause(hook.BeforeRecall, waitTimeout, b))
+	concurrentRead, laterReads := startCall(readNewACL), make(chan *pendingCall, 100)
+	concurrentRead.hasReturned(hookDelay)
+	defer a.proxy.InterceptCommits(func(ctx context.Context, _ *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		response, err := send(ctx)
+		if stamp, err := value.Read(b.mount, 0); err == nil && stamp == newStamp {
+			read := startCall(readNewACL)
+			read.hasReturned(hookDelay)
+			laterReads <- read
+		}
+		return response, err
+	})()
+	unset()
+	require.NoError(t, change.wait())
+	require.NoError(t, (<-laterReads).wait())
+	_ = concurrentRead.wait() // It may return either ACL.
 }

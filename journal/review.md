@@ -208,3 +208,7 @@ returned wrong data. The single read was judged the more common case.
 
 Ten faults were put into a copy of the product, and each failed a new test. `TestLateCommitReplyLeavesNoStaleCache` missed the
 absent walk barrier, because its one reader was blocked in a call from before the commit. It now has a second reader.
+
+The later fixes 070a5ed and 628a49d had no deadlock or failed call, with 12 processes that mixed truncations, allocations, copies,
+mode changes and stats on two mounts for 10 s. They have two costs. A `stat` after an `ftruncate` or `fallocate` by a thread that then
+computes takes 0.50 s instead of 1 ms. A hidden caller's `ftruncate` and `fstat` take 5.1 to 6.5 ms instead of 1.1 to 2.9, in three alternating runs.

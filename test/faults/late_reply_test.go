@@ -99,9 +99,10 @@ func TestACLReadDuringRecallIsNotCached(t *testing.T) {
 	directory, err := os.Open(a.getPath("value"))
 	require.NoError(t, err)
 	defer directory.Close()
+	descriptor := int(directory.Fd()) // A read after a background commit would call Fd concurrently with Close.
 	readNewACL := func() error {
 		acl := make([]byte, len(newACL))
-		if _, err := unix.Fgetxattr(int(directory.Fd()), aclName, acl); err != nil || slices.Equal(acl, newACL) {
+		if _, err := unix.Fgetxattr(descriptor, aclName, acl); err != nil || slices.Equal(acl, newACL) {
 			return err
 		}
 		return errViolation
@@ -113,7 +114,7 @@ func TestACLReadDuringRecallIsNotCached(t *testing.T) {
 
 	unset, err := c.setHook(b, hook.BeforeRecall, blockCaller)
 	require.NoError(t, err)
-	change := startCall(func() error { return unix.Fsetxattr(int(directory.Fd()), aclName, newACL[:aclLength], 0) })
+	change := startCall(func() error { return unix.Fsetxattr(descriptor, aclName, newACL[:aclLength], 0) })
 	require.NotNil(t, c.waitForPause(hook.BeforeRecall, waitTimeout, b))
 	concurrentRead, laterReads := startCall(readNewACL), make(chan *pendingCall, 100)
 	concurrentRead.hasReturned(hookDelay)

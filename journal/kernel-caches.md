@@ -112,3 +112,15 @@ the node that the dentry has the wrong parent.
   runs of six. Retries now put walk barriers on both parents, for a growing time.
 - My first version read the store from the isolated thread, which has its own descriptor table. Replies went to the wrong
   requests, and the client's check for a revision that goes backwards stopped the node.
+- The first long run failed a `stat` of `..` with ESTALE, because an unrelated rename held the mount's rename mutex for 29 s behind
+  stopped nodes. An attempt that one change outlasts no longer counts.
+
+## Two more cases of a node's own change
+
+The same runs found two stale answers that 0.2.0 also gives.
+
+- `getxattr` of a directory's ACL refilled the kernel's cache while the change waited for recalls. It now waits for the change.
+  Waiting for the directory's name to expire would have cost `setfacl -R` 45 ms or more for each directory.
+- During a truncation the kernel replaces the size in every GETATTR reply with its own. Exempting that in the checker was proposed,
+  but it is a stale size. The reply now waits until the truncating thread has returned, at the price that `stat` can wait behind a
+  dead node. A reply that is already written when the truncation starts is out of the node's reach.

@@ -27,7 +27,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
-	if err := o.server.barriers.waitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
+	if err := o.server.walkBarriers.waitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
 		return toStatus(err)
 	}
 	attributes, err := o.fs.GetAttributes(interruption(cancel), inode)

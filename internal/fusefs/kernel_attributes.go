@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -70,7 +69,7 @@ func (o *operations) updateKernelPermissions(ctx context.Context, caller uint32,
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
-	isNested := func() bool { return unix.Tgkill(os.Getpid(), int(caller), 0) == nil }
+	isNested := func() bool { return isOwnThread(caller) }
 	o.fs.UpdatePermissions(file, isNested, func(writer uint32) bool {
 		// The writer can exit or close its descriptor meanwhile.
 		return o.server.applyPermissions(ctx, writer, file) || o.server.applyPermissions(ctx, 0, file)

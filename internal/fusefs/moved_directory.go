@@ -146,7 +146,7 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 	}
 	time.Sleep(drainTime) // A call that the previous barriers have blocked under its lock gets past them.
 	for _, directory := range directories {
-		time.AfterFunc(2*drainTime, s.addBarrier(directory, 0).remove)
+		time.AfterFunc(2*drainTime, s.blockWalks(directory, 0).remove)
 	}
 	time.Sleep(drainTime)
 }

@@ -46,17 +46,19 @@ const (
 // caching need a deadline around the write, and one reader on the runtime's poller costs much less
 // CPU than a blocked thread for each request.
 type Server struct {
-	device                                *os.File
-	connection                            syscall.RawConn
-	mountPoint                            string
-	deviceNumber                          uint64
-	protocol                              *fuse.ProtocolServer
-	operations                            *operations
-	grants                                grantTracker
-	barriers, sizeBarriers, xattrBarriers walkBarriers
-	lookups                               lastLookups
-	directories                           directoryNodes
-	memory                                *requestMemory
+	device        *os.File
+	connection    syscall.RawConn
+	mountPoint    string
+	deviceNumber  uint64
+	protocol      *fuse.ProtocolServer
+	operations    *operations
+	grants        grantTracker
+	walkBarriers  barrierSet
+	sizeBarriers  barrierSet
+	xattrBarriers barrierSet
+	lookups       lastLookups
+	directories   directoryNodes
+	memory        *requestMemory
 	// tracksEvictions means that the kernel's protocol has at least evictionTrackingMinor.
 	tracksEvictions  atomic.Bool
 	workers          workerPool
@@ -159,7 +161,7 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 	}
 	s.lookups.noteRequest(header)
 	s.grants.noteRequest(header.Pid)
-	s.barriers.noteRequest(header)
+	s.walkBarriers.noteRequest(header)
 	s.sizeBarriers.noteRequest(header)
 	byteCount := countDataBytes(r)
 	if s.memory.add(byteCount); mayRunInline && s.memory.usedBytes.Load() <= s.memory.limitBytes {

@@ -175,6 +175,20 @@ A `write`, which is one FUSE request and no I/O, took 0.3, 0.5 and 1.0 ms, and a
 
 The decoder would save about 3% of all CPU time, and would need its own copy of go-fuse's interrupt handling, so the next commit removes it.
 
+### The release figures of 0.3.0
+
+The curve and the sparse file ran on 5ea7302, and the rest on 628a49d. All three machines lost 4 to 18 cores to their hosts for
+most of the time. docs/performance.md has those runs, except these at 6,000 files/s on the machine of the variations:
+
+| Version | Writer p99 in ms | Steal in cores |
+|---|---|---|
+| 0.3.0 | 23.2; 477; 59 | 0.3; 7.8; 2.0 |
+| 0.2.0 | 6,193; 1,196; 50 | 13.6; 9.0; 3.6 |
+
+Two questions remain. In the one quiet round 0.3.0 saturated at 10,536 files/s against 11,562, with 1.24 + 0.45 ms of node and
+replica CPU for each file against 1.18 + 0.43, so a small regression is not ruled out; it reached 11,156 on a sparse file in the same round.
+And the 300 s run had 8 cores of steal and a p99 of 4,719 ms, so it does not show whether the paced fill removes the earlier peaks.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |

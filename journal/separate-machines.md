@@ -37,6 +37,8 @@ Taken from the design and from `docs/consistency.md`:
 | b37f07a | Two replaced machines | 548,189 | Not decidable: a third VM was lost with its record, and the checker reports 235 violations without that node's calls |
 | b37f07a | The same again | 389,100 | Passed |
 | b37f07a | Nodes, links, slow disks, power losses | 276,093 | Passed. The first check reported a read 3.1 s into an outage, because its list had the planned times of the faults; the logged times were 2.4 s later |
+| 628a49d | Every kind but replaced machines; with the `owned` workload and `..` | 858,251 | Passed |
+| 628a49d | Two replaced machines | 458,165 | Passed |
 
 The fifth round did not start at first: `history prepare` got EIO two minutes after the power loss. All 48 nodes had
 restarted together. Each fenced its predecessor and joined, and those that joined first also began to fence the
@@ -89,6 +91,20 @@ The register check no longer searches, and the exemptions are narrower; see [his
 
 The time between rounds is mostly the end of the last faults, up to 45 s, and not the checks. Longer rounds cut it
 without changing a fault or a check.
+
+## The third attempt
+
+The workloads now read during a node's own changes and resolve `..`; see [history-checker.md](history-checker.md). Six shorter runs of the
+same code or nearly, with 2.2 million operations, had passed. Then two of the long runs failed within 21 minutes:
+
+| Commit, seed | Result |
+|---|---|
+| 5ea7302, 4 | Round 1: ESTALE from `..` on a healthy node, after 15.5 s. Another rename of that node waited 29 s for stopped nodes with the mount's rename mutex held, so all 20 attempts to move the dentry failed. Fixed in 070a5ed |
+| 5ea7302, 1 | Round 3: a directory's old ACL, 22 ms after another node had read the new one. A local read had refilled the kernel's cache while the change waited for a recall. Fixed in 628a49d |
+| 5ea7302, 1 | The same round: `fstat` returned the size from before the node's own `ftruncate`, 0.1 s after another node had seen the new one. The node's code gave no reason, and a log line showed that its reply had the new size: Linux 7.3 reports its own copy during a truncation. 19fdb53 has this too. Fixed in 628a49d |
+| 5ea7302, 2 and 3 | Stopped for those fixes, after three clean rounds and one |
+
+Each has a directed test that fails on 5ea7302. An exemption in the checker was written for the third, and dropped for the fix.
 
 ## Finding the throughput limit
 

@@ -46,9 +46,9 @@ func mixKey(first, second uint64) uint64 {
 // copies data. It is safe for concurrent use: pool is immutable.
 type content struct {
 	pool []byte
-
-	mutex   sync.Mutex
-	buffers [][]byte // Idle read buffers; a stack, so that few are in use and those stay cached.
+	// buffers has idle read buffers of type *[blockSize]byte. Behind one mutex, readers would queue for seconds
+	// when the threads outnumber the cores, because each hand-over waits for the kernel's scheduler.
+	buffers sync.Pool
 }
 
 func newContent(seed uint64) *content {
@@ -66,21 +66,13 @@ func (c *content) getBytes(key uint64, offset, length int64) []byte {
 }
 
 func (c *content) acquireBuffer() []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.buffers) == 0 {
-		return make([]byte, blockSize)
+	if buffer, ok := c.buffers.Get().(*[blockSize]byte); ok {
+		return buffer[:]
 	}
-	buffer := c.buffers[len(c.buffers)-1]
-	c.buffers = c.buffers[:len(c.buffers)-1]
-	return buffer
+	return make([]byte, blockSize)
 }
 
-func (c *content) releaseBuffer(buffer []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.buffers = append(c.buffers, buffer)
-}
+func (c *content) releaseBuffer(buffer []byte) { c.buffers.Put((*[blockSize]byte)(buffer)) }
 
 // verifyBytes compares data, read from path at offset, with sequence key.
 func (c *content) verifyBytes(path cPath, key uint64, offset int64, data []byte) error {

@@ -1,6 +1,9 @@
 package fusefs
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,7 +19,7 @@ func newOwnerCheck(header *fuse.InHeader, overridingCapability uint) vfs.OwnerCh
 	uid, thread := header.Uid, header.Pid
 	return func(ownerUID uint32) bool {
 		// The kernel can act with root's credentials on a thread whose own capabilities do not show that.
-		return uid == ownerUID || uid == 0 || mayHaveCapability(thread, overridingCapability)
+		return uid == ownerUID || uid == 0 || (mayHaveCapability(thread, overridingCapability) && mayMapUser(thread, ownerUID))
 	}
 }
 
@@ -43,4 +46,21 @@ func mayHaveCapability(thread uint32, capability uint) bool {
 	var sets [2]unix.CapUserData
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(thread)}
 	return thread == 0 || unix.Capget(&header, &sets[0]) != nil || sets[0].Effective&(1<<capability) != 0
+}
+
+// mayMapUser reports whether the user namespace of a thread maps uid, or is unknown. A capability applies only to
+// the files of mapped users, and any user can create a namespace in which it has all capabilities.
+func mayMapUser(thread, uid uint32) bool {
+	ranges, err := os.ReadFile(fmt.Sprintf("/proc/%d/uid_map", thread))
+	ownRanges, _ := os.ReadFile("/proc/self/uid_map")
+	if err != nil || bytes.Equal(ranges, ownRanges) {
+		return true
+	}
+	for line := range strings.Lines(string(ranges)) {
+		var firstInside, first, count uint32 // For another namespace, first is a user of this process's.
+		if _, err := fmt.Sscan(line, &firstInside, &first, &count); err == nil && uid >= first && uid-first < count {
+			return true
+		}
+	}
+	return false
 }

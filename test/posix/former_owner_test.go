@@ -1,6 +1,9 @@
 package posix
 
 import (
+	"os"
+	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +21,23 @@ func raiseCapability(capability uint) error {
 	}
 	sets[0].Effective |= 1 << capability
 	return unix.Capset(&header, &sets[0])
+}
+
+// chmodInUserNamespace changes the mode of file with all capabilities in a new user namespace, which maps userCount
+// users from owner upward. It returns the errno of the call.
+func chmodInUserNamespace(t *testing.T, file *os.File, userCount int) unix.Errno {
+	// chmod(1) would refresh the kernel's attributes with a stat.
+	command := exec.CommandContext(t.Context(), "perl", "-e", `chmod(0777, "/proc/self/fd/3") or exit $!`)
+	command.ExtraFiles = []*os.File{file}
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  unix.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: owner.uid, Size: userCount}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: owner.gid, Size: userCount}},
+		Credential:  &syscall.Credential{NoSetGroups: true},
+	}
+	require.NoError(t, command.Start())
+	_ = command.Wait() // The exit code is the result.
+	return unix.Errno(command.ProcessState.ExitCode())
 }
 
 // These calls reach the node without a lookup, so the kernel still has the old owner.
@@ -52,6 +72,18 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 			}))
 		})
 	}
+
+	suite.Run("a capability counts only in a user namespace that maps the new owner", func(t *testing.T, a, b string) {
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+		require.NoError(t, file.Chown(owner.uid, owner.gid))
+		require.NoError(t, unix.Chown(b+"/f", member.uid, member.gid))
+		expected := testfs.GetStat(t, b+"/f")
+
+		require.Equal(t, unix.EPERM, chmodInUserNamespace(t, file, 1))
+		require.Equal(t, expected, testfs.GetStat(t, b+"/f"))
+		require.Zero(t, chmodInUserNamespace(t, file, 2))
+		requireMode(t, b+"/f", 0o777)
+	})
 
 	suite.Run("fchmod after a buffered write", func(t *testing.T, a, b string) {
 		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)

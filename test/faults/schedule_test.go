@@ -126,9 +126,10 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 	}
 }
 
+// countFaults omits slowCommitReplies, which runs throughout and would reach the minimum count by itself.
 func (s *schedule) countFaults() (total int) {
 	for count := range maps.Values(s.counts) {
 		total += count
 	}
-	return total
+	return total - s.counts[slowCommitReplies.name]
 }

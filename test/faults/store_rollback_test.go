@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -42,6 +43,11 @@ func TestNodeRefusesAStoreWhoseRevisionWentBackwards(t *testing.T) {
 			}
 			restartWithCopy(copyDirectory, dataDirectory)
 			require.ErrorIs(t, startCall(func() error { return os.Mkdir(n.getPath("directory"), 0o755) }).wait(), syscall.EIO)
+			// Any lost incarnation fails calls for a moment. This one must not be replaced.
+			require.NoError(t, waitUntil("the refusal to join again", waitTimeout, func() bool {
+				log, _ := os.ReadFile(filepath.Join(c.directory, "log", n.name+".log"))
+				return bytes.Contains(log, []byte(`"cannot join the volume again"`)) && bytes.Contains(log, []byte("revision went backwards"))
+			}))
 			require.ErrorIs(t, startCall(func() error {
 				_, err := os.ReadFile(n.getPath("file"))
 				return err

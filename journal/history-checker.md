@@ -170,3 +170,27 @@ passed with their mechanism removed from the product:
 | The cache's memory is released before the reply | The later reads used buffers of another size | Fails 3 of 3 |
 | The cache is not emptied with the lock | Not investigated; the rejoined node does not serve those chunks | The test targets the time before the rejoin instead |
 | No check of the lease's validity | | Fails 3 of 3, with the store's replies held back for 100 ms after the resume |
+
+## The hour runs on 1ee25e7
+
+A model that had written none of the code ran four of them, once each, and all passed. [Testing](../docs/testing.md#results) has the figures.
+Seeds 1 and 4 had found bugs in earlier commits, and seed 8317 was new. The logs show two limits of such a run:
+
+- **No check bounds a wait.** Of 138 takeovers of a stopped node's lock, 60 took over 10 s. Each of those 60 probes overlapped a fault of the
+  store's leader, the quorum or a fencer. Only directed tests check the 10 s.
+- **`full_volume` counted in 86 of 191 attempts.** Its writer often has not filled the volume when it is killed after 40 s. One attempt lasted
+  216 s. The likely cause is the wait for space, which lasts as long as any node's read horizon is stalled; that was not traced.
+
+The same model read the test changes since 19fdb53, and listed the promises again:
+
+| Finding | Outcome |
+|---|---|
+| `slow_commit_replies` counted toward `-faults.min-count`, and alone reaches about 590 in an hour | Not counted since 99dce97. Each run has over 1,500 other faults |
+| A former owner could still `fchmod` an open file after `unshare(CLONE_NEWUSER)`, because `capget` reports the capabilities in the thread's own namespace. Reproduced on two mounts | Fixed in f2244e9, after these runs |
+| No test rolled the store back under a running node. In a manual trial on etcd, every read failed with EIO as documented | Tested since a053b63 |
+| The io_uring helper now submits and waits in two calls, so no test does both in one | Open |
+| The `tree` check takes any unknown inode number of `..` for the root | Open |
+| The checker accepts EINTR after 3 s even with a quorum, where the documented limit is 20 s | Open |
+
+No test checks these documented statements: publication after 256 MiB, the lag of at most 1.2 s of a directory's times, the rejoin within
+about a second, SIGBUS for an unreadable mapped page, and clock rates that differ by 5%.

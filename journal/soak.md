@@ -44,8 +44,8 @@ A third run of 23 minutes failed the same check, now on the largest of the three
 the replica's role. The size no longer only rose: it moved between 81 and 170 MiB, and the last period fell on a peak. That run
 also had a round with 34% steal time and a p99 of 7.5 s, and later rounds with a p99 of 41 to 96 ms at under 0.6%, which steal time does not explain.
 
-The run of 61 minutes in [Scaling](../docs/scaling.md#one-machine) passed with the check unchanged, but its middle period would not
-have, so that check can fail by chance. Its p99 doubled in the last 12 minutes at a low steal time, while the mean
+A run of 61 minutes on 167408a passed with the check unchanged, but its middle period would not
+have, so that check can fail by chance. Its median p99 doubled to 38 ms in the last 12 minutes at a low steal time, while the mean
 disk read went from 0.12 to 0.15 ms. The first 4 minutes were as slow, so age is an unlikely cause; the cause was not found.
 
 ## The directory, explained
@@ -66,3 +66,27 @@ Each round now times a synced write and a chain of memory loads that do not invo
 10 to 20 ms in all 23 with at most 2.1% steal time, and 23 to 77 ms in the other ten. The last period of the 18 minutes was the fastest.
 Without steal time the probes still ranged from 114 to 196 µs and from 31 to 175 ns, so the VM's speed varies in ways that steal time does not show.
 The load is about 75% of what 8 cores carry, which magnifies that. This is the likely cause of the 38 ms above, but no such period recurred, so it is not shown.
+
+## The hour on 1ee25e7
+
+It passed with all checks unchanged; [Scaling](../docs/scaling.md#one-machine) has the table. Three things remain open.
+
+**The last period was the slowest again.** Seven consecutive rounds, from minute 47 to 53, had a p99 of 99 to 177 ms at 0.6 to 3.5% steal
+time. The next round had 18 ms, the best of the run, so the slowdown does not accumulate. The memory probe took 193 to 256 ns in those rounds
+against a median of 193, but other rounds with over 210 ns had a p99 of 29 to 35 ms. Over all 70 rounds, p99 has a correlation of 0.57 with
+steal time and of 0.19 with that probe. So the probe does not confirm the guess above. As a control, a new volume ran ten rounds without faults
+on the same VM right afterwards:
+
+| Steal time | Rounds | Writer p99, ms |
+|---|---|---|
+| Up to 1.3% | 6 | 11 to 27 |
+| 1.7 to 6.3% | 4 | 44 to 109 |
+
+That shows the VM's noise, but no slow round without steal time. The control did not alternate with the old volume, so it cannot separate age,
+earlier faults and the host. Alternating rounds on an old and a new volume would.
+
+**The directory's check can still fail by chance.** Four rounds of the last period had 122 to 124 MiB, starting after a kill of the replica that
+then had the largest log: 14 segments against 10 and 11. Two more had 104 MiB, and the limit was 105. Seven rounds above it would have failed the run.
+
+**The medians of RSS rose in every period,** the replica's by 24, 16, 11 and 15 MiB. Its last four rounds were back at 534 to 553 MiB, so this
+may be the garbage collector's variation. No longer soak was run.

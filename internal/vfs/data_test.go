@@ -57,6 +57,23 @@ func TestScatteredOverwritesAreVisibleBeforeAndAfterPublication(t *testing.T) {
 	})
 }
 
+// The simulated clock stands still, so the age of the buffer publishes nothing.
+func TestLongWriteIsPublishedWithin256MiB(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.FormatWithAreaBlocks(t, 16, meta.CountBlocks(32<<20)), t.Context()
+		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
+		output, inode := createFile(t, writer, "stream")
+		data, start := model.GetData(0, 1<<20), time.Now()
+		for index := range uint64(256) {
+			require.NoError(t, output.Write(ctx, index<<20, data, vfs.WriteOptions{}))
+		}
+		attributes, err := reader.GetAttributes(ctx, inode)
+		require.NoError(t, err)
+		require.NotZero(t, attributes.Size)
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
 type countingDisk struct {
 	chunkio.Disk
 	byteCount atomic.Int64

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -108,6 +109,12 @@ func TestCorruptedBlockGivesEIO(t *testing.T) {
 			testfs.RequireBytes(t, large[offset:][:len(buffer)], buffer, "intact chunk")
 		}
 	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len(large), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	require.Panics(t, func() { buffer[0] = mapping[corruptOffset] }, "SIGBUS for a page of the corrupted chunk")
+	require.Equal(t, large[0], mapping[0])
+	require.NoError(t, unix.Munmap(mapping))
 	require.NotZero(t, cluster.Run("fsck", testfs.ChecksumFlag).ExitCode)
 	testfs.WriteFile(t, b+"/small", "rewritten")
 	require.NoError(t, errors.Join(file.Close(), os.Remove(b+"/large")))

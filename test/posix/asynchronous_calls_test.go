@@ -29,12 +29,6 @@ const (
 	forceWorker    = 1 << 4 // IOSQE_ASYNC
 )
 
-func (r transfer) runAfterSubmit() {
-	if r.afterSubmit != nil {
-		r.afterSubmit()
-	}
-}
-
 // asynchronousInterfaces submit a transfer and wait for its result.
 var asynchronousInterfaces = map[string]func(transfer) (int, error){"io_submit": transferByAIO, "io_uring": transferByRing}
 
@@ -77,7 +71,9 @@ func transferByAIO(r transfer) (int, error) {
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
 		return 0, os.NewSyscallError("io_submit", errno)
 	}
-	r.runAfterSubmit()
+	if r.afterSubmit != nil {
+		r.afterSubmit()
+	}
 	errno := unix.EINTR
 	for errno == unix.EINTR { // io_getevents is never restarted after a signal.
 		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
@@ -133,10 +129,12 @@ func transferByRing(r transfer) (int, error) {
 		entry.descriptor = 0
 	}
 	*(*submission)(unsafe.Pointer(&mappings[1][0])), *getField(parameters.submissions.tail) = entry, 1
-	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0); errno != 0 {
-		return 0, os.NewSyscallError("io_uring_enter", errno)
+	if r.afterSubmit != nil { // Otherwise one call submits and waits.
+		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0); errno != 0 {
+			return 0, os.NewSyscallError("io_uring_enter", errno)
+		}
+		r.afterSubmit()
 	}
-	r.runAfterSubmit()
 	for *getField(parameters.completions.tail) == 0 {
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 1, getEvents, 0, 0); errno != 0 && errno != unix.EINTR {
 			return 0, os.NewSyscallError("io_uring_enter", errno)

@@ -47,3 +47,18 @@ Wrong guesses:
   rate: the process used 0.27 cores at 100 files/s on a FUSE mount. It is one thread, so it stays.
 - That the reported CPU is mostly the generator's on FUSE. On a file system that uses the page cache,
   61% of it was the kernel's initialization of newly allocated pages.
+
+## A mutex in the read latency
+
+With 2,304 threads (`--workers 48 --skew 0` on 48 mounts), the reader's p99 was ten times the writer's. My first guess was a starving node.
+Only readers take a buffer, from a stack behind one mutex, inside the timed interval. Once that mutex is in starvation mode, each hand-over waits for
+a thread to get a core. Alternating runs:
+
+| Buffers | Reader p99, ms | Files/s | Slowest write, ms |
+|---|---|---|---|
+| A stack behind a mutex | 1,532; 3,064; 1,802 | 13,090; 10,360; 11,990 | 664; 414; 483 |
+| `sync.Pool` | 201; 187; 186 | 12,670; 10,780; 13,140 | 5,210; 4,686; 3,965 |
+
+At 16 workers nothing changes. The slow writes that appear instead are not in the nodes' request histograms, whose only calls above a second were lookups
+during the cleanup. So they wait in the generator or the kernel; I did not find where. The mutex may also explain the slowest reads of the
+256-mount and 500-mount runs, which were not repeated.

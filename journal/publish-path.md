@@ -189,6 +189,33 @@ Two questions remain. In the one quiet round 0.3.0 saturated at 10,536 files/s a
 replica CPU for each file against 1.18 + 0.43, so a small regression is not ruled out; it reached 11,156 on a sparse file in the same round.
 And the 300 s run had 8 cores of steal and a p99 of 4,719 ms, so it does not show whether the paced fill removes the earlier peaks.
 
+### Those two questions, answered
+
+Five alternating pairs on a mostly quiet machine show no regression: medians of 11,166 and 10,732 files/s, the first inside the range of
+the second. Three pairs on another machine gave 7,420, 9,625 and 11,226 against 6,596, 9,222 and 11,398, each pair in step with its steal time.
+The 300 s run with 1.9 cores of steal had a p99 of 52 ms and no second above 250 ms, so the peaks of the sparse fill did not recur in it.
+
+## Fifth round: is it the generator?
+
+At saturation a fifth to a third of the cores were idle while about 100 of the generator's threads and 23 of the nodes' were runnable
+(`schedstat`). I suspected the generator: one process, one descriptor table, one scheduling group, and 128 Go processors for 768 threads.
+Two rounds each, with 0.3 to 5 cores of steal:
+
+| Generator | Saturated files/s | Steal | Writer p99 at 8,000 files/s, ms |
+|---|---|---|---|
+| `bench publish` | 7,840; 10,050 | 3.7; 0.9 | 635; 65 |
+| With a `sync.Pool` and 1,024 processors | 8,370; 10,750 | 2.7; 0.9 | 1,004; 76 |
+| The same calls from C, one process for each mount | 8,870; 10,730 | 2.7; 0.9 | 184; 47 |
+| The same, each process in a scheduling group of its own | 8,100; 10,390 | 3.7; 0.9 | 88; 42 |
+
+So the generator costs at most about 7% of the rate at equal steal. Near saturation its p99 is higher than that of the C program, but so was its steal in the
+quieter round. It stays as it is, apart from [one mutex](load-generator.md#a-mutex-in-the-read-latency).
+
+Nor is it the disk or the busiest directory alone: with everything on tmpfs, saturation was 12,640 against 11,250, and 12,880 with
+evenly used directories as well. In a profile of the whole machine, 30% of the samples are idle and 21% are in two scheduler functions
+that run at each wake-up; no function of leasefs has 0.5%. This kernel's command line has `sched_vcpu_pack=15`, which by its name
+keeps threads on fewer virtual CPUs and may explain the idle ones. It is the machine's setting, so I did not test that.
+
 ## Not built
 
 | Idea | Expected gain | Why not yet |

@@ -45,7 +45,7 @@ func TestNodeRefusesAStoreWhoseRevisionWentBackwards(t *testing.T) {
 			require.ErrorIs(t, startCall(func() error { return os.Mkdir(n.getPath("directory"), 0o755) }).wait(), syscall.EIO)
 			// Any lost incarnation fails calls for a moment. This one must not be replaced.
 			require.NoError(t, waitUntil("the refusal to join again", waitTimeout, func() bool {
-				log, _ := os.ReadFile(filepath.Join(c.directory, "log", n.name+".log"))
+				log, _ := os.ReadFile(n.logPath)
 				return bytes.Contains(log, []byte(`"cannot join the volume again"`)) && bytes.Contains(log, []byte("revision went backwards"))
 			}))
 			require.ErrorIs(t, startCall(func() error {

@@ -124,3 +124,6 @@ The same runs found two stale answers that 0.2.0 also gives.
 - During a truncation the kernel replaces the size in every GETATTR reply with its own. Exempting that in the checker was proposed,
   but it is a stale size. The reply now waits until the truncating thread has returned, at the price that `stat` can wait behind a
   dead node. A reply that is already written when the truncation starts is out of the node's reach.
+- That wait ends after 500 ms if the thread cannot be watched, and I first counted those from the end of the handler. A pause before the
+  truncation's reply used them up, and the two replies then raced. `TestFstatIsFreshAfterPauseBeforeTruncateReply` got the old size that way.
+  The time now counts from the write of the reply, also for callers outside the PID namespace.

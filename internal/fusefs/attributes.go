@@ -59,7 +59,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
 	}
 	if change.Size != nil {
-		defer o.server.blockStats(interruption(cancel), in.Pid, in.NodeId)()
+		defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
 	}
 	if in.Valid&fuse.FATTR_FH != 0 {
 		file := o.files.get(in.Fh)

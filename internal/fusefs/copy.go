@@ -15,7 +15,7 @@ import (
 func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	ctx, destination := interruption(cancel), o.files.get(in.FhOut)
 	if in.Len <= maxTransferBytes && in.NodeId != in.NodeIdOut && !destination.HasMapping() && destination.TryStartInvalidatingCall(in.Pid) {
-		defer o.server.blockStats(ctx, in.Pid, in.NodeIdOut)()
+		defer o.server.blockStats(ctx, &in.InHeader, in.NodeIdOut)()
 		length, err := o.copyRange(ctx, in, destination)
 		return uint32(length), toStatus(err)
 	}

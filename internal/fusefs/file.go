@@ -104,7 +104,7 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 	}
 	file := o.files.get(in.Fh)
 	file.TryStartInvalidatingCall(in.Pid) // The request has no fallback, so an update of permissions waits for it.
-	defer o.server.blockStats(interruption(cancel), in.Pid, in.NodeId)()
+	defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
 	return toStatus(file.Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
 		KeepsSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, Zeroes: in.Mode&zeroingModes != 0, ClearsPrivileges: in.Uid != 0,
 	}))

@@ -219,6 +219,7 @@ func (s *Server) answer(r request) {
 	} else if length > 0 {
 		s.writeReply(reply[:length])
 	}
+	s.sizeBarriers.noteReply(header.Unique)
 	switch header.Opcode {
 	case opInit:
 		close(s.ready)

@@ -188,7 +188,7 @@ The same model read the test changes since 19fdb53, and listed the promises agai
 | `slow_commit_replies` counted toward `-faults.min-count`, and alone reaches about 590 in an hour | Not counted since 99dce97. Each run has over 1,500 other faults |
 | A former owner could still `fchmod` an open file after `unshare(CLONE_NEWUSER)`, because `capget` reports the capabilities in the thread's own namespace. Reproduced on two mounts | Fixed in f2244e9, after these runs |
 | No test rolled the store back under a running node. In a manual trial on etcd, every read failed with EIO as documented | Tested since a053b63 |
-| The io_uring helper now submits and waits in two calls, so no test does both in one | Open |
+| The io_uring helper now submits and waits in two calls, so no test does both in one | Fixed: only the test that acts between them uses two |
 | The `tree` check takes any unknown inode number of `..` for the root | Open |
 | The checker accepts EINTR after 3 s even with a quorum, where the documented limit is 20 s | Open |
 

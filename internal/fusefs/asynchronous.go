@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -73,11 +73,11 @@ func (s *Server) checkPosition(ctx context.Context, history *transferHistory, he
 // mayUseRing reports false if a transfer of length bytes certainly comes from another call. io_uring can run
 // one at the end of any system call.
 func (s *Server) mayUseRing(ctx context.Context, history *transferHistory, header *fuse.InHeader, length uint32) bool {
-	if call, isKnown := readSystemCall(ctx, header.Pid); isKnown {
-		isSameTransfer := (call.number == unix.SYS_PREAD64 || call.number == unix.SYS_PWRITE64) && call.arguments[2] == uint64(length)
-		return call.number != unix.SYS_IO_SUBMIT && !isSameTransfer && !s.isPathOf(getDescriptorPath(call.thread, call.getDescriptor()), header.NodeId)
-	} else if mappings := readMappings(header.Pid); mappings != "" { // Yama does not restrict this file.
-		return strings.Contains(mappings, ringMappingName) || isRingThread(header.Pid, "")
+	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown {
+		isSameTransfer := (call.Number == unix.SYS_PREAD64 || call.Number == unix.SYS_PWRITE64) && call.Arguments[2] == uint64(length)
+		return call.Number != unix.SYS_IO_SUBMIT && !isSameTransfer && !s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, call.GetDescriptor()), header.NodeId)
+	} else if mappings, isKnown := procinfo.Host.ListRingMappings(header.Pid); isKnown {
+		return len(mappings) > 0 || isRingThread(header.Pid, "")
 	}
 	return history.isPolledForReads.Load() || s.hasDeclinedPolls.Load()
 }
@@ -103,8 +103,8 @@ func (o *operations) checkTruncate(ctx context.Context, file *openFile, header *
 // the size, and is not preceded by a read of capabilityXattr.
 func (s *Server) isTruncateRequested(ctx context.Context, file *openFile, header *fuse.InHeader, size uint64) bool {
 	followsFailedWrite, isAnnounced := file.history.hasFailedWrite.Swap(false), file.TakePrivilegeCheck()
-	if call, isKnown := readSystemCall(ctx, header.Pid); isKnown && (call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_IO_SUBMIT) {
-		return call.number == unix.SYS_FTRUNCATE
+	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && (call.Number == unix.SYS_FTRUNCATE || call.Number == unix.SYS_IO_SUBMIT) {
+		return call.Number == unix.SYS_FTRUNCATE
 	}
 	entries := s.listRingSubmissions(header.Pid, header.NodeId)
 	if len(entries) > 0 && !slices.ContainsFunc(entries, func(e submission) bool { return e.kind == truncateSubmission }) {

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -69,7 +70,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 			}
 		}
 	}
-	return o.changeInode(cancel, &in.InHeader, systemCall.setsAttributesByPath, func(ctx context.Context, inode uint64) error {
+	return o.changeInode(cancel, &in.InHeader, procinfo.Call.SetsAttributesByPath, func(ctx context.Context, inode uint64) error {
 		attributes, err := o.fs.SetAttributes(ctx, inode, change)
 		out.Attr = convertAttributes(&attributes)
 		return err
@@ -144,7 +145,7 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return o.changeInode(cancel, &in.InHeader, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
+	return o.changeInode(cancel, &in.InHeader, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
 			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
 			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0, OwnerCheck: selectXattrOwnerCheck(&in.InHeader, name),
@@ -153,7 +154,7 @@ func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name 
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return o.changeInode(cancel, header, systemCall.changesXattrByPath, func(ctx context.Context, inode uint64) error {
+	return o.changeInode(cancel, header, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.RemoveXattr(ctx, inode, name, selectXattrOwnerCheck(header, name))
 	})
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // requestBarrier delays one kind of request for an inode while thread makes a change that the kernel has not applied.
@@ -112,14 +114,14 @@ func (b *requestBarrier) removeWhen(condition func() bool) {
 // watchSystemCall returns a test of whether a thread, which waits for a reply, has left that call.
 // It stays false for a thread that computes without blocking, or that lives on and is hidden from this process.
 func watchSystemCall(ctx context.Context, thread uint32) (hasReturned func() bool) {
-	call, isKnown := readSystemCall(ctx, thread)
+	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
 	return func() bool {
 		if errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) {
 			return true
 		}
 		poll, cancel := context.WithTimeout(context.Background(), grantPoll)
 		defer cancel()
-		current, isCurrentKnown := readSystemCall(poll, thread)
+		current, isCurrentKnown := procinfo.Host.ReadCall(poll, thread)
 		return isKnown && isCurrentKnown && current != call
 	}
 }

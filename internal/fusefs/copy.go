@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -19,7 +20,7 @@ func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRang
 		length, err := o.copyRange(ctx, in, destination)
 		return uint32(length), toStatus(err)
 	}
-	if call, isKnown := readSystemCall(ctx, in.Pid); isKnown {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid); isKnown {
 		o.server.bypassPageCache(ctx, call, in.NodeId)
 	}
 	return 0, fuse.ENOTSUP

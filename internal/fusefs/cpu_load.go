@@ -1,10 +1,10 @@
 package fusefs
 
 import (
-	"fmt"
-	"os"
 	"runtime"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 const cpuLoadInterval = 50 * time.Millisecond
@@ -24,10 +24,4 @@ func (l *cpuLoad) isOverloaded(now time.Time) bool {
 	return l.wasOverloaded
 }
 
-// countRunnableThreads returns 0 if /proc/loadavg cannot be read.
-func countRunnableThreads() (count int) {
-	line, _ := os.ReadFile("/proc/loadavg")
-	var average float64
-	_, _ = fmt.Sscanf(string(line), "%f %f %f %d/", &average, &average, &average, &count)
-	return count
-}
+func countRunnableThreads() int { return procinfo.Host.CountRunnableThreads() }

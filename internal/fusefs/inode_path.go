@@ -3,18 +3,14 @@ package fusefs
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
-	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // fuseHandleType is the kernel's FILEID_INO64_GEN: both halves of the node id, then the generation.
 const fuseHandleType = 0x81
-
-func getDescriptorPath(thread uint32, descriptor uint64) string {
-	return fmt.Sprintf("/proc/%d/fd/%d", thread, int32(descriptor))
-}
 
 // isPathOf reports whether path leads to an inode of this mount. It sends no request.
 func (s *Server) isPathOf(path string, inode uint64) bool {
@@ -25,17 +21,15 @@ func (s *Server) isPathOf(path string, inode uint64) bool {
 // findInodePath returns a path in /proc to an open file, or "" if there is none. Unlike a name, it needs
 // no directory's lock. It is a descriptor of thread if possible, and otherwise valid until release is called.
 func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
-	directory := fmt.Sprintf("/proc/%d/fd/", thread)
-	entries, _ := os.ReadDir(directory) // The thread may be hidden, or have exited.
-	for _, entry := range entries {
-		if path := directory + entry.Name(); s.isPathOf(path, inode) {
+	for _, descriptor := range procinfo.Host.ListDescriptors(thread) {
+		if path := procinfo.Host.GetDescriptorPath(thread, descriptor); s.isPathOf(path, inode) {
 			return path, func() {}
 		}
 	}
 	var opened string
 	release, err := runOnIsolatedThread(ctx, func() error {
 		descriptor, err := s.openByNodeID(inode)
-		opened = getDescriptorPath(uint32(unix.Gettid()), uint64(descriptor))
+		opened = procinfo.Host.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
 		return err
 	})
 	if err != nil || !s.isPathOf(opened, inode) {

@@ -2,13 +2,12 @@ package fusefs
 
 import (
 	"context"
-	"errors"
 	"os"
 	"runtime"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // runOnIsolatedThread runs a task that may send requests to this process's own mount, and waits for it
@@ -56,12 +55,9 @@ func detachDescriptors() error {
 	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
 		return os.NewSyscallError("unshare", err)
 	}
-	const directory = "/proc/thread-self/fd/"
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		target, linkErr := os.Readlink(directory + entry.Name())
-		descriptor, parseErr := strconv.Atoi(entry.Name())
-		if errors.Join(linkErr, parseErr) == nil && descriptor > unix.Stderr && !strings.HasPrefix(target, "anon_inode:") {
+	descriptors, err := procinfo.Host.ListOwnFileDescriptors()
+	for _, descriptor := range descriptors {
+		if descriptor > unix.Stderr {
 			_ = unix.Close(descriptor)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -31,14 +32,14 @@ func (s *Server) describeKernelCopy(file *vfs.Attributes) kernelCopy {
 func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, file *openFile) (vfs.Attributes, error) {
 	file.StartInvalidatingCall(thread)
 	inode, _ := file.Identify()
-	call, isKnown := readSystemCall(ctx, thread)
-	path := getDescriptorPath(thread, call.getDescriptor())
+	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	path := procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor())
 	if !isKnown {
 		var release func()
 		path, release = o.server.findInodePath(ctx, thread, inode)
 		defer release()
 	}
-	if (isKnown && call.number != unix.SYS_LSEEK) || !o.server.isPathOf(path, inode) {
+	if (isKnown && call.Number != unix.SYS_LSEEK) || !o.server.isPathOf(path, inode) {
 		return o.fs.GetAttributes(ctx, inode)
 	}
 	o.server.invalidateInode(inode)

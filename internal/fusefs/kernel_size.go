@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -34,8 +35,8 @@ func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (siz
 // raiseKernelSizeForReader precedes the reply to a READ, so that the caller's next call does not end
 // before a size that this one has seen.
 func (o *operations) raiseKernelSizeForReader(ctx context.Context, thread uint32, handle *openFile) {
-	call, isKnown := readSystemCall(ctx, thread)
-	if !isKnown || slices.Contains([]uint64{unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER}, call.number) {
+	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	if !isKnown || slices.Contains([]uint64{unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER}, call.Number) {
 		defer o.server.memory.suspendLimit()()
 		o.raiseKernelSize(ctx, thread, handle)
 	}

@@ -2,15 +2,11 @@ package fusefs
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -21,20 +17,16 @@ const localLockPollInterval = 5 * time.Second
 // a request. A read of /proc/locks briefly blocks all locking on the machine, so it happens only while a
 // directory stays open.
 func (o *operations) warnOfLocalLocks(ctx context.Context) {
-	device := fmt.Sprintf(" %02x:%02x:", unix.Major(o.server.deviceNumber), unix.Minor(o.server.deviceNumber))
 	var previous []*vfs.Listing
 	for ; wait.Sleep(ctx, localLockPollInterval) == nil; previous = o.listings.list() {
 		if !slices.ContainsFunc(o.listings.list(), func(listing *vfs.Listing) bool { return slices.Contains(previous, listing) }) {
 			continue
 		}
 		// The kernel has no record of the locks that this process grants.
-		locks, _ := os.ReadFile("/proc/locks")
-		for line := range strings.Lines(string(locks)) {
-			if strings.Contains(line, device) && strings.Contains(line, " ADVISORY ") {
-				slog.Warn("a lock on a directory or special file does not exclude other nodes; lock a regular file",
-					"proc_locks_entry", strings.TrimSpace(line))
-				return
-			}
+		if description, isFound := procinfo.Host.FindAdvisoryLock(o.server.deviceNumber); isFound {
+			slog.Warn("a lock on a directory or special file does not exclude other nodes; lock a regular file",
+				"proc_locks_entry", description)
+			return
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -97,7 +98,7 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
-	if call, isKnown := readSystemCall(ctx, header.Pid); !isKnown || call.isRemoval() {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); !isKnown || call.IsRemoval() {
 		attemptCount, failure = removalAttemptCount, nil
 	}
 	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {

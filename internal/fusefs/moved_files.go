@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -108,8 +109,8 @@ func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry en
 // chooseFileNode returns the node id for the file that a thread's lookup has found.
 func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, fileType uint32, isVictim bool) uint64 {
 	isRemoval := func() bool {
-		call, isKnown := readSystemCall(ctx, thread)
-		return isKnown && call.isRemoval()
+		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+		return isKnown && call.IsRemoval()
 	}
 	preceding := lookup.preceding
 	if preceding == nil || preceding.inode != lookup.inode {

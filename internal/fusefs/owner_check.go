@@ -1,14 +1,12 @@
 package fusefs
 
 import (
-	"bytes"
-	"fmt"
-	"os"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -51,16 +49,6 @@ func mayHaveCapability(thread uint32, capability uint) bool {
 // mayMapUser reports whether the user namespace of a thread maps uid, or is unknown. A capability applies only to
 // the files of mapped users, and any user can create a namespace in which it has all capabilities.
 func mayMapUser(thread, uid uint32) bool {
-	ranges, err := os.ReadFile(fmt.Sprintf("/proc/%d/uid_map", thread))
-	ownRanges, _ := os.ReadFile("/proc/self/uid_map")
-	if err != nil || bytes.Equal(ranges, ownRanges) {
-		return true
-	}
-	for line := range strings.Lines(string(ranges)) {
-		var firstInside, first, count uint32 // For another namespace, first is a user of this process's.
-		if _, err := fmt.Sscan(line, &firstInside, &first, &count); err == nil && uid >= first && uid-first < count {
-			return true
-		}
-	}
-	return false
+	isMapped, isKnown := procinfo.Host.MapsUser(thread, uid)
+	return isMapped || !isKnown
 }

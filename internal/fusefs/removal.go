@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -81,7 +82,7 @@ func (o *operations) findRetriedRemoval(ctx context.Context, thread uint32, entr
 		return nil
 	}
 	retry.victim.lastCheck.Store(nil)
-	if call, isKnown := readSystemCall(ctx, thread); !isKnown || !call.isRemoval() {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsRemoval() {
 		return nil
 	}
 	return retry

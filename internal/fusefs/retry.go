@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -32,7 +33,7 @@ type change struct {
 	// path has no component to look up.
 	directory uint64
 	// hasRetry reports whether the kernel repeats the system call. It is nil if every call with this request is repeated.
-	hasRetry func(systemCall) bool
+	hasRetry func(procinfo.Call) bool
 	// victim is set if the change can remove a name.
 	victim *victimState
 }
@@ -70,7 +71,7 @@ func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx 
 		if c.hasRetry == nil {
 			return true
 		}
-		call, isKnown := readSystemCall(ctx, thread)
+		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
 		return isKnown && c.hasRetry(call)
 	}
 	if retry := o.getPendingRetry(thread); retry != nil {
@@ -92,7 +93,7 @@ func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx 
 }
 
 // changeInode is runChange for the attributes of the request's inode.
-func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(systemCall) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
+func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(procinfo.Call) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
 	inode := o.getInode(header.NodeId)
 	if o.server.directories.hasNode(header.NodeId) {
 		// The kernel would cache an ACL that it reads between the withdrawal and the commit.

@@ -1,15 +1,15 @@
 package fusefs
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"os"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // maxShortReads bounds the distinct short reads that a handle remembers.
@@ -119,14 +119,13 @@ func listRequestStarts(seriesStart, lastOffset uint64) (starts []byteRange) {
 }
 
 func isCertainlyRing(ctx context.Context, history *transferHistory, thread uint32) bool {
-	if call, isKnown := readSystemCall(ctx, thread); isKnown {
-		return call.number == unix.SYS_IO_URING_ENTER
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); isKnown {
+		return call.Number == unix.SYS_IO_URING_ENTER
 	}
 	return history.isPolledByRing.Load() || isRingThread(thread, "")
 }
 
 // isRingThread reports whether io_uring has started thread, in a role whose name starts with rolePrefix.
 func isRingThread(thread uint32, rolePrefix string) bool {
-	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", thread)) // The thread waits for the reply, so it exists.
-	return bytes.HasPrefix(name, []byte("iou-"+rolePrefix))
+	return strings.HasPrefix(procinfo.Host.ReadName(thread), "iou-"+rolePrefix)
 }

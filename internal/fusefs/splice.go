@@ -3,14 +3,14 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // Many kernels serve sendfile, splice and copy_file_range from the page cache despite FOPEN_DIRECT_IO,
@@ -29,10 +29,10 @@ func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.Re
 		return
 	}
 	// The caller of a splice soon blocks, but that of a readahead may keep running.
-	call, state := pollSystemCall(ctx, in.Pid, shortRunTime)
-	if state == stillRunning {
+	call, state := procinfo.Host.PollCall(ctx, in.Pid, procinfo.ShortRunTime)
+	if state == procinfo.StillRunning {
 		return
-	} else if state != blockedInCall || !s.bypassPageCache(ctx, call, in.NodeId) {
+	} else if state != procinfo.BlockedInCall || !s.bypassPageCache(ctx, call, in.NodeId) {
 		file.isMapped.Store(true)
 		return
 	}
@@ -42,20 +42,20 @@ func (s *Server) redirectSplice(ctx context.Context, file *openFile, in *fuse.Re
 }
 
 // bypassPageCache sets O_DIRECT on the source of call, if that is a splice from inode, and reports whether it did.
-func (s *Server) bypassPageCache(ctx context.Context, call systemCall, inode uint64) bool {
-	if !call.isSplice() {
+func (s *Server) bypassPageCache(ctx context.Context, call procinfo.Call, inode uint64) bool {
+	if !call.IsSplice() {
 		return false
 	}
-	source := call.getDescriptor()
-	if flags, err := readProcField(fmt.Sprintf("/proc/%d/fdinfo/%d", call.thread, int32(source)), "flags"); err != nil || flags&unix.O_DIRECT != 0 {
-		return err == nil && s.isPathOf(getDescriptorPath(call.thread, source), inode)
+	source := call.GetDescriptor()
+	if flags, isKnown := procinfo.Host.ReadDescriptorFlags(call.Thread, source); !isKnown || flags&unix.O_DIRECT != 0 {
+		return isKnown && s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, source), inode)
 	}
 	// The close of the duplicate sends a FLUSH.
 	exit, err := runOnIsolatedThread(ctx, func() error {
-		duplicate, err := duplicateDescriptor(call.thread, int(int32(source)))
+		duplicate, err := duplicateDescriptor(call.Thread, source)
 		if err != nil {
 			return err
-		} else if !s.isPathOf(getDescriptorPath(uint32(unix.Gettid()), uint64(duplicate)), inode) {
+		} else if !s.isPathOf(procinfo.Host.GetDescriptorPath(uint32(unix.Gettid()), duplicate), inode) {
 			return errors.New("the descriptor refers to another file")
 		}
 		flags, err := unix.FcntlInt(uintptr(duplicate), unix.F_GETFL, 0)
@@ -65,16 +65,16 @@ func (s *Server) bypassPageCache(ctx context.Context, call systemCall, inode uin
 		return err
 	})
 	if exit(); err != nil {
-		slog.Debug("a splice keeps using the page cache", "inode", inode, "thread", call.thread, "error", err)
+		slog.Debug("a splice keeps using the page cache", "inode", inode, "thread", call.Thread, "error", err)
 	}
 	return err == nil
 }
 
 // duplicateDescriptor needs an isolated thread, whose exit closes its descriptors.
 func duplicateDescriptor(thread uint32, descriptor int) (int, error) {
-	pid, err := readProcField(fmt.Sprintf("/proc/%d/status", thread), "Tgid")
-	if err != nil {
-		return 0, err
+	pid, isKnown := procinfo.Host.ReadProcessID(thread)
+	if !isKnown {
+		return 0, unix.ESRCH
 	}
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
@@ -82,14 +82,4 @@ func duplicateDescriptor(thread uint32, descriptor int) (int, error) {
 	}
 	duplicate, err := unix.PidfdGetfd(process, descriptor, 0)
 	return duplicate, os.NewSyscallError("pidfd_getfd", err)
-}
-
-// readProcField returns the number after "name:" on any line but the first. A leading 0 means octal.
-func readProcField(path, name string) (value int, err error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		_, rest, _ := strings.Cut(string(content), "\n"+name+":")
-		_, err = fmt.Sscan(rest, &value)
-	}
-	return value, err
 }

@@ -2,11 +2,9 @@ package fusefs
 
 import (
 	"context"
-	"runtime"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -21,7 +19,7 @@ func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32,
 	if err != nil || file.Mode&syscall.S_IFMT == syscall.S_IFDIR || !o.fs.HasStalledChange(file.Inode, stallTimeout) {
 		return file, err
 	}
-	if call, isKnown := readSystemCall(ctx, thread); !isKnown || !call.isLink() || o.server.lookups.followsOtherFile(thread, entry) {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsLink() || o.server.lookups.followsOtherFile(thread, entry) {
 		return file, nil
 	}
 	if reservation, err := o.fs.Reserve(ctx, vfs.Scope{Inode: file.Inode}); err == nil {
@@ -30,9 +28,4 @@ func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32,
 		return vfs.Attributes{}, ctx.Err()
 	}
 	return o.fs.Lookup(ctx, entry.parent, entry.name)
-}
-
-func (c systemCall) isLink() bool {
-	const amd64Link = 86
-	return c.number == unix.SYS_LINKAT || (c.number == amd64Link && runtime.GOARCH == "amd64")
 }

@@ -1,11 +1,11 @@
 package fusefs
 
 import (
-	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"unsafe"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // The constants are from linux/aio_abi.h and linux/io_uring.h.
@@ -53,7 +53,7 @@ type submission struct {
 }
 
 func (s submission) getPath(thread uint32) string {
-	return getDescriptorPath(thread, uint64(s.descriptor))
+	return procinfo.Host.GetDescriptorPath(thread, int(s.descriptor))
 }
 
 // controlBlock is the start of struct iocb, on a little-endian machine.
@@ -90,12 +90,12 @@ func (s submission) mayBeCutAt(pieceBytes uint32) bool {
 }
 
 // listSubmittedWrites returns the writes to inode of an io_submit.
-func (s *Server) listSubmittedWrites(call systemCall, inode uint64) (writes []submission) {
-	for _, address := range readCallerMemory[uint64](call.thread, call.arguments[2], min(call.arguments[1], maxControlBlocks)) {
-		for _, block := range readCallerMemory[controlBlock](call.thread, address, 1) {
-			path := getDescriptorPath(call.thread, uint64(block.descriptor))
+func (s *Server) listSubmittedWrites(call procinfo.Call, inode uint64) (writes []submission) {
+	for _, address := range procinfo.ReadArray[uint64](procinfo.Host, call.Thread, call.Arguments[2], min(call.Arguments[1], maxControlBlocks)) {
+		for _, block := range procinfo.ReadArray[controlBlock](procinfo.Host, call.Thread, address, 1) {
+			path := procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor))
 			if (block.opcode == aioWrite || block.opcode == aioVectorWrite) && s.isPathOf(path, inode) {
-				buffers := listBuffers(call.thread, block.buffer, block.length, block.opcode == aioVectorWrite)
+				buffers := listBuffers(call.Thread, block.buffer, block.length, block.opcode == aioVectorWrite)
 				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers.countBytes(), buffers, block.descriptor})
 			}
 		}
@@ -103,24 +103,19 @@ func (s *Server) listSubmittedWrites(call systemCall, inode uint64) (writes []su
 	return writes
 }
 
-// readMappings returns "" for a hidden thread.
-func readMappings(thread uint32) string {
-	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
-	return string(mappings)
-}
-
 // listRingSubmissions returns the entries for inode in the io_uring queues of a thread's process. They
 // include completed ones, and lack those that were overwritten or that name a registered file.
 func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions []submission) {
 	matchesByDescriptor := map[uint32]bool{}
-	for line := range strings.Lines(readMappings(thread)) {
-		for _, entry := range readRingEntries(thread, line) {
+	mappings, _ := procinfo.Host.ListRingMappings(thread)
+	for _, mapping := range mappings {
+		for _, entry := range readRingEntries(thread, mapping) {
 			if ringKinds[entry.opcode] == 0 || entry.entryFlags&ringFixedFile != 0 {
 				continue
 			}
 			isMatch, isChecked := matchesByDescriptor[entry.descriptor]
 			if !isChecked {
-				isMatch = s.isPathOf(getDescriptorPath(thread, uint64(entry.descriptor)), inode)
+				isMatch = s.isPathOf(procinfo.Host.GetDescriptorPath(thread, int(entry.descriptor)), inode)
 				matchesByDescriptor[entry.descriptor] = isMatch
 			}
 			if !isMatch {
@@ -132,14 +127,10 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions [
 	return submissions
 }
 
-// readRingEntries returns nil unless a line of /proc/TID/maps describes a submission queue.
-func readRingEntries(thread uint32, line string) []ringEntry {
-	if !strings.HasSuffix(line, ringMappingName) {
+// readRingEntries returns nil unless mapping is a submission queue.
+func readRingEntries(thread uint32, mapping procinfo.Mapping) []ringEntry {
+	if mapping.Offset != ringEntriesOffset {
 		return nil
 	}
-	var start, end, offset uint64
-	if _, err := fmt.Sscanf(line, "%x-%x %s %x", &start, &end, new(string), &offset); err != nil || offset != ringEntriesOffset {
-		return nil
-	}
-	return readCallerMemory[ringEntry](thread, start, (end-start)/uint64(unsafe.Sizeof(ringEntry{})))
+	return procinfo.ReadArray[ringEntry](procinfo.Host, thread, mapping.Start, (mapping.End-mapping.Start)/uint64(unsafe.Sizeof(ringEntry{})))
 }

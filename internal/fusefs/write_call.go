@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -15,25 +16,25 @@ var callSeed = maphash.MakeSeed()
 
 // applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call.
 func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *vfs.WriteOptions) error {
-	call, isKnown := readSystemCall(ctx, in.Pid)
+	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
 	var length uint64
 	switch {
-	case !isKnown || call.number == unix.SYS_IO_URING_ENTER:
+	case !isKnown || call.Number == unix.SYS_IO_URING_ENTER:
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		entries := s.listRingSubmissions(in.Pid, in.NodeId)
 		options.IsAppend = isRingAppend(in, entries, options.IsAppend)
 		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
-		call = systemCall{thread: in.Pid, arguments: [6]uint64{in.Fh, in.LockOwner}}
+		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
 		if int(in.Size) >= fullRequestBytes || slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
 			length = vfs.UnboundedLength
 		}
-	case call.number == unix.SYS_IO_SUBMIT:
+	case call.Number == unix.SYS_IO_SUBMIT:
 		options.IsAppend, length = classifyWrite(in, s.listSubmittedWrites(call, in.NodeId), options.IsAppend)
 	default:
-		if options.IsAppend = isAppend(options.IsAppend, call.getWriteFlags()); options.IsAppend {
-			length = call.countWriteBytes()
+		if options.IsAppend = isAppend(options.IsAppend, getWriteFlags(call)); options.IsAppend {
+			length = countWriteBytes(call)
 		}
 	}
 	if options.IsAppend {
@@ -76,20 +77,20 @@ func isRingAppend(in *fuse.WriteIn, submissions []submission, isAppendDescriptor
 }
 
 // getWriteFlags returns the RWF flags of the call.
-func (c systemCall) getWriteFlags() uint32 {
-	if c.number != unix.SYS_PWRITEV2 {
+func getWriteFlags(call procinfo.Call) uint32 {
+	if call.Number != unix.SYS_PWRITEV2 {
 		return 0
 	}
-	return uint32(c.arguments[5])
+	return uint32(call.Arguments[5])
 }
 
 // countWriteBytes returns the length of a write call, or 0 if it is unknown.
-func (c systemCall) countWriteBytes() uint64 {
-	switch c.number {
+func countWriteBytes(call procinfo.Call) uint64 {
+	switch call.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return min(c.arguments[2], maxCallBytes)
+		return min(call.Arguments[2], maxCallBytes)
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return listBuffers(c.thread, c.arguments[1], c.arguments[2], true).countBytes()
+		return listBuffers(call.Thread, call.Arguments[1], call.Arguments[2], true).countBytes()
 	}
 	return 0
 }

@@ -1,8 +1,7 @@
-package fusefs
+package procinfo
 
 import (
 	"fmt"
-	"os"
 	"time"
 )
 
@@ -11,6 +10,7 @@ const wallTimeFactor = 50
 
 // runTimeMeter measures a lower bound of the CPU time that a thread of another process uses.
 type runTimeMeter struct {
+	reader *Reader
 	thread uint32
 	// The kernel updates the total at timer ticks and context switches, so its first change can be for
 	// earlier work. start is the total after that change.
@@ -21,8 +21,8 @@ type runTimeMeter struct {
 // measure returns the CPU time since its first call.
 func (m *runTimeMeter) measure() time.Duration {
 	var total time.Duration
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", m.thread))
-	_, err := fmt.Sscan(string(content), &total)
+	content, _ := m.reader.readThreadFile(m.thread, "schedstat")
+	_, err := fmt.Sscan(content, &total)
 	switch {
 	case m.startedAt.IsZero():
 		m.initial, m.start, m.startedAt = total, total, time.Now()

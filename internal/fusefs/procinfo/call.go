@@ -1,0 +1,76 @@
+package procinfo
+
+import "golang.org/x/sys/unix"
+
+// Call is the system call in which a thread is blocked. It has what FUSE leaves out of a request.
+type Call struct {
+	Thread uint32
+	// Number is one of unix.SYS_*. The calls of 32-bit programs have other numbers, and are reported as unknown.
+	Number    uint64
+	Arguments [6]uint64
+}
+
+// PathArgument is a path that a call resolves.
+type PathArgument struct {
+	// Directory is the descriptor at which a relative path starts, or unix.AT_FDCWD.
+	Directory int
+	// Address is for Reader.ReadPath.
+	Address uint64
+}
+
+// GetPath returns the path at index among those that the call resolves, if WalksPathWithoutTimes. A rename or link
+// has its source at 0 and its target at 1. The content of a new symbolic link is not resolved.
+func (c Call) GetPath(index int) (path PathArgument, exists bool) {
+	positions := pathCalls[c.Number].paths
+	if index >= len(positions) {
+		return PathArgument{}, false
+	}
+	position := positions[index]
+	path = PathArgument{unix.AT_FDCWD, c.Arguments[position.index]}
+	if position.followsDirectory {
+		path.Directory = int(int32(c.Arguments[position.index-1]))
+	}
+	return path, true
+}
+
+// getPathEffect returns 0 for a call that is not in pathCalls, or that may act on a descriptor.
+func (c Call) getPathEffect() pathEffect {
+	layout, isListed := pathCalls[c.Number]
+	if !isListed || c.Arguments[layout.paths[0].index] == 0 || (layout.flagsIndex != 0 && c.Arguments[layout.flagsIndex]&unix.AT_EMPTY_PATH != 0) {
+		return 0
+	}
+	return layout.effect
+}
+
+// WalksPathWithoutTimes reports whether the call is on the allow list of those that resolve a path and return no
+// timestamp to the program.
+func (c Call) WalksPathWithoutTimes() bool { return c.getPathEffect() != 0 }
+
+// IsRename reports whether the call is a rename.
+func (c Call) IsRename() bool { return c.getPathEffect() == renamesEntry }
+
+// IsRemoval reports whether the call is a rename, an rmdir or an unlink.
+func (c Call) IsRemoval() bool { return c.IsRename() || c.getPathEffect() == removesEntry }
+
+// IsLink reports whether the call creates a hard link.
+func (c Call) IsLink() bool { return c.getPathEffect() == linksEntry }
+
+// SetsAttributesByPath reports whether the call is a chmod, chown, utimes or truncate of a path. The kernel
+// repeats a call after ESTALE only if it has a path to walk again.
+func (c Call) SetsAttributesByPath() bool { return c.getPathEffect() == setsAttributes }
+
+// ChangesXattrByPath reports whether the call sets or removes an extended attribute of a path.
+func (c Call) ChangesXattrByPath() bool { return c.getPathEffect() == changesXattr }
+
+// IsSplice reports whether the call copies between two descriptors.
+func (c Call) IsSplice() bool {
+	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_COPY_FILE_RANGE
+}
+
+// GetDescriptor returns the descriptor that a read or splice reads, or that a write writes.
+func (c Call) GetDescriptor() int {
+	if c.Number == unix.SYS_SENDFILE {
+		return int(int32(c.Arguments[1]))
+	}
+	return int(int32(c.Arguments[0]))
+}

@@ -1,0 +1,107 @@
+package procinfo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// yieldsBeforeSleep is how often PollCall yields the CPU to a thread before it polls on a timer.
+	yieldsBeforeSleep = 16
+	pollInterval      = 100 * time.Microsecond
+
+	// ShortRunTime is far more CPU time than a thread needs to block after it has queued its last request.
+	ShortRunTime     = time.Millisecond
+	unlimitedRunTime = time.Duration(math.MaxInt64)
+)
+
+// ThreadState is the outcome of PollCall.
+type ThreadState int
+
+const (
+	// Unknown means that the thread is hidden, has exited, runs 32-bit code, or has blocked outside a system call.
+	Unknown ThreadState = iota
+	// BlockedInCall means that the Call is valid.
+	BlockedInCall
+	// StillRunning means that the thread has not blocked.
+	StillRunning
+)
+
+// ReadCall returns the call of a thread that waits for a reply. If the thread has blocked and was inspected
+// before, it costs one pread and no allocation.
+//
+// It must not run for a FLUSH: execve sends one while it holds the lock that the read needs.
+func (r *Reader) ReadCall(ctx context.Context, thread uint32) (call Call, isKnown bool) {
+	call, state := r.PollCall(ctx, thread, unlimitedRunTime)
+	return call, state == BlockedInCall
+}
+
+// PollCall is ReadCall for a request whose thread need not wait for the reply, so the result can be
+// a later call. It gives up once the thread has used maxRunTime of CPU time.
+func (r *Reader) PollCall(ctx context.Context, thread uint32, maxRunTime time.Duration) (Call, ThreadState) {
+	meter := runTimeMeter{reader: r, thread: thread}
+	for attempt := 0; ; attempt++ {
+		// The run time is read first, because it also advances when the thread blocks.
+		isLastAttempt := attempt > yieldsBeforeSleep && maxRunTime != unlimitedRunTime && meter.measure() > maxRunTime
+		switch call, state := r.SampleCall(thread); {
+		case state != StillRunning || isLastAttempt:
+			return call, state
+		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		case wait.Sleep(ctx, pollInterval) != nil:
+			return Call{}, Unknown
+		}
+	}
+}
+
+// SampleCall is one attempt of PollCall. It does not wait for a running thread.
+func (r *Reader) SampleCall(thread uint32) (Call, ThreadState) {
+	if thread == 0 {
+		warnOfHiddenCaller()
+		return Call{}, Unknown
+	}
+	var line [256]byte
+	length, err := r.readCallFile(thread, line[:])
+	if errors.Is(err, os.ErrPermission) {
+		warnOfHiddenCaller()
+	}
+	return parseCall(thread, line[:length])
+}
+
+var warnOfHiddenCaller = sync.OnceFunc(func() {
+	slog.Warn("cannot read a caller's system call from /proc, so some of its calls are not coherent; " +
+		"run the node as root in the host's PID namespace, and see docs/consistency.md")
+})
+
+func parseCall(thread uint32, line []byte) (Call, ThreadState) {
+	if line = bytes.TrimSpace(line); string(line) == "running" {
+		return Call{}, StillRunning
+	}
+	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
+	for index := range values {
+		field, rest, _ := bytes.Cut(line, []byte(" "))
+		value, err := strconv.ParseUint(string(field), 0, 64)
+		if err != nil {
+			return Call{}, Unknown
+		}
+		values[index], line = value, rest
+	}
+	stackPointer, programCounter := values[7], values[8]
+	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
+	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
+	if stackPointer == 0 || max(stackPointer, programCounter) <= math.MaxUint32 {
+		return Call{}, Unknown
+	}
+	return Call{thread, values[0], [6]uint64(values[1:])}, BlockedInCall
+}

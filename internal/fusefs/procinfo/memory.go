@@ -1,0 +1,56 @@
+package procinfo
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A read of a caller's memory can fault in a page of this mount. So it must run neither on the goroutine that reads
+// requests, nor under a lock that a READ needs. The caller's other threads can change the memory at any time.
+
+func readProcessMemory(thread uint32, address uint64, buffer []byte) int {
+	destination := unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))}
+	source := unix.RemoteIovec{Base: uintptr(address), Len: len(buffer)}
+	length, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{destination}, []unix.RemoteIovec{source}, 0)
+	return max(length, 0)
+}
+
+// ReadArray returns count elements from the memory of thread, or nil if they are not readable. Element must
+// contain no pointer.
+func ReadArray[Element any](r *Reader, thread uint32, address, count uint64) []Element {
+	elements := make([]Element, count)
+	buffer := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(*new(Element))))
+	if r.readMemory(thread, address, buffer) < len(buffer) {
+		return nil
+	}
+	return elements
+}
+
+// ReadPath copies the string at address in the memory of thread to buffer, and returns it without its NUL. A string
+// that does not fit is unknown. It may differ from the copy that the kernel took at the start of the call.
+func (r *Reader) ReadPath(thread uint32, address uint64, buffer []byte) (path []byte, isKnown bool) {
+	length := bytes.IndexByte(buffer[:r.readMemory(thread, address, buffer)], 0)
+	return buffer[:max(length, 0)], length >= 0
+}
+
+// Mapping is a range of addresses, and the file offset of its start.
+type Mapping struct{ Start, End, Offset uint64 }
+
+// ListRingMappings returns the mappings of io_uring queues in the process of thread. Yama does not restrict it.
+func (r *Reader) ListRingMappings(thread uint32) (mappings []Mapping, isKnown bool) {
+	content, _ := r.readThreadFile(thread, "maps")
+	for line := range strings.Lines(content) {
+		if !strings.HasSuffix(line, " anon_inode:[io_uring]\n") {
+			continue
+		}
+		var m Mapping
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &m.Start, &m.End, new(string), &m.Offset); err == nil {
+			mappings = append(mappings, m)
+		}
+	}
+	return mappings, content != ""
+}

@@ -1,0 +1,64 @@
+// Package procinfo inspects the callers of a mount. It is the only part of fusefs that reads /proc.
+//
+// Each result is typed, or unknown: the thread may be outside this process's PID namespace (its id is then 0), may
+// not be traced, or may have exited. A result may select a faster path, or turn an undecidable request into an
+// error. An unknown result must never grant access or fail an ordinary call.
+//
+// The only locks are those of the descriptor cache. No other lock is taken while one is held.
+package procinfo
+
+import (
+	"fmt"
+	"os"
+	"strings"
+)
+
+// Reader reads one proc file system. It is safe for concurrent use.
+type Reader struct {
+	root string
+	// readMemory returns the number of bytes that it has copied from address to buffer.
+	readMemory func(thread uint32, address uint64, buffer []byte) int
+	callFiles  [callFileSetCount]callFileSet
+}
+
+// Host reads /proc.
+var Host = &Reader{root: "/proc", readMemory: readProcessMemory}
+
+// NewFake returns a Reader of the regular files below root, such as root/TID/syscall and root/TID/mem.
+func NewFake(root string) *Reader {
+	r := &Reader{root: root}
+	r.readMemory = func(thread uint32, address uint64, buffer []byte) int {
+		memory, _ := r.readThreadFile(thread, "mem")
+		return copy(buffer, memory[min(address, uint64(len(memory))):])
+	}
+	return r
+}
+
+func (r *Reader) getThreadPath(thread uint32, name string) string {
+	return fmt.Sprintf("%s/%d/%s", r.root, thread, name)
+}
+
+func (r *Reader) readThreadFile(thread uint32, name string) (content string, isKnown bool) {
+	bytes, err := os.ReadFile(r.getThreadPath(thread, name))
+	return string(bytes), err == nil
+}
+
+// readField scans the value after "name:", on any line of a thread's file, with the fmt verb.
+func (r *Reader) readField(thread uint32, file, name, verb string) (value uint64, isKnown bool) {
+	content, _ := r.readThreadFile(thread, file)
+	_, rest, _ := strings.Cut("\n"+content, "\n"+name+":")
+	_, err := fmt.Sscanf(rest, verb, &value)
+	return value, err == nil
+}
+
+// ReadProcessID returns the id of the process that contains thread.
+func (r *Reader) ReadProcessID(thread uint32) (pid int, isKnown bool) {
+	value, isKnown := r.readField(thread, "status", "Tgid", "%d")
+	return int(value), isKnown
+}
+
+// ReadName returns the name of thread, or "" if it is unknown.
+func (r *Reader) ReadName(thread uint32) string {
+	name, _ := r.readThreadFile(thread, "comm")
+	return strings.TrimSuffix(name, "\n")
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,9 +46,10 @@ type reservationMethod struct {
 
 // reservationTarget is the identity of a writer under the reservation method.
 type reservationTarget struct {
-	Hostname string `json:"hostname"`
-	BootID   string `json:"boot_id"`
-	Key      uint64 `json:"key"`
+	Hostname   string   `json:"hostname"`
+	BootID     string   `json:"boot_id"`
+	Key        uint64   `json:"key"`
+	Initiators []string `json:"initiators,omitempty"`
 }
 
 func (t reservationTarget) String() string {
@@ -55,8 +57,12 @@ func (t reservationTarget) String() string {
 }
 
 func newReservationMethod(config Config, device *disk.Device) (Method, error) {
-	if err := checkWholeDisk(device); err != nil {
+	directory, err := findWholeDisk(device)
+	if err != nil {
 		return nil, err
+	}
+	if isMultipath(directory) {
+		return nil, fmt.Errorf("disk %q is a dm-multipath device, which does not pass on PREEMPT AND ABORT; use a fence agent", device.Path())
 	}
 	hostname, hostnameErr := os.Hostname()
 	bootID, bootErr := readBootID()
@@ -66,7 +72,7 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 	return &reservationMethod{
 		device:    device,
 		skipReset: config.SkipLogicalUnitReset,
-		local:     reservationTarget{Hostname: hostname, BootID: bootID},
+		local:     reservationTarget{Hostname: hostname, BootID: bootID, Initiators: readInitiators(directory)},
 	}, nil
 }
 
@@ -116,6 +122,15 @@ func (m *reservationMethod) CheckPeer(peer Identity) error {
 	defer m.mutex.Unlock()
 	if target.BootID == m.local.BootID && target.Key != m.attachedKey {
 		return fmt.Errorf("%w: %s is on this host", ErrIdentityInUse, target)
+	}
+	for _, name := range target.Initiators {
+		if target.BootID == m.local.BootID || !slices.Contains(m.local.Initiators, name) {
+			continue
+		}
+		if target.Hostname == m.local.Hostname {
+			return fmt.Errorf("%w: %s has this host's initiator %q", ErrIdentityInUse, target, name)
+		}
+		return fmt.Errorf("host %q has this host's NVMe host ID or SCSI initiator name %q", target.Hostname, name)
 	}
 	return nil
 }

@@ -3,8 +3,6 @@ package fence
 import (
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -92,13 +90,12 @@ func preemptKey(device *disk.Device, ownKey, victimKey uint64) error {
 // resetLogicalUnit returns when every command that a SCSI disk had accepted has ended. The other
 // hosts retry theirs, and reservations persist. It does nothing on NVMe, which has no such request.
 func resetLogicalUnit(device *disk.Device) error {
-	operation := int32(resetDeviceWithoutEscalation)
-	// LIO's iSCSI target deadlocks on a reset that aborts commands of the requesting host.
-	err := device.RunQuiesced(func() error { return callIoctl(device, "reset the logical unit", ioctlSCSIReset, &operation) })
-	if errors.Is(err, unix.ENOTTY) {
+	if isNVMe(device) {
 		return nil
 	}
-	return err
+	operation := int32(resetDeviceWithoutEscalation)
+	// LIO's iSCSI target deadlocks on a reset that aborts commands of the requesting host.
+	return device.RunQuiesced(func() error { return callIoctl(device, "reset the logical unit", ioctlSCSIReset, &operation) })
 }
 
 func callIoctl[Argument registrationArgument | reservationArgument | preemptArgument | int32](
@@ -130,27 +127,4 @@ func callIoctl[Argument registrationArgument | reservationArgument | preemptArgu
 		return nil
 	}
 	return fmt.Errorf("%s on disk %q: %w", description, device.Path(), err)
-}
-
-// checkWholeDisk fails for a partition or logical volume. A reservation covers the whole logical
-// unit, so two volumes on one unit would replace each other's keys.
-func checkWholeDisk(device *disk.Device) error {
-	if !device.IsBlockDevice() {
-		return fmt.Errorf("the reservation fence needs a block device, but disk %q is a regular file", device.Path())
-	}
-	var status unix.Stat_t
-	if err := unix.Fstat(device.Descriptor(), &status); err != nil {
-		return fmt.Errorf("stat disk %q: %w", device.Path(), err)
-	}
-	directory := fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Rdev), unix.Minor(status.Rdev))
-	event, err := os.ReadFile(directory + "/uevent")
-	if err != nil {
-		return fmt.Errorf("get the type of disk %q: %w", device.Path(), err)
-	}
-	mapperUUID, err := os.ReadFile(directory + "/dm/uuid")
-	isLogicalVolume := err == nil && !strings.HasPrefix(string(mapperUUID), "mpath-")
-	if isLogicalVolume || strings.Contains(string(event), "DEVTYPE=partition") {
-		return fmt.Errorf("the reservation fence needs a whole disk, but %q is a partition or logical volume", device.Path())
-	}
-	return nil
 }

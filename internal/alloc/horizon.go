@@ -15,6 +15,9 @@ import (
 const HorizonInterval = 500 * time.Millisecond
 
 // Hold keeps a Horizon at or below a revision until it is released. The zero Hold holds nothing.
+//
+// A hold stops the reuse of space on all nodes. So its release may wait for the store and the disk, but
+// never for a program, for another node, for space, or for a commit that can conflict.
 type Hold int64
 
 // Horizon publishes a revision such that every record this incarnation still relies on was current
@@ -54,6 +57,14 @@ func (h *Horizon) AcquireAt(revision int64) Hold {
 		return 0
 	}
 	hold := min(Hold(revision), h.nextFloor)
+	h.holdCounts[hold]++
+	return hold
+}
+
+// Retain takes a second hold equal to one that the caller has, and returns it.
+func (h *Horizon) Retain(hold Hold) Hold {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.holdCounts[hold]++
 	return hold
 }

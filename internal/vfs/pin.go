@@ -98,7 +98,9 @@ func (n *inode) dropOpenState() {
 // registerHandle requires open.mutex.
 func (s *session) registerHandle(h *Handle) {
 	o := &h.inode.open
-	o.handles, o.session = append(o.handles, h), s
+	if o.handles = append(o.handles, h); o.session == nil || o.session.ID < s.ID {
+		o.session = s // A call that began in a lost session must not take over the hold of the next.
+	}
 	if h.options.IsWritable {
 		o.writerCount++
 	}
@@ -113,9 +115,6 @@ func (s *session) addHandle(ctx context.Context, h *Handle) error {
 	if _, err := s.getRecord(ctx, h.inode); err != nil {
 		return err
 	}
-	// The hold comes after getRecord, which can wait for a publication that waits for freed space.
-	hold := s.horizon.Acquire()
-	defer s.horizon.Release(hold)
 	if isAdded, err := s.tryAddHandle(h); isAdded || err != nil {
 		return err
 	}
@@ -187,20 +186,32 @@ func (s *session) pinIfLongOpen(n *inode) {
 	o.isLongOpen = len(o.handles) > 0
 	o.mutex.Unlock()
 	if needsPin {
-		s.runInBackground(n, &o.isPinning, func() {
-			// An inode whose create has not committed yet is absent too.
-			if wasCreated := n.record.Load() != nil; isGone(s.pin(s.Lifetime, n)) && wasCreated {
-				o.mutex.Lock()
-				defer o.mutex.Unlock()
-				o.releaseHold()
-			}
-		})
+		// After a failure, the next pass tries again.
+		s.runInBackground(n, &o.isPinning, func() { _ = s.pin(s.Lifetime, n) })
 	}
 }
 
+// retainHold returns a copy of the hold of the inode's handles, or 0. The caller must release it.
+func (s *session) retainHold(n *inode) alloc.Hold {
+	o := &n.open
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.hold == 0 || o.session != s {
+		return 0
+	}
+	return s.horizon.Retain(o.hold)
+}
+
 // pin writes the inode's pin key, unless its reclamation has begun.
+//
+// A hold proves that it has not, so the pin that replaces a hold has no condition. It commits even if the
+// inode keeps changing or is corrupt, or if its create is still in flight or has failed.
 func (s *session) pin(ctx context.Context, n *inode) error {
 	for {
+		if hold := s.retainHold(n); hold != 0 {
+			defer s.horizon.Release(hold)
+			return s.commitPin(n, &kv.Operation{})
+		}
 		v, err := s.fs.readView(ctx, n, 0, 0)
 		if err != nil {
 			return err
@@ -213,15 +224,19 @@ func (s *session) pin(ctx context.Context, n *inode) error {
 			operation.RequirePresent(meta.ClassInode.Key(n.number))
 			operation.RequireNoneNewer(kv.Key(meta.ClassOrphan.Key(n.number)), v.revision)
 		}
-		operation.Put(meta.ClassPin.Key(n.number, s.ID), nil)
-		revision, err := s.Committer.Commit(&operation)
-		if err == nil {
-			s.notePin(n, revision)
-		}
-		if !errors.Is(err, kv.ErrConflict) {
+		if err := s.commitPin(n, &operation); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
+}
+
+func (s *session) commitPin(n *inode, operation *kv.Operation) error {
+	operation.Put(meta.ClassPin.Key(n.number, s.ID), nil)
+	revision, err := s.Committer.Commit(operation)
+	if err == nil {
+		s.notePin(n, revision)
+	}
+	return err
 }
 
 func (s *session) notePin(n *inode, revision int64) {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -248,8 +247,8 @@ func TestPageFillDoesNotQueueBehindTheRecallOfReadOnlyPages(t *testing.T) {
 	})
 }
 
-// Until its pin is written, only the horizon keeps another node from reclaiming the new file.
-func TestSlowCreateKeepsItsHoldOnTheHorizon(t *testing.T) {
+// Another node can unlink the new file as soon as the create commits.
+func TestSlowCreateIsPinnedBeforeItCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx, resume := memvolume.Format(t, 4), t.Context(), make(chan struct{})
 		fs, err := vfs.Start(ctx, vfs.Config{
@@ -260,13 +259,9 @@ func TestSlowCreateKeepsItsHoldOnTheHorizon(t *testing.T) {
 			},
 		})
 		require.NoError(t, err)
-		before, err := v.Client.Read(ctx, kv.Get(meta.ClassVolume.Key()))
-		require.NoError(t, err)
 		time.AfterFunc(5*time.Second, func() {
 			defer close(resume)
-			safeRevision, _, err := alloc.ReadSafeRevision(ctx, v.Client)
-			assert.NoError(t, err)
-			assert.LessOrEqual(t, safeRevision, before.Revision)
+			assert.Equal(t, 1, v.CountKeys(meta.ClassPin))
 		})
 		createFile(t, fs, "file")
 		require.NoError(t, fs.Close(ctx))

@@ -28,32 +28,19 @@ func CountPendingWork(ctx context.Context, client *kv.Client) (PendingWork, erro
 	return PendingWork{snapshot.Results[0].Count, snapshot.Results[1].Count, snapshot.Results[2].Count}, nil
 }
 
-func getDecodeError[Record any](decode func(kv.Pair) (Record, error)) func(kv.Pair) error {
-	return func(pair kv.Pair) error {
-		_, err := decode(pair)
-		return err
-	}
-}
-
 func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.Value) }
 
-// controlDecoders has the classes whose values no other part of the check decodes.
-var controlDecoders = map[meta.Class]func(kv.Pair) error{
-	meta.ClassIncarnation:  getDecodeError(decodeNumber),
-	meta.ClassMember:       getDecodeError(meta.DecodeMember),
-	meta.ClassHorizon:      getDecodeError(decodeNumber),
-	meta.ClassAreaOwner:    getDecodeError(meta.DecodeAreaOwner),
-	meta.ClassAdvisory:     getDecodeError(meta.DecodeAdvisoryLocks),
-	meta.ClassAdvisoryWait: getDecodeError(meta.DecodeAdvisoryLocks),
-	meta.ClassOrphan:       getDecodeError(decodeNumber),
-	meta.ClassFolder:       getDecodeError(decodeNumber),
+// controlClasses are the classes whose values no other part of the check decodes.
+var controlClasses = []meta.Class{
+	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
+	meta.ClassOrphan, meta.ClassFolder,
 }
 
 // checkControlKeys checks the records of members and their locks.
 func (c *checker) checkControlKeys(ctx context.Context) error {
-	for class, decode := range controlDecoders {
+	for _, class := range controlClasses {
 		err := records.ScanEach(ctx, c.client, kv.List(class.Key()), func(pair kv.Pair) error {
-			if err := decode(pair); err != nil {
+			if err := meta.CheckRecord(pair); err != nil {
 				c.findings.add(KindCorruptRecord, pair.Key, 0, fmt.Sprintf("key %q: %v", pair.Key, err))
 			}
 			return nil

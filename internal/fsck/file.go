@@ -144,6 +144,9 @@ func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
 		f.findings.addForKey(KindMissingOrphanKey, meta.ClassOrphan.Key(inode.Number),
 			fmt.Sprintf("with %d links, size %d and page limit %d the inode has space to reclaim, but no orphan key", inode.Links, inode.Size, inode.PageLimit))
 	}
+	if excessCount := len(file.Appends) - countAppendsWithinLimit(inode.Size, file.Appends); excessCount > 0 {
+		f.addForInode(KindAppendState, inode, fmt.Sprintf("%d append records end past the size limit of %d bytes", excessCount, meta.MaxFileSize))
+	}
 	hasAppendKeys := len(file.Appends) > 0 || file.AppendGate.Exists() || file.Folder.Exists()
 	if inode.SharedAppend && !file.Folder.Exists() {
 		f.addForInode(KindAppendState, inode, "the file is in shared append mode, but no incarnation is assigned to fold it")

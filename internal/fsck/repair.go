@@ -133,9 +133,14 @@ func (r *repairer) issueIncarnation(ctx context.Context) error {
 }
 
 func (r *repairer) quarantineKeys(ctx context.Context, violations []Violation) error {
+	isRewritten, err := r.truncateOversizedInodes(ctx, violations)
+	if err != nil {
+		return err
+	}
+	isRewritten[meta.ClassIncarnation.Key()] = true // By issueIncarnation.
 	for _, violation := range violations {
-		if violation.Key == meta.ClassIncarnation.Key() {
-			continue // issueIncarnation has rewritten it.
+		if isRewritten[violation.Key] {
+			continue
 		}
 		if err := r.quarantineKey(ctx, violation.Key); err != nil {
 			return err

@@ -144,7 +144,12 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 	if inode.HasExcessPages() && !isTruncated {
 		inode.Size = (inode.PageLimit-1)*meta.PageSize + 1 // The last page has no valid data.
 	}
-	planAppendState(operation, inode, len(file.Appends) > 0, r.incarnation)
+	appendCount := countAppendsWithinLimit(inode.Size, file.Appends)
+	// In reverse order, so that after an interruption no append follows a gap.
+	for index := len(file.Appends) - 1; index >= appendCount && err == nil; index-- {
+		err = r.quarantineKey(ctx, file.Appends[index].Key)
+	}
+	planAppendState(operation, inode, appendCount > 0, r.incarnation)
 	return err
 }
 

@@ -30,6 +30,9 @@ const (
 // waits for the first, or makes the second conditional. Completion reports the true outcome, except
 // that after ErrFenced the operation may or may not have taken effect.
 type Committer struct {
+	// CheckValue, if set before the first operation, fails each operation that stores a pair which it refuses.
+	CheckValue func(Pair) error
+
 	ctx context.Context
 	// running counts the lanes in use, and 1 until the committer has stopped.
 	running  sync.WaitGroup
@@ -106,6 +109,12 @@ func (c *Committer) Wait() { c.running.Wait() }
 
 // enqueue returns a lane with a batch that the caller must commit, or nil.
 func (c *Committer) enqueue(s submission, isDeferred bool) *lane {
+	if c.CheckValue != nil {
+		if err := s.operation.CheckValues(c.CheckValue); err != nil {
+			s.complete(0, err)
+			return nil
+		}
+	}
 	c.mutex.Lock()
 	if c.stopped {
 		c.mutex.Unlock()

@@ -117,13 +117,14 @@ func (i *Incarnation) Close(ctx context.Context) error {
 	return errors.Join(err, i.revokeLeases(ctx))
 }
 
-func (i *Incarnation) start() {
+func (i *Incarnation) start(volume meta.Volume) {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
 	i.rank.Store(monitorCount)
 	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
+	i.Committer.CheckValue = volume.CheckRecord
 	i.Repeat("renew lease", HeartbeatInterval, func(ctx context.Context) error { return renewLeases(ctx, i.Client, i.leases.list()...) })
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)

@@ -74,7 +74,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := incarnation.register(ctx, volume); err != nil {
 		return nil, errors.Join(err, incarnation.Writer.Close())
 	}
-	incarnation.start()
+	incarnation.start(volume)
 	// Of two nodes that join concurrently, at least one sees the other here, before its first write.
 	if err := incarnation.checkNewPeers(ctx, peers); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -69,10 +70,13 @@ func (p Page) Encode() []byte {
 // DecodePage decodes a pair of ClassPage.
 func DecodePage(pair kv.Pair) (Page, error) {
 	d := decoder{data: pair.Value}
-	page := d.readChunks()
-	d.require(len(page) <= ChunksPerPage)
+	return d.readPage(pair.Key)
+}
+
+func (d *decoder) readPage(key string) (Page, error) {
+	page := d.readChunks(ChunksPerPage)
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("page %d of inode %d: %w", GetKeyNumber(pair.Key, 1), GetKeyNumber(pair.Key, 0), err)
+		return nil, fmt.Errorf("page %d of inode %d: %w", GetKeyNumber(key, 1), GetKeyNumber(key, 0), err)
 	}
 	return page, nil
 }
@@ -106,7 +110,7 @@ func (a Append) Encode() []byte {
 // DecodeAppend decodes a pair of ClassAppend.
 func DecodeAppend(pair kv.Pair) (Append, error) {
 	d := decoder{data: pair.Value}
-	record := Append{Key: pair.Key, Revision: pair.ModRevision, Time: d.readInt(), Chunks: d.readChunks()}
+	record := Append{Key: pair.Key, Revision: pair.ModRevision, Time: d.readInt(), Chunks: d.readChunks(math.MaxInt)}
 	if err := d.finish(); err != nil {
 		return Append{}, fmt.Errorf("append to inode %d: %w", GetKeyNumber(pair.Key, 0), err)
 	}
@@ -143,17 +147,16 @@ func (e *encoder) writeChunks(chunks []Chunk) {
 	}
 }
 
-func (d *decoder) readChunks() []Chunk {
+func (d *decoder) readChunks(maxCount int) (chunks []Chunk) {
 	chunkCount := d.readCount()
-	if chunkCount == 0 {
-		return nil
+	var runs []Run
+	if d.require(chunkCount <= maxCount); chunkCount > 0 && !d.discardsContent {
+		chunks, runs = make([]Chunk, chunkCount), make([]Run, 0, chunkCount)
 	}
-	chunks := make([]Chunk, chunkCount)
-	runs := make([]Run, 0, chunkCount)
 	var previousEnd uint64
 	for index := 0; index < chunkCount && !d.failed; index++ {
-		chunk := &chunks[index]
-		if chunk.Length = ChunkSize - uint32(d.readBounded(ChunkSize)); chunk.IsHole() {
+		chunk := Chunk{Length: ChunkSize - uint32(d.readBounded(ChunkSize))}
+		if chunk.IsHole() {
 			continue
 		}
 		chunk.ValidLength = chunk.Length - uint32(d.readBounded(uint64(chunk.Length)))
@@ -162,10 +165,14 @@ func (d *decoder) readChunks() []Chunk {
 		for missingBlocks := chunk.CountBlocks(); missingBlocks > 0 && !d.failed; {
 			run := d.readRun(&previousEnd)
 			d.require(run.Count <= missingBlocks)
-			missingBlocks -= run.Count
-			runs = append(runs, run)
+			if missingBlocks -= run.Count; !d.discardsContent {
+				runs = append(runs, run)
+			}
 		}
-		chunk.Runs = runs[firstRun:len(runs):len(runs)]
+		if !d.discardsContent {
+			chunk.Runs = runs[firstRun:len(runs):len(runs)]
+			chunks[index] = chunk
+		}
 	}
 	return chunks
 }

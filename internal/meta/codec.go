@@ -36,6 +36,8 @@ func (e *encoder) writeBool(value bool) {
 type decoder struct {
 	data   []byte
 	failed bool
+	// discardsContent makes reads of strings and lists check them and return nothing.
+	discardsContent bool
 }
 
 func (d *decoder) require(condition bool) {
@@ -88,7 +90,9 @@ func (d *decoder) readChecksum() uint32 {
 
 func (d *decoder) readString() string {
 	if length := d.readCount(); length > 0 {
-		return string(d.readBytes(length))
+		if value := d.readBytes(length); !d.discardsContent {
+			return string(value)
+		}
 	}
 	return ""
 }

@@ -35,6 +35,10 @@ func PutLink(operation *kv.Operation, parent uint64, name string, inode *Inode) 
 // DecodeEntry decodes a pair of ClassEntry that exists.
 func DecodeEntry(pair kv.Pair) (Entry, error) {
 	d := decoder{data: pair.Value}
+	return d.readEntry(pair)
+}
+
+func (d *decoder) readEntry(pair kv.Pair) (Entry, error) {
 	entry := Entry{
 		Name: GetEntryName(pair.Key), Revision: pair.ModRevision,
 		Number: d.readUint(), Type: uint32(d.readBounded(15)) << 12,
@@ -42,6 +46,8 @@ func DecodeEntry(pair kv.Pair) (Entry, error) {
 	var err error
 	if len(d.data) == 0 {
 		err = d.finish()
+	} else if d.discardsContent {
+		err = d.readInode(&Inode{Number: entry.Number})
 	} else {
 		// PutInode writes both keys in one transaction, so their revisions are equal.
 		entry.Inode, err = decodeInode(d.data, entry.Number, pair.ModRevision)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	// InodeNumberBits leaves two bits for the second node ids that a mount gives to moved inodes.
 	InodeNumberBits = 62
 )
+
+var errOversized = fmt.Errorf("%w: the size exceeds the limit of %d bytes", ErrCorrupt, MaxFileSize)
 
 // Xattr is an extended attribute.
 type Xattr struct{ Name, Value string }
@@ -135,11 +138,30 @@ func DecodeInode(pair kv.Pair) (*Inode, error) {
 }
 
 func decodeInode(value []byte, number uint64, revision int64) (*Inode, error) {
-	d := decoder{data: value}
-	i := &Inode{
-		Number: number, Revision: revision,
+	d, inode := decoder{data: value}, &Inode{Number: number, Revision: revision}
+	if err := d.readInode(inode); err != nil {
+		return nil, err
+	}
+	return inode, nil
+}
+
+// DecodeOversizedInode returns the inode with its size reduced to MaxFileSize if only a larger size keeps
+// the pair from decoding, and otherwise nil.
+func DecodeOversizedInode(pair kv.Pair) *Inode {
+	d, inode := decoder{data: pair.Value}, &Inode{Number: GetKeyNumber(pair.Key, 0), Revision: pair.ModRevision}
+	if !errors.Is(d.readInode(inode), errOversized) {
+		return nil
+	}
+	inode.Size = MaxFileSize
+	return inode
+}
+
+// readInode reads the rest of the value into i, whose Number and Revision the caller has set.
+func (d *decoder) readInode(i *Inode) error {
+	*i = Inode{
+		Number: i.Number, Revision: i.Revision,
 		Mode: d.readUint32(), UID: d.readUint32(), GID: d.readUint32(), Links: d.readUint32(), Device: d.readUint32(),
-		Size: d.readBounded(MaxFileSize), Blocks: d.readBounded(maxBlock), Writer: d.readUint(), Parent: d.readUint(),
+		Size: d.readUint(), Blocks: d.readBounded(maxBlock), Writer: d.readUint(), Parent: d.readUint(),
 		PageLimit: d.readBounded(math.MaxInt64), ChangeTime: d.readInt(),
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
@@ -150,12 +172,13 @@ func decodeInode(value []byte, number uint64, revision int64) (*Inode, error) {
 	for remaining := d.readCount(); remaining > 0 && !d.failed; remaining-- {
 		i.Xattrs = append(i.Xattrs, Xattr{d.readString(), d.readString()})
 	}
-	i.FirstPage = d.readChunks()
-	d.require(len(i.FirstPage) <= ChunksPerPage)
+	i.FirstPage = d.readChunks(ChunksPerPage)
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("inode %d: %w", number, err)
+		return fmt.Errorf("inode %d: %w", i.Number, err)
+	} else if i.Size > MaxFileSize {
+		return fmt.Errorf("inode %d of %d bytes: %w", i.Number, i.Size, errOversized)
 	}
-	return i, nil
+	return nil
 }
 
 // PutInode adds the writes of an inode and, if it has a Name, of its entry, so that the copy in the

@@ -83,15 +83,21 @@ func EncodeRuns(runs []Run) []byte {
 // DecodeRuns decodes a log record, and checks that each run lies within one area.
 func (v Volume) DecodeRuns(pair kv.Pair) ([]Run, error) {
 	d := decoder{data: pair.Value}
+	return d.readRuns(v, pair.Key)
+}
+
+func (d *decoder) readRuns(v Volume, key string) ([]Run, error) {
 	var runs []Run
 	var previousEnd uint64
 	for len(d.data) > 0 {
 		run := d.readRun(&previousEnd)
 		d.require(v.GetArea(run.Block) == v.GetArea(run.GetEnd()-1))
-		runs = append(runs, run)
+		if !d.discardsContent {
+			runs = append(runs, run)
+		}
 	}
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("space log record %q: %w", pair.Key, err)
+		return nil, fmt.Errorf("space log record %q: %w", key, err)
 	}
 	return runs, nil
 }

@@ -21,6 +21,9 @@ const (
 	// itself while there are more than maxUnfoldedAppends.
 	chunksBetweenChecks = 32
 	maxUnfoldedAppends  = 2048
+	// A shared append has no offset until it commits, so a larger file takes appends only under the lock,
+	// where they fail with EFBIG. Shared appends add no holes, so crossing the margin takes 2 EiB of data.
+	maxSharedAppendSize = meta.MaxFileSize / 2
 )
 
 // errSharedAppend reports that a file takes appends without a lock.
@@ -48,6 +51,10 @@ type appendBuffer struct {
 func (n *inode) prefersSharedAppend() bool {
 	record := n.record.Load()
 	return n.appends.isPending.Load() || (record != nil && record.SharedAppend)
+}
+
+func isTooLargeToShare(record *meta.Inode) bool {
+	return record != nil && record.Size > maxSharedAppendSize
 }
 
 func (s *session) bufferAppend(h *Handle, data []byte) error {

@@ -13,8 +13,7 @@ import (
 func (fs *FileSystem) ReadEntriesForLater(t *testing.T, directory uint64) (remember func()) {
 	snapshot, err := fs.client.Read(t.Context(), kv.List(meta.ClassEntry.Key(directory)))
 	require.NoError(t, err)
-	entries, err := decodeEntries(snapshot.Results[0].Pairs)
-	require.NoError(t, err)
+	entries := decodeEntries(snapshot.Results[0].Pairs)
 	return func() {
 		n := fs.table.acquire(directory)
 		defer fs.table.release(n)

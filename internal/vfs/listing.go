@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"log/slog"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -15,6 +16,8 @@ const (
 	// exactOffsetLimit is how many offsets keep their own name. Later ones are counted from the
 	// start of their page, so a listing of any size takes little memory.
 	exactOffsetLimit = 1 << 16
+	// unknownInode is the number of no inode. It is not 0, which makes readdir(3) skip the entry.
+	unknownInode = 1<<32 - 1
 )
 
 // DirectoryEntry is one result of a Listing.
@@ -121,10 +124,7 @@ func (l *Listing) readPage(ctx context.Context, offset uint64) error {
 		return err
 	}
 	l.fs.observe(l.directory, record, snapshot.Revision)
-	page, err := decodeEntries(snapshot.Results[1].Pairs)
-	if err != nil {
-		return err
-	}
+	page := decodeEntries(snapshot.Results[1].Pairs)
 	for index := range page {
 		if next := offset + uint64(index) + 1; next < exactOffsetLimit || index == len(page)-1 {
 			l.previousNames[next] = page[index].Name
@@ -132,4 +132,17 @@ func (l *Listing) readPage(ctx context.Context, offset uint64) error {
 	}
 	l.page, l.pageOffset, l.pageRevision, l.isLastPage = page, offset, snapshot.Revision, !snapshot.Results[1].More
 	return nil
+}
+
+// decodeEntries returns only the name of a corrupt entry, whose lookup reports the error.
+func decodeEntries(pairs []kv.Pair) []meta.Entry {
+	entries := make([]meta.Entry, len(pairs))
+	for index, pair := range pairs {
+		var err error
+		if entries[index], err = meta.DecodeEntry(pair); err != nil {
+			slog.Warn("a directory has a corrupt entry; run leasefs fsck", "error", err)
+			entries[index] = meta.Entry{Name: meta.GetEntryName(pair.Key), Number: unknownInode}
+		}
+	}
+	return entries
 }

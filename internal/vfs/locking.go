@@ -198,7 +198,8 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if record.SharedAppend {
 			return t.requestEndOfSharedAppend(n)
 		}
-		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessPages() && !hasPrivileges(record)
+		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessPages() &&
+			!hasPrivileges(record) && !isTooLargeToShare(record)
 		if startsSharedAppend {
 			record.SharedAppend = true
 			t.Put(meta.ClassAppendGate.Key(n.number), nil)

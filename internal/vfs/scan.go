@@ -132,21 +132,10 @@ func (s *session) readEntriesAhead(ctx context.Context, directory *inode, firstN
 	if err != nil {
 		return nil
 	}
-	entries, err := decodeEntries(snapshot.Results[0].Pairs)
-	if err != nil {
-		return nil
-	}
+	entries := decodeEntries(snapshot.Results[0].Pairs)
 	s.rememberEntries(directory, entries, snapshot.Revision)
 	directory.getScan().addBatch(entries)
 	return entries
-}
-
-func decodeEntries(pairs []kv.Pair) (entries []meta.Entry, err error) {
-	entries = make([]meta.Entry, len(pairs))
-	for index := 0; index < len(pairs) && err == nil; index++ {
-		entries[index], err = meta.DecodeEntry(pairs[index])
-	}
-	return entries, err
 }
 
 // rememberEntries puts the records of a batch under the children lock.

@@ -84,13 +84,14 @@ func (s *session) waitForSpace(ctx context.Context, h *Handle, length int, optio
 
 func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) (err error) {
 	n := h.inode
-	if !options.IsAppend {
+	mayShare := options.IsAppend && !isTooLargeToShare(n.record.Load())
+	if !mayShare {
 		err = s.waitForAppends(ctx, n)
 	} else if n.prefersSharedAppend() {
 		err = errSharedAppend
 	}
 	if err == nil {
-		err = s.lockExclusive(ctx, n, options.IsAppend)
+		err = s.lockExclusive(ctx, n, mayShare)
 	}
 	if errors.Is(err, errSharedAppend) {
 		return s.bufferAppend(h, data)

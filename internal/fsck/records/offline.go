@@ -44,6 +44,9 @@ func StartOffline(ctx context.Context, client *kv.Client) (*Offline, error) {
 
 // Commit applies operation, which must leave room for two conditions and two writes.
 func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) error {
+	if err := operation.CheckValues(meta.CheckRecord); err != nil {
+		return err
+	}
 	token := rand.Text()
 	operation.RequireRevision(meta.ClassIncarnation.Key(), o.revision)
 	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))

@@ -36,13 +36,13 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
-	if err := o.server.sizeBarriers.waitForRemoval(interruption(cancel), in.Pid, in.NodeId); err != nil {
+	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
 		return toStatus(err)
 	}
 	out.Attr = convertAttributes(&attributes)
 	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
 	if mayCache {
-		out.SetTimeout(o.server.grants.start(&in.InHeader, &attributes, in.NodeId, entryName{}))
+		out.SetTimeout(o.server.grantTimeout(&in.InHeader, &attributes, in.NodeId, entryName{}))
 	}
 	return toStatus(err)
 }

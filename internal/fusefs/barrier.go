@@ -21,9 +21,6 @@ type requestBarrier struct {
 	thread uint32
 	// hasSucceeded means that the kernel applies the change before the thread leaves its system call.
 	hasSucceeded atomic.Bool
-	// request, if set, is the id of the request that makes the change. repliedAt is nil until its reply is written.
-	request   atomic.Uint64
-	repliedAt atomic.Pointer[time.Time]
 	// remove closes removed. It may be called more than once.
 	remove  func()
 	removed chan struct{}
@@ -53,14 +50,6 @@ func (w *barrierSet) noteRequest(header *fuse.InHeader) {
 	for _, barrier := range w.list() {
 		if header.Pid == barrier.thread && header.Pid != 0 && header.Opcode != opRead && header.Opcode != opWrite && barrier.hasSucceeded.Load() {
 			barrier.remove()
-		}
-	}
-}
-
-func (w *barrierSet) noteReply(request uint64) {
-	for _, barrier := range w.list() {
-		if barrier.request.Load() == request {
-			barrier.repliedAt.Store(new(time.Now()))
 		}
 	}
 }

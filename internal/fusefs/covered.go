@@ -5,17 +5,10 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// Under a children lock the kernel gets a short timeout for an inode's attributes, which saves the
-// GETATTR after each LOOKUP, but none for its name. Unlike a name, attributes can be withdrawn: the
-// kernel discards those of every earlier request. That needs the inode to be in the kernel, which
-// it is not until the caller of the first LOOKUP has run.
-
-// evictionTrackingMinor is the protocol version of Linux 6.14. An older kernel forgets a withdrawal if it
-// evicts the inode before it applies the reply, so a recall waits until the reply has been applied.
-const evictionTrackingMinor = 42
+// Under a children lock the kernel gets a short timeout for a directory's attributes, which saves the permission
+// check of each path walk through it, but none for its name. Unlike a name, attributes can be withdrawn.
 
 const accessACLXattr = "system.posix_acl_access"
 
@@ -25,10 +18,9 @@ type servedACLs [1 << 12]atomic.Bool
 
 func (s *servedACLs) getSlot(inode uint64) *atomic.Bool { return &s[inode%uint64(len(s)-1)] }
 
-// mayCacheCovered reports whether the kernel may cache attributes under a children lock and a node id.
-// A change through one id of a file does not reach the other.
-func (t *grantTracker) mayCacheCovered(attributes *vfs.Attributes, node uint64) bool {
-	return node&movedBit == 0 && !attributes.HasACL && !t.servedACLs.getSlot(attributes.Inode).Load()
+// mayCacheCovered reports whether the kernel may cache attributes under a children lock.
+func (t *grantTracker) mayCacheCovered(attributes *vfs.Attributes) bool {
+	return !attributes.HasACL && !t.servedACLs.getSlot(attributes.Inode).Load()
 }
 
 // InvalidateChildren implements vfs.Kernel.
@@ -36,7 +28,8 @@ func (s *Server) InvalidateChildren(directory uint64) {
 	s.withdrawGrants(func(g *grant) bool { return g.coveringDirectory == directory })
 }
 
-// InvalidateChild implements vfs.Kernel. The call that changes the inode usually keeps it in the kernel.
+// InvalidateChild implements vfs.Kernel. The kernel discards the attributes in replies to earlier requests, provided
+// that it has the inode, which the call that changes it usually ensures.
 func (s *Server) InvalidateChild(inode uint64) {
 	if !s.invalidateInode(inode) || len(s.directories.listAliases(inode)) > 0 {
 		s.withdrawGrants(func(g *grant) bool { return g.coveringDirectory != 0 && g.inode == inode })
@@ -45,19 +38,15 @@ func (s *Server) InvalidateChild(inode uint64) {
 
 // withdrawGrants returns once the kernel has dropped the attributes of every matching grant so far.
 func (s *Server) withdrawGrants(matches func(*grant) bool) {
+	hasStarted := func(g *grant) bool {
+		s.grants.mutex.Lock()
+		defer s.grants.mutex.Unlock()
+		return s.grants.hasStarted(g)
+	}
 	for _, g := range s.grants.listGrants(matches) {
-		for {
-			now, startedBy := wait.GetBootTime(), s.grants.getStartedBy(g)
-			if startedBy != 0 && (now > startedBy+g.timeout+tickSlack || (s.invalidateInode(g.node) && s.tracksEvictions.Load()) || now >= startedBy) {
-				break
-			}
+		for !hasStarted(g) {
 			time.Sleep(grantPoll)
 		}
+		s.invalidateInode(g.node)
 	}
-}
-
-func (t *grantTracker) getStartedBy(g *grant) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return g.startedBy
 }

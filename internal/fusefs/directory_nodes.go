@@ -20,6 +20,7 @@ type directoryNode struct {
 	// entry has the node id of the parent.
 	entry       entryName
 	lookupCount uint64
+	refresh     refreshState
 }
 
 // directoryNodes gives a directory a new node id when another node has renamed it.
@@ -34,8 +35,9 @@ type directoryNodes struct {
 	aliasCount uint64
 	byID       map[uint64]*directoryNode
 	// byEntry has the nodes of each entry in the order of their last lookups.
-	byEntry map[entryName][]*directoryNode
-	byInode map[uint64][]*directoryNode
+	byEntry     map[entryName][]*directoryNode
+	byInode     map[uint64][]*directoryNode
+	rootRefresh refreshState
 }
 
 // addLookup returns the node id for a reply that says that entry leads to the directory inode.

@@ -16,8 +16,9 @@ import (
 // openFile is the state of a FUSE file handle.
 type openFile struct {
 	*vfs.Handle
-	isSynchronous bool
-	history       transferHistory
+	isSynchronous    bool
+	hasRequestedLock atomic.Bool
+	history          transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped atomic.Bool
 }
@@ -95,7 +96,11 @@ func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	return toStatus(o.files.get(in.Fh).Sync(interruption(cancel)))
 }
 
-func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { o.files.remove(in.Fh).Close() }
+func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	file := o.files.remove(in.Fh)
+	file.Close()
+	o.server.closes.noteClosed(file)
+}
 
 func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
@@ -146,5 +151,6 @@ func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking b
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return toStatus(handle.Unlock(getLockRequest(in)))
 	}
+	handle.hasRequestedLock.Store(true)
 	return toStatus(handle.Lock(interruption(cancel), getLockRequest(in), isBlocking))
 }

@@ -1,14 +1,16 @@
 package fusefs
 
 import (
+	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -20,8 +22,9 @@ const (
 	// minTimeout is for a lock that was just taken. Timeouts grow with the lock's age, so that
 	// changing a short-lived directory from another node does not wait long.
 	minTimeout = 20 * time.Millisecond
-	// kernelDelay bounds the time from the write of a reply until the woken caller starts its timeout.
-	kernelDelay = 500 * time.Millisecond
+	// walkerDelay is the part of the node's validity that is left for the walker to start a timeout, in case the
+	// node stops right after the reply. A node that keeps running waits for the end of the walk instead.
+	walkerDelay = 500 * time.Millisecond
 	// tickSlack covers the kernel's rounding of timeouts to jiffies.
 	tickSlack = 25 * time.Millisecond
 	// writeAllowance is the least time that a reply has to reach the kernel with its timeouts.
@@ -37,7 +40,7 @@ type grantedName struct {
 	parentNode uint64
 }
 
-// grant is a reply that lets the kernel cache a directory, or the attributes of a covered inode.
+// grant is a reply to the walker that lets the kernel cache a directory, or only the attributes of a covered one.
 type grant struct {
 	// node is the id under which the kernel knows inode.
 	inode, node uint64
@@ -45,28 +48,24 @@ type grant struct {
 	coveringDirectory uint64
 	// grantedName has a zero entry for attributes alone.
 	grantedName
-	thread  uint32
 	timeout time.Duration
 	// writeBy is the boot time after which the reply must go out with zero timeouts.
 	writeBy time.Duration
-	// startedBy is the boot time by which the timeout has started, or 0 until the reply is written.
-	startedBy time.Duration
+	// issuedAt is a boot time during the walk. startedBy is one by which the timeout had started, or 0.
+	issuedAt, startedBy time.Duration
 }
 
 // grantTracker knows until when the kernel may use the name of each directory.
 //
 // A name cannot be withdrawn safely: the notification is lost if it overtakes a reply, and it blocks
 // uninterruptibly behind other calls in the parent. So a recall waits until the name has expired.
-// A timeout starts when the caller next runs, which is at the latest kernelDelay after the reply,
-// and certainly before that thread's next request.
 type grantTracker struct {
-	// threadCount is len(byThread), which most requests need not lock for.
-	threadCount atomic.Int32
-	servedACLs  servedACLs
+	walker     *dcache.Walker
+	servedACLs servedACLs
 
-	mutex     sync.Mutex
-	byRequest map[uint64]*grant
-	byThread  map[uint32]*grant
+	mutex sync.Mutex
+	// latest is the grant for the last request of the walker.
+	latest *grant
 	// names has the grants with a name, and those under a children lock.
 	names    map[*grant]struct{}
 	prunedAt time.Duration
@@ -75,13 +74,26 @@ type grantTracker struct {
 	forbidden map[entryName]int
 }
 
-// start returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
+// grantTimeout returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
 // the reply has no name.
+func (s *Server) grantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
+	isCovered := attributes.Lease.GetCoveringDirectory() != 0
+	switch {
+	case !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || getTimeoutsOffset(header.Opcode) == 0:
+	case isCovered && !s.grants.mayCacheCovered(attributes):
+	case s.grants.walker.FindTarget(header.Pid) == node:
+		return s.grants.start(header, attributes, node, entry)
+	default:
+		s.noteMiss(node, attributes.Inode, isCovered, header.Opcode == opGetAttributes)
+	}
+	return 0
+}
+
+// start is grantTimeout for a request of the walker about the target of its walk. Earlier components get no timeout,
+// because the rest of the walk, for which a recall would wait, can block on a lock that a program holds.
 func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
 	coveringDirectory, longestTimeout := attributes.Lease.GetCoveringDirectory(), maxTimeout
-	if !attributes.Lease.IsOffered() || getTimeoutsOffset(header.Opcode) == 0 || (coveringDirectory != 0 && !t.mayCacheCovered(attributes, node)) {
-		return 0
-	} else if coveringDirectory != 0 {
+	if coveringDirectory != 0 {
 		entry, longestTimeout = entryName{}, minTimeout
 	}
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
@@ -92,75 +104,40 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
-	latestExpiry := validUntil - kernelDelay - tickSlack
-	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, thread: header.Pid, grantedName: grantedName{entry, header.NodeId}}
+	latestExpiry := validUntil - walkerDelay - tickSlack
+	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, issuedAt: now, grantedName: grantedName{entry, header.NodeId}}
 	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
-	if t.byRequest == nil {
-		t.byRequest, t.byThread, t.names = map[uint64]*grant{}, map[uint32]*grant{}, map[*grant]struct{}{}
-	}
-	g.writeBy, t.byRequest[header.Unique] = latestExpiry-g.timeout, g
-	if entry != (entryName{}) || coveringDirectory != 0 {
+	t.removeExpired(now)
+	if g.writeBy, t.latest = latestExpiry-g.timeout, g; entry != (entryName{}) || coveringDirectory != 0 {
 		t.names[g] = struct{}{}
 	}
 	return g.timeout
 }
 
-// take returns the grant of a reply that is about to be written.
-func (t *grantTracker) take(unique uint64) *grant {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	g := t.byRequest[unique]
-	delete(t.byRequest, unique)
-	// The caller waits for this reply, so its thread's next request follows it. Thread 0 stands for
-	// any caller outside this process's PID namespace.
-	if _, includesName := t.names[g]; includesName && g.thread != 0 {
-		t.byThread[g.thread] = g
-		t.threadCount.Store(int32(len(t.byThread)))
+// removeExpired requires the mutex.
+func (t *grantTracker) removeExpired(now time.Duration) {
+	if t.latest != nil {
+		t.hasStarted(t.latest) // The end of a later walk would be a worse bound.
 	}
-	return g
+	if now-t.prunedAt >= maxTimeout {
+		t.prunedAt = now
+		maps.DeleteFunc(t.names, func(g *grant, _ struct{}) bool { return t.hasExpired(g, now) })
+	}
 }
 
-// finish notes that a reply was written.
-func (t *grantTracker) finish(g *grant) {
-	now := wait.GetBootTime()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if g.startedBy == 0 {
-		g.startedBy = now + kernelDelay
+// hasStarted reports whether the kernel has applied a grant. It requires the mutex.
+func (t *grantTracker) hasStarted(g *grant) bool {
+	if finishedAt := t.walker.GetFinishTime(); g.startedBy == 0 && finishedAt > g.issuedAt {
+		g.startedBy = finishedAt
 	}
-	if now-t.prunedAt < maxTimeout {
-		return
-	}
-	t.prunedAt = now
-	for other := range t.names {
-		if other.hasExpired(now) {
-			if delete(t.names, other); t.byThread[other.thread] == other {
-				delete(t.byThread, other.thread)
-			}
-		}
-	}
-	t.threadCount.Store(int32(len(t.byThread)))
+	return g.startedBy != 0
 }
 
-func (g *grant) hasExpired(now time.Duration) bool {
-	return g.startedBy != 0 && now > g.startedBy+g.timeout+tickSlack
-}
-
-func (t *grantTracker) noteRequest(thread uint32) {
-	if t.threadCount.Load() == 0 {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if g := t.byThread[thread]; g != nil {
-		if now := wait.GetBootTime(); g.startedBy == 0 || now < g.startedBy {
-			g.startedBy = now
-		}
-		delete(t.byThread, thread)
-		t.threadCount.Store(int32(len(t.byThread)))
-	}
+// hasExpired requires the mutex.
+func (t *grantTracker) hasExpired(g *grant, now time.Duration) bool {
+	return t.hasStarted(g) && now > g.startedBy+g.timeout+tickSlack
 }
 
 func (t *grantTracker) listGrants(matches func(*grant) bool) (grants []*grant) {
@@ -178,7 +155,7 @@ func (t *grantTracker) haveExpired(grants []*grant) bool {
 	now := wait.GetBootTime()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !slices.ContainsFunc(grants, func(g *grant) bool { return !g.hasExpired(now) })
+	return !slices.ContainsFunc(grants, func(g *grant) bool { return !t.hasExpired(g, now) })
 }
 
 // waitForExpiry returns once every matching grant of a name so far has expired.
@@ -238,13 +215,13 @@ func findTimeouts(opcode uint32, reply []byte) *uint64 {
 	return castPrefix[uint64](reply[offset:])
 }
 
-func (s *Server) writeGrant(unique uint64, reply []byte, timeouts *uint64) {
-	g := s.grants.take(unique)
-	defer s.grants.finish(g)
-	if hook.IsSet(hook.SkipReplyDeadline) {
-		g.writeBy += time.Hour
+func (s *Server) writeGrant(reply []byte, timeouts *uint64) {
+	s.grants.mutex.Lock()
+	writeBy := s.grants.latest.writeBy
+	if s.grants.mutex.Unlock(); hook.IsSet(hook.SkipReplyDeadline) {
+		writeBy += time.Hour
 	}
-	runWithDeadline(g.writeBy, timeouts, func() {
+	runWithDeadline(writeBy, timeouts, func() {
 		hook.Pause(hook.BeforeCachingReply)
 		s.writeReply(reply)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -50,14 +51,14 @@ func runOnDisposableThread(task func()) {
 	<-started
 }
 
-// detachDescriptors leaves the calling thread only the standard streams and the runtime's poller.
-func detachDescriptors() error {
+// detachDescriptors leaves the calling thread only kept, the standard streams and the runtime's poller.
+func detachDescriptors(kept ...int) error {
 	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
 		return os.NewSyscallError("unshare", err)
 	}
 	descriptors, err := procinfo.Host.ListOwnFileDescriptors()
 	for _, descriptor := range descriptors {
-		if descriptor > unix.Stderr {
+		if descriptor > unix.Stderr && !slices.Contains(kept, descriptor) {
 			_ = unix.Close(descriptor)
 		}
 	}

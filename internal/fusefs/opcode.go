@@ -10,35 +10,38 @@ import (
 
 // The opcodes of linux/fuse.h that the server treats specially. go-fuse does not export them.
 const (
-	opLookup          = 1
-	opForget          = 2
-	opGetAttributes   = 3
-	opReadLink        = 5
-	opMakeDirectory   = 9
-	opUnlink          = 10
-	opRename          = 12
-	opRead            = 15
-	opWrite           = 16
-	opGetXattr        = 22
-	opListXattr       = 23
-	opInit            = 26
-	opReadDirectory   = 28
-	opSetLockWait     = 33
-	opInterrupt       = 36
-	opIoctl           = 39
-	opPoll            = 40
-	opBatchForget     = 42
-	opRename2         = 45
-	opCopyFileRange   = 47
-	opCopyFileRange64 = 53
+	opLookup           = 1
+	opForget           = 2
+	opGetAttributes    = 3
+	opReadLink         = 5
+	opMakeDirectory    = 9
+	opUnlink           = 10
+	opRename           = 12
+	opRead             = 15
+	opWrite            = 16
+	opRelease          = 18
+	opGetXattr         = 22
+	opListXattr        = 23
+	opInit             = 26
+	opReadDirectory    = 28
+	opReleaseDirectory = 29
+	opSetLockWait      = 33
+	opInterrupt        = 36
+	opIoctl            = 39
+	opPoll             = 40
+	opNotifyReply      = 41
+	opBatchForget      = 42
+	opRename2          = 45
+	opCopyFileRange    = 47
+	opCopyFileRange64  = 53
 )
 
 var operationNames = [...]string{
 	opLookup: "lookup", opGetAttributes: "getattr", 4: "setattr", opReadLink: "readlink", 6: "symlink", 8: "mknod",
 	opMakeDirectory: "mkdir", opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", 14: "open", opRead: "read",
-	opWrite: "write", 17: "statfs", 18: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
+	opWrite: "write", 17: "statfs", opRelease: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
 	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
-	29: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
+	opReleaseDirectory: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",
 	opRename2: "rename", 46: "lseek", 51: "create",
 }
 

@@ -140,7 +140,7 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if out.IsDir() {
 		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
 	}
-	timeout := o.server.grants.start(header, &attributes, out.NodeId, entryName{o.getInode(header.NodeId), name})
+	timeout := o.server.grantTimeout(header, &attributes, out.NodeId, entryName{o.getInode(header.NodeId), name})
 	if out.SetAttrTimeout(timeout); attributes.Lease.GetCoveringDirectory() == 0 {
 		out.SetEntryTimeout(timeout)
 	}

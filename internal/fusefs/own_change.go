@@ -24,22 +24,6 @@ func (s *Server) blockWalks(directory uint64, thread uint32) *requestBarrier {
 	return s.walkBarriers.add(directory, thread, s.uncacheAttributes(directory))
 }
 
-// blockStats delays the replies to a file's GETATTRs until a call that sets its size has returned, because
-// meanwhile the kernel replaces their size with its own copy. The result must be called before the call's reply.
-func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uint64) (finish func()) {
-	thread := header.Pid
-	barrier := s.sizeBarriers.add(node, thread, func() {})
-	barrier.request.Store(header.Unique)
-	return func() {
-		barrier.hasSucceeded.Store(true)
-		hasReturned := watchSystemCall(ctx, thread)
-		barrier.removeWhen(func() bool {
-			repliedAt := barrier.repliedAt.Load() // A pause of this node before the reply must not count as the caller's time.
-			return repliedAt != nil && ((thread == 0 && time.Since(*repliedAt) >= grantPoll) || hasReturned() || time.Since(*repliedAt) > kernelDelay)
-		})
-	}
-}
-
 // removeAfterReturn removes a barrier once the kernel has updated the name, even if the thread sends no further request.
 //
 // An expiry of the name proves that for any caller. But it can queue behind a call that holds the directory's lock

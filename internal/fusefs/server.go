@@ -1,7 +1,7 @@
 // Package fusefs serves a vfs.FileSystem to the Linux kernel, and controls what the kernel caches.
 //
 // Regular files use direct I/O, so every read and write reaches this process. The kernel caches only
-// locked directories and the attributes under a children lock, for a time that ends within the node's validity.
+// locked directories, for a time that ends within the node's validity.
 // FUSE node ids are inode numbers, which are never reused, except as directoryNodes describes.
 package fusefs
 
@@ -18,8 +18,11 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/rawio"
@@ -46,21 +49,20 @@ const (
 // caching need a deadline around the write, and one reader on the runtime's poller costs much less
 // CPU than a blocked thread for each request.
 type Server struct {
-	device        *os.File
-	connection    syscall.RawConn
-	mountPoint    string
-	deviceNumber  uint64
-	protocol      *fuse.ProtocolServer
-	operations    *operations
-	grants        grantTracker
-	walkBarriers  barrierSet
-	sizeBarriers  barrierSet
-	xattrBarriers barrierSet
-	lookups       lastLookups
-	directories   directoryNodes
-	memory        *requestMemory
-	// tracksEvictions means that the kernel's protocol has at least evictionTrackingMinor.
-	tracksEvictions  atomic.Bool
+	device           *os.File
+	connection       syscall.RawConn
+	mountPoint       string
+	deviceNumber     uint64
+	protocol         *fuse.ProtocolServer
+	operations       *operations
+	grants           grantTracker
+	walkBarriers     barrierSet
+	sizeBarriers     barrierSet
+	xattrBarriers    barrierSet
+	lookups          lastLookups
+	directories      directoryNodes
+	memory           *requestMemory
+	closes           pendingCloses
 	workers          workerPool
 	hasDeclinedPolls atomic.Bool
 	// lockWaits has the ids of the blocking lock requests in flight.
@@ -82,7 +84,7 @@ func castPrefix[Message any](data []byte) *Message {
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
 	s := &Server{ready: make(chan struct{}), memory: &requestMemory{changed: make(chan struct{}, 1)}}
-	s.workers.answer = s.answer
+	s.workers.answer, s.grants.names = s.answer, map[*grant]struct{}{}
 	return s
 }
 
@@ -91,11 +93,18 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err := installDeadlineHandler(); err != nil {
 		return fmt.Errorf("install the reply deadline handler: %w", err)
 	}
+	resolvedMountPoint, err := resolvePath(mountPoint)
+	if err == nil {
+		s.grants.walker, err = dcache.NewWalker()
+	}
+	if err != nil {
+		return fmt.Errorf("mount at %q: %w", mountPoint, err)
+	}
 	descriptor, err := mount(source, mountPoint, options)
 	if err != nil {
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	s.mountPoint = mountPoint
+	s.mountPoint = resolvedMountPoint
 	s.deviceNumber = readKernelCopy(mountPoint).device
 	s.memory.limitBytes = fs.GetMemoryLimit() / requestMemoryShare
 	s.operations = newOperations(fs, s)
@@ -118,6 +127,16 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	return nil
 }
 
+// resolvePath returns an absolute path without symbolic links. It also works for the mount point of a dead node.
+func resolvePath(path string) (string, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(descriptor)
+	return os.Readlink(procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor))
+}
+
 // Ready is closed once the kernel's handshake is answered.
 func (s *Server) Ready() <-chan struct{} { return s.ready }
 
@@ -133,13 +152,19 @@ func (s *Server) Serve() error {
 	defer cancel()
 	go s.operations.followOpenFiles(ctx)
 	go s.operations.warnOfLocalLocks(ctx)
+	s.startWalker()
+	defer s.grants.walker.Close()
 	detector := serialDetector{load: cpuLoad{countRunnable: countRunnableThreads}}
 	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer, detector: detector}).serve()
 }
 
 func (s *Server) dispatch(r request, mayRunInline bool) bool {
 	header := r.getHeader()
+	s.closes.noteRequest(r, &s.operations.files)
 	switch header.Opcode {
+	case opNotifyReply:
+		chunkio.PutBuffer(r)
+		return false
 	case opForget, opBatchForget:
 		s.directories.applyForget(r)
 		chunkio.PutBuffer(r)
@@ -148,7 +173,6 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		s.forwardInterrupt(r)
 		return false
 	case opInit: // Every later request reads the settings that this one stores.
-		s.tracksEvictions.Store(castPrefix[fuse.InitIn](r).Minor >= evictionTrackingMinor)
 		s.answer(r)
 		return false
 	case opSetLockWait:
@@ -160,7 +184,6 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		}
 	}
 	s.lookups.noteRequest(header)
-	s.grants.noteRequest(header.Pid)
 	s.walkBarriers.noteRequest(header)
 	s.sizeBarriers.noteRequest(header)
 	byteCount := countDataBytes(r)
@@ -200,6 +223,9 @@ func (s *Server) forwardInterrupt(r request) {
 
 func (s *Server) answer(r request) {
 	defer s.memory.release(countDataBytes(r))
+	if isBackgroundRequest(r) {
+		defer s.closes.finishedCount.Add(1)
+	}
 	bypassReservedName(r)
 	start, header := time.Now(), *r.getHeader()
 	reply := chunkio.GetBuffer(headerBytes + getPayloadLimit(r))
@@ -215,11 +241,10 @@ func (s *Server) answer(r request) {
 	}
 	hook.Pause(hook.BeforeReply)
 	if timeouts := findTimeouts(header.Opcode, reply[:length]); timeouts != nil {
-		s.writeGrant(header.Unique, reply[:length], timeouts)
+		s.writeGrant(reply[:length], timeouts)
 	} else if length > 0 {
 		s.writeReply(reply[:length])
 	}
-	s.sizeBarriers.noteReply(header.Unique)
 	switch header.Opcode {
 	case opInit:
 		close(s.ready)

@@ -142,14 +142,14 @@ func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (
 
 // FindConflict returns a lock that prevents request, or nil.
 func (a Advisory) FindConflict(ctx context.Context, request meta.AdvisoryLock) (*HeldLock, error) {
-	_, conflict, err := a.readConflict(ctx, request)
+	_, conflict, err := a.readConfirmedConflict(ctx, request)
 	return conflict, err
 }
 
 // TryLock acquires or converts a lock, or returns syscall.EAGAIN.
 func (a Advisory) TryLock(ctx context.Context, request meta.AdvisoryLock) error {
 	for attempt := 0; ; attempt++ {
-		state, conflict, err := a.readConflict(ctx, request)
+		state, conflict, err := a.readConfirmedConflict(ctx, request)
 		if err != nil {
 			return err
 		} else if conflict != nil {

@@ -30,7 +30,8 @@ const (
 // which other nodes recall when it conflicts with a request. So the holder's copy of their locks has every
 // one that can conflict with its grants. The commit that returns the delegation stores the holder's locks.
 type AdvisoryTable struct {
-	incarnation *membership.Incarnation
+	incarnation   *membership.Incarnation
+	waitForCloses func(ctx context.Context, inode uint64) error
 	// noSharingUntil follows the recall of a shared delegation by activityPeriod. If readers took theirs
 	// again at once, a writer might never find all of them returned.
 	noSharingUntil atomic.Int64
@@ -52,9 +53,10 @@ type activity struct {
 	delegated *advisoryState
 }
 
-// NewAdvisoryTable returns an empty table.
-func NewAdvisoryTable(incarnation *membership.Incarnation) *AdvisoryTable {
-	return &AdvisoryTable{incarnation: incarnation, activities: map[uint64]*activity{}}
+// NewAdvisoryTable returns an empty table. waitForCloses returns once the locks of an inode are released whose
+// files were closed before its call.
+func NewAdvisoryTable(incarnation *membership.Incarnation, waitForCloses func(ctx context.Context, inode uint64) error) *AdvisoryTable {
+	return &AdvisoryTable{incarnation: incarnation, waitForCloses: waitForCloses, activities: map[uint64]*activity{}}
 }
 
 // GetAdvisory returns the advisory locks of an inode.
@@ -187,9 +189,14 @@ func (a Advisory) getRecallKey(holder uint64) string {
 	return meta.ClassRecall.Key(holder, meta.GetDelegationNumber(a.inode))
 }
 
-// ServeRecall returns the delegation and deletes its recall key. After a failure the key is reported again.
-func (a Advisory) ServeRecall() {
+// ServeRecall completes pending closes, returns the delegation, and deletes the recall key that was read at
+// revision. After a failure the key is reported again.
+func (a Advisory) ServeRecall(revision int64) {
+	if a.waitForCloses(a.incarnation.Lifetime, a.inode) != nil {
+		return
+	}
 	var operation kv.Operation
+	operation.RequireRevision(a.getRecallKey(a.incarnation.ID), revision)
 	operation.Delete(a.getRecallKey(a.incarnation.ID))
 	if returned, err := a.returnDelegationWith(a.incarnation.Lifetime, &operation); returned == nil && err == nil {
 		_, _ = a.incarnation.Committer.Commit(&operation)
@@ -212,12 +219,9 @@ func (a Advisory) recallDelegations(state *advisoryState, recalledRevision *int6
 }
 
 func (a Advisory) recallDelegation(delegation kv.Pair) error {
-	holder := meta.GetKeyNumber(delegation.Key, 1)
 	var operation kv.Operation
-	operation.RequirePresent(meta.ClassMember.Key(holder))
 	operation.RequireRevision(delegation.Key, delegation.ModRevision)
-	operation.Put(a.getRecallKey(holder), nil)
-	if _, err := a.incarnation.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
+	if _, err := a.createRecall(meta.GetKeyNumber(delegation.Key, 1), &operation); !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
 	return nil

@@ -26,8 +26,8 @@ type advisoryNode struct {
 
 func joinAdvisoryNode(v *memvolume.Volume, planDelivery func() memstore.Delivery) advisoryNode {
 	member := v.Join(v.NewConfig(planDelivery, nil))
-	node := advisoryNode{lock.NewAdvisoryTable(member).GetAdvisory(meta.RootInode), member}
-	go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(kv.Pair) { go node.ServeRecall() })
+	node := advisoryNode{lock.NewAdvisoryTable(member, func(context.Context, uint64) error { return nil }).GetAdvisory(meta.RootInode), member}
+	go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(recall kv.Pair) { go node.ServeRecall(recall.ModRevision) })
 	return node
 }
 

@@ -39,6 +39,9 @@ type Kernel interface {
 	// lock of a directory, and InvalidateChild once it caches none of one inode. Neither waits for a request.
 	InvalidateChildren(directory uint64)
 	InvalidateChild(inode uint64)
+	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an
+	// advisory lock, and that a program had closed before the call.
+	WaitForCloses(ctx context.Context, inode uint64) error
 	// InvalidatePages writes back and drops the mapped pages of a file.
 	InvalidatePages(inode uint64)
 }

@@ -220,9 +220,9 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 	return err
 }
 
-func (s *session) serveRecall(number uint64) {
+func (s *session) serveRecall(number uint64, revision int64) {
 	if inode, isDelegation := meta.ParseDelegationNumber(number); isDelegation {
-		go s.advisories.GetAdvisory(inode).ServeRecall()
+		go s.advisories.GetAdvisory(inode).ServeRecall(revision)
 		return
 	}
 	n := s.fs.table.acquire(number)

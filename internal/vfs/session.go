@@ -64,7 +64,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
-	s.advisories = lock.NewAdvisoryTable(incarnation)
+	s.advisories = lock.NewAdvisoryTable(incarnation, fs.config.Kernel.WaitForCloses)
 	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsStalledByOtherNodes)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)

@@ -27,10 +27,11 @@ var writable = vfs.OpenOptions{IsWritable: true}
 // cachelessKernel is a kernel that caches nothing.
 type cachelessKernel struct{}
 
-func (cachelessKernel) InvalidateDirectory(uint64) {}
-func (cachelessKernel) InvalidateChildren(uint64)  {}
-func (cachelessKernel) InvalidateChild(uint64)     {}
-func (cachelessKernel) InvalidatePages(uint64)     {}
+func (cachelessKernel) InvalidateDirectory(uint64)                  {}
+func (cachelessKernel) InvalidateChildren(uint64)                   {}
+func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
+func (cachelessKernel) InvalidateChild(uint64)                      {}
+func (cachelessKernel) InvalidatePages(uint64)                      {}
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
 	return startNodeWithKernel(t, v, planDelivery, cachelessKernel{})

@@ -87,18 +87,10 @@ func TestStopBeforeReplyUnderAChildrenLock(t *testing.T) {
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
 	a, b := c.nodes[0], c.nodes[1]
-	var w *sizeWatcher
-	require.NoError(t, waitUntil("a reply with a timeout", waitTimeout, func() bool {
-		w = c.watchCoveredFile(b, a)
-		unset, err := c.setHook(a, hook.BeforeCachingReply, stopProcess)
-		require.NoError(t, err)
-		time.Sleep(time.Second)
-		if unset(); c.waitForPause(hook.BeforeCachingReply, time.Second, a) != nil {
-			return true
-		}
-		require.NoError(t, w.stop())
-		return false
-	}))
+	w := c.watchCoveredFile(b, a)
+	_, err := c.setHook(a, hook.BeforeReply, stopProcess)
+	require.NoError(t, err)
+	require.NotNil(t, c.waitForPause(hook.BeforeReply, waitTimeout, a))
 	require.NoError(t, w.extendFile(b))
 	require.NoError(t, a.resume())
 	time.Sleep(time.Second)

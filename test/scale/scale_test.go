@@ -73,10 +73,11 @@ func (b countingBackend) Txn(ctx context.Context, request []byte, timeout time.D
 
 type cachelessKernel struct{}
 
-func (cachelessKernel) InvalidateDirectory(uint64) {}
-func (cachelessKernel) InvalidateChildren(uint64)  {}
-func (cachelessKernel) InvalidateChild(uint64)     {}
-func (cachelessKernel) InvalidatePages(uint64)     {}
+func (cachelessKernel) InvalidateDirectory(uint64)                  {}
+func (cachelessKernel) InvalidateChildren(uint64)                   {}
+func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
+func (cachelessKernel) InvalidateChild(uint64)                      {}
+func (cachelessKernel) InvalidatePages(uint64)                      {}
 
 func startNodes(t *testing.T, nodeCount int, counts *traffic) []*vfs.FileSystem {
 	volume := memvolume.Format(t, areaCount)

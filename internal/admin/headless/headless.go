@@ -29,10 +29,11 @@ type Node struct {
 // absentKernel has no caches to invalidate.
 type absentKernel struct{}
 
-func (absentKernel) InvalidateDirectory(uint64) {}
-func (absentKernel) InvalidateChildren(uint64)  {}
-func (absentKernel) InvalidateChild(uint64)     {}
-func (absentKernel) InvalidatePages(uint64)     {}
+func (absentKernel) InvalidateDirectory(uint64)                  {}
+func (absentKernel) InvalidateChildren(uint64)                   {}
+func (absentKernel) WaitForCloses(context.Context, uint64) error { return nil }
+func (absentKernel) InvalidateChild(uint64)                      {}
+func (absentKernel) InvalidatePages(uint64)                      {}
 
 // Join joins the volume on device, with its own connections to the store.
 func Join(ctx context.Context, store kv.Config, device *disk.Device, fenceConfig fence.Config) (*Node, error) {

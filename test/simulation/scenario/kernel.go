@@ -117,6 +117,8 @@ func (k *kernel) InvalidateChildren(directory uint64) {
 	})
 }
 
+func (*kernel) WaitForCloses(context.Context, uint64) error { return nil }
+
 func (k *kernel) InvalidateChild(inode uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -1,0 +1,162 @@
+// Package dcache fills the kernel's cache of directory names and attributes from a thread of the node.
+//
+// A timeout in a reply starts when the thread that sent the request next runs, which the node can neither
+// see nor bound for another program's thread. So only the requests of a Walker get timeouts.
+package dcache
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/rawio"
+)
+
+// maxMessageBytes is PIPE_BUF, up to which the kernel keeps a write to a pipe whole.
+const maxMessageBytes = 4096
+
+type walkHeader struct {
+	sequence, node  uint64
+	readsAttributes bool
+}
+
+type walkMessage struct {
+	walkHeader
+	path [maxMessageBytes - unsafe.Sizeof(walkHeader{})]byte
+}
+
+// Walker resolves paths, one at a time and in the order of their sequence numbers.
+//
+// Its thread stays outside the Go scheduler. It waits for replies from this process, so as a goroutine it would hand
+// its processor over twice for each walk.
+type Walker struct {
+	thread atomic.Uint32
+	input  int
+
+	// Only the thread writes these.
+	current            walkMessage
+	finishedSequence   uint64
+	finishedAt         int64
+	openOptions        unix.OpenHow
+	attributes         unix.Statx_t
+	clock              unix.Timespec
+	emptyPath          byte
+	workingDirectoryFD int
+
+	// mutex guards next and output, and is a leaf.
+	mutex  sync.Mutex
+	next   walkMessage
+	output int
+}
+
+// NewWalker returns a walker that queues paths until Run is called.
+func NewWalker() (*Walker, error) {
+	var pipe [2]int
+	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC|unix.O_DIRECT); err != nil { // O_DIRECT keeps message boundaries.
+		return nil, os.NewSyscallError("pipe2", err)
+	}
+	// A symbolic link that has replaced a directory must not lead this process out of its mount.
+	options := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	return &Walker{input: pipe[0], output: pipe[1], openOptions: options, workingDirectoryFD: unix.AT_FDCWD}, unix.SetNonblock(pipe[1], true)
+}
+
+// GetDescriptor returns the only descriptor that Run needs.
+func (w *Walker) GetDescriptor() int { return w.input }
+
+// Close makes Run return after the queued walks.
+func (w *Walker) Close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, _ = unix.Close(w.output), unix.Close(w.input)
+	w.output = -1
+}
+
+// Enqueue asks for a walk to the directory node, whose absolute path is given in components from last to first. It
+// returns the sequence number of the walk, or 0 if the path is too long or the queue is full.
+func (w *Walker) Enqueue(node uint64, reversedPath []string, readsAttributes bool) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	length := 0
+	for index := len(reversedPath) - 1; index >= 0; index-- {
+		if length += copy(w.next.path[length:], reversedPath[index]) + 1; length > len(w.next.path) {
+			return 0
+		}
+		w.next.path[length-1] = '/'
+	}
+	w.next.path[length-1], w.next.walkHeader = 0, walkHeader{w.next.sequence + 1, node, readsAttributes}
+	message := unsafe.Slice((*byte)(unsafe.Pointer(&w.next)), int(unsafe.Sizeof(walkHeader{}))+length)
+	if _, errno := rawio.Transfer(unix.SYS_WRITE, uintptr(w.output), message); errno != 0 {
+		return 0
+	}
+	return w.next.sequence
+}
+
+// FindTarget returns the node of the walk that sent a request of thread, or 0 for another thread.
+func (w *Walker) FindTarget(thread uint32) uint64 {
+	if thread == 0 || thread != w.thread.Load() {
+		return 0
+	}
+	return atomic.LoadUint64(&w.current.node)
+}
+
+// HasFinished reports whether the walk with a sequence number has ended.
+func (w *Walker) HasFinished(sequence uint64) bool {
+	return atomic.LoadUint64(&w.finishedSequence) >= sequence
+}
+
+// GetFinishTime returns the boot time at which the latest walk ended. The kernel had then applied every reply to a
+// request that the walker sent earlier.
+func (w *Walker) GetFinishTime() time.Duration { return time.Duration(atomic.LoadInt64(&w.finishedAt)) }
+
+// Run walks until Close. It needs a locked thread with a descriptor table of its own.
+func (w *Walker) Run() {
+	w.thread.Store(uint32(unix.Gettid()))
+	defer w.thread.Store(0)
+	// The thread handles no signal while it waits for a reply, so it must not be chosen for one of the process.
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, nil)
+	w.runOutsideScheduler()
+}
+
+//go:linkname enterBlockingCall runtime.entersyscallblock
+func enterBlockingCall()
+
+//go:linkname exitCall runtime.exitsyscall
+func exitCall()
+
+//go:nosplit
+//go:norace
+func (w *Walker) runOutsideScheduler() {
+	enterBlockingCall()
+	w.walkUntilClosed()
+	exitCall()
+}
+
+// walkUntilClosed counts as one system call, so it may not allocate, grow its stack or write a pointer.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+//go:noinline
+func (w *Walker) walkUntilClosed() {
+	for {
+		length, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(w.input), uintptr(unsafe.Pointer(&w.current)), maxMessageBytes, 0, 0, 0)
+		if errno != 0 || length == 0 {
+			return
+		}
+		descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT2, uintptr(w.workingDirectoryFD), uintptr(unsafe.Pointer(&w.current.path)),
+			uintptr(unsafe.Pointer(&w.openOptions)), unix.SizeofOpenHow, 0, 0)
+		if errno == 0 && w.current.readsAttributes {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_STATX, descriptor, uintptr(unsafe.Pointer(&w.emptyPath)), unix.AT_EMPTY_PATH,
+				unix.STATX_BASIC_STATS, uintptr(unsafe.Pointer(&w.attributes)), 0)
+		}
+		_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&w.clock)), 0, 0, 0, 0)
+		if w.finishedAt, w.finishedSequence = w.clock.Sec*int64(time.Second)+w.clock.Nsec, w.current.sequence; errno == 0 {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package fusefs
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// A program's request for a directory that the kernel could have cached is a miss. It starts a refresh: a walk to
+// that directory by this process, whose requests get the timeouts. A lost or failed refresh only costs time.
+
+const (
+	minRefreshInterval = time.Millisecond
+	// coveredMissesBeforeRefresh is about the cost of a refresh in requests. A tree walk visits each directory once.
+	coveredMissesBeforeRefresh = 4
+	// A walk makes the mount busy, and umount(8) examines the root just before it unmounts.
+	rootRefreshDelay = 10 * time.Millisecond
+
+	// A concurrent reply to a program undoes a refresh. After failuresBeforeDrain in a row, the walks of programs
+	// wait at the directory during the next attempts, and after maxRefreshFailures the attempts pause for maxTimeout.
+	failuresBeforeDrain = 2
+	maxRefreshFailures  = 5
+)
+
+// refreshState is guarded by directoryNodes.mutex.
+type refreshState struct {
+	sequence                uint64
+	nextAttemptAt           time.Duration
+	missCount, failureCount int
+}
+
+func (s *Server) startWalker() {
+	runOnDisposableThread(func() {
+		if err := detachDescriptors(s.grants.walker.GetDescriptor()); err != nil {
+			slog.Warn("the kernel will not cache directories", "error", err)
+			return
+		}
+		s.grants.walker.Run()
+	})
+}
+
+// planRefresh counts a miss. It reports whether to refresh, and how long to hold other walks back before that.
+func (r *refreshState) planRefresh(now time.Duration, isCovered bool) (isDue bool, drainTime time.Duration) {
+	if now < r.nextAttemptAt {
+		return false, 0
+	} else if r.missCount++; isCovered && r.missCount < coveredMissesBeforeRefresh {
+		return false, 0
+	}
+	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 {
+		r.failureCount = 0
+	}
+	switch r.missCount = 0; {
+	case r.failureCount > maxRefreshFailures:
+		r.failureCount, r.nextAttemptAt = 0, now+maxTimeout
+		return false, 0
+	case r.failureCount >= failuresBeforeDrain:
+		drainTime = minRefreshInterval << (r.failureCount - failuresBeforeDrain)
+	}
+	r.nextAttemptAt = now + minRefreshInterval + drainTime
+	return true, drainTime
+}
+
+// findRefreshState requires the mutex, and returns nil for an unknown node id.
+func (d *directoryNodes) findRefreshState(id uint64) *refreshState {
+	if id == fuse.FUSE_ROOT_ID {
+		return &d.rootRefresh
+	} else if node := d.byID[id]; node != nil {
+		return &node.refresh
+	}
+	return nil
+}
+
+// noteMiss refreshes the name of a directory, and its attributes too if includesAttributes.
+func (s *Server) noteMiss(node, inode uint64, isCovered, includesAttributes bool) {
+	d := &s.directories
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state := d.findRefreshState(node)
+	if state == nil || !s.grants.walker.HasFinished(state.sequence) {
+		return
+	}
+	isDue, drainTime := state.planRefresh(wait.GetBootTime(), isCovered)
+	delay := drainTime
+	if isDue && delay == 0 && node == fuse.FUSE_ROOT_ID {
+		delay, state.nextAttemptAt = rootRefreshDelay, state.nextAttemptAt+rootRefreshDelay
+	}
+	switch {
+	case delay > 0:
+		go s.refreshAfterDelay(node, inode, includesAttributes, delay, drainTime > 0)
+	case isDue:
+		s.enqueueRefresh(node, includesAttributes)
+	}
+}
+
+func (s *Server) refreshAfterDelay(node, inode uint64, includesAttributes bool, delay time.Duration, blocksWalks bool) {
+	if blocksWalks {
+		defer s.walkBarriers.add(inode, 0, func() {}).remove()
+	}
+	time.Sleep(delay)
+	s.directories.mutex.Lock()
+	sequence := s.enqueueRefresh(node, includesAttributes)
+	s.directories.mutex.Unlock()
+	for ; blocksWalks && delay > 0 && !s.grants.walker.HasFinished(sequence); delay -= minRefreshInterval {
+		time.Sleep(minRefreshInterval)
+	}
+}
+
+// enqueueRefresh requires directories.mutex, and returns the sequence number of the walk, or 0.
+func (s *Server) enqueueRefresh(id uint64, includesAttributes bool) uint64 {
+	const maxDepth = 2048
+	reversedPath := make([]string, 0, 16)
+	for ancestor := id; ancestor != fuse.FUSE_ROOT_ID; {
+		node := s.directories.byID[ancestor]
+		if node == nil || len(reversedPath) > maxDepth {
+			return 0
+		}
+		reversedPath, ancestor = append(reversedPath, node.entry.name), node.entry.parent&^movedBit
+	}
+	state := s.directories.findRefreshState(id)
+	state.sequence = s.grants.walker.Enqueue(id, append(reversedPath, s.mountPoint), includesAttributes)
+	return state.sequence
+}

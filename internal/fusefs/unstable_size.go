@@ -1,0 +1,76 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+)
+
+// From the start of a call that sets a file's size until its thread has run after the reply, some kernels replace the
+// size in the reply to a GETATTR with their own copy.
+
+// returnRunTime is far more CPU time than a thread needs to return from its call after the reply.
+const returnRunTime = 20 * time.Millisecond
+
+// blockStats marks the size of a file as unstable until the call of header has returned. The result must be called
+// before the call's reply.
+func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uint64) (finish func()) {
+	thread := header.Pid
+	barrier := s.sizeBarriers.add(node, thread, func() {})
+	return func() {
+		barrier.hasSucceeded.Store(true)
+		barrier.removeWhen(watchSystemCall(ctx, thread))
+		barrier.removeWhen(func() bool { return s.hasReleasedInodeLock(thread, node&^movedBit) })
+	}
+}
+
+// hasReleasedInodeLock waits for the kernel's lock of a file, with a setxattr(2) that cannot succeed. If this process
+// cannot reach the file, it reports whether thread has run on or cannot be watched.
+func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
+	ctx := context.Background()
+	path, release := s.findInodePath(ctx, thread, inode)
+	defer release()
+	if path == "" {
+		_, state := procinfo.Host.PollCall(ctx, thread, returnRunTime)
+		return state != procinfo.BlockedInCall
+	}
+	exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(path, "system.leasefs", nil, 0) })
+	exit()
+	return !errors.Is(err, unix.ENOENT) && s.isPathOf(path, inode)
+}
+
+// waitForStableSize precedes the reply to a GETATTR of thread. It returns once the kernel will report a size from after
+// the request. It does not rely on hasReleasedInodeLock, because thread may hold that lock.
+func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node uint64) error {
+	s, inode := o.server, node&^movedBit
+	for slices.ContainsFunc(s.sizeBarriers.list(), func(barrier *requestBarrier) bool { return barrier.inode == node }) {
+		limited, cancel := context.WithTimeout(ctx, stallTimeout)
+		err := s.sizeBarriers.waitForRemoval(limited, thread, node)
+		if cancel(); err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if o.reportsCurrentSize(ctx, thread, inode) {
+			break
+		}
+	}
+	return nil
+}
+
+// reportsCurrentSize reports whether a stat by this process returns the size that a file has now.
+func (o *operations) reportsCurrentSize(ctx context.Context, thread uint32, inode uint64) bool {
+	path, release := o.server.findInodePath(ctx, thread, inode)
+	defer release()
+	current, err := o.fs.GetAttributes(ctx, inode)
+	if err != nil || path == "" {
+		return false
+	}
+	reported, err := refreshKernelCopy(ctx, path)
+	return err == nil && reported.inode == inode && reported.size == current.Size
+}

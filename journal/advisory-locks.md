@@ -54,3 +54,21 @@ grants conflicted in the store as before. Seconds for 200 queries on each mount:
 A transaction with a rollback journal makes six commits: create, three fsyncs, the release of the journal's lock, and
 unlink. Only the release could go, by keeping the lock after the close. That was not built, because other nodes get no
 read lease on a file with a writer. A WAL transaction makes one commit.
+
+## A lock that outlives its close
+
+RELEASE is a background request, so `close` returns before the node has seen it. Two nodes that took turns with `open`,
+`flock(LOCK_NB)` and `close` were refused about one time in four.
+
+| Option | Verdict |
+|---|---|
+| Release at FLUSH, which `close` waits for | Wrong: every duplicate's close sends one, also in a forked child |
+| Commit a "may be closing" mark at FLUSH, and let contenders wait only behind that | Not built. Nothing says that no RELEASE will follow, so the mark would need a timeout, and the last reference can be a mapping, which sends no FLUSH |
+| Retry for a few milliseconds before a refusal | A timeout in place of evidence |
+| **Refuse only after the holder has served a recall that was created during the request** | Chosen |
+
+The holder needs proof that it has read everything that the kernel had queued. Reading the device until EAGAIN may never end on a busy
+node, and a request through the mount needs its path. An empty FUSE_NOTIFY_RETRIEVE makes the kernel put a message at the end of the same queue.
+With all background slots in use a RELEASE waits in a second queue, so the marker is repeated while 256 or more such requests were active.
+
+The program above now has 0 refusals in 500. A refusal costs two commits instead of a read, and waits for the fence of a dead holder.

@@ -127,3 +127,28 @@ The same runs found two stale answers that 0.2.0 also gives.
 - That wait ends after 500 ms if the thread cannot be watched, and I first counted those from the end of the handler. A pause before the
   truncation's reply used them up, and the two replies then raced. `TestFstatIsFreshAfterPauseBeforeTruncateReply` got the old size that way.
   The time now counts from the write of the reply, also for callers outside the PID namespace.
+
+## Timeouts only for the node's own walks
+
+The assumed 500 ms were wrong. A caller at nice 19 beside ten busy processes ran later than that, started its timeout after the
+recall had ended, and other processes then resolved a replaced directory's old name: 6 of 484 reads.
+
+| Option | Verdict |
+|---|---|
+| Wait for evidence that the caller has run | A starved program would stall the recall until its node is evicted, and a paused node waits for nothing |
+| Unhash the dentry at a recall | Needs the parent's lock, which the starved caller can hold, and detaches mounts |
+| Names only for the node's own lookups, attributes for everybody | A running node can withdraw attributes. But if it stops while a caller is starved, `fstat` is stale for one timeout after the takeover |
+| **No timeout in any reply to a program** | Chosen. It removes the tracking of threads, and the special case for kernels before 6.14 |
+
+A program's request for a cacheable directory queues a walk for a thread of the node.
+
+- **Only the last component gets a timeout.** A recall waits for the end of the walk, and after an earlier component the walk could
+  still block on a directory lock that a starved program holds.
+- **The thread never enters the Go scheduler.** It reads paths from a pipe inside one long "system call". As a goroutine it would keep
+  the only processor of a node until the runtime's monitor took it away, while waiting for a reply that needs that processor.
+- **Replies to programs undo a refresh.** A later LOOKUP reply zeroes the name's timeout, and an earlier GETATTR reply makes the kernel
+  discard the walker's. After two failures in a row, the walks of programs therefore wait at the directory for 1 to 8 ms.
+- **The price** is the attribute timeout of files under a children lock: a `stat` in a tree walk is a LOOKUP and a GETATTR again.
+
+The wait of a `stat` for a truncation had the same 500 ms. It now ends on evidence: the thread's next request or call, a `setxattr` by
+the node that gets the inode's lock, or a `stat` by the node that reports the current size. The last is needed because the waiting caller can hold that lock itself.

@@ -11,14 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // The kernel's fuse_direct_IO, which runs io_uring and io_submit transfers, sends requests that no
 // caller has asked for. The check functions refuse them. journal/asynchronous-calls.md has the evidence.
 //
-//   - It does not advance the position. io_uring continues a short read, and so would repeat the file's last
-//     bytes until the buffer is full. Transfers at the descriptor's position would all use one offset.
+//   - On some kernels it does not advance the position; see ringProbe. io_uring continues a short read, and so would
+//     repeat the file's last bytes until the buffer is full. Transfers at offset -1 would all use one offset.
 //   - After a failed write it truncates the file to its own size, which may predate other nodes' writes.
 
 // capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
@@ -29,11 +30,13 @@ type byteRange struct{ start, end uint64 }
 // transferHistory is the recent transfers of one file handle.
 type transferHistory struct {
 	// lastOffset is 1 plus the offset of the last request, or 0. lastSeriesStart is the same for its series.
-	lastOffset, lastSeriesStart                      atomic.Uint64
-	hasFailedWrite, isPolledForReads, isPolledByRing atomic.Bool
+	lastOffset, lastSeriesStart    atomic.Uint64
+	hasFailedWrite, isPolledByRing atomic.Bool
 
 	mutex      sync.Mutex
 	shortReads []shortRead
+	// announcedCount is the number of continuations that a POLL has announced, and that have not arrived.
+	announcedCount int
 	// seriesByThread has the range of the consecutive full requests that were a thread's last transfers.
 	seriesByThread map[uint32]byteRange
 }
@@ -58,28 +61,54 @@ func (h *transferHistory) extendSeries(thread uint32, offset uint64, length uint
 	return covered.start
 }
 
+// transferRequest is a READ or WRITE.
+type transferRequest struct {
+	header                  *fuse.InHeader
+	kind                    submissionKind
+	offset                  uint64
+	length, descriptorFlags uint32
+}
+
 // checkPosition fails an io_uring transfer at a descriptor's position if the previous one has not advanced it.
 // It returns the result of extendSeries.
-func (s *Server) checkPosition(ctx context.Context, history *transferHistory, header *fuse.InHeader, offset uint64, length uint32) (uint64, error) {
-	seriesStart := history.extendSeries(header.Pid, offset, length)
-	lastOffset, lastSeriesStart := history.lastOffset.Swap(offset+1), history.lastSeriesStart.Swap(seriesStart+1)
-	if (lastOffset == offset+1 || lastSeriesStart == offset+1) && s.mayUseRing(ctx, history, header, length) &&
-		slices.ContainsFunc(s.listRingSubmissions(header.Pid, header.NodeId), func(e submission) bool { return e.offset == currentPosition }) {
+func (s *Server) checkPosition(ctx context.Context, history *transferHistory, r transferRequest) (uint64, error) {
+	if s.ringProbe.getDefects(r.descriptorFlags) == (ringDefects{}) {
+		return r.offset, nil
+	}
+	seriesStart := history.extendSeries(r.header.Pid, r.offset, r.length)
+	lastOffset, lastSeriesStart := history.lastOffset.Swap(r.offset+1), history.lastSeriesStart.Swap(seriesStart+1)
+	if (lastOffset == r.offset+1 || lastSeriesStart == r.offset+1) && s.ringProbe.getDefects(r.descriptorFlags).keepsPosition &&
+		s.mayUseRing(ctx, history, r.header, r.length) && slices.ContainsFunc(s.listRingSubmissions(r.header.Pid, r.header.NodeId), r.isAtCurrentPosition) {
 		return 0, syscall.ESPIPE
 	}
 	return seriesStart, nil
 }
 
-// mayUseRing reports false if a transfer of length bytes certainly comes from another call. io_uring can run
+// isAtCurrentPosition reports whether the newest entry of queue that can have sent r has the offset -1. On a registered
+// file that offset is no evidence, because the file can be a socket or pipe.
+func (r transferRequest) isAtCurrentPosition(queue []submission) bool {
+	index := slices.IndexFunc(queue, func(e submission) bool {
+		return e.kind == r.kind && e.maySend(r.offset, r.length, r.offset) && (!e.isRegistered || e.offset != uring.CurrentPosition)
+	})
+	return index >= 0 && queue[index].offset == uring.CurrentPosition
+}
+
+// mayUseRing reports false if a transfer of length bytes comes from another call. io_uring can run
 // one at the end of any system call.
 func (s *Server) mayUseRing(ctx context.Context, history *transferHistory, header *fuse.InHeader, length uint32) bool {
-	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown {
-		isSameTransfer := (call.Number == unix.SYS_PREAD64 || call.Number == unix.SYS_PWRITE64) && call.Arguments[2] == uint64(length)
-		return call.Number != unix.SYS_IO_SUBMIT && !isSameTransfer && !s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, call.GetDescriptor()), header.NodeId)
-	} else if mappings, isKnown := procinfo.Host.ListRingMappings(header.Pid); isKnown {
-		return len(mappings) > 0 || isRingThread(header.Pid, "")
+	switch call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); {
+	case !isKnown:
+	case call.Number == unix.SYS_IO_URING_ENTER:
+		return true
+	case call.Number == unix.SYS_IO_SUBMIT,
+		(call.Number == unix.SYS_PREAD64 || call.Number == unix.SYS_PWRITE64) && call.Arguments[2] == uint64(length),
+		s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, call.GetDescriptor()), header.NodeId):
+		return false
 	}
-	return history.isPolledForReads.Load() || s.hasDeclinedPolls.Load()
+	if hasRing, isKnown := procinfo.Host.HasRing(header.Pid); isKnown {
+		return hasRing || isRingThread(header.Pid, "")
+	}
+	return history.isPolledByRing.Load() || s.hasDeclinedPolls.Load()
 }
 
 // checkTruncate fails the truncation that follows a failed asynchronous write. The kernel ignores the error.
@@ -103,11 +132,11 @@ func (o *operations) checkTruncate(ctx context.Context, file *openFile, header *
 // the size, and is not preceded by a read of capabilityXattr.
 func (s *Server) isTruncateRequested(ctx context.Context, file *openFile, header *fuse.InHeader, size uint64) bool {
 	followsFailedWrite, isAnnounced := file.history.hasFailedWrite.Swap(false), file.TakePrivilegeCheck()
-	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && (call.Number == unix.SYS_FTRUNCATE || call.Number == unix.SYS_IO_SUBMIT) {
-		return call.Number == unix.SYS_FTRUNCATE
+	call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid)
+	if isKnown && (call.Number == unix.SYS_FTRUNCATE || call.Number == unix.SYS_IO_SUBMIT || call.Number == unix.SYS_IO_URING_ENTER) {
+		return call.Number == unix.SYS_FTRUNCATE // Only a worker runs the ftruncate of io_uring.
 	}
-	entries := s.listRingSubmissions(header.Pid, header.NodeId)
-	if len(entries) > 0 && !slices.ContainsFunc(entries, func(e submission) bool { return e.kind == truncateSubmission }) {
+	if (isKnown || isRingThread(header.Pid, "")) && hasWriteWithoutTruncate(slices.Concat(s.listRingSubmissions(header.Pid, header.NodeId)...)) {
 		return false
 	} else if isAnnounced {
 		return true
@@ -116,4 +145,9 @@ func (s *Server) isTruncateRequested(ctx context.Context, file *openFile, header
 		return size != kernelSize
 	}
 	return !followsFailedWrite
+}
+
+func hasWriteWithoutTruncate(entries []submission) bool {
+	return slices.ContainsFunc(entries, func(e submission) bool { return e.kind == writeSubmission }) &&
+		!slices.ContainsFunc(entries, func(e submission) bool { return e.kind == truncateSubmission })
 }

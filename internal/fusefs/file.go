@@ -45,6 +45,7 @@ func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut
 
 func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if in.NodeId&movedBit != 0 {
+		o.server.lookups.hidden.noteRefusedOpen(in.NodeId)
 		// A second node would have its own page cache. The kernel walks the path again.
 		return fuse.Status(syscall.ESTALE)
 	}

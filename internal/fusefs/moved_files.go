@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"syscall"
@@ -14,8 +13,6 @@ import (
 
 // movedBit turns the inode number of a file into a second node id for it.
 const movedBit = 1 << 62
-
-const maxRememberedThreads = 1 << 14
 
 // fileLookup is a LOOKUP. inode is 0 unless it found a file.
 type fileLookup struct {
@@ -45,25 +42,23 @@ func (l fileLookup) getPrecedingFor(entry entryName) *fileLookup {
 // success without a request, so both renames succeed. The second lookup therefore gets another node
 // id, and the kernel sends the RENAME, which is decided by name.
 type lastLookups struct {
-	mutex sync.Mutex
-	// Threads exit without a request, so old entries move to older, and are dropped from there.
-	byThread, older map[uint32]fileLookup
+	mutex    sync.Mutex
+	byThread recentMap[uint32, fileLookup]
+	hidden   hiddenLookups
 }
 
 func (l *lastLookups) take(thread uint32) fileLookup {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	lookup := cmp.Or(l.byThread[thread], l.older[thread])
-	delete(l.byThread, thread)
-	delete(l.older, thread)
-	return lookup
+	defer l.byThread.remove(thread)
+	return l.byThread.get(thread)
 }
 
 // followsOtherFile reports whether the thread's call has found a file before its lookup of entry.
 func (l *lastLookups) followsOtherFile(thread uint32, entry entryName) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return cmp.Or(l.byThread[thread], l.older[thread]).getPrecedingFor(entry) != nil
+	return l.byThread.get(thread).getPrecedingFor(entry) != nil
 }
 
 // noteRequest forgets a thread's lookup unless the request can belong to the same rename or unlink.
@@ -80,21 +75,25 @@ func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 	}
 }
 
-// store ignores thread 0, which stands for any caller outside this process's PID namespace.
 func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.byThread == nil || len(l.byThread) >= maxRememberedThreads {
-		l.older, l.byThread = l.byThread, map[uint32]fileLookup{}
-	}
-	if thread != 0 {
-		l.byThread[thread] = lookup
-	}
+	l.byThread.set(thread, lookup)
 }
 
-// rememberLookup stores a LOOKUP of entry by thread, and returns the node id for file. file is nil
+// rememberLookup stores a LOOKUP of entry, and returns the node id for file. file is nil
 // if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
-func (o *operations) rememberLookup(ctx context.Context, thread uint32, entry entryName, file *vfs.Attributes, isVictim bool) uint64 {
+func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry entryName, file *vfs.Attributes, isVictim bool) uint64 {
+	thread := header.Pid
+	switch {
+	case entry.name == lockProbeName:
+		o.server.lookups.hidden.noteLockHolder(header.NodeId)
+		return 0
+	case thread == 0 && file == nil:
+		return 0
+	case thread == 0:
+		return o.chooseHiddenFileNode(ctx, entryName{header.NodeId, entry.name}, file)
+	}
 	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
 		lookup.inode = file.Inode
@@ -119,12 +118,22 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 		}
 		return lookup.inode
 	}
-	// The kernel pairs the ends of a FIFO or socket by node id, and opens them without a request.
-	if (fileType == syscall.S_IFIFO || fileType == syscall.S_IFSOCK) && !isRemoval() {
+	if isPairedByNode(fileType) && !isRemoval() {
 		return lookup.inode
 	}
-	if other, err := o.fs.Lookup(ctx, preceding.entry.parent, preceding.entry.name); err != nil || other.Inode != lookup.inode {
+	if !o.isNameOf(ctx, preceding.entry, lookup.inode) {
 		return preceding.nodeID ^ movedBit
 	}
 	return lookup.inode
+}
+
+// isPairedByNode reports whether mode is that of a FIFO or socket. The kernel pairs their ends by node id, and opens
+// them without a request.
+func isPairedByNode(mode uint32) bool {
+	return mode&syscall.S_IFMT == syscall.S_IFIFO || mode&syscall.S_IFMT == syscall.S_IFSOCK
+}
+
+func (o *operations) isNameOf(ctx context.Context, entry entryName, inode uint64) bool {
+	file, err := o.fs.Lookup(ctx, entry.parent, entry.name)
+	return err == nil && file.Inode == inode
 }

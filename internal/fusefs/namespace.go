@@ -20,10 +20,10 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
 	retry := o.findRetriedRemoval(interruption(cancel), header.Pid, entry)
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		out.NodeId = o.rememberLookup(interruption(cancel), header.Pid, entry, &attributes, retry != nil)
+		out.NodeId = o.rememberLookup(interruption(cancel), header, entry, &attributes, retry != nil)
 		return o.fillEntry(header, name, attributes, nil, out)
 	}
-	o.rememberLookup(interruption(cancel), header.Pid, entry, nil, false)
+	o.rememberLookup(interruption(cancel), header, entry, nil, false)
 	if err == nil && retry != nil && retry.canRemove(interruption(cancel), entry, attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.addPrivateNode(attributes.Inode), convertAttributes(&attributes)
 		return fuse.OK

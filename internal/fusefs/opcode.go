@@ -17,6 +17,7 @@ const (
 	opMakeDirectory    = 9
 	opUnlink           = 10
 	opRename           = 12
+	opOpen             = 14
 	opRead             = 15
 	opWrite            = 16
 	opRelease          = 18
@@ -38,7 +39,7 @@ const (
 
 var operationNames = [...]string{
 	opLookup: "lookup", opGetAttributes: "getattr", 4: "setattr", opReadLink: "readlink", 6: "symlink", 8: "mknod",
-	opMakeDirectory: "mkdir", opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", 14: "open", opRead: "read",
+	opMakeDirectory: "mkdir", opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", opOpen: "open", opRead: "read",
 	opWrite: "write", 17: "statfs", opRelease: "release", 20: "fsync", 21: "setxattr", opGetXattr: "getxattr",
 	opListXattr: "listxattr", 24: "removexattr", 25: "flush", 27: "opendir", opReadDirectory: "readdir",
 	opReleaseDirectory: "releasedir", 31: "getlk", 32: "setlk", opSetLockWait: "setlkw", 35: "create", 43: "fallocate",

@@ -14,11 +14,21 @@ import (
 // another node's chown. So the node repeats that check on the record that it changes.
 
 func newOwnerCheck(header *fuse.InHeader, overridingCapability uint) vfs.OwnerCheck {
-	uid, thread := header.Uid, header.Pid
+	caller := header.Caller
 	return func(ownerUID uint32) bool {
-		// The kernel can act with root's credentials on a thread whose own capabilities do not show that.
-		return uid == ownerUID || uid == 0 || (mayHaveCapability(thread, overridingCapability) && mayMapUser(thread, ownerUID))
+		return caller.Uid == ownerUID || isPrivileged(caller, overridingCapability, ownerUID)
 	}
+}
+
+// isPrivileged reports false for a caller other than root that this process cannot inspect. The kernel can act with
+// root's credentials on a thread whose own capabilities do not show that.
+func isPrivileged(caller fuse.Caller, capability uint, ownerUID uint32) bool {
+	return caller.Uid == 0 || (procinfo.Host.HasCapability(caller.Pid, capability) && procinfo.Host.MapsUser(caller.Pid, ownerUID))
+}
+
+// overridesStickyBit reports whether caller may remove a file of another user from a sticky directory.
+func overridesStickyBit(caller fuse.Caller, ownerUID, ownerGID uint32) bool {
+	return isPrivileged(caller, unix.CAP_FOWNER, ownerUID) && (caller.Uid == 0 || procinfo.Host.MapsGroup(caller.Pid, ownerGID))
 }
 
 func selectAttributeOwnerCheck(in *fuse.SetAttrIn) vfs.OwnerCheck {
@@ -37,18 +47,4 @@ func selectXattrOwnerCheck(header *fuse.InHeader, name string) vfs.OwnerCheck {
 		return nil
 	}
 	return newOwnerCheck(header, unix.CAP_FOWNER)
-}
-
-// mayHaveCapability reports whether a thread has a capability below 32, or is outside this process's PID namespace.
-func mayHaveCapability(thread uint32, capability uint) bool {
-	var sets [2]unix.CapUserData
-	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(thread)}
-	return thread == 0 || unix.Capget(&header, &sets[0]) != nil || sets[0].Effective&(1<<capability) != 0
-}
-
-// mayMapUser reports whether the user namespace of a thread maps uid, or is unknown. A capability applies only to
-// the files of mapped users, and any user can create a namespace in which it has all capabilities.
-func mayMapUser(thread, uid uint32) bool {
-	isMapped, isKnown := procinfo.Host.MapsUser(thread, uid)
-	return isMapped || !isKnown
 }

@@ -1,8 +1,6 @@
 package fusefs
 
 import (
-	"unsafe"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -14,10 +12,9 @@ type pollRequest struct {
 	_, events uint32
 }
 
-type pollReply struct {
-	fuse.OutHeader
-	events, _ uint32
-}
+type pollReply struct{ events, _ uint32 }
+
+var alwaysReady = pollReply{events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDNORM | unix.EPOLLWRNORM}
 
 // tryAnswerPoll answers the POLL of a caller outside this process's PID namespace, because that is its only
 // sign of io_uring, which polls before it continues a read. Any other caller gets ENOSYS, after which the
@@ -28,15 +25,12 @@ func (s *Server) tryAnswerPoll(in *pollRequest) (isAnswered bool) {
 		return false
 	}
 	history := &s.operations.files.get(in.handle).history
-	if in.events&unix.EPOLLOUT == 0 { // The Go runtime asks for both directions.
-		history.isPolledForReads.Store(true)
-	}
-	if in.events == unix.EPOLLIN { // poll, select and epoll always add other events.
+	if in.events&(unix.EPOLLIN|unix.EPOLLHUP) == unix.EPOLLIN { // poll, select and epoll always add EPOLLHUP.
 		history.isPolledByRing.Store(true)
+		if in.events != unix.EPOLLIN { // io_arm_poll_handler, and not the readiness check before each attempt.
+			history.announceContinuation()
+		}
 	}
-	const alwaysReady = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDNORM | unix.EPOLLWRNORM
-	reply := make([]byte, unsafe.Sizeof(pollReply{}))
-	*castPrefix[pollReply](reply) = pollReply{OutHeader: fuse.OutHeader{Length: uint32(len(reply)), Unique: in.Unique}, events: alwaysReady}
-	s.writeReply(reply)
+	sendReply(s, in.Unique, fuse.OK, alwaysReady)
 	return true
 }

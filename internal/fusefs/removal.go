@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -47,12 +46,13 @@ func (e entryName) toName() vfs.Name { return vfs.Name{Parent: e.parent, Name: e
 
 func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r removal) error {
 	thread, lookup := header.Pid, o.server.lookups.take(header.Pid)
+	o.server.lookups.hidden.noteLockHolder(r.targetNode)
 	c := change{header: header, scope: vfs.Scope{Source: r.source.toName(), Target: r.target.toName()}, directory: r.source.parent}
 	if r.hasVictim {
 		c.victim = &victimState{apply: r.apply}
 	}
 	return o.runChange(cancel, c, func(ctx context.Context, retry *pendingRetry) error {
-		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func() bool { return mayHaveCapability(thread, unix.CAP_FOWNER) }}
+		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func(uid, gid uint32) bool { return overridesStickyBit(header.Caller, uid, gid) }}
 		switch {
 		case !r.hasVictim || thread == 0:
 		case retry == nil:

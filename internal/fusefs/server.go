@@ -65,6 +65,7 @@ type Server struct {
 	closes           pendingCloses
 	workers          workerPool
 	hasDeclinedPolls atomic.Bool
+	ringProbe        ringProbe
 	// lockWaits has the ids of the blocking lock requests in flight.
 	lockWaits sync.Map
 	ready     chan struct{}
@@ -137,7 +138,7 @@ func resolvePath(path string) (string, error) {
 	return os.Readlink(procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor))
 }
 
-// Ready is closed once the kernel's handshake is answered.
+// Ready is closed once the kernel's handshake is answered, and its io_uring is probed.
 func (s *Server) Ready() <-chan struct{} { return s.ready }
 
 // Unmount detaches the mount. Files that are still open keep working until Close.
@@ -160,6 +161,10 @@ func (s *Server) Serve() error {
 
 func (s *Server) dispatch(r request, mayRunInline bool) bool {
 	header := r.getHeader()
+	if s.tryAnswerProbe(r) || (header.Opcode == opPoll && s.tryAnswerPoll(castPrefix[pollRequest](r))) {
+		chunkio.PutBuffer(r)
+		return false
+	}
 	s.closes.noteRequest(r, &s.operations.files)
 	switch header.Opcode {
 	case opNotifyReply:
@@ -177,11 +182,6 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		return false
 	case opSetLockWait:
 		s.lockWaits.Store(header.Unique, nil)
-	case opPoll:
-		if s.tryAnswerPoll(castPrefix[pollRequest](r)) {
-			chunkio.PutBuffer(r)
-			return false
-		}
 	}
 	s.lookups.noteRequest(header)
 	s.walkBarriers.noteRequest(header)
@@ -247,7 +247,10 @@ func (s *Server) answer(r request) {
 	}
 	switch header.Opcode {
 	case opInit:
-		close(s.ready)
+		go func() {
+			s.probeRing()
+			close(s.ready)
+		}()
 	case opSetLockWait:
 		s.lockWaits.Delete(header.Unique)
 	}

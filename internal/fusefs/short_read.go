@@ -28,15 +28,20 @@ type shortRead struct {
 
 // checkRead fails the continuation of a short read. io_uring then reports the bytes that it already has.
 func (s *Server) checkRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn) (seriesStart uint64, err error) {
-	if history.takeShortRead(in) && s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
+	needsAnnouncement := in.Pid == 0 && !s.hasDeclinedPolls.Load()
+	if history.takeShortRead(in, needsAnnouncement) && s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
 		return 0, syscall.EINTR
 	}
-	return s.checkPosition(ctx, history, &in.InHeader, in.Offset, in.Size)
+	return s.checkPosition(ctx, history, transferRequest{&in.InHeader, readSubmission, in.Offset, in.Size, in.Flags})
 }
 
 // noteRead follows a READ that returned length bytes. seriesStart is the result of checkRead.
 func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn, seriesStart uint64, length int) {
-	if length == int(in.Size) {
+	if length == 0 && seriesStart == in.Offset { // The position has no reason to advance.
+		history.lastOffset.Store(0)
+		history.lastSeriesStart.Store(0)
+	}
+	if length == int(in.Size) || !s.ringProbe.getDefects(in.Flags).repeatsShortRead {
 		return
 	}
 	covered := byteRange{seriesStart, in.Offset + uint64(length)}
@@ -48,9 +53,6 @@ func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fus
 		history.addShortRead(read)
 	} else if length > 0 {
 		history.addShortRead(shortRead{missingBytes: in.Size - uint32(length), starts: []byteRange{{in.Offset, in.Offset + 1}}, end: covered.end})
-	} else { // The position has no reason to advance.
-		history.lastOffset.Store(0)
-		history.lastSeriesStart.Store(0)
 	}
 }
 
@@ -61,18 +63,19 @@ func (s *Server) findSplitReads(ctx context.Context, history *transferHistory, i
 	if !mayBeSplit || !s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
 		return nil
 	}
-	entries := s.listRingSubmissions(in.Pid, in.NodeId)
-	if len(entries) == 0 && isCertainlyRing(ctx, history, in.Pid) { // The file is registered, or the queue is hidden.
-		return listRequestStarts(covered.start, in.Offset)
+	hasOwnEntry := false
+	for _, entry := range slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...) {
+		start := entry.getStart(covered.start)
+		if entry.kind != readSubmission || entry.isRegistered || start < covered.start || !entry.maySend(in.Offset, in.Size, start) {
+			continue
+		}
+		hasOwnEntry = true
+		if entry.buffers.countBytes() > uint64(in.Size) && start < covered.end {
+			starts = append(starts, byteRange{start, start + 1})
+		}
 	}
-	for _, entry := range entries {
-		if entry.offset == currentPosition {
-			entry.offset = covered.start
-		}
-		if length := entry.buffers.countBytes(); entry.kind == readSubmission && length > uint64(in.Size) &&
-			covered.start <= entry.offset && entry.offset <= in.Offset && entry.offset < covered.end && covered.end < entry.offset+length {
-			starts = append(starts, byteRange{entry.offset, entry.offset + 1})
-		}
+	if !hasOwnEntry && isCertainlyRing(ctx, history, in.Pid) {
+		return listRequestStarts(covered.start, in.Offset)
 	}
 	return starts
 }
@@ -90,8 +93,8 @@ func (h *transferHistory) addShortRead(read shortRead) {
 	h.shortReads = append(h.shortReads[len(h.shortReads)/maxShortReads:], read)
 }
 
-// takeShortRead reports whether in can continue a short read.
-func (h *transferHistory) takeShortRead(in *fuse.ReadIn) (isContinuation bool) {
+// takeShortRead reports whether in can continue a short read. With needsAnnouncement, a POLL must have announced it.
+func (h *transferHistory) takeShortRead(in *fuse.ReadIn, needsAnnouncement bool) (isContinuation bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range h.shortReads {
@@ -99,14 +102,24 @@ func (h *transferHistory) takeShortRead(in *fuse.ReadIn) (isContinuation bool) {
 		case r.thread != 0 && r.thread != in.Pid:
 		case r.end == in.Offset: // The caller has received its result, or the kernel has advanced the position.
 			r.count = 0
+		case needsAnnouncement && h.announcedCount == 0:
 		case !isContinuation && (r.missingBytes == 0 || r.missingBytes == in.Size) &&
 			slices.ContainsFunc(r.starts, func(b byteRange) bool { return b.start <= in.Offset && in.Offset < b.end }):
 			r.count--
-			isContinuation = true
+			isContinuation, h.announcedCount = true, max(h.announcedCount-1, 0)
 		}
 	}
 	h.shortReads = slices.DeleteFunc(h.shortReads, func(r shortRead) bool { return r.count == 0 })
+	if len(h.shortReads) == 0 {
+		h.announcedCount = 0
+	}
 	return isContinuation
+}
+
+func (h *transferHistory) announceContinuation() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.announcedCount++
 }
 
 // listRequestStarts returns where the requests of one call can have started, if all but the last were full.

@@ -3,26 +3,18 @@ package fusefs
 import (
 	"os"
 	"slices"
-	"unsafe"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-// The constants are from linux/aio_abi.h and linux/io_uring.h.
+// The constants are from linux/aio_abi.h.
 const (
 	aioWrite       = 1
 	aioVectorWrite = 8
 	// maxControlBlocks is the default of fs.aio-max-nr.
 	maxControlBlocks = 1 << 16
-
-	ringEntriesOffset = 0x1000_0000
-	ringFixedFile     = 1
-	// currentPosition is the offset with which an io_uring entry asks for the descriptor's position.
-	currentPosition = 1<<64 - 1
 )
-
-// ringMappingName ends the lines of /proc/TID/maps for the queues of io_uring.
-const ringMappingName = " anon_inode:[io_uring]\n"
 
 type submissionKind int
 
@@ -49,11 +41,8 @@ type submission struct {
 	// certainBytes is the length, or 0 for a vector of io_uring, which its caller may already have reused.
 	certainBytes uint64
 	buffers      callerBuffers
-	descriptor   uint32
-}
-
-func (s submission) getPath(thread uint32) string {
-	return procinfo.Host.GetDescriptorPath(thread, int(s.descriptor))
+	// isRegistered means that the entry names a registered file, which can be any.
+	isRegistered bool
 }
 
 // controlBlock is the start of struct iocb, on a little-endian machine.
@@ -65,27 +54,44 @@ type controlBlock struct {
 	buffer, length, offset uint64
 }
 
-// ringEntry is struct io_uring_sqe.
-type ringEntry struct {
-	opcode, entryFlags uint8
-	descriptor         uint32
-	offset, buffer     uint64
-	length, flags      uint32
-	_                  [4]uint64
-}
-
-func (e ringEntry) toSubmission(thread uint32) submission {
-	certainBytes, isVector := uint64(e.length), slices.Contains(ringVectorOpcodes, e.opcode)
+func convertRingEntry(thread uint32, e uring.Entry) submission {
+	certainBytes, isVector := min(uint64(e.Length), maxCallBytes), slices.Contains(ringVectorOpcodes, e.Opcode)
 	if isVector {
 		certainBytes = 0
 	}
-	return submission{ringKinds[e.opcode], e.flags, e.offset, certainBytes, listBuffers(thread, e.buffer, uint64(e.length), isVector), e.descriptor}
+	buffers := listBuffers(thread, e.Buffer, uint64(e.Length), isVector)
+	return submission{ringKinds[e.Opcode], e.Flags, e.Offset, certainBytes, buffers, e.EntryFlags&uring.RegisteredFile != 0}
+}
+
+// mayHavePiece reports whether one of the transfer's requests can have pieceBytes.
+func (s submission) mayHavePiece(pieceBytes uint32) bool {
+	return s.certainBytes == 0 || s.certainBytes == uint64(pieceBytes) || s.certainBytes > uint64(max(int(pieceBytes), fullRequestBytes))
+}
+
+// maySend reports whether the transfer can send a request for pieceBytes at offset, if its descriptor is at position.
+func (s submission) maySend(offset uint64, pieceBytes uint32, position uint64) bool {
+	start := s.getStart(position)
+	if offset < start {
+		return false
+	} else if s.certainBytes == 0 {
+		return offset == start || offset-start < s.buffers.countBytes()
+	}
+	end := offset - start + uint64(pieceBytes)
+	return (offset == start || offset-start >= uint64(fullRequestBytes)) &&
+		(end == s.certainBytes || (end < s.certainBytes && int(pieceBytes) >= fullRequestBytes))
+}
+
+func (s submission) getStart(position uint64) uint64 {
+	if s.offset == uring.CurrentPosition {
+		return position
+	}
+	return s.offset
 }
 
 // mayBeCutAt reports whether a request of pieceBytes can be full although the write has more. Each buffer
 // can leave two pages of a request almost empty.
 func (s submission) mayBeCutAt(pieceBytes uint32) bool {
-	return s.kind == writeSubmission && s.buffers.countBytes() > uint64(pieceBytes) &&
+	return s.kind == writeSubmission && !s.isRegistered && s.buffers.countBytes() > uint64(pieceBytes) &&
 		int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
 }
 
@@ -96,41 +102,31 @@ func (s *Server) listSubmittedWrites(call procinfo.Call, inode uint64) (writes [
 			path := procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor))
 			if (block.opcode == aioWrite || block.opcode == aioVectorWrite) && s.isPathOf(path, inode) {
 				buffers := listBuffers(call.Thread, block.buffer, block.length, block.opcode == aioVectorWrite)
-				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers.countBytes(), buffers, block.descriptor})
+				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers.countBytes(), buffers, false})
 			}
 		}
 	}
 	return writes
 }
 
-// listRingSubmissions returns the entries for inode in the io_uring queues of a thread's process. They
-// include completed ones, and lack those that were overwritten or that name a registered file.
-func (s *Server) listRingSubmissions(thread uint32, inode uint64) (submissions []submission) {
+// listRingSubmissions returns, for each io_uring queue of a thread's process, the entries that can be for inode, the
+// newest first. They include completed ones and lack overwritten ones, so they must not decide where data goes.
+func (s *Server) listRingSubmissions(thread uint32, inode uint64) (queues [][]submission) {
 	matchesByDescriptor := map[uint32]bool{}
-	mappings, _ := procinfo.Host.ListRingMappings(thread)
-	for _, mapping := range mappings {
-		for _, entry := range readRingEntries(thread, mapping) {
-			if ringKinds[entry.opcode] == 0 || entry.entryFlags&ringFixedFile != 0 {
-				continue
-			}
-			isMatch, isChecked := matchesByDescriptor[entry.descriptor]
-			if !isChecked {
-				isMatch = s.isPathOf(procinfo.Host.GetDescriptorPath(thread, int(entry.descriptor)), inode)
-				matchesByDescriptor[entry.descriptor] = isMatch
-			}
-			if !isMatch {
-				continue
-			}
-			submissions = append(submissions, entry.toSubmission(thread))
+	isMatch := func(descriptor uint32) bool {
+		if _, isChecked := matchesByDescriptor[descriptor]; !isChecked {
+			matchesByDescriptor[descriptor] = s.isPathOf(procinfo.Host.GetDescriptorPath(thread, int(descriptor)), inode)
 		}
+		return matchesByDescriptor[descriptor]
 	}
-	return submissions
-}
-
-// readRingEntries returns nil unless mapping is a submission queue.
-func readRingEntries(thread uint32, mapping procinfo.Mapping) []ringEntry {
-	if mapping.Offset != ringEntriesOffset {
-		return nil
+	for _, entries := range procinfo.Host.ReadSubmissionQueues(thread) {
+		var queue []submission
+		for _, entry := range entries {
+			if ringKinds[entry.Opcode] != 0 && (entry.EntryFlags&uring.RegisteredFile != 0 || isMatch(entry.Descriptor)) {
+				queue = append(queue, convertRingEntry(thread, entry))
+			}
+		}
+		queues = append(queues, queue)
 	}
-	return procinfo.ReadArray[ringEntry](procinfo.Host, thread, mapping.Start, (mapping.End-mapping.Start)/uint64(unsafe.Sizeof(ringEntry{})))
+	return queues
 }

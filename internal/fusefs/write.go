@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -35,7 +34,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 // append is the size that the kernel last saw, and nothing marks the pieces of one call.
 func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
 	if in.Flags&syscall.O_APPEND == 0 {
-		if _, err := o.server.checkPosition(ctx, &handle.history, &in.InHeader, in.Offset, in.Size); err != nil {
+		if _, err := o.server.checkPosition(ctx, &handle.history, transferRequest{&in.InHeader, writeSubmission, in.Offset, in.Size, in.Flags}); err != nil {
 			return err
 		}
 	}
@@ -54,20 +53,31 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		}
 		options.MayBeAppend = false
 	}
-	if err := o.server.applyWriteCall(ctx, in, &options); err != nil {
+	if err := o.server.applyWriteCall(ctx, in, &options); errors.Is(err, errUnknownWriteFlags) {
+		return o.writeWithUnknownFlags(ctx, handle, in, data, options)
+	} else if err != nil {
 		return err
 	}
 	return handle.Write(ctx, in.Offset, data, options)
 }
 
+// writeWithUnknownFlags writes only if the flags make no difference.
+func (o *operations) writeWithUnknownFlags(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
+	options.IsAppend, options.MayBeAppend = false, true
+	if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
+		return err
+	} else if in.Flags&syscall.O_APPEND != 0 {
+		return syscall.EOPNOTSUPP // As on kernels that predate RWF_NOAPPEND.
+	}
+	// With the current size, the kernel sends the retry of an append with the right offset.
+	path, release := o.server.findInodePath(ctx, in.Pid, in.NodeId)
+	defer release()
+	_, _ = refreshKernelCopy(ctx, path)
+	return syscall.EAGAIN
+}
+
 // acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one
 // meanwhile. The kernel rejects the ordinary reply that follows, because it never reuses a request's id.
 func (s *Server) acknowledgeWrite(unique uint64, byteCount int) {
-	type writeReply struct {
-		fuse.OutHeader
-		fuse.WriteOut
-	}
-	reply := make([]byte, unsafe.Sizeof(writeReply{}))
-	*castPrefix[writeReply](reply) = writeReply{fuse.OutHeader{Length: uint32(len(reply)), Unique: unique}, fuse.WriteOut{Size: uint32(byteCount)}}
-	s.writeReply(reply)
+	sendReply(s, unique, fuse.OK, fuse.WriteOut{Size: uint32(byteCount)})
 }

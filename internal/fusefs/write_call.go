@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 
@@ -14,7 +15,11 @@ import (
 
 var callSeed = maphash.MakeSeed()
 
-// applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call.
+// errUnknownWriteFlags reports that an io_uring write may have a flag that overrides its descriptor's O_APPEND.
+var errUnknownWriteFlags = errors.New("the write may have RWF_APPEND or RWF_NOAPPEND")
+
+// applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call. Only the
+// arguments of the call in which the thread is blocked can change where the data goes.
 func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *vfs.WriteOptions) error {
 	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
 	var length uint64
@@ -23,8 +28,10 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		entries := s.listRingSubmissions(in.Pid, in.NodeId)
-		options.IsAppend = isRingAppend(in, entries, options.IsAppend)
+		entries := slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...)
+		if mayOverrideAppend(in, entries, func() (uint64, bool) { return s.readKernelSize(ctx, &in.InHeader) }) {
+			return errUnknownWriteFlags
+		}
 		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
 		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
 		if int(in.Size) >= fullRequestBytes || slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
@@ -63,17 +70,23 @@ func classifyWrite(in *fuse.WriteIn, submissions []submission, isAppendDescripto
 	return isAppendDescriptor || hasAppend, appendBytes
 }
 
-// isRingAppend is classifyWrite for an io_uring worker or a hidden caller. The queue may lack the write's own
-// entry, so in doubt the offset decides: that of an append is the kernel's size.
-func isRingAppend(in *fuse.WriteIn, submissions []submission, isAppendDescriptor bool) bool {
-	if appends, _ := classifyWrite(in, submissions, isAppendDescriptor); appends == isAppendDescriptor {
-		return appends
+// mayOverrideAppend reports whether in can come from an io_uring entry whose flags override the descriptor's O_APPEND.
+// If another entry fits as well, the offset decides: that of an append is the kernel's size.
+func mayOverrideAppend(in *fuse.WriteIn, entries []submission, readKernelSize func() (size uint64, isKnown bool)) bool {
+	isAppendDescriptor := in.Flags&unix.O_APPEND != 0
+	hasEntry := func(appends bool) bool {
+		return slices.ContainsFunc(entries, func(e submission) bool {
+			if e.kind != writeSubmission || isAppend(isAppendDescriptor, e.flags) != appends {
+				return false
+			}
+			return (appends && e.mayHavePiece(in.Size)) || (!appends && e.maySend(in.Offset, in.Size, in.Offset))
+		})
 	}
-	size := readKernelCopy(submissions[0].getPath(in.Pid)).size
-	if isAppendDescriptor {
-		return in.Offset == size
+	if hasOverride := hasEntry(!isAppendDescriptor); !hasOverride || !hasEntry(isAppendDescriptor) {
+		return hasOverride
 	}
-	return in.Offset == size || !slices.ContainsFunc(submissions, func(e submission) bool { return e.kind == writeSubmission && !isAppend(false, e.flags) })
+	size, isKnown := readKernelSize()
+	return !isKnown || (in.Offset == size) != isAppendDescriptor
 }
 
 // getWriteFlags returns the RWF flags of the call.

@@ -25,7 +25,7 @@ type RemovalOptions struct {
 	// UID is checked against the owners of a sticky directory and its entry, unless IsPrivileged is nil or
 	// reports true.
 	UID          uint32
-	IsPrivileged func() bool
+	IsPrivileged func(ownerUID, ownerGID uint32) bool
 	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
 	IsDryRun bool
 }
@@ -115,7 +115,7 @@ func (t *transaction) checkRemoval(b binding, record *meta.Inode, options Remova
 		return nil
 	}
 	parent := t.acquire(b.parent).record.Load()
-	if parent != nil && parent.Mode&syscall.S_ISVTX != 0 && options.UID != parent.UID && !options.IsPrivileged() {
+	if parent != nil && parent.Mode&syscall.S_ISVTX != 0 && options.UID != parent.UID && !options.IsPrivileged(record.UID, record.GID) {
 		return syscall.EPERM
 	}
 	return nil

@@ -81,7 +81,7 @@ func TestErrnoHoldsAtOneInstant(t *testing.T) {
 
 			outcome := make(chan error)
 			go func() {
-				outcome <- remover.RemoveWithOptions(ctx, root, "file", false, vfs.RemovalOptions{UID: user, IsPrivileged: func() bool { return false }})
+				outcome <- remover.RemoveWithOptions(ctx, root, "file", false, vfs.RemovalOptions{UID: user, IsPrivileged: func(_, _ uint32) bool { return false }})
 			}()
 			time.Sleep(time.Duration(requestIndex)*requestDelay + requestDelay/2)
 			if other.Rename(ctx, root, "file", root, "moved", vfs.RenameReplace) == nil {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,15 +88,31 @@ func TestStickyDirectoryProtectsANameThatAppearsDuringARename(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodeCount: 2})
 	a, b := c.nodes[0], c.nodes[1]
 	const user = 1001
-	target := newFileName()
 	require.NoError(t, errors.Join(unix.Chmod(a.getPath(), 0o1777), os.WriteFile(a.getPath("source"), nil, 0o644), unix.Chown(a.getPath("source"), user, -1)))
 	directory, err := os.Open(b.getPath())
 	require.NoError(t, err)
 	defer directory.Close()
-	defer changeBeforeCommits(t, b, target, func() error { return os.WriteFile(a.getPath(target), []byte("kept"), 0o644) })()
-	require.ErrorIs(t, startCall(func() error {
+	renameOnThread := func(target string) error {
 		runtime.LockOSThread() // The thread ends with the goroutine.
 		return errors.Join(unix.Setfsuid(user), unix.Renameat(int(directory.Fd()), "source", int(directory.Fd()), target))
-	}).wait(), unix.EPERM)
-	require.NoError(t, checkContent(a.getPath(target), []byte("kept")))
+	}
+	renameInUserNamespace := func(target string) error {
+		command := exec.CommandContext(t.Context(), "perl", "-e", `rename("/proc/self/fd/3/source", "/proc/self/fd/3/$ARGV[0]") or exit $!`, target)
+		mappings := []syscall.SysProcIDMap{{HostID: user, Size: 1}}
+		command.ExtraFiles = []*os.File{directory}
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags: unix.CLONE_NEWUSER, UidMappings: mappings, GidMappings: mappings, Credential: &syscall.Credential{NoSetGroups: true},
+		}
+		if err := command.Run(); command.ProcessState == nil {
+			return err
+		}
+		return unix.Errno(command.ProcessState.ExitCode())
+	}
+	for index, rename := range []func(target string) error{renameOnThread, renameInUserNamespace} {
+		target := newFileName()
+		finish := changeBeforeCommits(t, b, target, func() error { return os.WriteFile(a.getPath(target), []byte("kept"), 0o644) })
+		require.ErrorIs(t, startCall(func() error { return rename(target) }).wait(), unix.EPERM, "rename %d", index)
+		finish()
+		require.NoError(t, checkContent(a.getPath(target), []byte("kept")))
+	}
 }

@@ -1,12 +1,13 @@
 package posix
 
 import (
-	"errors"
 	"os"
 	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
 // transfer is one asynchronous read or write. Its buffer must not be on a Go stack.
@@ -81,64 +82,45 @@ func transferByAIO(r transfer) (int, error) {
 	return convertCompletion(event.result, errno)
 }
 
-// errNoRing means that the kernel or a sandbox refuses io_uring.
-var errNoRing = errors.New("io_uring_setup failed")
-
 func transferByRing(r transfer) (int, error) {
-	// The constants and layouts are from linux/io_uring.h.
-	const opRead, opWrite, getEvents, entriesOffset, mappingBytes = 22, 23, 1, 0x1000_0000, 4096
-	const opVectorWrite, registerFiles = 2, 2
-	type submission struct {
-		opcode, entryFlags uint8
-		descriptor         int32
-		offset, buffer     uint64
-		length, flags      uint32
-	}
-	var parameters struct {
-		_           [10]uint32
-		submissions struct{ _, tail, _, _, _, _, _, _, _, _ uint32 }
-		completions struct{ _, tail, _, _, _, entries, _, _, _, _ uint32 }
-	}
-	runtime.LockOSThread() // The completion is delivered to the submitting thread.
+	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
-	if errno != 0 {
-		return 0, errors.Join(errNoRing, errno)
+	ring, err := openRing(r.file)
+	if err != nil {
+		return 0, err
 	}
-	defer unix.Close(int(ring))
-	var mappings [2][]byte
-	for index := range mappings {
-		var err error
-		if mappings[index], err = unix.Mmap(int(ring), int64(index)*entriesOffset, mappingBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-			return 0, err
-		}
-		defer unix.Munmap(mappings[index]) //nolint:errcheck // The mapping exists.
+	defer ring.Close()
+	return r.runOn(ring)
+}
+
+// openRing returns a ring whose only registered file is file.
+func openRing(file *os.File) (*uring.Ring, error) {
+	const registerFiles = 2
+	ring, err := uring.Open()
+	if err != nil {
+		return nil, err
 	}
-	getField := func(offset uint32) *int32 { return (*int32)(unsafe.Pointer(&mappings[0][offset])) }
-	entry := submission{opRead, r.entryFlags, int32(r.file.Fd()), uint64(r.offset), r.getAddress(), uint32(len(r.buffer)), r.flags}
+	descriptor := int32(file.Fd())
+	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring.Descriptor, registerFiles, uintptr(unsafe.Pointer(&descriptor)), 1, 0, 0); errno != 0 {
+		ring.Close()
+		return nil, os.NewSyscallError("io_uring_register", errno)
+	}
+	return ring, nil
+}
+
+func (r transfer) runOn(ring *uring.Ring) (int, error) {
+	const opWrite, opVectorWrite = 23, 2
+	entry := uring.Entry{
+		Opcode: uring.OpRead, EntryFlags: r.entryFlags, Offset: uint64(r.offset), Buffer: r.getAddress(), Length: uint32(len(r.buffer)), Flags: r.flags,
+	}
 	if r.isWrite {
-		entry.opcode = opWrite
+		entry.Opcode = opWrite
 	}
 	if r.vector != nil {
-		entry.opcode, entry.buffer, entry.length = opVectorWrite, uint64(uintptr(unsafe.Pointer(&r.vector[0]))), uint32(len(r.vector))
+		entry.Opcode, entry.Buffer, entry.Length = opVectorWrite, uint64(uintptr(unsafe.Pointer(&r.vector[0]))), uint32(len(r.vector))
 	}
-	if r.entryFlags&registeredFile != 0 {
-		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring, registerFiles, uintptr(unsafe.Pointer(&entry.descriptor)), 1, 0, 0); errno != 0 {
-			return 0, os.NewSyscallError("io_uring_register", errno)
-		}
-		entry.descriptor = 0
+	if r.entryFlags&registeredFile == 0 {
+		entry.Descriptor = uint32(r.file.Fd())
 	}
-	*(*submission)(unsafe.Pointer(&mappings[1][0])), *getField(parameters.submissions.tail) = entry, 1
-	if r.afterSubmit != nil { // Otherwise one call submits and waits.
-		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 0, 0, 0, 0); errno != 0 {
-			return 0, os.NewSyscallError("io_uring_enter", errno)
-		}
-		r.afterSubmit()
-	}
-	for *getField(parameters.completions.tail) == 0 {
-		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, 1, 1, getEvents, 0, 0); errno != 0 && errno != unix.EINTR {
-			return 0, os.NewSyscallError("io_uring_enter", errno)
-		}
-	}
-	return convertCompletion(int64(*getField(parameters.completions.entries + 8)), 0)
+	return ring.Run(entry, r.afterSubmit)
 }

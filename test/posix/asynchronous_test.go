@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
 func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfer) int {
 	t.Helper()
 	length, err := submit(r)
-	if errors.Is(err, errNoRing) || (r.flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP)) {
+	if errors.Is(err, uring.ErrUnavailable) || (r.flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP)) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
@@ -58,21 +59,19 @@ func TestAsynchronousAppendsStayWhole(t *testing.T) {
 	})
 }
 
-func TestAsynchronousAppendFlags(t *testing.T) {
+func TestAppendFlagsOfIOSubmit(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
-	for name, submit := range asynchronousInterfaces {
-		for expected, flags := range map[string]struct{ open, write int }{
-			"12remoteA": {0, unix.RWF_APPEND}, "1Aremote": {unix.O_APPEND, unix.RWF_NOAPPEND},
-		} {
-			suite.Run(name+" "+expected, func(t *testing.T, a, b string) {
-				testfs.WriteFile(t, a+"/f", "12")
-				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDWR|flags.open), allocateAligned(t, 1)
-				testfs.Append(t, b+"/f", "remote")
-				buffer[0] = 'A'
-				requireTransfer(t, submit, transfer{file: file, isWrite: true, buffer: buffer, offset: 1, flags: uint32(flags.write)})
-				testfs.RequireDescriptorContent(t, file, expected)
-			})
-		}
+	for expected, flags := range map[string]struct{ open, write int }{
+		"12remoteA": {0, unix.RWF_APPEND}, "1Aremote": {unix.O_APPEND, unix.RWF_NOAPPEND},
+	} {
+		suite.Run(expected, func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "12")
+			file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDWR|flags.open), allocateAligned(t, 1)
+			testfs.Append(t, b+"/f", "remote")
+			buffer[0] = 'A'
+			requireTransfer(t, transferByAIO, transfer{file: file, isWrite: true, buffer: buffer, offset: 1, flags: uint32(flags.write)})
+			testfs.RequireDescriptorContent(t, file, expected)
+		})
 	}
 }
 

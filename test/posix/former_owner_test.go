@@ -99,3 +99,17 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 		testfs.RequireContent(t, b+"/f", "data")
 	})
 }
+
+func TestFormerOwnerIsRefusedWithoutEvidenceOfACapability(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("fchmod", func(t *testing.T, a, b string) {
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+			require.NoError(t, file.Chown(owner.uid, owner.gid))
+			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
+			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+			require.ErrorIs(t, owner.runCall(func() error { return file.Chmod(0o777) }), unix.EPERM)
+			requireMode(t, b+"/f", 0o600)
+		})
+	})
+}

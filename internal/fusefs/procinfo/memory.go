@@ -2,8 +2,6 @@ package procinfo
 
 import (
 	"bytes"
-	"fmt"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,22 +33,4 @@ func ReadArray[Element any](r *Reader, thread uint32, address, count uint64) []E
 func (r *Reader) ReadPath(thread uint32, address uint64, buffer []byte) (path []byte, isKnown bool) {
 	length := bytes.IndexByte(buffer[:r.readMemory(thread, address, buffer)], 0)
 	return buffer[:max(length, 0)], length >= 0
-}
-
-// Mapping is a range of addresses, and the file offset of its start.
-type Mapping struct{ Start, End, Offset uint64 }
-
-// ListRingMappings returns the mappings of io_uring queues in the process of thread. Yama does not restrict it.
-func (r *Reader) ListRingMappings(thread uint32) (mappings []Mapping, isKnown bool) {
-	content, _ := r.readThreadFile(thread, "maps")
-	for line := range strings.Lines(content) {
-		if !strings.HasSuffix(line, " anon_inode:[io_uring]\n") {
-			continue
-		}
-		var m Mapping
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &m.Start, &m.End, new(string), &m.Offset); err == nil {
-			mappings = append(mappings, m)
-		}
-	}
-	return mappings, content != ""
 }

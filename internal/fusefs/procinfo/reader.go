@@ -10,19 +10,27 @@ package procinfo
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 )
 
 // Reader reads one proc file system. It is safe for concurrent use.
 type Reader struct {
 	root string
+	// isForeign means that root belongs to another PID namespace, in which an id names another thread.
+	isForeign bool
 	// readMemory returns the number of bytes that it has copied from address to buffer.
 	readMemory func(thread uint32, address uint64, buffer []byte) int
 	callFiles  [callFileSetCount]callFileSet
 }
 
 // Host reads /proc.
-var Host = &Reader{root: "/proc", readMemory: readProcessMemory}
+var Host = &Reader{root: "/proc", isForeign: !isOwnProc(), readMemory: readProcessMemory}
+
+func isOwnProc() bool {
+	pid, _ := os.Readlink("/proc/self")
+	return pid == strconv.Itoa(os.Getpid())
+}
 
 // NewFake returns a Reader of the regular files below root, such as root/TID/syscall and root/TID/mem.
 func NewFake(root string) *Reader {
@@ -35,6 +43,9 @@ func NewFake(root string) *Reader {
 }
 
 func (r *Reader) getThreadPath(thread uint32, name string) string {
+	if r.isForeign {
+		thread = 0 // No such directory exists.
+	}
 	return fmt.Sprintf("%s/%d/%s", r.root, thread, name)
 }
 

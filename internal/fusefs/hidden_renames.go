@@ -1,0 +1,133 @@
+package fusefs
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// This file does the job of lastLookups for callers outside this process's PID namespace, whose requests have no
+// thread id. Any lookup of theirs can be the source of a rename. But a rename holds the kernel's exclusive locks of both
+// its directories across both lookups. So a later request that holds either lock proves that no such rename remains.
+//
+// When a file turns up under a new name without that proof, the node tries to take the lock itself, with a
+// lookup. Only if that blocks does the file get its second node id, which is right for any call but open.
+
+const (
+	// lockProbeTimeout only selects between the two node ids. A rename that has lost its race waits that long.
+	lockProbeTimeout = 20 * time.Millisecond
+	// maxSourcesPerFile bounds the store reads of a lookup, for a file with many links.
+	maxSourcesPerFile = 4
+)
+
+// lockProbeName is too long to exist. So it has no dentry, which the kernel would revalidate without the lock.
+var lockProbeName = strings.Repeat("x", meta.MaxNameLength+1)
+
+// hiddenLookup is the last lookup of a file under one name.
+type hiddenLookup struct {
+	// entry has the parent's node id, because each node id has a lock of its own.
+	entry            entryName
+	nodeID, sequence uint64
+}
+
+type hiddenLookups struct {
+	mutex    sync.Mutex
+	sequence uint64
+	// byInode has the lookups of each file, the newest first.
+	byInode recentMap[uint64, []hiddenLookup]
+	// unlockedAt has, for the node id of a directory, the sequence up to which no lookup belongs to a running
+	// rename into or out of it.
+	unlockedAt recentMap[uint64, uint64]
+}
+
+func (h *hiddenLookups) add(inode uint64, entry entryName, nodeID uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.sequence++
+	others := slices.DeleteFunc(h.byInode.get(inode), func(l hiddenLookup) bool { return l.entry == entry })
+	h.byInode.set(inode, slices.Insert(others[:min(len(others), maxSourcesPerFile-1)], 0, hiddenLookup{entry, nodeID, h.sequence}))
+}
+
+// listSources returns the lookups of inode that can be the source of a running rename to target.
+func (h *hiddenLookups) listSources(inode uint64, target entryName) (sources []hiddenLookup) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, l := range h.byInode.get(inode) {
+		if l.entry != target && l.sequence > max(h.unlockedAt.get(l.entry.parent), h.unlockedAt.get(target.parent)) {
+			sources = append(sources, l)
+		}
+	}
+	return sources
+}
+
+// noteLockHolder precedes the reply to a request that holds the lock of directoryNode, and is no lookup of a rename.
+func (h *hiddenLookups) noteLockHolder(directoryNode uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.sequence > 0 {
+		h.unlockedAt.set(directoryNode, h.sequence)
+	}
+}
+
+// noteRefusedOpen lets the retry of an open find the usual node id. The kernel binds a name to a new node id only
+// under the directory's lock, so any earlier rename has had both its lookups.
+func (h *hiddenLookups) noteRefusedOpen(nodeID uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, l := range h.byInode.get(nodeID &^ movedBit) {
+		if l.nodeID == nodeID {
+			h.unlockedAt.set(l.entry.parent, max(h.unlockedAt.get(l.entry.parent), l.sequence))
+		}
+	}
+}
+
+// chooseHiddenFileNode returns the node id for the file that a hidden caller has found at entry.
+func (o *operations) chooseHiddenFileNode(ctx context.Context, entry entryName, file *vfs.Attributes) uint64 {
+	if isPairedByNode(file.Mode) {
+		return file.Inode
+	}
+	nodeID := file.Inode
+	sourceNode := o.findMovedSource(ctx, file.Inode, entry)
+	if sourceNode == nodeID {
+		o.probeDirectoryLock(ctx, entry.parent)
+		sourceNode = o.findMovedSource(ctx, file.Inode, entry)
+	}
+	if sourceNode == nodeID {
+		nodeID |= movedBit
+	}
+	o.server.lookups.hidden.add(file.Inode, entry, nodeID)
+	return nodeID
+}
+
+// findMovedSource returns the node id that a running rename to target may hold for a former name of inode, or 0.
+func (o *operations) findMovedSource(ctx context.Context, inode uint64, target entryName) uint64 {
+	for _, source := range o.server.lookups.hidden.listSources(inode, target) {
+		if !o.isNameOf(ctx, entryName{o.getInode(source.entry.parent), source.entry.name}, inode) {
+			return source.nodeID
+		}
+	}
+	return 0
+}
+
+// probeDirectoryLock has the kernel send a LOOKUP of lockProbeName. Only the arrival of that request counts.
+func (o *operations) probeDirectoryLock(ctx context.Context, directoryNode uint64) {
+	directory, err := o.findDirectoryPath(ctx, o.getInode(directoryNode))
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockProbeTimeout)
+	defer cancel()
+	exit, _ := runOnIsolatedThread(ctx, func() error {
+		_, err := statPath(path.Join(o.server.mountPoint, directory, lockProbeName), unix.AT_STATX_DONT_SYNC)
+		return err
+	})
+	exit()
+}

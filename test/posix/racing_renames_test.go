@@ -1,0 +1,58 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func TestRacingRenamesOfOneFile(t *testing.T) {
+	const fileCount = 150
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, targetPrefix := range map[string]string{"in one directory": "/target", "across directories": "/done/"} {
+			suite.RunOnAllMounts("one succeeds "+name, func(t *testing.T, directories []string) {
+				testfs.MakeDirectory(t, directories[0]+"/done")
+				for index := range fileCount {
+					source, target := fmt.Sprint("/source", index), fmt.Sprint(targetPrefix, index)
+					testfs.WriteFile(t, directories[index%2]+source, "data")
+					var successCount atomic.Int32
+					testfs.RunConcurrently(t, 4, func(worker int) error {
+						directory := directories[worker%2]
+						openErr := ignoreMissing(testfs.TryOpen(directory+source, unix.O_RDONLY))
+						err := unix.Rename(directory+source, directory+target)
+						if err == nil {
+							successCount.Add(1)
+						}
+						return errors.Join(openErr, ignoreMissing(err), testfs.TryOpen(directory+target, unix.O_RDONLY))
+					})
+					require.EqualValues(t, 1, successCount.Load(), "successful renames of file %d", index)
+				}
+			})
+		}
+		suite.Run("a reader opens each file that it has seen under its former name", func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "data")
+			testfs.RepeatDuring(t, func() error {
+				return errors.Join(ignoreMissing(unix.Access(b+"/temporary", unix.F_OK)), testfs.TryOpen(b+"/f", unix.O_RDONLY))
+			}, func() (err error) {
+				for index := 0; index < fileCount && err == nil; index++ {
+					err = errors.Join(os.WriteFile(a+"/temporary", []byte("data"), 0o644), unix.Rename(a+"/temporary", a+"/f"))
+				}
+				return err
+			})
+		})
+	})
+}

@@ -155,7 +155,8 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 
 func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, folder uint64) {
 	operation.Delete(meta.ClassAppendGate.Key(inode.Number))
-	if inode.SharedAppend, inode.Writer = hasAppends, 0; hasAppends {
+	inode.RemoveDepartedWriter()
+	if inode.SharedAppend = hasAppends; hasAppends {
 		operation.Put(meta.ClassFolder.Key(inode.Number), meta.EncodeNumber(folder))
 	} else {
 		operation.Delete(meta.ClassFolder.Key(inode.Number))

@@ -51,6 +51,7 @@ const (
 	SkipOutcomeResolution  Name = "skip-outcome-resolution"
 	SkipReplyDeadline      Name = "skip-reply-deadline"
 	SkipReadLeaseExpiry    Name = "skip-read-lease-expiry"
+	SkipLostWritesCheck    Name = "skip-lost-writes-check"
 	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.
 	SkipSync Name = "skip-sync"
 )

@@ -49,6 +49,8 @@ type Inode struct {
 	Writer uint64
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
+	// LostWrites does not include the loss that a departed Writer implies.
+	LostWrites LostWrites
 
 	// Parent and Name locate the inode's only entry. They are zero for the root, an orphan, and a
 	// file that has ever had a second link.
@@ -126,6 +128,7 @@ func (i *Inode) Encode() []byte {
 		e.writeString(xattr.Value)
 	}
 	e.writeChunks(i.FirstPage)
+	e.writeLostWrites(i.LostWrites)
 	return e
 }
 
@@ -173,6 +176,7 @@ func (d *decoder) readInode(i *Inode) error {
 		i.Xattrs = append(i.Xattrs, Xattr{d.readString(), d.readString()})
 	}
 	i.FirstPage = d.readChunks(ChunksPerPage)
+	i.LostWrites = d.readLostWrites()
 	if err := d.finish(); err != nil {
 		return fmt.Errorf("inode %d: %w", i.Number, err)
 	} else if i.Size > MaxFileSize {

@@ -121,6 +121,7 @@ func serveMount(ctx context.Context, config Config, server *fusefs.Server, fs *v
 		case err := <-served:
 			return err
 		case <-ctx.Done():
+			slog.Info("unmounting", "mount", config.MountPoint, "cause", context.Cause(ctx))
 			return server.Unmount()
 		}
 	}

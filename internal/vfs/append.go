@@ -107,7 +107,7 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 	err := s.commitAppends(n, data)
 	s.fs.dirtyBytes.Add(-int64(len(data)))
 	if err != nil {
-		reportLostWrites(n, err)
+		s.reportLostWrites(n, err)
 		s.discardAppends(n, err) // Later records must not follow a gap.
 		return err
 	}
@@ -124,7 +124,7 @@ func (s *session) discardAppends(n *inode, cause error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.data) > 0 {
-		reportLostWrites(n, cause)
+		s.reportLostWrites(n, cause)
 	}
 	s.fs.dirtyBytes.Add(-int64(len(a.data)))
 	a.data = nil

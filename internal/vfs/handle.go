@@ -26,6 +26,8 @@ type Handle struct {
 	inode   *inode
 	options OpenOptions
 	failure atomic.Pointer[error]
+	// hasChangedFile is set by the first write, ftruncate or fallocate.
+	hasChangedFile atomic.Bool
 	// These three drive readahead.
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
 	// isStreaming means that the handle counts in FileSystem.streamCount.
@@ -114,7 +116,12 @@ func (h *Handle) getSession(ctx context.Context) (*session, error) {
 
 // Sync publishes the file's buffered writes. A lock that nodes queue for ends in the same commit.
 func (h *Handle) Sync(ctx context.Context) error {
-	return h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
+	err := h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
+	// The kernel writes mapped pages back through any writable handle.
+	if err != nil || h.hasChangedFile.Load() || (h.options.IsWritable && h.inode.open.hasMapping()) {
+		return err
+	}
+	return h.checkOtherWriters(ctx)
 }
 
 // Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
@@ -130,6 +137,9 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 	s, err := h.getSession(ctx)
 	if err == nil {
 		err = s.syncInBackground(ctx, h.inode, release)
+	}
+	if s != nil && h.getFailure() != nil {
+		s.storeOutcome(ctx, h.inode)
 	}
 	// A buffer that is being discarded fails its handles before it stops being reported.
 	return cmp.Or(h.getFailure(), err)

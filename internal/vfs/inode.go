@@ -81,6 +81,9 @@ type inode struct {
 	// recallCount is the number of reported recalls that are not yet served.
 	recallCount atomic.Int32
 
+	// unstoredOutcome is stored by the next commit of the record, and keeps the inode in the table until then.
+	unstoredOutcome atomic.Pointer[bufferOutcome]
+
 	// creation is set while a deferred create is in flight, and stays set if it fails.
 	creation atomic.Pointer[creation]
 	// isBeingOpened is set from a create until the first GetAttributes has succeeded.

@@ -174,6 +174,9 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 			meta.PutLink(&t.Operation, record.Parent, record.Name, record)
 			record.Parent, record.Name = 0, ""
 		}
+		if err := t.requireComplete(record); err != nil {
+			return err
+		}
 		record.Links++
 		t.bind(nameKey{parent, name}, record)
 		t.touch(parent)
@@ -229,6 +232,12 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		} else if err := t.checkVictim(records[1], options); err != nil {
 			return err
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
+			return err
+		}
+		if err = t.requireComplete(records[0]); err == nil && mode == RenameExchange {
+			err = t.requireComplete(records[1])
+		}
+		if err != nil {
 			return err
 		}
 		if t.bind(target.nameKey, records[0]); mode == RenameExchange {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
@@ -23,6 +25,8 @@ const (
 	sweepInterval   = time.Second
 	usageInterval   = 5 * time.Second
 	hintIdleTimeout = 2 * time.Second
+	// leaveConcurrency is the number of files that a clean leave publishes at once.
+	leaveConcurrency = 64
 )
 
 // session is the state of a FileSystem that belongs to one incarnation.
@@ -128,6 +132,8 @@ func (s *session) maintainInodes(ctx context.Context) error {
 	for _, n := range s.fs.table.evictAndListBusy() {
 		bufferedSince := time.Duration(n.bufferedSince.Load())
 		switch {
+		case n.unstoredOutcome.Load() != nil:
+			s.runInBackground(n, &n.isMaintained, func() { s.storeOutcome(ctx, n) })
 		case n.appends.isPending.Load():
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.publishAppends(ctx, n) })
 		case bufferedSince != 0 && now-bufferedSince > maxBufferAge:
@@ -143,14 +149,22 @@ func (s *session) maintainInodes(ctx context.Context) error {
 	return nil
 }
 
-// publishAll publishes every buffer before a clean leave.
-func (s *session) publishAll(ctx context.Context) (err error) {
+// publishAll publishes every buffer and dirty page before a clean leave. It releases the exclusive locks, which
+// would otherwise mark their files with meta.PossibleLoss.
+func (s *session) publishAll(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
-		if n.hasUnpublishedWrites() {
-			err = errors.Join(err, s.sync(ctx, n, keepLock))
+		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil {
+			group.Go(func() error {
+				err := s.sync(ctx, n, n.dropLockIf(true))
+				_ = s.releaseLock(n, false) // A failure leaves the file marked.
+				s.storeOutcome(ctx, n)
+				return err
+			})
 		}
 	}
-	return err
+	return group.Wait()
 }
 
 // close drops the session's state and records its departure. It may be called again after a failure.
@@ -179,7 +193,7 @@ func (s *session) dropInodeState(n *inode) {
 	}
 	hasPages := n.isMapped || n.open.hasMapping()
 	if hasPages && n.getMode() == exclusive {
-		reportLostWrites(n, kv.ErrFenced)
+		s.reportLostWrites(n, kv.ErrFenced)
 	}
 	if s.discardAppends(n, kv.ErrFenced); hasPages {
 		n.isMapped = false
@@ -190,6 +204,7 @@ func (s *session) dropInodeState(n *inode) {
 			n.stalePagePasses.Add(-1)
 		}()
 	}
+	s.noteLostLock(n)
 	s.setMode(n, unlocked)
 	n.mutex.Unlock()
 	n.appends.publishing.Unlock()

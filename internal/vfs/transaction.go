@@ -27,6 +27,8 @@ type editedInode struct {
 	inode *inode
 	// record is written at commit. A directory with no links is deleted instead.
 	record *meta.Inode
+	// outcome is the inode's unstoredOutcome that record includes.
+	outcome *bufferOutcome
 }
 
 // transaction is an optimistic change to the namespace or to inodes.
@@ -170,10 +172,7 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 		}
 		meta.RequireUnchanged(&t.Operation, record)
 		records[index] = record.Clone()
-		if n.getMode() != exclusive {
-			records[index].Writer = 0
-		}
-		t.edits = append(t.edits, editedInode{n, records[index]})
+		t.edits = append(t.edits, editedInode{inode: n, record: records[index], outcome: n.updateLostWrites(records[index])})
 	}
 	t.now = t.session.fs.clock.getNext()
 	return records, nil
@@ -213,7 +212,7 @@ func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 
 // insert adds a new inode, whose mutex the caller holds.
 func (t *transaction) insert(n *inode, record *meta.Inode) {
-	t.edits = append(t.edits, editedInode{n, record})
+	t.edits = append(t.edits, editedInode{inode: n, record: record})
 }
 
 func (t *transaction) wasContested() bool {
@@ -253,6 +252,7 @@ func (t *transaction) commit() error {
 		n, record := edit.inode, edit.record
 		record.Revision = revision
 		s.fs.observe(n, record, revision)
+		n.unstoredOutcome.CompareAndSwap(edit.outcome, nil)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.
 		s.fs.table.setName(n, nameKey{record.Parent, record.Name})
 		if record.Writer == s.ID {

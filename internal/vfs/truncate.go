@@ -27,7 +27,7 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 		return err
 	}
 	defer n.mutex.Unlock()
-	if n.buffer != nil {
+	if n.buffer != nil || n.unstoredOutcome.Load() != nil {
 		if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
 			return fmt.Errorf("%w: %w", errLostWrites, err)
 		}
@@ -57,13 +57,18 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 	if size > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
+	if change.Handle != nil {
+		change.Handle.hasChangedFile.Store(true)
+	}
 	setSize := func() error {
 		if err := change.getHandleFailure(); err != nil {
 			return err
 		}
 		b := s.getBuffer(n)
 		oldSize := b.record.Size
-		b.record.Size = size
+		if b.record.Size = size; size == 0 {
+			b.record.LostWrites = meta.LostWrites{}
+		}
 		first, end := getChunkRange(size, int(oldSize-min(size, oldSize)))
 		for index := first; index < min(end, b.record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
 			if err := b.cutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
@@ -148,7 +153,7 @@ func (t *transaction) planEmptying(n *inode, record *meta.Inode, change Attribut
 	s.allocator.LogFreed(&t.Operation, freed)
 	t.DeleteSpan(kv.Prefix(meta.ClassAppend.Key(n.number)))
 	t.Delete(meta.ClassFolder.Key(n.number))
-	record.Size, record.FirstPage, record.SharedAppend = 0, nil, false
+	record.Size, record.FirstPage, record.SharedAppend, record.LostWrites = 0, nil, false, meta.LostWrites{}
 	s.markModified(record, false)
 	change.apply(record, record.ChangeTime)
 	s.markExcessPages(&t.Operation, record)
@@ -230,6 +235,7 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 	if end > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
+	h.hasChangedFile.Store(true)
 	usage, err := h.fs.GetUsage(ctx)
 	if err != nil {
 		return err

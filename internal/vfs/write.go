@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -52,6 +50,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if err != nil {
 		return err
 	}
+	h.hasChangedFile.Store(true)
 	if options.MayBeAppend && s.isAwaitingPiece(h.inode) {
 		return ErrAmbiguousOffset
 	}
@@ -144,6 +143,7 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 		if options.Acknowledge != nil && !options.IsSynchronous {
 			options.Acknowledge()
 		}
+		b.hasWrites = true
 		b.applyWrite(offset, data)
 		s.markModified(b.record, options.ClearsPrivileges)
 		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/dirtyMemoryShare {
@@ -234,11 +234,14 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		pages, err = b.prepare(s.Lifetime, operation, nil)
 	}
 	if err == nil {
+		outcome := n.updateLostWrites(record)
 		if release == dropLock {
 			record.Writer = 0
 		}
 		s.markExcessPages(operation, record)
-		err = s.commitRecord(n, record, operation)
+		if err = s.commitRecord(n, record, operation); err == nil {
+			n.unstoredOutcome.CompareAndSwap(outcome, nil)
+		}
 	}
 	if err != nil && b != nil {
 		s.discardBuffer(n, err)
@@ -269,14 +272,12 @@ func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Opera
 }
 
 func (s *session) discardBuffer(n *inode, cause error) {
-	reportLostWrites(n, cause)
+	if n.buffer.hasWrites {
+		s.reportLostWrites(n, cause)
+	} else {
+		reportFailedPublication(n, cause)
+	}
 	s.closeBuffer(n)
-}
-
-func reportLostWrites(n *inode, cause error) {
-	slog.Warn("buffered writes were not published", "inode", n.number, "error", cause)
-	metrics.FailedPublication.Inc()
-	n.failWriters(cause)
 }
 
 func (s *session) closeBuffer(n *inode) {

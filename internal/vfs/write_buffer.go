@@ -65,6 +65,8 @@ type writeBuffer struct {
 	minKernelSize uint64
 	// keepsWrittenData leaves chunks in memory after their disk write. It is set only for the publication.
 	keepsWrittenData bool
+	// hasWrites is false if the buffer holds only attributes, or the change of a call that waits for its publication.
+	hasWrites bool
 
 	chunks     map[uint64]*dirtyChunk
 	dirtyPages map[uint64]struct{}

@@ -72,7 +72,9 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 // RemoveXattr removes an extended attribute.
 func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck) error {
 	return fs.changeRecord(ctx, number, ownerCheck, func(record *meta.Inode) error {
-		if _, exists := record.GetXattr(name); !exists && name != accessACLXattr && name != defaultACLXattr {
+		if _, exists := record.GetXattr(name); !exists && name == meta.LostWritesXattr {
+			return acceptLostWrites(record)
+		} else if !exists && name != accessACLXattr && name != defaultACLXattr {
 			return syscall.ENODATA
 		}
 		record.RemoveXattr(name)

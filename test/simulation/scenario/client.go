@@ -35,6 +35,7 @@ var actions = []action{
 	{1, (*client).linkPath},
 	{2, (*client).removePath},
 	{3, (*client).renamePath},
+	{1, (*client).publishUnsavedFile},
 	{1, (*client).changeMode},
 	{1, (*client).changeXattr},
 	{1, (*client).getXattr},

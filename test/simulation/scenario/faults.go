@@ -42,6 +42,7 @@ func (c *condition) waitUntilOver() {
 type injector struct {
 	rareLoss, frequentLoss condition
 	pauses                 pauseSchedule
+	hadDisruption          atomic.Bool
 }
 
 // fault is injected by a function that returns when the fault is over.
@@ -121,7 +122,10 @@ func (s *simulation) injectFaults(workload func()) (isDisruptive bool) {
 				continue
 			}
 			duration := s.random.DrawDuration(300*time.Millisecond, 15*time.Second)
-			isDisruptive = isDisruptive || f.isDisruptive
+			if f.isDisruptive {
+				isDisruptive = true
+				s.hadDisruption.Store(true)
+			}
 			s.logf("FAULT %s on node%d for %s", f.name, n.index, duration)
 			injections.Go(func() { f.inject(n, duration) })
 		}

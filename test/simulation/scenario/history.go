@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/model"
 )
@@ -118,6 +119,7 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 	case errors.Is(err, context.DeadlineExceeded):
 		return interrupted
 	case errors.Is(err, memdisk.ErrInjected) || (errno == syscall.ENOSPC && o.isVolumeSmall) || errors.Is(err, kv.ErrStoreFull):
+	case errors.Is(err, vfs.ErrIncompleteFile) && o.mayHaveLostWrites():
 	default:
 		o.addRoundEndTask(func() {
 			if !o.hasDeparted(o.incarnationID) {

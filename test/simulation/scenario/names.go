@@ -35,7 +35,7 @@ func (c *client) callNamespace(operation *model.NameOperation, call func(context
 	if result == rejected {
 		errors.As(err, &operation.Errno)
 	}
-	if result == failed && operation.IsMutation() {
+	if result == failed && operation.IsMutation() && !errors.Is(err, vfs.ErrIncompleteFile) {
 		c.markUnknown(&operation.Interval)
 	}
 	if result == succeeded || result == rejected || operation.IsUnknown {
@@ -207,14 +207,18 @@ func (c *client) makeSymbolicLink() {
 
 func (c *client) linkPath() {
 	if inode := c.drawInode(); inode != 0 {
-		operation := &model.NameOperation{Kind: model.Link, Inode: inode, Path: c.drawPath(false)}
-		c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) error {
-			return c.runChange(ctx, fs, vfs.Scope{Inode: inode}, func(ctx context.Context) error {
-				_, err := fs.Link(ctx, inode, operation.Path.Parent, operation.Path.Name)
-				return err
-			})
-		})
+		c.linkInode(inode, c.drawPath(false))
 	}
+}
+
+func (c *client) linkInode(inode uint64, path model.Path) bool {
+	operation := &model.NameOperation{Kind: model.Link, Inode: inode, Path: path}
+	return c.callNamespace(operation, func(ctx context.Context, fs *vfs.FileSystem) error {
+		return c.runChange(ctx, fs, vfs.Scope{Inode: inode}, func(ctx context.Context) error {
+			_, err := fs.Link(ctx, inode, operation.Path.Parent, operation.Path.Name)
+			return err
+		})
+	})
 }
 
 // drawResolvedPath usually looks the path up, as the kernel does before a change.
@@ -261,9 +265,12 @@ func (c *client) runChange(ctx context.Context, fs *vfs.FileSystem, scope vfs.Sc
 func (c *client) renamePath() {
 	prefersDirectory := c.drawPrefersDirectory()
 	source, target := c.drawResolvedPath(prefersDirectory), c.drawResolvedPath(prefersDirectory)
-	mode := random.Choose(c.random, vfs.RenameReplace, vfs.RenameReplace, vfs.RenameNoReplace, vfs.RenameExchange)
+	c.renameEntry(source, target, random.Choose(c.random, vfs.RenameReplace, vfs.RenameReplace, vfs.RenameNoReplace, vfs.RenameExchange))
+}
+
+func (c *client) renameEntry(source, target model.Path, mode vfs.RenameMode) bool {
 	kind := [...]model.NameKind{vfs.RenameReplace: model.Rename, vfs.RenameNoReplace: model.RenameNoReplace, vfs.RenameExchange: model.RenameExchange}[mode]
-	c.callNamespace(&model.NameOperation{Kind: kind, Path: source, NewPath: target}, func(ctx context.Context, fs *vfs.FileSystem) error {
+	return c.callNamespace(&model.NameOperation{Kind: kind, Path: source, NewPath: target}, func(ctx context.Context, fs *vfs.FileSystem) error {
 		return c.runChange(ctx, fs, vfs.Scope{Source: vfs.Name(source), Target: vfs.Name(target)}, func(ctx context.Context) error {
 			return fs.Rename(ctx, source.Parent, source.Name, target.Parent, target.Name, mode)
 		})

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// IncompleteFile is a file that has or may have lost buffered writes.
+type IncompleteFile struct {
+	Inode uint64 `json:"inode"`
+	// Paths start at the root of the volume.
+	Paths []string `json:"paths"`
+	// Cause is writes-lost if a node has discarded writes, and writer-died if it departed while it could buffer them.
+	Cause string `json:"cause"`
+	// Incarnation is the writer, or 0 if there were several.
+	Incarnation uint64    `json:"incarnation"`
+	UID         uint32    `json:"uid"`
+	Size        uint64    `json:"size"`
+	ModifyTime  time.Time `json:"modify_time"`
+}
+
+var lossCauses = map[meta.LossState]string{meta.PossibleLoss: "writer-died", meta.ConfirmedLoss: "writes-lost"}
+
+// ListIncompleteFiles scans all inodes, and returns the incomplete files in the order of their paths.
+func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFile, error) {
+	if _, _, err := readVolume(ctx, client); err != nil {
+		return nil, err
+	}
+	keys, err := findWrittenInodeKeys(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	files, err := readIncompleteFiles(ctx, client, keys)
+	if err != nil {
+		return nil, err
+	}
+	numbers := make([]uint64, len(files))
+	for index, file := range files {
+		numbers[index] = file.Inode
+	}
+	paths, err := records.FindPaths(ctx, client, numbers)
+	for index, file := range files {
+		files[index].Paths = paths[file.Inode]
+	}
+	files = slices.DeleteFunc(files, func(file IncompleteFile) bool { return len(file.Paths) == 0 })
+	slices.SortFunc(files, func(x, y IncompleteFile) int { return slices.Compare(x.Paths, y.Paths) })
+	return files, err
+}
+
+// findWrittenInodeKeys returns the keys of the inodes with a writer or a mark. It leaves corrupt records to fsck.
+func findWrittenInodeKeys(ctx context.Context, client *kv.Client) (keys []string, err error) {
+	var mutex sync.Mutex
+	err = records.ScanEach(ctx, client, kv.List(meta.ClassInode.Key()), func(pair kv.Pair) error {
+		if inode, err := meta.DecodeInode(pair); err == nil && (inode.Writer != 0 || inode.LostWrites.State != meta.NoLoss) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			keys = append(keys, pair.Key)
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// readIncompleteFiles reads the inodes together with the member keys, because a writer can release its
+// lock and leave between two reads.
+func readIncompleteFiles(ctx context.Context, client *kv.Client, keys []string) ([]IncompleteFile, error) {
+	files := []IncompleteFile{}
+	for batch := range slices.Chunk(keys, kv.MaxWidth-1) {
+		queries := []kv.Query{{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}}
+		for _, key := range batch {
+			queries = append(queries, kv.Get(key))
+		}
+		snapshot, err := client.ReadAlone(ctx, queries...)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range snapshot.Results[1:] {
+			inode, err := meta.DecodeInode(result.GetFirst())
+			if err != nil {
+				return nil, err
+			} else if inode == nil {
+				continue
+			}
+			if !slices.ContainsFunc(snapshot.Results[0].Pairs, func(member kv.Pair) bool { return meta.GetKeyNumber(member.Key, 0) == inode.Writer }) {
+				inode.RemoveDepartedWriter()
+			}
+			if mark := inode.LostWrites; mark.State != meta.NoLoss {
+				files = append(files, IncompleteFile{
+					Inode: inode.Number, Cause: lossCauses[mark.State], Incarnation: mark.Writer,
+					UID: inode.UID, Size: inode.Size, ModifyTime: time.Unix(0, inode.ModifyTime),
+				})
+			}
+		}
+	}
+	return files, nil
+}
+
+// AcceptIncompleteFile removes the mark of the file at a path in a mount.
+func AcceptIncompleteFile(path string) error {
+	err := unix.Removexattr(path, meta.LostWritesXattr)
+	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.EOPNOTSUPP) {
+		return fmt.Errorf("%q is not a file with lost writes in a leasefs mount", path)
+	} else if err != nil {
+		return fmt.Errorf("accept %q: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package meta
+
+import "math"
+
+// LostWritesXattr is the extended attribute whose removal clears LostWrites. It is neither stored nor listed.
+const LostWritesXattr = "user.leasefs.lost_writes"
+
+// LossState tells whether a file lacks writes that were acknowledged to a program.
+type LossState uint8
+
+// The states of LostWrites.
+const (
+	NoLoss LossState = iota
+	// PossibleLoss means that an incarnation departed with the exclusive lock, and has not reported on its buffer.
+	PossibleLoss
+	// ConfirmedLoss means that a node has discarded buffered writes.
+	ConfirmedLoss
+)
+
+// LostWrites marks a file whose content may be incomplete. The zero value is no mark.
+type LostWrites struct {
+	State LossState
+	// Writer is the incarnation that buffered the writes, or 0 if there were several.
+	Writer uint64
+}
+
+// Add combines the mark with a loss by writer.
+func (l *LostWrites) Add(state LossState, writer uint64) {
+	if l.State != NoLoss && l.Writer != writer {
+		writer = 0
+	}
+	*l = LostWrites{State: max(l.State, state), Writer: writer}
+}
+
+// RemoveDepartedWriter turns the exclusive lock, if any, into a mark. The caller knows that its holder has departed.
+func (i *Inode) RemoveDepartedWriter() {
+	if i.Writer != 0 {
+		i.LostWrites.Add(PossibleLoss, i.Writer)
+		i.Writer = 0
+	}
+}
+
+// writeLostWrites ends an inode's value. It writes nothing for a file without a mark.
+func (e *encoder) writeLostWrites(mark LostWrites) {
+	if mark != (LostWrites{}) {
+		e.writeUint(uint64(mark.State))
+		e.writeUint(mark.Writer)
+	}
+}
+
+func (d *decoder) readLostWrites() (mark LostWrites) {
+	if len(d.data) > 0 {
+		mark = LostWrites{State: LossState(d.readBounded(math.MaxUint8)), Writer: d.readUint()}
+		d.require(mark != LostWrites{})
+	}
+	return mark
+}

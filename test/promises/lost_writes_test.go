@@ -1,0 +1,131 @@
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// startBufferedWriter returns a process that has written "buffered" to a new file.
+func startBufferedWriter(t *testing.T, path string) *testfs.Process {
+	writer := testfs.OpenInProcess(t, path, unix.O_CREAT|unix.O_RDWR)
+	writer.Require(newWriteCall([]byte("buffered")))
+	return writer
+}
+
+// listLossCauses returns the cause for each path that "leasefs lost-writes" lists.
+func listLossCauses(t *testing.T, cluster *harness.Cluster) map[string]string {
+	var files []admin.IncompleteFile
+	require.NoError(t, json.Unmarshal([]byte(cluster.Run("lost-writes", "--json").RequireSuccess(t)), &files))
+	causes := map[string]string{}
+	for _, file := range files {
+		for _, path := range file.Paths {
+			causes[path] = file.Cause
+		}
+	}
+	return causes
+}
+
+// requireUnpublishable checks on every mount that the file name gets no other name, and fails a reader's fsync.
+func requireUnpublishable(t *testing.T, cluster *harness.Cluster, name string) {
+	t.Helper()
+	target := cluster.GetMount(0, "target")
+	expectedInode := testfs.GetStat(t, target).Ino
+	for _, mount := range []string{cluster.GetMount(1), cluster.GetMount(0)} {
+		require.ErrorIs(t, testfs.OpenFile(t, mount+name, unix.O_RDONLY).Sync(), unix.EIO)
+		require.Equal(t, unix.EIO, unix.Rename(mount+name, mount+"/target"))
+		require.Equal(t, unix.EIO, unix.Rename(mount+name, mount+"/absent"))
+		require.Equal(t, unix.EIO, unix.Link(mount+name, mount+"/absent"))
+		require.Equal(t, unix.EIO, unix.Renameat2(unix.AT_FDCWD, mount+"/target", unix.AT_FDCWD, mount+name, unix.RENAME_EXCHANGE))
+		require.NoError(t, os.Chmod(mount+name, 0o600), "a change of attributes, which must keep the mark")
+	}
+	require.Equal(t, expectedInode, testfs.GetStat(t, target).Ino)
+}
+
+func startClusterWithTarget(t *testing.T) (cluster *harness.Cluster, a, b string) {
+	cluster = harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 256 * testfs.MiB})
+	testfs.WriteFile(t, cluster.GetMount(0, "target"), "old")
+	return cluster, cluster.GetMount(0), cluster.GetMount(1)
+}
+
+func TestLostWritesOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	for index, size := 0, 16*testfs.MiB; size >= 4096; index++ {
+		if err := os.WriteFile(fmt.Sprint(a, "/filler", index), make([]byte, size), 0o644); err != nil {
+			require.ErrorIs(t, err, unix.ENOSPC)
+			size /= 64
+		}
+	}
+	writer := startBufferedWriter(t, a+"/source")
+	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename whose recall loses the buffer")
+	requireUnpublishable(t, cluster, "/source")
+	writer.RequireErrno(unix.ENOSPC, closeCall)
+	testfs.RunScript(t, a, "rm filler*")
+	requireUnpublishable(t, cluster, "/source")
+	require.Equal(t, map[string]string{"/source": "writes-lost"}, listLossCauses(t, cluster))
+
+	testfs.WriteFile(t, b+"/source", "rewritten")
+	require.NoError(t, os.Rename(a+"/source", a+"/target"))
+	testfs.RequireContent(t, b+"/target", "rewritten")
+	require.Empty(t, listLossCauses(t, cluster))
+}
+
+func TestLostWritesAfterAFence(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	savedWriter := startBufferedWriter(t, a+"/saved")
+	savedWriter.Require(fsyncCall)
+	startBufferedWriter(t, a+"/source")
+	reader := testfs.OpenInProcess(t, a+"/source", unix.O_RDONLY)
+	cluster.GetNode(0).Pause()
+	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
+	require.NoError(t, os.Chmod(b+"/saved", 0o600))
+	require.Equal(t, map[string]string{"/saved": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
+
+	cluster.GetNode(0).Resume()
+	harness.WaitUntil(t, "the rejoined node's report on both files", func() bool {
+		causes := listLossCauses(t, cluster)
+		return len(causes) == 1 && causes["/source"] == "writes-lost"
+	})
+	reader.RequireErrno(unix.EIO, fsyncCall)
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
+	testfs.Append(t, b+"/source", "suffix")
+	requireUnpublishable(t, cluster, "/source")
+	savedWriter.Require(fsyncCall)
+	require.NoError(t, os.Rename(b+"/saved", b+"/source"))
+	testfs.RequireContent(t, a+"/source", "buffered")
+	require.Empty(t, listLossCauses(t, cluster))
+	cluster.Fsck()
+}
+
+func TestLostWritesAfterACrash(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	const name = "/directory/line\nbreak"
+	testfs.MakeDirectory(t, a+"/directory")
+	testfs.WriteFile(t, a+name, "")
+	require.NoError(t, os.Link(a+name, a+"/link"))
+	startBufferedWriter(t, a+name)
+	require.Empty(t, listLossCauses(t, cluster), "a file with a live writer")
+	cluster.GetNode(0).Kill()
+	cluster.Up()
+	requireUnpublishable(t, cluster, name)
+	require.Equal(t, map[string]string{name: "writer-died", "/link": "writer-died"}, listLossCauses(t, cluster))
+	require.Contains(t, cluster.Run("lost-writes").RequireSuccess(t), fmt.Sprintf("%q", name))
+	require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")
+	cluster.Fsck()
+
+	harness.Run(t, "lost-writes", "accept", b+name).RequireSuccess(t)
+	harness.Run(t, "lost-writes", "accept", b+name, b+"/absent").RequireFailure(t, "is not a file with lost writes", "no such file")
+	require.NoError(t, os.Rename(a+name, a+"/target"))
+	require.Empty(t, listLossCauses(t, cluster))
+}

@@ -35,6 +35,8 @@ type agentTarget struct {
 	Agent    string `json:"agent"`
 	NodeName string `json:"node_name"`
 	Hostname string `json:"hostname"`
+	// OptionsDigest is the result of computeOptionsDigest. It is empty in format 1.
+	OptionsDigest string `json:"options_digest,omitempty"`
 }
 
 func (t agentTarget) String() string {
@@ -52,9 +54,12 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	}
 	digest := sha256.Sum256(append(volume[:], config.NodeName...))
 	return &agentMethod{
-		device:     device,
-		agent:      agent,
-		local:      agentTarget{Agent: filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname},
+		device: device,
+		agent:  agent,
+		local: agentTarget{
+			Agent: filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
+			OptionsDigest: computeOptionsDigest(config.AgentOptions),
+		},
 		lockOffset: int64(binary.BigEndian.Uint64(digest[:]) >> 1),
 	}, nil
 }
@@ -75,7 +80,7 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("attach as node %q: %w", m.local.NodeName, err)
 	}
-	if err := m.agent.setState(ctx, m.local.NodeName, stateOn); err != nil {
+	if err := m.switchOn(ctx); err != nil {
 		return nil, errors.Join(err, claimed.Close())
 	}
 	w, err := newWriter(claimed, defaultBufferName)
@@ -90,6 +95,17 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	return w, nil
 }
 
+func (m *agentMethod) switchOn(ctx context.Context) error {
+	// An agent that reports unknown names as off can be proven only once this node is on.
+	if err := m.agent.proveAddressing(ctx, m.local.NodeName); err != nil && !errors.Is(err, errAmbiguousOff) {
+		return err
+	}
+	if err := m.agent.setState(ctx, m.local.NodeName, stateOn); err != nil {
+		return err
+	}
+	return m.agent.proveAddressing(ctx, m.local.NodeName)
+}
+
 func (m *agentMethod) decodeTarget(identity Identity) (agentTarget, error) {
 	target, err := decodeIdentity[agentTarget](MethodAgent, identity)
 	if err == nil && target.Agent != m.local.Agent {
@@ -100,10 +116,13 @@ func (m *agentMethod) decodeTarget(identity Identity) (agentTarget, error) {
 
 func (m *agentMethod) CheckPeer(peer Identity) error {
 	target, err := m.decodeTarget(peer)
-	if err == nil && target.NodeName == m.local.NodeName {
-		err = fmt.Errorf("%w: %s has this node's name", ErrIdentityInUse, target)
+	if err != nil {
+		return err
 	}
-	return err
+	if target.NodeName == m.local.NodeName {
+		return fmt.Errorf("%w: %s has this node's name", ErrIdentityInUse, target)
+	}
+	return m.checkOptions(target)
 }
 
 func (m *agentMethod) Fence(ctx context.Context, victim Identity) error {
@@ -111,7 +130,7 @@ func (m *agentMethod) Fence(ctx context.Context, victim Identity) error {
 	if err != nil {
 		return err
 	}
-	if target == m.local {
+	if target.NodeName == m.local.NodeName && target.Hostname == m.local.Hostname {
 		// A free claim proves that this node's previous writer has ended. The agent is not called,
 		// because a power switch would turn off this host.
 		claimed, err := waitForClaim(ctx, m.claimNodeName)
@@ -121,6 +140,12 @@ func (m *agentMethod) Fence(ctx context.Context, victim Identity) error {
 		if !errors.Is(err, errDiskClaimed) {
 			return err
 		}
+	}
+	if err := m.checkOptions(target); err != nil {
+		return err
+	}
+	if err := m.agent.proveAddressing(ctx, target.NodeName); err != nil {
+		return err
 	}
 	return m.agent.setState(ctx, target.NodeName, stateOff)
 }

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -52,6 +53,8 @@ type agentProgram struct {
 	path    string
 	options string
 	timeout time.Duration
+	// isAddressingProven means that proveAddressing has succeeded.
+	isAddressingProven atomic.Bool
 }
 
 func newAgentProgram(config Config) (*agentProgram, error) {
@@ -83,13 +86,20 @@ func newAgentProgram(config Config) (*agentProgram, error) {
 
 // setState switches nodeName to state and confirms the result with the action "status".
 func (a *agentProgram) setState(ctx context.Context, nodeName string, state nodeState) error {
+	if err := retryAgentCall(ctx, func() error { return a.setStateOnce(ctx, nodeName, state) }); err != nil {
+		return fmt.Errorf("switch node %q %s, %w", nodeName, state, err)
+	}
+	return nil
+}
+
+func retryAgentCall(ctx context.Context, call func() error) error {
 	for attempt := 1; ; attempt++ {
-		err := a.setStateOnce(ctx, nodeName, state)
+		err := call()
 		if err == nil {
 			return nil
 		}
 		if attempt == agentAttemptCount || wait.Sleep(ctx, agentRetryDelay) != nil {
-			return fmt.Errorf("switch node %q %s, attempt %d: %w", nodeName, state, attempt, err)
+			return fmt.Errorf("attempt %d: %w", attempt, err)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"flag"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 )
-
-var dummyAgentPath = flag.String("fence-dummy", "", "`path` of ClusterLabs' fence_dummy")
 
 // mockAgentScript keeps each node's state in a file, logs its calls, and first runs the test's prologue.
 const mockAgentScript = `#!/bin/sh
@@ -41,10 +38,14 @@ func createMockAgent(t *testing.T, prologue string) mockAgent {
 }
 
 func (a mockAgent) createMethod(t *testing.T, nodeName string) Method {
+	return a.createMethodWithOption(t, nodeName, "login", "admin")
+}
+
+func (a mockAgent) createMethodWithOption(t *testing.T, nodeName, optionName, optionValue string) Method {
 	return createMethod(t, Config{
 		NodeName:     nodeName,
 		Agent:        filepath.Join(a.directory, "agent"),
-		AgentOptions: map[string]string{"directory": a.directory},
+		AgentOptions: map[string]string{"directory": a.directory, optionName: optionValue},
 	}, a.device)
 }
 
@@ -68,8 +69,10 @@ func TestAgentResultIsConfirmedAndRetried(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			agent := createMockAgent(t, test.prologue)
 			victim := attachWriter(t, agent.createMethod(t, "a"), 1)
-			require.Equal(t, "on a, status a", agent.takeCalls(t))
+			require.Contains(t, agent.takeCalls(t), "on a, status a")
 			fencer := agent.createMethod(t, "b")
+			attachWriter(t, fencer, 2)
+			agent.takeCalls(t)
 			require.NoError(t, fencer.CheckPeer(victim.Identity()))
 			if err := fencer.Fence(t.Context(), victim.Identity()); test.expectedError == "" {
 				require.NoError(t, err)
@@ -111,7 +114,7 @@ func TestNodeNameStaysOffWhileOldWriterExists(t *testing.T) {
 	require.NoError(t, successor.Fence(t.Context(), old.Identity()))
 	require.Empty(t, agent.takeCalls(t), "a node must not switch itself off to fence a writer that has ended")
 	attachWriter(t, successor, 2)
-	require.Equal(t, "on a, status a", agent.takeCalls(t))
+	require.Contains(t, agent.takeCalls(t), "on a, status a")
 }
 
 func TestAgentRejectsAmbiguousTarget(t *testing.T) {
@@ -125,21 +128,44 @@ func TestAgentRejectsAmbiguousTarget(t *testing.T) {
 	require.ErrorContains(t, otherAgent.CheckPeer(peer.Identity()), `uses fence agent "agent"`)
 }
 
-func TestClusterLabsAgent(t *testing.T) {
-	if *dummyAgentPath == "" {
-		t.Skip("-fence-dummy is not set")
+func TestAgentThatIgnoresNodeNameIsRefused(t *testing.T) {
+	for name, prologue := range map[string]string{
+		"target is on":       `plug=fixed; echo on >state-fixed`,
+		"target is off":      `plug=fixed`,
+		"transient failure":  `[ $plug != a ] && mkdir failed && exit 1; plug=fixed; echo on >state-fixed`,
+		"killed by a signal": `[ $plug != a ] && kill -9 $$; plug=fixed`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := createMockAgent(t, prologue)
+			_, err := agent.createMethod(t, "a").Attach(t.Context(), 1)
+			require.ErrorContains(t, err, `cannot prove that the fence agent addresses node "a"`)
+			require.NotContains(t, agent.takeCalls(t), "off")
+		})
 	}
-	directory := t.TempDir()
-	device, statusPath := createDisk(t, directory), filepath.Join(directory, "status")
-	config := Config{NodeName: "a", Agent: *dummyAgentPath, AgentOptions: map[string]string{"status_file": statusPath}}
-	requireStatus := func(expected string) {
-		status, err := os.ReadFile(statusPath)
-		require.NoError(t, err)
-		require.Equal(t, expected, string(status))
-	}
-	victim := attachWriter(t, createMethod(t, config, device), 1)
-	requireStatus("on")
-	config.NodeName = "b"
-	require.NoError(t, createMethod(t, config, device).Fence(t.Context(), victim.Identity()))
-	requireStatus("off")
+}
+
+func TestOffForUnknownNameIsNoFence(t *testing.T) {
+	agent := createMockAgent(t, `[ "$login" = restricted ] && [ $action = status ] && exit 2`)
+	victim := attachWriter(t, agent.createMethod(t, "a"), 1)
+	fencer := agent.createMethodWithOption(t, "", "login", "restricted")
+	require.ErrorIs(t, fencer.Fence(t.Context(), victim.Identity()), errAmbiguousOff)
+}
+
+func TestAgentOptionsMustSelectTheSameDevice(t *testing.T) {
+	agent := createMockAgent(t, "")
+	victim := attachWriter(t, agent.createMethod(t, "a"), 1)
+	otherDevice := agent.createMethodWithOption(t, "b", "ip", "other-switch")
+	require.ErrorContains(t, otherDevice.CheckPeer(victim.Identity()), "other fence agent options")
+	require.ErrorContains(t, otherDevice.Fence(t.Context(), victim.Identity()), "other fence agent options")
+	require.NotContains(t, agent.takeCalls(t), "off")
+
+	otherPassword := agent.createMethodWithOption(t, "b", "password", "rotated")
+	require.NoError(t, otherPassword.Fence(t.Context(), victim.Identity()))
+	format1 := Identity(`{"method":"agent","target":{"agent":"agent","node_name":"a","hostname":"h"}}`)
+	require.NoError(t, otherPassword.Fence(t.Context(), format1))
+
+	require.NoError(t, victim.Close())
+	successor := agent.createMethodWithOption(t, "a", "ip", "other-switch")
+	require.ErrorIs(t, successor.CheckPeer(victim.Identity()), ErrIdentityInUse)
+	require.NoError(t, successor.Fence(t.Context(), victim.Identity()))
 }

@@ -64,7 +64,7 @@ func newMountCommand() *cobra.Command {
 			config.MountOptions = append(config.MountOptions, "allow_other")
 		}
 		config.Store, config.Disk = target.getStoreConfig(), target.Disk
-		return runNode(handleNodeSignals(command.Context()), config, *monitoringConfig)
+		return runNode(handleDaemonSignals(command.Context()), config, *monitoringConfig)
 	}
 	return command
 }

@@ -10,9 +10,9 @@ import (
 	"syscall"
 )
 
-// handleNodeSignals replaces each default action that would end a node with its buffered writes. The returned
+// handleDaemonSignals replaces each default action that would end a node or replica abruptly. The returned
 // context also ends on the first SIGQUIT or SIGABRT. The handlers stay for the life of the process.
-func handleNodeSignals(ctx context.Context) context.Context {
+func handleDaemonSignals(ctx context.Context) context.Context {
 	// A write to a closed log now fails with EPIPE. Unlike signal.Ignore, this is not inherited by a fence agent.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	hangups, quits := make(chan os.Signal, 1), make(chan os.Signal, 1)
@@ -20,7 +20,7 @@ func handleNodeSignals(ctx context.Context) context.Context {
 	signal.Notify(quits, syscall.SIGQUIT, syscall.SIGABRT)
 	go func() {
 		for range hangups {
-			slog.Info("ignoring SIGHUP; send SIGTERM to unmount")
+			slog.Info("ignoring SIGHUP; send SIGTERM to stop")
 		}
 	}()
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -101,7 +101,7 @@ func newStoreServeCommand() *cobra.Command {
 		}
 		defer stopMonitoring()
 		defer runtime.KeepAlive(tuneStoreRuntime(cacheBytes + historyBytes + retainedLogBytes))
-		return store.Serve(command.Context(), config)
+		return store.Serve(handleDaemonSignals(command.Context()), config)
 	}
 	return command
 }

@@ -55,3 +55,6 @@ func (d *decoder) readLostWrites() (mark LostWrites) {
 	}
 	return mark
 }
+
+// ClassAppender has an empty key for an inode and incarnation, while that incarnation may buffer shared appends.
+const ClassAppender Class = "w"

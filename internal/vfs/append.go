@@ -36,6 +36,10 @@ type appendBuffer struct {
 	isPending atomic.Bool
 	// foldGeneration tells a background folder that a later one has replaced it.
 	foldGeneration atomic.Uint64
+	// registeredSession has an appender key for the file. It is written under publishing.
+	registeredSession atomic.Pointer[session]
+	// isActive means that an append has come since the last maintenance pass.
+	isActive, isMaintained atomic.Bool
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -57,10 +61,12 @@ func isTooLargeToShare(record *meta.Inode) bool {
 	return record != nil && record.Size > maxSharedAppendSize
 }
 
-func (s *session) bufferAppend(h *Handle, data []byte) error {
+func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) error {
 	n := h.inode
 	a := &n.appends
-	a.mutex.Lock()
+	if err := s.lockRegisteredAppends(ctx, n); err != nil {
+		return err
+	}
 	if s.Lifetime.Err() != nil || h.getFailure() != nil {
 		a.mutex.Unlock()
 		return cmp.Or(h.getFailure(), kv.ErrFenced)

@@ -18,8 +18,8 @@ import (
 // meta.LostWritesXattr is removed. Meanwhile it gets no new name.
 //
 // Writes are buffered under the exclusive lock, and no other node can miss their loss: the commit that
-// releases the lock carries the mark, and a lock that was never released counts as one. Shared appends
-// hold no lock, so their loss is visible only once their node has stored the mark.
+// releases the lock carries the mark, and a lock that was never released counts as one. For shared
+// appends, the appender key has the role of the lock.
 
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")
@@ -109,6 +109,9 @@ func newIncompleteFileError(record *meta.Inode) error {
 func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
+		return err
+	}
+	if err := s.waitForAppenders(ctx, h.inode.number, func() bool { return false }); err != nil {
 		return err
 	}
 	record, err := s.getRecordWithLostWrites(ctx, h.inode)

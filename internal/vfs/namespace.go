@@ -150,6 +150,9 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		if err := t.requireAbsent(nameKey{parent, name}); err != nil {
 			return err
 		}
+		if err := t.requireNoBufferedAppends(n); err != nil {
+			return err
+		}
 		records, err := t.edit(n)
 		if err != nil {
 			return err
@@ -219,6 +222,15 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		} else if options.IsDryRun {
 			return errDryRun
 		}
+		moved := bindings[:1]
+		if mode == RenameExchange {
+			moved = bindings
+		}
+		for _, b := range moved {
+			if err := t.requireNoBufferedAppends(b.inode); err != nil {
+				return err
+			}
+		}
 		// Appends may queue behind a turn. The attempt that led to a turn has published the earlier ones.
 		if t.turns[source.inode] == nil {
 			t.releaseTurns()
@@ -234,11 +246,10 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		} else if err := cmp.Or(t.checkRemoval(target, records[1], options), t.checkRemoval(source, records[0], options)); err != nil {
 			return err
 		}
-		if err = t.requireComplete(records[0]); err == nil && mode == RenameExchange {
-			err = t.requireComplete(records[1])
-		}
-		if err != nil {
-			return err
+		for _, record := range records[:len(moved)] {
+			if err := t.requireComplete(record); err != nil {
+				return err
+			}
 		}
 		if t.bind(target.nameKey, records[0]); mode == RenameExchange {
 			t.bind(source.nameKey, records[1])

@@ -43,6 +43,7 @@ func (t *transaction) applyStallPolicy() {
 		return
 	}
 	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
+		t.awaitedAppends = r.awaitedAppends
 		if turns := r.turns.Swap(nil); turns != nil {
 			t.turns = *turns
 		}
@@ -125,6 +126,8 @@ type Scope struct {
 type Reservation struct {
 	session *session
 	turns   atomic.Pointer[map[*inode]*lock.Turn]
+	// awaitedAppends passes to the transaction.
+	awaitedAppends []uint64
 }
 
 // Reserve waits for the locks that a change of scope has to recall. Other nodes wait until the result
@@ -138,7 +141,7 @@ func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, e
 	for {
 		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil {
-			reservation := &Reservation{session: s}
+			reservation := &Reservation{session: s, awaitedAppends: t.awaitedAppends}
 			reservation.turns.Store(&t.turns)
 			return reservation, nil
 		} else if !errors.Is(err, kv.ErrConflict) {
@@ -162,6 +165,8 @@ func (t *transaction) reserveScope(scope Scope) error {
 	// A rename that has a turn takes the source as published. Appends may queue behind a turn.
 	if t.releaseTurns(); scope.Inode != 0 || scope.Source != scope.Target {
 		if err := t.session.publishBeforeChange(t.ctx, unsorted[0]); err != nil {
+			return err
+		} else if err := t.requireNoBufferedAppends(unsorted[0]); err != nil {
 			return err
 		}
 	}

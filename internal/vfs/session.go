@@ -78,7 +78,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	})
 	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
 		return s.SweepDepartures(ctx, func(ctx context.Context) error {
-			return errors.Join(s.adoptOrphans(ctx), s.adoptSharedAppends(ctx))
+			return errors.Join(s.adoptOrphans(ctx), s.adoptSharedAppends(ctx), s.sweepAppenders(ctx))
 		})
 	})
 	return s, nil
@@ -130,12 +130,13 @@ func (s *session) runInBackground(n *inode, isRunning *atomic.Bool, task func())
 func (s *session) maintainInodes(ctx context.Context) error {
 	now := s.Now()
 	for _, n := range s.fs.table.evictAndListBusy() {
+		if n.appends.registeredSession.Load() == s {
+			s.runInBackground(n, &n.appends.isMaintained, func() { s.maintainAppender(ctx, n) })
+		}
 		bufferedSince := time.Duration(n.bufferedSince.Load())
 		switch {
 		case n.unstoredOutcome.Load() != nil:
 			s.runInBackground(n, &n.isMaintained, func() { s.storeOutcome(ctx, n) })
-		case n.appends.isPending.Load():
-			s.runInBackground(n, &n.isMaintained, func() { _ = s.publishAppends(ctx, n) })
 		case bufferedSince != 0 && now-bufferedSince > maxBufferAge:
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.sync(ctx, n, keepLock) })
 		case s.isLockIdle(n):
@@ -155,11 +156,12 @@ func (s *session) publishAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
-		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil {
+		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
 				_ = s.releaseLock(n, false) // A failure leaves the file marked.
-				s.storeOutcome(ctx, n)
+				n.appends.isActive.Store(false)
+				s.maintainAppender(ctx, n)
 				return err
 			})
 		}
@@ -204,6 +206,7 @@ func (s *session) dropInodeState(n *inode) {
 			n.stalePagePasses.Add(-1)
 		}()
 	}
+	n.appends.registeredSession.Store(nil)
 	s.noteLostLock(n)
 	s.setMode(n, unlocked)
 	n.mutex.Unlock()

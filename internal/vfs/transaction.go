@@ -66,6 +66,8 @@ type transaction struct {
 	stallsAt       time.Duration
 	// yieldCount is how often turns were released during a long wait for another.
 	yieldCount int
+	// awaitedAppends has the inodes for which waitForAppenders has succeeded during this call.
+	awaitedAppends []uint64
 	// foldTarget must leave shared append mode before the next attempt.
 	foldTarget *inode
 }

@@ -93,7 +93,7 @@ func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data
 		err = s.lockExclusive(ctx, n, mayShare)
 	}
 	if errors.Is(err, errSharedAppend) {
-		return s.bufferAppend(h, data)
+		return s.bufferAppend(ctx, h, data)
 	} else if err != nil {
 		return err
 	}

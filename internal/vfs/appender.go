@@ -1,0 +1,167 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// Shared appends hold no lock, so a node buffers them only under a meta.ClassAppender key. Each maintenance pass
+// publishes the appends or stores their loss, and then renews the key, or deletes it if there were none.
+
+const (
+	appenderPollInterval = 20 * time.Millisecond
+	// renewalsPerWait is 2, because the pass of the first renewal may have begun before the wait.
+	renewalsPerWait = 2
+)
+
+// lockRegisteredAppends returns with appends.mutex held, once the session's appender key exists.
+func (s *session) lockRegisteredAppends(ctx context.Context, n *inode) error {
+	a := &n.appends
+	for a.mutex.Lock(); a.registeredSession.Load() != s; a.mutex.Lock() {
+		a.mutex.Unlock()
+		if err := s.registerAppender(ctx, n); err != nil {
+			return err
+		}
+	}
+	a.isActive.Store(true)
+	return nil
+}
+
+func (s *session) registerAppender(ctx context.Context, n *inode) error {
+	a := &n.appends
+	if err := a.publishing.Lock(ctx); err != nil {
+		return err
+	}
+	defer a.publishing.Unlock()
+	if a.isActive.Store(true); a.registeredSession.Load() == s {
+		return nil
+	}
+	var operation kv.Operation
+	operation.Put(meta.ClassAppender.Key(n.number, s.ID), nil)
+	_, err := s.Committer.Commit(&operation)
+	if err == nil {
+		a.registeredSession.Store(s)
+	}
+	return err
+}
+
+// maintainAppender publishes the appends and stores the outcome. It then renews or deletes the appender key, if any.
+func (s *session) maintainAppender(ctx context.Context, n *inode) {
+	a := &n.appends
+	_ = s.publishAppends(ctx, n) // A failure sets unstoredOutcome, or has ended the session.
+	if s.storeOutcome(ctx, n); a.publishing.Lock(ctx) != nil {
+		return
+	}
+	defer a.publishing.Unlock()
+	if a.registeredSession.Load() != s || n.unstoredOutcome.Load() != nil {
+		return
+	}
+	var operation kv.Operation
+	a.mutex.Lock()
+	if key := meta.ClassAppender.Key(n.number, s.ID); a.isActive.Swap(false) || a.isPending.Load() {
+		operation.Put(key, nil)
+	} else {
+		operation.Delete(key)
+		a.registeredSession.Store(nil)
+	}
+	a.mutex.Unlock()
+	if _, err := s.Committer.Commit(&operation); err != nil {
+		a.registeredSession.Store(s)
+	}
+}
+
+// waitForAppenders returns once the appends that other nodes buffered before the call are published, or the file is
+// marked. It returns ErrStalled as soon as isStalled, which precedes every wait for another node, reports true.
+func (s *session) waitForAppenders(ctx context.Context, number uint64, isStalled func() bool) error {
+	snapshot, err := s.Client.Read(ctx, kv.List(meta.ClassAppender.Key(number)))
+	if err != nil {
+		return err
+	}
+	// revisions has the distinct revisions that were seen of each awaited key.
+	revisions := map[string][]int64{}
+	for startRevision := snapshot.Revision; ; {
+		isWaiting := false
+		for _, pair := range snapshot.Results[0].Pairs {
+			appender := meta.GetKeyNumber(pair.Key, 1)
+			revisions[pair.Key] = slices.Compact(append(revisions[pair.Key], pair.ModRevision))
+			if appender == s.ID || pair.CreateRevision > startRevision || len(revisions[pair.Key]) > renewalsPerWait {
+				continue
+			} else if isWaiting = true; isStalled() {
+				return ErrStalled
+			} else if err := s.markIfAppenderDeparted(ctx, pair.Key); err != nil {
+				return err
+			}
+		}
+		if !isWaiting {
+			return nil
+		} else if err := wait.Sleep(ctx, appenderPollInterval); err != nil {
+			return err
+		} else if err := s.WaitUntilValid(ctx); err != nil {
+			return err
+		}
+		if snapshot, err = s.Client.Read(ctx, kv.List(meta.ClassAppender.Key(number))); err != nil {
+			return err
+		}
+	}
+}
+
+// requireNoBufferedAppends precedes the edit of a file that gets a new name. The first attempt only adds a condition.
+func (t *transaction) requireNoBufferedAppends(n *inode) error {
+	if slices.Contains(t.awaitedAppends, n.number) {
+		return nil
+	} else if !t.isFresh {
+		t.RequireEmpty(kv.Prefix(meta.ClassAppender.Key(n.number)))
+		return nil
+	}
+	err := t.session.waitForAppenders(t.ctx, n.number, func() bool {
+		t.releaseTurns() // Appends may queue behind a turn.
+		return t.hasStalled()
+	})
+	if err == nil {
+		t.awaitedAppends = append(t.awaitedAppends, n.number)
+	}
+	return err
+}
+
+// sweepAppenders marks the files of all departed appenders.
+func (s *session) sweepAppenders(ctx context.Context) error {
+	for pair, err := range s.Client.Scan(ctx, kv.Prefix(meta.ClassAppender.Key())) {
+		if err == nil {
+			err = s.markIfAppenderDeparted(ctx, pair.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markIfAppenderDeparted replaces the appender key of a departed incarnation with a meta.PossibleLoss.
+func (s *session) markIfAppenderDeparted(ctx context.Context, key string) error {
+	appender := meta.GetKeyNumber(key, 1)
+	if isVoid, err := s.IsVoid(ctx, appender); !isVoid {
+		return err
+	}
+	n := s.fs.table.acquire(meta.GetKeyNumber(key, 0))
+	defer s.fs.table.release(n)
+	return s.transact(ctx, func(t *transaction) error {
+		if pair, err := s.Client.ReadKey(ctx, key); err != nil || !pair.Exists() {
+			return err
+		}
+		t.RequirePresent(key)
+		t.Delete(key)
+		records, err := t.edit(n)
+		if err == nil {
+			records[0].LostWrites.Add(meta.PossibleLoss, appender)
+		} else if isGone(err) || errors.Is(err, meta.ErrCorrupt) {
+			return nil
+		}
+		return err
+	})
+}

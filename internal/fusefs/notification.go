@@ -23,7 +23,9 @@ func (s *Server) invalidateAttributes(inode uint64) {
 }
 
 // InvalidatePages implements vfs.Kernel.
-func (s *Server) InvalidatePages(inode uint64) { s.invalidatePageRange(inode, 0, 0) }
+func (s *Server) InvalidatePages(inode, offset, length uint64) {
+	s.invalidatePageRange(inode, int64(offset), int64(length))
+}
 
 // invalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
 func (s *Server) invalidatePageRange(inode uint64, offset, length int64) {

@@ -97,33 +97,38 @@ func (s *Server) WaitForCloses(ctx context.Context, inode uint64) error {
 	return nil
 }
 
-// waitForQueuedRequests returns once every request for a regular file that the kernel had queued is dispatched. Its
-// marker is the reply to an empty FUSE_NOTIFY_RETRIEVE, which joins the device's queue.
+// waitForQueuedRequests returns once every request for a regular file that the kernel had queued is dispatched.
 func (s *Server) waitForQueuedRequests(ctx context.Context, inode uint64) error {
-	type notification struct {
-		fuse.OutHeader
-		fuse.NotifyRetrieveOut
-	}
-	message := make([]byte, unsafe.Sizeof(notification{}))
-	for p := &s.closes; ; {
-		marker, finishedCount := p.lastMarker.Add(1), p.finishedCount.Load()
-		arrived := addChannel(&p.mutex, &p.markers, marker)
-		*castPrefix[notification](message) = notification{
-			fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
-			fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: inode},
-		}
-		if !s.writeNotification(message) { // A RELEASE keeps its inode in the kernel until its reply.
-			closeChannel(&p.mutex, &p.markers, marker)
-			return nil
-		}
-		// With all background slots in use, a RELEASE waits in another queue, which the marker overtakes.
-		if err := waitForChannel(ctx, arrived); err != nil || p.startedCount.Load()-finishedCount < minBackgroundLimit {
+	for {
+		if mayHaveBacklog, err := s.waitForMarker(ctx, inode); err != nil || !mayHaveBacklog {
 			return err
 		}
 		if err := wait.Sleep(ctx, grantPoll); err != nil {
 			return err
 		}
 	}
+}
+
+// waitForMarker returns once the device's queue is dispatched. Its marker is the reply to an empty FUSE_NOTIFY_RETRIEVE,
+// which joins that queue. With all background slots in use, requests wait in a backlog, which the marker overtakes.
+func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklog bool, err error) {
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyRetrieveOut
+	}
+	p, message := &s.closes, make([]byte, unsafe.Sizeof(notification{}))
+	marker, finishedCount := p.lastMarker.Add(1), p.finishedCount.Load()
+	arrived := addChannel(&p.mutex, &p.markers, marker)
+	*castPrefix[notification](message) = notification{
+		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
+		fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: inode},
+	}
+	if !s.writeNotification(message) { // A request keeps its inode in the kernel until its reply.
+		closeChannel(&p.mutex, &p.markers, marker)
+		return false, nil
+	}
+	err = waitForChannel(ctx, arrived)
+	return p.startedCount.Load()-finishedCount >= minBackgroundLimit, err
 }
 
 func waitForChannel(ctx context.Context, channel <-chan struct{}) error {

@@ -63,6 +63,7 @@ type Server struct {
 	directories      directoryNodes
 	memory           *requestMemory
 	closes           pendingCloses
+	writeback        pendingWriteback
 	workers          workerPool
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
@@ -166,6 +167,9 @@ func (s *Server) dispatch(r request, mayRunInline bool) bool {
 		return false
 	}
 	s.closes.noteRequest(r, &s.operations.files)
+	if isWriteback(r) {
+		s.writeback.noteStart(header.NodeId)
+	}
 	switch header.Opcode {
 	case opNotifyReply:
 		chunkio.PutBuffer(r)
@@ -225,6 +229,9 @@ func (s *Server) answer(r request) {
 	defer s.memory.release(countDataBytes(r))
 	if isBackgroundRequest(r) {
 		defer s.closes.finishedCount.Add(1)
+		if isWriteback(r) {
+			defer s.writeback.noteEnd(r.getHeader().NodeId)
+		}
 	}
 	bypassReservedName(r)
 	start, header := time.Now(), *r.getHeader()

@@ -47,6 +47,8 @@ type Inode struct {
 
 	// Writer is the incarnation that holds the exclusive lock, or 0.
 	Writer uint64
+	// WriterHasPages means that the kernel of Writer, unless that is 0, may have dirty pages of the file.
+	WriterHasPages bool
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
 	// LostWrites does not include the loss that a departed Writer implies.
@@ -107,6 +109,30 @@ func (i *Inode) SetXattr(name, value string) {
 	i.Xattrs = append(i.Xattrs, Xattr{name, value})
 }
 
+// GetMappedWriter returns Writer if WriterHasPages, and otherwise 0.
+func (i *Inode) GetMappedWriter() uint64 {
+	if i.WriterHasPages {
+		return i.Writer
+	}
+	return 0
+}
+
+// The bits of a record's flags.
+const (
+	flagSharedAppend = 1 << iota
+	flagWriterHasPages
+)
+
+func (i *Inode) getFlags() (flags uint64) {
+	if i.SharedAppend {
+		flags |= flagSharedAppend
+	}
+	if i.WriterHasPages {
+		flags |= flagWriterHasPages
+	}
+	return flags
+}
+
 // Encode returns the stored form of the record.
 func (i *Inode) Encode() []byte {
 	e := make(encoder, 0, 96+len(i.Name)+12*len(i.FirstPage))
@@ -119,7 +145,7 @@ func (i *Inode) Encode() []byte {
 	e.writeInt(i.ChangeTime)
 	e.writeInt(i.ChangeTime - i.ModifyTime)
 	e.writeInt(i.ChangeTime - i.AccessTime)
-	e.writeBool(i.SharedAppend)
+	e.writeUint(i.getFlags())
 	e.writeString(i.Name)
 	e.writeString(i.Target)
 	e.writeCount(len(i.Xattrs))
@@ -169,7 +195,8 @@ func (d *decoder) readInode(i *Inode) error {
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
-	i.SharedAppend = d.readBool()
+	flags := d.readBounded(flagSharedAppend | flagWriterHasPages)
+	i.SharedAppend, i.WriterHasPages = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0
 	i.Name = d.readString()
 	i.Target = d.readString()
 	for remaining := d.readCount(); remaining > 0 && !d.failed; remaining-- {

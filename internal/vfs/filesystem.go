@@ -42,8 +42,10 @@ type Kernel interface {
 	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an
 	// advisory lock, and that a program had closed before the call.
 	WaitForCloses(ctx context.Context, inode uint64) error
-	// InvalidatePages writes back and drops the mapped pages of a file.
-	InvalidatePages(inode uint64)
+	// InvalidatePages writes back and drops the mapped pages in a range of a file. A length of 0 means up to its end.
+	InvalidatePages(inode, offset, length uint64)
+	// WaitForWriteback returns once WritePages has returned for all writeback of a file that the kernel has begun.
+	WaitForWriteback(ctx context.Context, inode uint64) error
 }
 
 // Config is the dependencies and limits of a FileSystem.

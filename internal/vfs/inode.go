@@ -18,7 +18,7 @@ const (
 // inode is what a node remembers about an inode. Without a lock, buffer or handle it is only a hint
 // and can be evicted, because inode numbers are never reused.
 //
-// Lock order: appends.publishing, releasing, mutex (several in order of number), then any
+// Lock order: fillMutex, appends.publishing, releasing, mutex (several in order of number), then any
 // sync.Mutex. mutex is held across commits and disk I/O, but never while waiting for another node.
 // Every commit that changes a locked inode holds it, so a cached answer is never behind the store.
 type inode struct {
@@ -53,14 +53,13 @@ type inode struct {
 	// Guarded by mutex, and valid only while a lock is held.
 	pages  map[uint64]meta.Page
 	buffer *writeBuffer
-	// isMapped means that the kernel may hold pages that were filled under the current lock.
-	isMapped bool
-	// hasReadOnlyPages means that pages were filled under the current shared lock. No open for writing returns meanwhile.
-	hasReadOnlyPages bool
-	// exclusiveFillCount is the number of page fills that wait for the exclusive lock. It rises only under mutex.
-	exclusiveFillCount atomic.Int32
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
 	refilledPages map[uint64]bool
+	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
+	kernelPages atomic.Pointer[kernelPages]
+	// fillMutex is held while a page fill takes the lock, and isLockingForFill is set if that is the exclusive one.
+	fillMutex        atomic.Pointer[wait.Mutex]
+	isLockingForFill atomic.Bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
 	lastTouch     atomic.Int64

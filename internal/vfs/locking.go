@@ -29,7 +29,6 @@ var errLockBusy = errors.New("the inode has a writer or a waiter")
 // setMode requires the inode's mutex. A change to unlocked drops everything cached.
 func (s *session) setMode(n *inode, mode lockMode) {
 	previous := lockMode(n.mode.Swap(uint32(mode)))
-	n.hasReadOnlyPages = n.hasReadOnlyPages && mode == shared
 	switch {
 	case previous == unlocked && mode != unlocked:
 		s.lockCount.Add(1)
@@ -128,8 +127,7 @@ func (s *session) lockShared(ctx context.Context, n *inode) error {
 }
 
 // isMappedUnder reports whether a mapped file has gained a lock of at least mode. A request for that
-// lock must then stop queuing: a page fault may wait for it with a page locked, which would block the
-// recall that the queue ahead is waiting for.
+// lock then stops queuing, and uses it before the next recall.
 func (n *inode) isMappedUnder(mode lockMode) bool { return n.getMode() >= mode && n.open.hasMapping() }
 
 func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
@@ -210,6 +208,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 			t.Delete(lock.GetSharedKey(n.number, s.ID))
 		}
 		n.isContested.Store(t.wasContested())
+		record.WriterHasPages = n.isLockingForFill.Load() || n.hasKernelPages()
 		record.Writer, t.keepsMutex = s.ID, true
 		return nil
 	})
@@ -237,6 +236,7 @@ func (s *session) serveRecall(number uint64, revision int64) {
 		for pending := int32(1); pending > 0; pending = n.recallCount.Add(-pending) {
 			hook.Pause(hook.BeforeRecall)
 			metrics.Recalls.Inc()
+			s.waitForPageUse(n)
 			s.waitForCriticalSection(n)
 			n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
 			_ = s.releaseLock(n, true) // A failure leaves the recall key, which is reported again.

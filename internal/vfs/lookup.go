@@ -21,6 +21,8 @@ type Attributes struct {
 	Name   string
 	// Lease tells whether the kernel may cache the attributes.
 	Lease CacheLease
+
+	mappedWriter uint64
 }
 
 func getAttributesOf(record *meta.Inode) Attributes {
@@ -28,7 +30,7 @@ func getAttributesOf(record *meta.Inode) Attributes {
 	return Attributes{
 		HasACL: hasACL, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
 		Device: record.Device, Size: record.Size, Blocks: record.Blocks, Parent: record.Parent, Name: record.Name,
-		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime,
+		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime, mappedWriter: record.GetMappedWriter(),
 	}
 }
 
@@ -138,7 +140,7 @@ func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64) (Attr
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
-	attributes, err := s.getAttributes(ctx, n)
+	attributes, err := s.getAttributesWithStores(ctx, n)
 	if err == nil {
 		n.isBeingOpened.Store(false)
 	}
@@ -208,6 +210,7 @@ func (s *session) getCachedAttributesAndUnlock(ctx context.Context, n *inode) (A
 	if n.buffer != nil {
 		attributes.Blocks = n.buffer.estimateBlocks()
 	}
+	n.addWritablePages(&attributes)
 	if record.IsDirectory() && record.Links > 0 {
 		times, err := s.getCachedDirectoryTime(ctx, n)
 		if err != nil {

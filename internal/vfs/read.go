@@ -45,11 +45,11 @@ func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []by
 	}
 	// The hold comes after that wait, which can be for a publication that waits for freed space.
 	hold := s.horizon.Acquire()
-	defer s.horizon.Release(hold)
+	defer func() { s.horizon.Release(hold) }()
 	if isCached {
 		return s.readCachedAndUnlock(ctx, h, offset, destination, send)
 	}
-	v, err := s.getView(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))))
+	v, err := s.getViewWithStores(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))), &hold)
 	if err != nil {
 		return 0, err
 	}

@@ -17,10 +17,13 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	if err != nil {
 		return 0, err
 	}
+	if err := s.publishOwnStores(h.inode); err != nil {
+		return 0, err
+	}
 	if err := h.Sync(ctx); err != nil {
 		return 0, err
 	}
-	attributes, err := s.getAttributes(ctx, h.inode)
+	attributes, err := s.getAttributesWithStores(ctx, h.inode)
 	if err != nil {
 		return 0, err
 	} else if offset >= attributes.Size {

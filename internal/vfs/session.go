@@ -49,6 +49,8 @@ type session struct {
 	appendSequence  atomic.Uint64
 	lockCount       atomic.Int64
 	cachedPageCount atomic.Int64
+	// hasDroppedPages is set by each invalidation of a release, and cleared by isReleaseDelayed.
+	hasDroppedPages atomic.Bool
 
 	dropOnce         sync.Once
 	isAwaitingRejoin atomic.Bool
@@ -69,7 +71,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
 	s.advisories = lock.NewAdvisoryTable(incarnation, fs.config.Kernel.WaitForCloses)
-	lock.FollowRecalls(incarnation, s.serveRecall, s.allocator.IsStalledByOtherNodes)
+	lock.FollowRecalls(incarnation, s.serveRecall, s.isReleaseDelayed)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
@@ -193,16 +195,16 @@ func (s *session) dropInodeState(n *inode) {
 	if n.buffer != nil {
 		s.discardBuffer(n, kv.ErrFenced)
 	}
-	hasPages := n.isMapped || n.open.hasMapping()
+	hasPages := n.hasKernelPages() || n.open.hasMapping()
 	if hasPages && n.getMode() == exclusive {
 		s.reportLostWrites(n, kv.ErrFenced)
 	}
 	if s.discardAppends(n, kv.ErrFenced); hasPages {
-		n.isMapped = false
+		n.kernelPages.Store(nil)
 		n.stalePagePasses.Add(1)
 		// Page faults wait for the next session with their pages locked, so this cannot be awaited.
 		go func() {
-			s.fs.config.Kernel.InvalidatePages(n.number)
+			s.fs.config.Kernel.InvalidatePages(n.number, 0, 0)
 			n.stalePagePasses.Add(-1)
 		}()
 	}

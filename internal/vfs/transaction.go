@@ -183,9 +183,8 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 // requireUnlocked returns an inode's record, and adds the condition that no other node has it locked.
 func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 	s, record, turn := t.session, n.record.Load(), t.turns[n]
-	isForeign := func(id uint64) bool { return id != 0 && id != s.ID && !s.IsKnownVoid(id) }
 	isBlocked := t.attempt > conflictsBeforeQueuing
-	if t.isFresh || record == nil || isForeign(record.Writer) {
+	if t.isFresh || record == nil || s.isOtherMember(record.Writer) {
 		snapshot, err := s.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(n.number)), lock.ListKeys(n.number))
 		if err != nil {
 			return nil, err
@@ -195,7 +194,7 @@ func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 		}
 		s.fs.observe(n, record, snapshot.Revision)
 		ownKey := lock.GetSharedKey(n.number, s.ID)
-		isBlocked = isBlocked || isForeign(record.Writer) ||
+		isBlocked = isBlocked || s.isOtherMember(record.Writer) ||
 			slices.ContainsFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey })
 	}
 	switch mode := n.getMode(); {

@@ -41,7 +41,7 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 		}
 		return err
 	}
-	release := lockRelease(n.open.countWriters() == 0 && !n.isMapped && n.released.Load() == nil && !n.getWorkingRecord().HasExcessPages())
+	release := lockRelease(n.open.countWriters() == 0 && !n.hasKernelPages() && n.released.Load() == nil && !n.getWorkingRecord().HasExcessPages())
 	if err := s.publish(n, release, &kv.Operation{}); err != nil || release == dropLock {
 		return err
 	}

@@ -31,7 +31,9 @@ func (cachelessKernel) InvalidateDirectory(uint64)                  {}
 func (cachelessKernel) InvalidateChildren(uint64)                   {}
 func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (cachelessKernel) InvalidateChild(uint64)                      {}
-func (cachelessKernel) InvalidatePages(uint64)                      {}
+func (cachelessKernel) InvalidatePages(_, _, _ uint64)              {}
+
+func (cachelessKernel) WaitForWriteback(context.Context, uint64) error { return nil }
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
 	return startNodeWithKernel(t, v, planDelivery, cachelessKernel{})
@@ -198,7 +200,7 @@ type stalledKernel struct {
 	resume chan struct{}
 }
 
-func (k stalledKernel) InvalidatePages(uint64) { <-k.resume }
+func (k stalledKernel) InvalidatePages(_, _, _ uint64) { <-k.resume }
 
 func TestWritebackAfterAFenceIsAcceptedOnlyForRefilledPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -218,33 +220,6 @@ func TestWritebackAfterAFenceIsAcceptedOnlyForRefilledPages(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, fresh.WritePages(ctx, 4096, page))
 		require.ErrorContains(t, fresh.WritePages(ctx, 0, page), "lock that has been lost")
-	})
-}
-
-// The kernel locks a page while it fills it, and the invalidation waits for that page.
-func TestPageFillDoesNotQueueBehindTheRecallOfReadOnlyPages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), stalledKernel{resume: make(chan struct{})}
-		fs, other, page := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil), make([]byte, 4096)
-		output, inode := createFile(t, other, "mapped")
-		require.NoError(t, output.Write(ctx, 4096, page, vfs.WriteOptions{IsSynchronous: true}))
-		input := openFile(t, fs, inode, vfs.OpenOptions{})
-		_, err := input.ReadPages(ctx, 0, page)
-		require.NoError(t, err)
-
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		defer close(kernel.resume)
-		calls.Go(func() {
-			_, err := fs.Open(ctx, inode, writable)
-			assert.NoError(t, err)
-		})
-		calls.Go(func() { assert.NoError(t, output.Write(ctx, 0, []byte("new"), vfs.WriteOptions{})) })
-		time.Sleep(time.Second)
-		fill, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_, err = input.ReadPages(fill, 4096, page)
-		require.NoError(t, err)
 	})
 }
 

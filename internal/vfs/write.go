@@ -208,7 +208,7 @@ func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRe
 // publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold
 // pages, or the rest of an append.
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
-	return s.publish(n, release && lockRelease(!n.isMapped && n.released.Load() == nil && !s.isAwaitingPiece(n)), &kv.Operation{})
+	return s.publish(n, release && lockRelease(!n.hasKernelPages() && n.released.Load() == nil && !s.isAwaitingPiece(n)), &kv.Operation{})
 }
 
 // errLostWrites fails a call that builds on buffered writes which could not be published.
@@ -236,7 +236,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	if err == nil {
 		outcome := n.updateLostWrites(record)
 		if release == dropLock {
-			record.Writer = 0
+			record.Writer, record.WriterHasPages = 0, false
 		}
 		s.markExcessPages(operation, record)
 		if err = s.commitRecord(n, record, operation); err == nil {

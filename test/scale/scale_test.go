@@ -77,7 +77,9 @@ func (cachelessKernel) InvalidateDirectory(uint64)                  {}
 func (cachelessKernel) InvalidateChildren(uint64)                   {}
 func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (cachelessKernel) InvalidateChild(uint64)                      {}
-func (cachelessKernel) InvalidatePages(uint64)                      {}
+func (cachelessKernel) InvalidatePages(_, _, _ uint64)              {}
+
+func (cachelessKernel) WaitForWriteback(context.Context, uint64) error { return nil }
 
 func startNodes(t *testing.T, nodeCount int, counts *traffic) []*vfs.FileSystem {
 	volume := memvolume.Format(t, areaCount)

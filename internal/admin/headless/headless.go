@@ -33,7 +33,9 @@ func (absentKernel) InvalidateDirectory(uint64)                  {}
 func (absentKernel) InvalidateChildren(uint64)                   {}
 func (absentKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (absentKernel) InvalidateChild(uint64)                      {}
-func (absentKernel) InvalidatePages(uint64)                      {}
+func (absentKernel) InvalidatePages(_, _, _ uint64)              {}
+
+func (absentKernel) WaitForWriteback(context.Context, uint64) error { return nil }
 
 // Join joins the volume on device, with its own connections to the store.
 func Join(ctx context.Context, store kv.Config, device *disk.Device, fenceConfig fence.Config) (*Node, error) {

@@ -50,6 +50,7 @@ var actions = []action{
 	{1, useFile((*client).allocateRange)},
 	{1, useFile((*client).loadFromMapping)},
 	{1, useFile((*client).storeToMapping)},
+	{1, useFile((*client).recallBusyMapping)},
 	{2, useFile((*client).writeUnderLock)},
 	{1, useFile((*client).lockRepeatedly)},
 }

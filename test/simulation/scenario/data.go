@@ -190,26 +190,3 @@ func (c *client) allocateRange(f *openFile) {
 			vfs.AllocateOptions{KeepsSize: operation.Kind == model.PunchHole, Zeroes: operation.Kind != model.Extend})
 	})
 }
-
-func (c *client) drawPageOffset() uint64 { return c.drawOffset() / pageSize * pageSize }
-
-func (c *client) loadFromMapping(f *openFile) {
-	c.readRange(f, c.drawPageOffset(), pageSize, func(ctx context.Context, offset uint64, destination []byte) (int, error) {
-		return f.kernel.loadPage(ctx, f, offset, destination)
-	})
-}
-
-// storeToMapping overwrites a mapped page, and calls msync later.
-func (c *client) storeToMapping(f *openFile) {
-	if !f.isWritable {
-		return
-	}
-	write := c.newWrite(model.WritePages, c.drawPageOffset(), pageSize)
-	page := &dirtyPage{file: f, offset: write.Offset, data: model.GetData(write.Source, pageSize)}
-	result := c.invokeOnFile(f, write, func(ctx context.Context) error { return f.kernel.storePage(ctx, page) })
-	if f.hasFailed = result == failed; result != interrupted {
-		c.waitBetweenCalls()
-		f.hasFailed = f.classify(f.kernel.syncPage(page), write) == failed || f.hasFailed
-		c.saveWrites(f, []*model.FileOperation{write})
-	}
-}

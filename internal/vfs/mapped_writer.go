@@ -1,0 +1,95 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// A store to a mapping sends no request, and munmap and exit wait for none that publishes it. So the published
+// version does not answer for a file whose writer has pages in its kernel. That writer sets meta.Inode.WriterHasPages
+// before its first fill, and a read, stat or seek on another node then recalls its lock.
+
+// lockForWritablePages returns with the inode's mutex and the exclusive lock held, and WriterHasPages committed.
+func (s *session) lockForWritablePages(ctx context.Context, n *inode) error {
+	n.isLockingForFill.Store(true)
+	defer n.isLockingForFill.Store(false)
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return err
+	}
+	if err := s.lockExclusive(ctx, n, false); err != nil || n.record.Load().WriterHasPages {
+		return err
+	}
+	record := n.record.Load().Clone()
+	record.WriterHasPages = true
+	if err := s.commitRecord(n, record, &kv.Operation{}); err != nil {
+		n.mutex.Unlock()
+		return err
+	}
+	if n.buffer != nil {
+		n.buffer.record.Revision, n.buffer.record.WriterHasPages = record.Revision, true
+	}
+	return nil
+}
+
+// getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.
+func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attributes, error) {
+	attributes, err := s.getAttributes(ctx, n)
+	if err != nil || !s.isOtherMember(attributes.mappedWriter) {
+		return attributes, err
+	}
+	if err := s.recallMappedWriter(ctx, n, attributes.mappedWriter); err != nil {
+		return Attributes{}, err
+	}
+	return s.getAttributes(ctx, n)
+}
+
+// getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need
+// freed space.
+func (s *session) getViewWithStores(ctx context.Context, n *inode, firstPage, endPage uint64, hold *alloc.Hold) (*view, error) {
+	v, err := s.getView(ctx, n, firstPage, endPage)
+	if err != nil || !s.isOtherMember(v.record.GetMappedWriter()) {
+		return v, err
+	}
+	s.horizon.Release(*hold)
+	err = s.recallMappedWriter(ctx, n, v.record.Writer)
+	if *hold = s.horizon.Acquire(); err != nil {
+		return nil, err
+	}
+	return s.fs.readView(ctx, n, firstPage, endPage)
+}
+
+func (s *session) isOtherMember(id uint64) bool { return id != 0 && id != s.ID && !s.IsKnownVoid(id) }
+
+// recallMappedWriter returns once the exclusive lock that writer had before the call has ended.
+func (s *session) recallMappedWriter(ctx context.Context, n *inode, writer uint64) error {
+	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func(latest *meta.Inode) bool {
+		return latest == nil || latest.GetMappedWriter() != writer
+	})
+	if err == nil {
+		turn.Release()
+	} else if !errors.Is(err, kv.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+// publishOwnStores writes back this node's dirty pages, which only an invalidation can request from the kernel.
+func (s *session) publishOwnStores(n *inode) error {
+	if !n.hasKernelPages() || n.getMode() != exclusive {
+		return nil
+	}
+	return s.releaseLock(n, false)
+}
+
+// addWritablePages counts the pages that may be dirty in attributes.Blocks, or archivers would take them for holes.
+func (n *inode) addWritablePages(attributes *Attributes) {
+	if pages := n.kernelPages.Load(); pages != nil && n.getMode() == exclusive {
+		estimate := min(attributes.Blocks+meta.CountBlocks(int(pages.CountBytes())), meta.CountBlocks(int(attributes.Size)))
+		attributes.Blocks = max(attributes.Blocks, estimate)
+	}
+}

@@ -1,0 +1,214 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// A recall leaves a file's pages in the kernel until pageUseTime after the latest fill, so that the threads
+	// that waited for them can use them, but for no longer than maxPageHoldTime after the first.
+	pageUseTime     = time.Millisecond
+	maxPageHoldTime = 50 * time.Millisecond
+)
+
+var errStalePage = errors.New("a mapped page was filled under a lock that has been lost")
+
+// kernelPages is what the kernel's page cache has of a file under one lock.
+type kernelPages struct {
+	pageset.Set
+	firstFillAt      time.Duration
+	lastFillAt       atomic.Int64
+	runningFillCount atomic.Int32
+}
+
+func (n *inode) hasKernelPages() bool { return n.kernelPages.Load() != nil }
+
+// ReadPages is Read for the kernel's page cache, which backs mappings. The caller has locked the pages, and none of
+// them is valid. ReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock
+// is exclusive if they can be dirtied, because writeback replaces whole pages.
+func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byte) (int, error) {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return 0, err
+	}
+	n := h.inode
+	pages, err := s.addKernelPages(ctx, n, pageset.Range{Offset: offset, Length: uint64(len(destination))})
+	if err != nil {
+		return 0, err
+	}
+	pages.runningFillCount.Add(1)
+	defer func() {
+		pages.lastFillAt.Store(int64(s.Now()))
+		pages.runningFillCount.Add(-1)
+	}()
+	// A hold during the wait would keep the lock's holder from finding space on a full volume.
+	hold := s.horizon.Acquire()
+	defer s.horizon.Release(hold)
+	n.noteRefill(offset, len(destination))
+	n.open.markMapped()
+	return s.readCachedAndUnlock(ctx, h, offset, destination, nil)
+}
+
+// addKernelPages returns with the inode's mutex held, and with a lock whose release drops the pages of fill.
+func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Range) (*kernelPages, error) {
+	if pages := n.kernelPages.Load(); pages != nil {
+		pages.NoteFill(fill)
+	}
+	for suspension := (*pageset.Suspension)(nil); ; {
+		if err := s.lockForPageFill(ctx, n); err != nil {
+			return nil, err
+		}
+		if !n.hasKernelPages() {
+			n.kernelPages.Store(&kernelPages{firstFillAt: s.Now()})
+		}
+		pages := n.kernelPages.Load()
+		if suspension = pages.TryAdd(fill, suspension); suspension == nil {
+			return pages, nil
+		}
+		n.mutex.Unlock()
+		if err := suspension.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lockForPageFill returns with the inode's mutex and a lock held. Only one of a file's fills queues for the lock.
+func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
+	queuing := n.getFillMutex()
+	if err := queuing.Lock(ctx); err != nil {
+		return err
+	}
+	defer queuing.Unlock()
+	if n.open.countWriters() == 0 {
+		if err := s.lockShared(ctx, n); err != nil || (n.getMode() == shared && n.open.countWriters() == 0) {
+			return err
+		}
+		n.mutex.Unlock()
+	}
+	return s.lockForWritablePages(ctx, n)
+}
+
+func (n *inode) getFillMutex() wait.Mutex {
+	if n.fillMutex.Load() == nil {
+		mutex := wait.NewMutex()
+		n.fillMutex.CompareAndSwap(nil, &mutex)
+	}
+	return *n.fillMutex.Load()
+}
+
+// waitForPageUse delays a recall, so that each node makes progress when several map a file in conflict.
+func (s *session) waitForPageUse(n *inode) {
+	for pages := n.kernelPages.Load(); pages != nil && s.Now() < pages.firstFillAt+maxPageHoldTime; {
+		delay := pageUseTime
+		if pages.runningFillCount.Load() == 0 {
+			delay += time.Duration(pages.lastFillAt.Load()) - s.Now()
+		}
+		if delay <= 0 || wait.Sleep(s.Lifetime, delay) != nil {
+			return
+		}
+	}
+}
+
+// lockInodeWithoutPages requires releasing. It returns with the inode's mutex held and none of its pages in the
+// kernel. The lock is still held during the invalidation, so dirty pages are written back as usual.
+func (s *session) lockInodeWithoutPages(n *inode) error {
+	if err := s.lockInode(s.Lifetime, n); err != nil || !n.hasKernelPages() {
+		return err
+	}
+	pages := n.kernelPages.Load()
+	defer pages.ResumeFills()
+	for {
+		n.mutex.Unlock()
+		err := pages.Drop(s.Lifetime, func(r pageset.Range) {
+			s.fs.config.Kernel.InvalidatePages(n.number, r.Offset, r.Length)
+			s.hasDroppedPages.Store(true)
+		})
+		if err == nil && n.getMode() == exclusive {
+			err = s.fs.config.Kernel.WaitForWriteback(s.Lifetime, n.number)
+		}
+		if err == nil {
+			err = s.lockInode(s.Lifetime, n)
+		}
+		if err != nil {
+			return err
+		} else if pages.CountBytes() == 0 {
+			n.kernelPages.Store(nil)
+			return nil
+		}
+	}
+}
+
+// isReleaseDelayed reports whether recalls need more time. The time to drop a file's pages grows with their number.
+func (s *session) isReleaseDelayed() bool {
+	return s.hasDroppedPages.Swap(false) || s.allocator.IsStalledByOtherNodes()
+}
+
+// noteRefill requires mutex and a lock. The kernel fills a page only after it has dropped the old one.
+func (n *inode) noteRefill(offset uint64, length int) {
+	if n.stalePagePasses.Load() == 0 {
+		return
+	}
+	if n.refilledPages == nil {
+		n.refilledPages = map[uint64]bool{}
+	}
+	for position := range uint64(length+pageset.PageBytes-1) / pageset.PageBytes {
+		n.refilledPages[offset/pageset.PageBytes+position] = true
+	}
+}
+
+// mayHaveStalePage requires mutex.
+func (n *inode) mayHaveStalePage(offset uint64, length int) bool {
+	for position := offset; position < offset+uint64(length) && n.stalePagePasses.Load() > 0; position += pageset.PageBytes {
+		if !n.refilledPages[position/pageset.PageBytes] {
+			return true
+		}
+	}
+	return false
+}
+
+// WritePages is Write for the writeback of mapped pages.
+func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	n := h.inode
+	if err := s.lockInode(s.Lifetime, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if n.getMode() != exclusive || n.mayHaveStalePage(offset, len(data)) {
+		n.failWriters(errStalePage)
+		return errStalePage
+	}
+	if pages := n.kernelPages.Load(); pages != nil {
+		pages.NoteWriteback()
+	}
+	size := n.getWorkingRecord().Size
+	if offset >= size {
+		return nil
+	}
+	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], WriteOptions{})
+}
+
+// dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.
+func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
+	if n.getMode() != shared {
+		return nil
+	}
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	hasReadOnlyPages := n.getMode() == shared && n.hasKernelPages()
+	n.mutex.Unlock()
+	if !hasReadOnlyPages {
+		return nil
+	}
+	return s.releaseLock(n, false)
+}

@@ -65,6 +65,9 @@ func mount(source, mountPoint string, options []string) (int, error) {
 		escapedSource := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(source)
 		return mountWithHelper(mountPoint, slices.Concat(superblockOptions, attributeOptions, []string{"fsname=" + escapedSource}))
 	}
+	if err := checkMountReplacement(); err != nil {
+		return 0, err
+	}
 	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open /dev/fuse: %w", err)

@@ -70,6 +70,8 @@ type Server struct {
 	// lockWaits has the ids of the blocking lock requests in flight.
 	lockWaits sync.Map
 	ready     chan struct{}
+	// initRequest is read by Mount and answered by Serve.
+	initRequest request
 }
 
 // request is a message in a buffer from chunkio.GetBuffer.
@@ -119,6 +121,9 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 		// After a panic, locks and buffers are in an unknown state. A crash is safe.
 		PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
+	if s.initRequest, err = readInitRequest(descriptor); err != nil {
+		return errors.Join(fmt.Errorf("mount at %q: %w", mountPoint, err), unix.Close(descriptor), s.Unmount())
+	}
 	if err = syscall.SetNonblock(descriptor, true); err == nil {
 		s.device = os.NewFile(uintptr(descriptor), "/dev/fuse")
 		s.connection, err = s.device.SyscallConn()
@@ -156,6 +161,7 @@ func (s *Server) Serve() error {
 	go s.operations.warnOfLocalLocks(ctx)
 	s.startWalker()
 	defer s.grants.walker.Close()
+	s.dispatch(s.initRequest, false)
 	detector := serialDetector{load: cpuLoad{countRunnable: countRunnableThreads}}
 	return (&deviceReader{connection: s.connection, dispatch: s.dispatch, answer: s.answer, detector: detector}).serve()
 }

@@ -48,6 +48,7 @@ func TestCompletedRingEntriesDoNotAffectLaterCalls(t *testing.T) {
 				appending, overwrite := describeWrite(t, file, "A", 0), describeWrite(t, file, "B", 1)
 				appending.flags, overwrite.entryFlags = unix.RWF_APPEND, registeredFile
 				requireTransfer(t, submit, appending)
+				require.NoError(t, file.Sync()) // While the file has buffered writes, the offset alone rules out an append.
 				requireTransfer(t, submit, overwrite)
 				testfs.RequireDescriptorContent(t, file, "1B3A")
 			})

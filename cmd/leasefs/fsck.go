@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -36,10 +37,10 @@ func newFsckCommand() *cobra.Command {
 		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {
 			var report fsck.Report
 			var err error
-			if *repairs {
-				report, err = fsck.Repair(command.Context(), client, device, *options)
-			} else {
+			if !*repairs {
 				report, err = fsck.Check(command.Context(), client, device, *options)
+			} else if err = admin.CheckNotRestored(command.Context(), client, device); err == nil {
+				report, err = fsck.Repair(command.Context(), client, device, *options)
 			}
 			if progress.finish(); err != nil {
 				return err

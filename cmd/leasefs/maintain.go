@@ -119,7 +119,7 @@ func newRecoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = admin.RecoverVolume(ctx, membership.Config{Client: client, Fence: method, Now: wait.GetBootTime})
+			err = admin.RecoverVolume(ctx, membership.Config{Client: client, Fence: method, Disk: device, Now: wait.GetBootTime})
 			if err := errors.Join(err, method.Close()); err != nil {
 				return err
 			}

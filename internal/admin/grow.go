@@ -20,6 +20,9 @@ type Growth struct {
 // Grow extends the volume to diskSize bytes of its disk, or to all of it if diskSize is 0. It first
 // extends a disk file that is smaller. Members find the new areas at their next search for space.
 func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize int64) (Growth, error) {
+	if err := CheckNotRestored(ctx, client, device); err != nil {
+		return Growth{}, err
+	}
 	diskSize, err := prepareDisk(device, diskSize)
 	if err != nil {
 		return Growth{}, err

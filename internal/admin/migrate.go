@@ -56,6 +56,9 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 		return 0, err
 	}
 	volume, err := meta.LoadVolume(ctx, source, device)
+	if err == nil {
+		err = CheckNotRestored(ctx, source, device)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("source: %w", err)
 	}

@@ -2,13 +2,16 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 // skippedIncarnations exceeds the number of joins between a backup and its restore.
@@ -40,6 +43,30 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 	if err != nil {
 		return err
 	}
-	offline.LastIncarnation += skippedIncarnations
-	return offline.Commit(ctx, &kv.Operation{})
+	volume, revision, err := readVolume(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	stamp, err := membership.ReadStamp(ctx, config.Disk, volume)
+	if err != nil {
+		return err
+	}
+	// The stamp covers the ids that were issued after an earlier recovery from the same backup.
+	offline.LastIncarnation = max(offline.LastIncarnation, stamp.LastIncarnation) + skippedIncarnations
+	volume.RecoveryID = rand.Text()
+	var operation kv.Operation
+	operation.RequireRevision(meta.ClassVolume.Key(), revision)
+	operation.Put(meta.ClassVolume.Key(), volume.Encode())
+	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(stamp.Generation))
+	return offline.Commit(ctx, &operation)
+}
+
+// CheckNotRestored fails if the volume on device needs RecoverVolume. It precedes each other change by a
+// program that is no member, which could reuse inode numbers or hide the restore.
+func CheckNotRestored(ctx context.Context, client *kv.Client, device *disk.Device) error {
+	volume, err := meta.LoadVolume(ctx, client, device)
+	if err != nil {
+		return err
+	}
+	return membership.CheckNotRestored(ctx, client, device, volume)
 }

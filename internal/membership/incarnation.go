@@ -34,6 +34,7 @@ const (
 type Config struct {
 	Client   *kv.Client
 	Fence    fence.Method
+	Disk     DiskReader
 	NodeName string
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
@@ -48,6 +49,7 @@ type Incarnation struct {
 	// Lifetime ends when the incarnation is known to be over.
 	Lifetime context.Context
 
+	volume     meta.Volume
 	end        context.CancelFunc
 	leases     leaseSet
 	tasks      sync.WaitGroup
@@ -117,14 +119,14 @@ func (i *Incarnation) Close(ctx context.Context) error {
 	return errors.Join(err, i.revokeLeases(ctx))
 }
 
-func (i *Incarnation) start(volume meta.Volume) {
+func (i *Incarnation) start() {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
 	i.rank.Store(monitorCount)
 	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
-	i.Committer.CheckValue = volume.CheckRecord
+	i.Committer.CheckValue = i.volume.CheckRecord
 	i.Repeat("renew lease", HeartbeatInterval, func(ctx context.Context) error { return renewLeases(ctx, i.Client, i.leases.list()...) })
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)

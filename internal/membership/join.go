@@ -51,13 +51,18 @@ func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
 }
 
 // Join makes the node a member of the volume. It fails if the node and a member cannot fence each
-// other, or if the store now holds another volume.
+// other, if a member runs an older release, or if the store was restored or now holds another volume.
 func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation, error) {
 	peers, err := ListMembers(ctx, config.Client)
 	if err != nil {
 		return nil, err
 	}
-	if err := waitForPredecessors(ctx, config, peers); err != nil {
+	// This read follows that of the peers, so if it finds an older format, all of them use it.
+	current, _, err := readVolume(ctx, config.Client, volume)
+	if err != nil {
+		return nil, err
+	}
+	if err := waitForPredecessors(ctx, config, peers, current.FormatVersion); err != nil {
 		return nil, err
 	}
 	if err := waitForPendingFences(ctx, config); err != nil {
@@ -67,14 +72,14 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
-	incarnation := &Incarnation{Config: config, ID: id}
+	incarnation := &Incarnation{Config: config, ID: id, volume: volume}
 	if incarnation.Writer, err = config.Fence.Attach(ctx, id); err != nil {
 		return nil, fmt.Errorf("attach to the disk: %w", err)
 	}
-	if err := incarnation.register(ctx, volume); err != nil {
+	if err := incarnation.register(ctx); err != nil {
 		return nil, errors.Join(err, incarnation.Writer.Close())
 	}
-	incarnation.start(volume)
+	incarnation.start()
 	// Of two nodes that join concurrently, at least one sees the other here, before its first write.
 	if err := incarnation.checkNewPeers(ctx, peers); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
@@ -84,13 +89,16 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 }
 
 // waitForPredecessors fences every member that has this node's fence identity, once its lease has
-// expired, because attaching would restore its access to the disk.
-func waitForPredecessors(ctx context.Context, config Config, members []Member) error {
+// expired, because attaching would restore its access to the disk. If formatVersion is an older
+// one, it treats all members so.
+func waitForPredecessors(ctx context.Context, config Config, members []Member, formatVersion uint32) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range members {
 		group.Go(func() error {
 			err := checkPeer(config, member)
-			if !errors.Is(err, fence.ErrIdentityInUse) {
+			if err == nil && formatVersion < meta.FormatVersion {
+				err = wrapPeerError(member, ErrOlderMember)
+			} else if !errors.Is(err, fence.ErrIdentityInUse) {
 				return err
 			}
 			for deadline := config.Now() + predecessorTimeout; config.Now() < deadline; {
@@ -111,9 +119,13 @@ func waitForPredecessors(ctx context.Context, config Config, members []Member) e
 
 func checkPeer(config Config, member Member) error {
 	if err := config.Fence.CheckPeer(member.FenceIdentity); err != nil {
-		return fmt.Errorf("cannot share the volume with node %q (incarnation %d): %w", member.NodeName, member.Incarnation, err)
+		return wrapPeerError(member, err)
 	}
 	return nil
+}
+
+func wrapPeerError(member Member, err error) error {
+	return fmt.Errorf("cannot share the volume with node %q (incarnation %d): %w", member.NodeName, member.Incarnation, err)
 }
 
 func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error {
@@ -160,17 +172,10 @@ func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
 	}
 }
 
-// register writes the member's keys. A late duplicate of its transaction cannot revive a departed
-// member: the departure key stops it until its lease is revoked.
-func (i *Incarnation) register(ctx context.Context, expected meta.Volume) error {
-	pair, err := i.Client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err != nil {
+// register follows the attach, before which a fence agent may deny reads of the disk.
+func (i *Incarnation) register(ctx context.Context) error {
+	if err := CheckNotRestored(ctx, i.Client, i.Disk, i.volume); err != nil {
 		return err
-	}
-	if volume, err := meta.DecodeVolume(pair); err != nil {
-		return err
-	} else if volume.UUID != expected.UUID {
-		return fmt.Errorf("the key store now holds volume %s instead of %s", volume.UUID, expected.UUID)
 	}
 	i.leases.term = i.Client.GetTerm()
 	lease, err := i.Client.GrantLease(ctx, leaseTTL)
@@ -179,14 +184,37 @@ func (i *Incarnation) register(ctx context.Context, expected meta.Volume) error 
 	}
 	i.leases.joinLease = lease
 	i.leases.set(lease)
+	for triedRevision := int64(0); ; {
+		volume, revision, err := readVolume(ctx, i.Client, i.volume)
+		switch {
+		case err != nil:
+			return err
+		case revision != triedRevision: // A concurrent upgrade or grow only causes another attempt.
+			triedRevision = revision
+		case volume.FormatVersion < meta.FormatVersion:
+			return fmt.Errorf("cannot share the volume with a node that has just joined: %w", ErrOlderMember)
+		default:
+			return kv.ErrConflict
+		}
+		if err := i.commitJoin(ctx, volume, revision); !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a departed
+// member: the departure key stops it until its lease is revoked.
+func (i *Incarnation) commitJoin(ctx context.Context, volume meta.Volume, volumeRevision int64) error {
 	memberKey := meta.ClassMember.Key(i.ID)
 	var operation kv.Operation
-	operation.RequireRevision(meta.ClassVolume.Key(), pair.ModRevision)
+	operation.RequireRevision(meta.ClassVolume.Key(), volumeRevision)
 	operation.RequireRevision(memberKey, 0)
 	operation.RequireRevision(meta.ClassDeparture.Key(i.ID), 0)
-	i.putMemberKeys(&operation, lease)
+	planUpgrade(&operation, volume)
+	i.putMemberKeys(&operation, i.leases.joinLease)
 	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))
-	if _, err = i.Client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
+	_, err := i.Client.Apply(ctx, &operation)
+	if errors.Is(err, kv.ErrConflict) {
 		if member, readErr := i.Client.ReadKey(ctx, memberKey); readErr != nil || member.Exists() {
 			return readErr
 		}

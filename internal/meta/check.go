@@ -28,7 +28,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember:
 		_, err = DecodeMember(pair)
-	case ClassIncarnation, ClassHorizon, ClassOrphan, ClassFolder:
+	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder:
 		_, err = DecodeNumber(pair.Value)
 	}
 	return err

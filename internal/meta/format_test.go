@@ -54,8 +54,15 @@ func TestVolumeOfVersion1OpensWhole(t *testing.T) {
 	require.Equal(t, testvolume.Digest(testvolume.BuildContent("/shortened", 10_001)), stored.Tree["/shortened"].Content)
 
 	v := testvolume.LoadImage(t, endpoints, stored.Image)
+	requireVersion := func(expected uint32) {
+		volume, err := meta.LoadVolume(t.Context(), v.Client, v.Device)
+		require.NoError(t, err)
+		require.Equal(t, expected, volume.FormatVersion)
+	}
 	require.Empty(t, v.Check().Violations)
+	requireVersion(1)
 	require.Equal(t, stored.Tree, v.ReadTree())
+	requireVersion(2)
 
 	v.Use(func(*headless.Node) { v.WaitUntilSettled() })
 	require.Equal(t, stored.Tree, v.ReadTree())

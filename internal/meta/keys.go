@@ -22,6 +22,7 @@ const (
 	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
 
 	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence agent runs.
+	ClassGeneration   Class = "g" // A counter that members advance, and then record on the disk in a GenerationStamp.
 	ClassCommitToken  Class = "T" // The random token of the last commit of an offline command.
 
 	ClassInode         Class = "i" // inode: Inode.

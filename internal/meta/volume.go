@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the stored format that this program reads and writes.
-	FormatVersion = 1
+	// FormatVersion is the version of the stored format that this program writes. It includes all earlier ones.
+	FormatVersion = 2
 	// FirstDataBlock is the first block of area 0. Earlier blocks are reserved for the superblock.
 	FirstDataBlock = 256
 	// MinDiskSize is the smallest disk that can be formatted.
@@ -38,6 +38,8 @@ type Volume struct {
 	// AreaBlocks is the size of an area, the unit in which nodes own space.
 	AreaBlocks uint64 `json:"area_blocks"`
 	AreaCount  uint64 `json:"area_count"`
+	// RecoveryID is a random token that each run of the recover command replaces.
+	RecoveryID string `json:"recovery_id,omitempty"`
 }
 
 // NewVolume returns the record of a new volume on a disk of diskSize bytes.
@@ -132,8 +134,8 @@ func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
 }
 
 func checkFormatVersion(location string, version uint32) error {
-	if version != FormatVersion {
-		return fmt.Errorf("the %s has format version %d, but this program supports only version %d", location, version, FormatVersion)
+	if version < 1 || version > FormatVersion {
+		return fmt.Errorf("the %s has format version %d, but this program supports only versions 1 to %d", location, version, FormatVersion)
 	}
 	return nil
 }

@@ -83,6 +83,9 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 	if config.MemoryLimit == 0 {
 		config.MemoryLimit = DefaultMemoryLimit
 	}
+	if config.Membership.Disk == nil {
+		config.Membership.Disk = config.Disk
+	}
 	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan struct{})}
 	fs.table.initialize()
 	fs.cache.limitBytes = config.MemoryLimit / 4
@@ -103,6 +106,7 @@ func (fs *FileSystem) Close(ctx context.Context) error {
 	s := fs.session.Load()
 	context.AfterFunc(ctx, s.End)
 	publishErr := s.publishAll(ctx)
+	s.TryAdvanceGeneration(ctx)
 	fs.stop()
 	s.End()
 	<-fs.stopped
@@ -181,7 +185,7 @@ func (fs *FileSystem) replaceSession(lost *session) *session {
 		}
 		slog.Error("cannot join the volume again", "error", err)
 		// A failure that a retry will repeat must not leave calls waiting without end.
-		lost.isAwaitingRejoin.Store(!errors.Is(err, kv.ErrStoreRolledBack))
+		lost.isAwaitingRejoin.Store(!errors.Is(err, kv.ErrStoreRolledBack) && !errors.Is(err, membership.ErrStoreRestored))
 		if !lost.isAwaitingRejoin.Load() {
 			fs.stop()
 		}

@@ -63,6 +63,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	incarnation.TryAdvanceGeneration(ctx)
 	if err := incarnation.WaitUntilValid(ctx); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
@@ -78,6 +79,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, func(ctx context.Context) error {
 		return alloc.MergeLogs(ctx, incarnation, fs.config.Volume)
 	})
+	s.repeatAsJanitor("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
 	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
 		return s.SweepDepartures(ctx, func(ctx context.Context) error {
 			return errors.Join(s.adoptOrphans(ctx), s.adoptSharedAppends(ctx), s.sweepAppenders(ctx))

@@ -49,7 +49,11 @@ func TestAnAppendAfterTheEndOfSharedAppendModeIsWrittenOnce(t *testing.T) {
 		const blockCount = 8
 		v, ctx, options := memvolume.Format(t, 1), t.Context(), vfs.WriteOptions{IsAppend: true, IsSynchronous: true}
 		var writtenBlocks atomic.Uint64
-		v.Disk.OnWrite = func(_, _, count uint64) { writtenBlocks.Add(count) }
+		v.Disk.OnWrite = func(_, firstBlock, count uint64) {
+			if firstBlock >= meta.FirstDataBlock {
+				writtenBlocks.Add(count)
+			}
+		}
 		first, second := startNode(t, v, nil), startNode(t, v, nil)
 		firstLog, inode := createFile(t, first, "log")
 		require.NoError(t, openFile(t, second, inode, writable).Write(ctx, 0, []byte("a"), options))

@@ -97,6 +97,9 @@ func TestRestore(t *testing.T) {
 	cluster.Down()
 
 	stopReplicas := restoreReplicas(t, cluster.GetState(), backup)
+	for _, arguments := range [][]string{{"mount", t.TempDir()}, {"fsck", "--repair"}, {"grow"}} {
+		cluster.Run(arguments...).RequireFailure(t, "records a restore", "leasefs recover")
+	}
 	result := cluster.Run("recover", "--checksums", "--json")
 	result.RequireFailure(t, "damaged-data")
 	isDamaged := map[string]bool{}

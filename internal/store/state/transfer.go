@@ -11,8 +11,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/store/durable"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // Export creates directory with a copy of the applied state, made of hard links where possible.
@@ -84,8 +87,8 @@ func (engine *Engine) Install(directory string, index uint64) error {
 }
 
 // Restore turns an archive into the state of a new cluster in options.Directory, which must be
-// empty. It verifies all block checksums and revokes all leases. The result depends only on the
-// archive, clusterID and members, so replicas that are restored separately are identical.
+// empty. It verifies all block checksums, revokes all leases and writes wire.RestoreKey. The result depends only on
+// the archive, clusterID and members, so replicas that are restored separately are identical.
 func Restore(input io.Reader, options Options, clusterID uint64, members []Member) (metadata Metadata, err error) {
 	staging, err := os.MkdirTemp(options.Directory, "restore-")
 	if err != nil {
@@ -118,10 +121,15 @@ func (engine *Engine) resetCluster(clusterID uint64, members []Member) error {
 	for _, id := range slices.Sorted(maps.Keys(engine.metadata.Leases)) {
 		entry.Commands = NewRevokeCommand(id).AppendTo(entry.Commands)
 	}
+	marker, err := proto.Marshal(&pb.PutRequest{Key: []byte(wire.RestoreKey)})
+	if err != nil {
+		return err
+	}
+	entry.Commands = Command{wire.KindPut, marker}.AppendTo(entry.Commands)
 	engine.metadata.ClusterID = engine.metadata.ClusterID*31 + clusterID + entry.Index
 	if err := engine.Apply([]Entry{entry}); err != nil {
 		return err
 	}
-	_, err := engine.WriteCheckpoint(CheckpointHooks{})
+	_, err = engine.WriteCheckpoint(CheckpointHooks{})
 	return err
 }

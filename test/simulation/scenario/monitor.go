@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -51,6 +52,9 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 	defer func() { s.pauses.isSuspended = false }()
 	for _, change := range changes {
 		pair := decodePair(change.KeyValue)
+		if !change.IsDelete {
+			s.requireNoError(s.volume.CheckRecord(pair), "committed record")
+		}
 		switch number := meta.GetKeyNumber(pair.Key, 0); meta.Class(pair.Key[:1]) {
 		case meta.ClassMember:
 			s.isMember[number] = !change.IsDelete
@@ -80,6 +84,9 @@ func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) 
 	defer s.monitor.mutex.Unlock()
 	if !s.isMember[incarnation] {
 		s.failf("P4: incarnation %d wrote block %d after its locks became void", incarnation, firstBlock)
+	}
+	if firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.StampOffset && blockCount == 1 {
+		return
 	}
 	for area := s.volume.GetArea(firstBlock); area <= s.volume.GetArea(firstBlock+blockCount-1); area++ {
 		if owner := s.areaOwners[area]; owner != (meta.AreaOwner{Incarnation: incarnation}) {

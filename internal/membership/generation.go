@@ -1,0 +1,109 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// GenerationInterval is the time between two advances of the generation by the janitor.
+const GenerationInterval = time.Second
+
+// ErrStoreRestored reports a store that has lost changes. It would issue incarnation ids and inode numbers twice.
+var ErrStoreRestored = errors.New("the key store was restored from a backup or has lost data")
+
+// DiskReader reads whole blocks of the volume's disk.
+type DiskReader interface {
+	ReadAt(buffer []byte, offset int64) error
+}
+
+// ReadStamp returns the newest generation stamp on the disk. A hung disk does not delay it past the end of ctx.
+func ReadStamp(ctx context.Context, device DiskReader, volume meta.Volume) (meta.GenerationStamp, error) {
+	slots, done := disk.AllocateAligned(meta.StampLength), make(chan error, 1)
+	go func() { done <- device.ReadAt(slots, meta.StampOffset) }()
+	select {
+	case <-ctx.Done():
+		return meta.GenerationStamp{}, fmt.Errorf("wait for the disk: %w", ctx.Err())
+	case err := <-done:
+		return volume.DecodeStamps(slots), err
+	}
+}
+
+// CheckNotRestored returns ErrStoreRestored if the volume needs the recover command.
+func CheckNotRestored(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) error {
+	_, _, err := readGeneration(ctx, client, device, volume)
+	return err
+}
+
+// readGeneration returns the store's counters and the revision of the generation key, or ErrStoreRestored.
+//
+// A stamp is written only after its generation has committed, and is read here before the store. So a newer
+// stamp proves that the store has lost commits. Only a caller that has passed this check advances the
+// generation, so unlike the store's revision it cannot catch up.
+func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) (stored meta.GenerationStamp, revision int64, err error) {
+	const advice = "stop every node, then run 'leasefs recover --checksums'"
+	stamp, err := ReadStamp(ctx, device, volume)
+	if err != nil {
+		return stored, 0, err
+	}
+	restoreRevision, err := client.ReadRestoreRevision(ctx)
+	if err != nil {
+		return stored, 0, err
+	}
+	snapshot, err := client.ReadAlone(ctx, kv.Get(meta.ClassVolume.Key()), kv.Get(meta.ClassGeneration.Key()), kv.Get(meta.ClassIncarnation.Key()))
+	if err != nil {
+		return stored, 0, err
+	}
+	// A counter that does not decode counts as 0. The recover command rewrites all three keys.
+	generation := snapshot.Results[1].GetFirst()
+	stored.Generation, _ = meta.DecodeNumber(generation.Value)
+	stored.LastIncarnation, _ = meta.DecodeNumber(snapshot.Results[2].GetFirst().Value)
+	if restoreRevision > snapshot.Results[0].GetFirst().ModRevision {
+		err = fmt.Errorf("%w: it records a restore at revision %d; %s", ErrStoreRestored, restoreRevision, advice)
+	} else if stamp.Generation > stored.Generation {
+		err = fmt.Errorf("%w: it has generation %d, but the disk has %d; %s", ErrStoreRestored, stored.Generation, stamp.Generation, advice)
+	}
+	return stored, generation.ModRevision, err
+}
+
+// AdvanceGeneration makes the disk prove that every earlier copy of the store is outdated. It ends the
+// incarnation if the store is such a copy.
+func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
+	stamp, revision, err := readGeneration(ctx, i.Client, i.Disk, i.volume)
+	if errors.Is(err, ErrStoreRestored) {
+		slog.Error("leaving the volume", "incarnation", i.ID, "error", err)
+		i.end()
+	}
+	if err != nil {
+		return err
+	}
+	stamp.Generation++
+	var operation kv.Operation
+	operation.RequireRevision(meta.ClassGeneration.Key(), revision)
+	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(stamp.Generation))
+	// After a conflict another member has committed this generation, but it may not write the stamp.
+	if _, err := i.Committer.Commit(&operation); ignoreConflict(err) != nil {
+		return err
+	}
+	if err := i.Writer.Write(stamp.GetOffset(), [][]byte{i.volume.EncodeStamp(stamp)}); err != nil {
+		return fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
+	}
+	return nil
+}
+
+// TryAdvanceGeneration is AdvanceGeneration after a join or before a leave, which a disk that refuses
+// writes must not prevent. The janitor's next advance makes up for a failure.
+func (i *Incarnation) TryAdvanceGeneration(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
+	defer cancel()
+	defer context.AfterFunc(i.Lifetime, cancel)()
+	if err := i.AdvanceGeneration(ctx); err != nil && i.Lifetime.Err() == nil {
+		slog.Warn("cannot advance the generation", "error", err)
+	}
+}

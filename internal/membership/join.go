@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,6 +67,9 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 		return nil, err
 	}
 	if err := waitForPendingFences(ctx, config); err != nil {
+		return nil, err
+	}
+	if err := checkLivePeer(ctx, config, peers); err != nil {
 		return nil, err
 	}
 	id, err := issueID(ctx, config.Client)
@@ -134,12 +138,16 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 		isChecked[member.Incarnation] = true
 	}
 	members, err := ListMembers(ctx, i.Client)
+	if err != nil {
+		return err
+	}
+	members = slices.DeleteFunc(members, func(member Member) bool { return isChecked[member.Incarnation] })
 	for _, member := range members {
-		if err == nil && !isChecked[member.Incarnation] {
-			err = checkPeer(i.Config, member)
+		if err := checkPeer(i.Config, member); err != nil {
+			return err
 		}
 	}
-	return err
+	return checkLivePeer(ctx, i.Config, members)
 }
 
 // issueID returns an id that no other caller gets. A lost reply only skips an id.

@@ -12,10 +12,11 @@ import (
 )
 
 const (
+	maxFaultInterval = 4 * time.Millisecond
 	// maxFillsPerThread keeps a seed short if faults delay the truncation.
 	maxFillsPerThread = 400
 	// maxInvalidationsPerRecall exceeds what a few releases of the 16 busy pages need.
-	maxInvalidationsPerRecall = 150
+	maxInvalidationsPerRecall = 100
 )
 
 func (c *client) drawPageOffset() uint64 { return c.drawOffset() / pageSize * pageSize }
@@ -86,11 +87,11 @@ func (c *client) recallBusyMapping(f *openFile) {
 				if isDone.Load() || f.kernel.refillPage(f, offset+c.random.Uint64N(4)*pageSize) != nil {
 					return
 				}
-				time.Sleep(c.random.DrawDuration(time.Millisecond, 20*time.Millisecond))
+				time.Sleep(c.random.DrawDuration(time.Millisecond, maxFaultInterval))
 			}
 		})
 	}
-	c.waitBetweenCalls()
+	time.Sleep(c.random.DrawDuration(time.Millisecond, 100*time.Millisecond))
 	previousCount := f.kernel.invalidationCount.Load()
 	c.useOnRandomNode(f, func(other *openFile) { c.truncateFile(other, nil) })
 	if count := f.kernel.invalidationCount.Load() - previousCount; c.isSequential && count > maxInvalidationsPerRecall {

@@ -43,7 +43,9 @@ func (k *kernel) lockPage(key pageKey) wait.Mutex {
 // InvalidatePages waits for each locked page of the range in turn, as invalidate_inode_pages2_range does.
 func (k *kernel) InvalidatePages(inode, offset, length uint64) {
 	k.invalidationCount.Add(1)
-	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 30*time.Millisecond))
+	if time.Sleep(k.process.random.DrawDuration(time.Microsecond, 30*time.Millisecond)); k.process.isSequential {
+		time.Sleep(2 * maxFaultInterval) // Each thread of recallBusyMapping faults meanwhile.
+	}
 	k.mutex.Lock()
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(k.pageLocks)), func(key pageKey) bool {
 		return key.inode != inode || key.offset < offset || (length > 0 && key.offset >= offset+length)

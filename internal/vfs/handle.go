@@ -95,10 +95,10 @@ func (h *Handle) getFailure() error {
 	return nil
 }
 
-// fail makes every later call report cause, as ENOSPC or as an I/O error.
+// fail makes every later call report cause, as ENOSPC, EFBIG or an I/O error.
 func (h *Handle) fail(cause error) {
 	var errno syscall.Errno
-	if errors.Is(cause, context.Canceled) || (errors.As(cause, &errno) && errno != syscall.ENOSPC) {
+	if errors.Is(cause, context.Canceled) || (errors.As(cause, &errno) && errno != syscall.ENOSPC && errno != syscall.EFBIG) {
 		cause = errors.New(cause.Error())
 	}
 	h.failure.CompareAndSwap(nil, &cause)

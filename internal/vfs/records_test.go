@@ -31,6 +31,19 @@ func TestAppendsOfTwoNodesStopAtTheSizeLimit(t *testing.T) {
 	})
 }
 
+func TestBufferedSharedAppendFailsAfterAnExtensionToTheSizeLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		first, second := startNode(t, v, nil), startNode(t, v, nil)
+		_, inode := createFile(t, first, "log")
+		appender := openFile(t, second, inode, writable)
+		require.NoError(t, appender.Write(ctx, 0, []byte("data"), vfs.WriteOptions{IsAppend: true}))
+		_, err := first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(meta.MaxFileSize))})
+		require.NoError(t, err)
+		require.Equal(t, syscall.EFBIG, appender.Sync(ctx))
+	})
+}
+
 func TestCommitRefusesARecordThatDoesNotDecode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)

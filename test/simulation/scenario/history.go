@@ -120,6 +120,7 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 		return interrupted
 	case errors.Is(err, memdisk.ErrInjected) || (errno == syscall.ENOSPC && o.isVolumeSmall) || errors.Is(err, kv.ErrStoreFull):
 	case errors.Is(err, vfs.ErrIncompleteFile) && o.mayHaveLostWrites():
+	case errno == syscall.EFBIG && slices.Contains(o.offsets, meta.MaxFileSize):
 	default:
 		o.addRoundEndTask(func() {
 			if !o.hasDeparted(o.incarnationID) {

@@ -102,7 +102,9 @@ func (c *client) createFile(path model.Path) *openFile {
 		return attributes, err
 	})
 	if !isCreated {
-		if f.handle != nil {
+		if f.handle != nil && c.random.DrawBool(0.5) {
+			c.addRoundEndTask(f.handle.Close) // The kernel releases it only after its retry of the open, which can block.
+		} else if f.handle != nil {
 			f.handle.Close()
 		}
 		return nil

@@ -118,6 +118,9 @@ func (s *simulation) runRound(administrator *kv.Client) {
 	if members := s.listMembers(); !isDisruptive && !slices.Equal(members, membersBefore) {
 		s.failf("the members changed from %v to %v without a fault that can end an incarnation", membersBefore, members)
 	}
+	if s.random.DrawBool(0.3) {
+		s.waitForHorizons(administrator)
+	}
 	s.endRound()
 	s.runUntilDone("reading all files", s.newVerifier().readTree)
 	s.endRound()

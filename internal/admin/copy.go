@@ -17,13 +17,16 @@ const maxCopyBytes = 256 << 10
 var allKeys = kv.Span{Start: "\x00", End: "\xff"}
 
 // copier writes the records of a volume to a store that assigns other revisions. It preserves the
-// three things that depend on revisions: an entry has the revision of the inode that it has a copy
-// of, appends keep their order, and each free stays on its side of MergeState.FreeBound.
+// four things that depend on revisions: an entry has the revision of the inode that it has a copy
+// of, appends keep their order, directories keep their times, and each free stays on its side of MergeState.FreeBound.
 type copier struct {
 	target *kv.Client
 	// volumeRevision is that of the target's volume record. The record changes before a node can
 	// mount, so a delayed duplicate of a write cannot undo that node's changes.
 	volumeRevision int64
+
+	// lateChanges has the source's pairs of meta.ClassLateChange by directory.
+	lateChanges map[uint64]kv.Pair
 
 	mutex sync.Mutex
 	// ordered has the pairs that are written last, in an order that matters.
@@ -31,7 +34,13 @@ type copier struct {
 }
 
 func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision int64, progress func(string, int)) error {
-	c := &copier{target: target, volumeRevision: volumeRevision, ordered: map[meta.Class][]kv.Pair{}}
+	c := &copier{target: target, volumeRevision: volumeRevision, ordered: map[meta.Class][]kv.Pair{}, lateChanges: map[uint64]kv.Pair{}}
+	for pair, err := range source.Scan(ctx, kv.Prefix(meta.ClassLateChange.Key())) {
+		if err != nil {
+			return err
+		}
+		c.lateChanges[meta.GetKeyNumber(pair.Key, 0)] = pair
+	}
 	// Entries come first, because the write of an inode also writes its entry.
 	inodes := meta.ClassInode.Key()
 	for _, span := range []kv.Span{{Start: allKeys.Start, End: inodes}, {Start: inodes, End: allKeys.End}} {
@@ -56,7 +65,7 @@ func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision 
 // withholdPair reports whether pair must not be written in the order of the scan.
 func (c *copier) withholdPair(pair kv.Pair) bool {
 	switch class := records.GetClass(pair.Key); class {
-	case meta.ClassVolume, meta.ClassPendingFence:
+	case meta.ClassVolume, meta.ClassPendingFence, meta.ClassLateChange:
 		return true
 	case meta.ClassEntry:
 		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.
@@ -100,7 +109,7 @@ func (c *copier) writePairs(ctx context.Context, pairs []kv.Pair) error {
 		operation.RequireRevision(pairs[0].Key, 0)
 		for byteCount := 0; len(pairs) > 0 && operation.GetWidth() < kv.MaxWidth-1 && byteCount < maxCopyBytes; pairs = pairs[1:] {
 			byteCount += len(pairs[0].Value)
-			if err := planCopy(&operation, pairs[0]); err != nil {
+			if err := c.planCopy(&operation, pairs[0]); err != nil {
 				return err
 			}
 		}
@@ -111,14 +120,19 @@ func (c *copier) writePairs(ctx context.Context, pairs []kv.Pair) error {
 	return nil
 }
 
-func planCopy(operation *kv.Operation, pair kv.Pair) error {
-	if records.GetClass(pair.Key) != meta.ClassInode {
-		operation.Put(pair.Key, pair.Value)
-		return nil
+func (c *copier) planCopy(operation *kv.Operation, pair kv.Pair) error {
+	switch records.GetClass(pair.Key) {
+	case meta.ClassInode:
+		inode, err := meta.DecodeInode(pair)
+		if err == nil {
+			meta.PutInode(operation, inode)
+		}
+		return err
+	case meta.ClassDirectoryTime:
+		times, err := meta.DecodeDirectoryTime(pair, c.lateChanges[meta.GetKeyNumber(pair.Key, 0)])
+		operation.Put(pair.Key, times.Encode())
+		return err
 	}
-	inode, err := meta.DecodeInode(pair)
-	if err == nil {
-		meta.PutInode(operation, inode)
-	}
-	return err
+	operation.Put(pair.Key, pair.Value)
+	return nil
 }

@@ -66,7 +66,7 @@ func describeFile(ctx context.Context, client *kv.Client, number uint64, volumeP
 		return nil, err
 	}
 	if file.DirectoryTime.Exists() {
-		times, err := meta.DecodeDirectoryTime(file.DirectoryTime)
+		times, err := meta.DecodeDirectoryTime(file.DirectoryTime, file.LateChange)
 		if inode.ModifyTime = times.ModifyTime; err != nil {
 			return nil, err
 		}

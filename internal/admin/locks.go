@@ -45,7 +45,8 @@ func ReadLocks(ctx context.Context, client *kv.Client, volumePath string) (*File
 		return nil, err
 	}
 	snapshot, err := client.ReadAlone(ctx, kv.Get(meta.ClassInode.Key(number)), kv.List(meta.ClassLock.Key(number)),
-		kv.List(meta.ClassPin.Key(number)), kv.List(meta.ClassAdvisory.Key(number)), kv.List(meta.ClassAdvisoryWait.Key(number)))
+		kv.List(meta.ClassPin.Key(number)), kv.List(meta.ClassAdvisory.Key(number)), kv.List(meta.ClassAdvisoryWait.Key(number)),
+		kv.List(meta.ClassLock.Key(meta.GetTimeLease(number))))
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +54,7 @@ func ReadLocks(ctx context.Context, client *kv.Client, volumePath string) (*File
 	if err != nil {
 		return nil, err
 	}
-	lockNumbers := map[string]uint64{"inode": number, "children": meta.GetChildrenLock(inode.Parent)}
+	lockNumbers := map[string]uint64{"inode": number, "children": meta.GetChildrenLock(inode.Parent), "times": meta.GetTimeLease(number)}
 	if inode.IsCoverable() {
 		children, err := client.Read(ctx, kv.List(meta.ClassLock.Key(lockNumbers["children"])))
 		if err != nil {
@@ -90,11 +91,13 @@ func ReadLocks(ctx context.Context, client *kv.Client, volumePath string) (*File
 func decodeLocks(inode *meta.Inode, results []kv.Result) ([]Lock, error) {
 	held := []Lock{{Kind: "inode", Mode: "exclusive", Holder: Member{Incarnation: inode.Writer}}}
 	var waiting []Lock
-	pairs := slices.Concat(results[0].Pairs, results[1].Pairs, results[2].Pairs, results[3].Pairs)
+	pairs := slices.Concat(results[0].Pairs, results[1].Pairs, results[2].Pairs, results[3].Pairs, results[4].Pairs)
 	slices.SortStableFunc(pairs, func(x, y kv.Pair) int { return cmp.Compare(x.CreateRevision, y.CreateRevision) })
 	for _, pair := range pairs {
 		kind := "inode"
-		if meta.GetKeyNumber(pair.Key, 0) != inode.Number {
+		if number := meta.GetKeyNumber(pair.Key, 0); number == meta.GetTimeLease(inode.Number) {
+			kind = "times"
+		} else if number != inode.Number {
 			kind = "children"
 		}
 		switch class, second := meta.Class(pair.Key[:1]), meta.GetKeyNumber(pair.Key, 1); {

@@ -149,6 +149,7 @@ var corruptions = []corruption{
 
 	{name: "missing directory times", apply: deleteKeyOf(meta.ClassDirectoryTime, "/outer"), kind: fsck.KindDirectoryTime, path: "/outer"},
 	{name: "directory time bytes", apply: corruptKeyOf(meta.ClassDirectoryTime, "/outer"), kind: fsck.KindDirectoryTime, path: "/outer"},
+	{name: "late change of a file", apply: corruptKeyOf(meta.ClassLateChange, "/small"), kind: fsck.KindStrayKey, path: "/small"},
 	{name: "directory times of a file", apply: corruptKeyOf(meta.ClassDirectoryTime, "/small"), kind: fsck.KindStrayKey, path: "/small"},
 	{name: "orphan key without an inode", apply: putKey(meta.ClassOrphan.Key(absentInode), meta.EncodeNumber(1)), kind: fsck.KindStrayKey},
 	{name: "horizon without a member", apply: putKey(meta.ClassHorizon.Key(1), meta.EncodeNumber(1)), kind: fsck.KindStrayKey},

@@ -124,15 +124,18 @@ func (f *fileChecker) reportStrayKeys(ctx context.Context, file *records.File) e
 		}
 		return nil
 	}
-	for _, pair := range append(file.Appends, file.DirectoryTime, file.Orphan, file.AppendGate, file.Folder) {
+	for _, pair := range append(file.Appends, file.DirectoryTime, file.LateChange, file.Orphan, file.AppendGate, file.Folder) {
 		_ = report(pair)
 	}
 	return file.VisitPages(ctx, report)
 }
 
 func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
+	if !inode.IsDirectory() && file.LateChange.Exists() {
+		f.findings.addForKey(KindStrayKey, file.LateChange.Key, "the inode is not a directory, but has the marker of a late change")
+	}
 	timeKey := meta.ClassDirectoryTime.Key(inode.Number)
-	switch _, err := meta.DecodeDirectoryTime(file.DirectoryTime); {
+	switch _, err := meta.DecodeDirectoryTime(file.DirectoryTime, file.LateChange); {
 	case !inode.IsDirectory() && file.DirectoryTime.Exists():
 		f.findings.addForKey(KindStrayKey, timeKey, "the inode is not a directory, but has directory times")
 	case inode.IsDirectory() && !file.DirectoryTime.Exists():

@@ -135,7 +135,7 @@ func (p *pass) run(ctx context.Context) error {
 		startScan(meta.ClassEntry, p.visitEntries)
 	}
 	if p.number == 1 {
-		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassFolder} {
+		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassLateChange, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassFolder} {
 			startScan(class, p.files.checkOwners)
 		}
 	}

@@ -106,7 +106,7 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 	if err != nil {
 		return err
 	}
-	if _, err := meta.DecodeDirectoryTime(file.DirectoryTime); err != nil && inode.IsDirectory() {
+	if _, err := meta.DecodeDirectoryTime(file.DirectoryTime, file.LateChange); err != nil && inode.IsDirectory() {
 		meta.PutDirectoryTime(&operation, inode)
 	}
 	if isOrphan {

@@ -31,7 +31,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err := o.server.walkBarriers.waitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
 		return toStatus(err)
 	}
-	attributes, err := o.fs.GetAttributes(interruption(cancel), inode)
+	// The kernel sends the same request for a stat and for the permission check of a path walk.
+	attributes, err := o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool {
+		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		return !isKnown || !call.WalksPathWithoutTimes()
+	})
 	if err != nil {
 		return toStatus(err)
 	}

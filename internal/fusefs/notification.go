@@ -14,6 +14,9 @@ func (s *Server) InvalidateDirectory(inode uint64) {
 	s.invalidateAttributes(inode)
 }
 
+// InvalidateAttributes implements vfs.Kernel. The caller of a GETATTR keeps the inode in the kernel.
+func (s *Server) InvalidateAttributes(directory uint64) { s.invalidateAttributes(directory) }
+
 // invalidateAttributes drops the attributes of a directory under all its node ids.
 func (s *Server) invalidateAttributes(inode uint64) {
 	// The kernel also discards the attributes in replies to requests from before this notification.

@@ -141,7 +141,10 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
 	}
 	timeout := o.server.grantTimeout(header, &attributes, out.NodeId, entryName{o.getInode(header.NodeId), name})
-	if out.SetAttrTimeout(timeout); attributes.Lease.GetCoveringDirectory() == 0 {
+	if !attributes.MayHaveOldTimes {
+		out.SetAttrTimeout(timeout)
+	}
+	if attributes.Lease.GetCoveringDirectory() == 0 {
 		out.SetEntryTimeout(timeout)
 	}
 	return fuse.OK

@@ -37,7 +37,8 @@ const (
 	ClockOffset    Name = "clock-offset"
 )
 
-// LockChildrenEagerly makes a node take the children lock of any directory at its first lookup there.
+// LockChildrenEagerly makes a node take the children lock of any directory at its first lookup there, and
+// treat every directory as quiet.
 const LockChildrenEagerly Name = "lock-children-eagerly"
 
 // Switches that remove a safety mechanism, to show that a test detects its absence.
@@ -46,6 +47,8 @@ const (
 	SkipIncarnationGuard   Name = "skip-incarnation-guard"
 	SkipRecallWait         Name = "skip-recall-wait"
 	SkipChildrenLockRecall Name = "skip-children-lock-recall"
+	SkipTimeLeaseRecall    Name = "skip-time-lease-recall"
+	SkipTimeLeaseExpiry    Name = "skip-time-lease-expiry"
 	SkipReadHorizon        Name = "skip-read-horizon"
 	SkipWatchResync        Name = "skip-watch-resync"
 	SkipOutcomeResolution  Name = "skip-outcome-resolution"

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/store/readlease"
@@ -19,8 +20,8 @@ type submission struct {
 // equal to its operations in order.
 type batch struct {
 	submissions []submission
-	// touches has one element per key. Touches come after all operations.
-	touches      []write
+	// touches has one element per key. Shared touches come after all operations.
+	touches      []batchTouch
 	writtenKeys  map[string]struct{}
 	deletedSpans []Span
 	widest       int
@@ -42,7 +43,8 @@ func (b *batch) listWrittenKeys(keys *readlease.KeySet) {
 		}
 	}
 	for _, touch := range b.touches {
-		keys.Add(wire.Span{Key: touch.span.Start})
+		keys.Add(wire.Span{Key: touch.Key})
+		keys.Add(wire.Span{Key: touch.MarkerKey})
 	}
 }
 
@@ -63,16 +65,17 @@ func (b *batch) isWritten(span Span) bool {
 }
 
 func (b *batch) findTouch(span Span) int {
-	return slices.IndexFunc(b.touches, func(touch write) bool { return span.contains(touch.span.Start) })
+	return slices.IndexFunc(b.touches, func(touch batchTouch) bool { return span.contains(touch.Key) })
 }
 
 func (b *batch) admits(operation *Operation) bool {
 	outerWidth := 1 + len(b.submissions) + 1 + len(b.touches) + len(operation.touches)
-	if outerWidth+max(b.widest, operation.GetWidth()) > maxTransactionWidth || b.byteCount+operation.countBytes() > maxTransactionBytes {
+	const touchDepth = 2
+	if outerWidth+max(b.widest, operation.GetWidth())+touchDepth > maxTransactionWidth || b.byteCount+operation.countBytes() > maxTransactionBytes {
 		return false
 	}
 	for _, c := range operation.conditions {
-		if b.isWritten(c.span) {
+		if b.isWritten(c.span) || b.findTouch(c.span) >= 0 {
 			return false
 		}
 	}
@@ -81,7 +84,7 @@ func (b *batch) admits(operation *Operation) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(operation.touches, func(touch write) bool { return b.isWritten(touch.span) })
+	return !slices.ContainsFunc(operation.touches, func(touch Touch) bool { return b.isWritten(Key(touch.Key)) })
 }
 
 // tryAdd adds the submission if it is independent of the batch and fits. An empty batch takes any.
@@ -100,10 +103,13 @@ func (b *batch) tryAdd(s submission) bool {
 		}
 	}
 	for _, touch := range s.operation.touches {
-		if index := b.findTouch(touch.span); index >= 0 {
-			b.touches[index] = touch
+		if index := b.findTouch(Key(touch.Key)); index >= 0 {
+			combined := &b.touches[index]
+			if combined.owner = nil; bytes.Compare(touch.Value, combined.Value) > 0 {
+				combined.Value = touch.Value
+			}
 		} else {
-			b.touches = append(b.touches, touch)
+			b.touches = append(b.touches, batchTouch{touch, s.operation})
 		}
 	}
 	return true

@@ -17,6 +17,7 @@ const (
 	txnCompare, txnSuccess, txnFailure                          = 1, 2, 3
 	compareResult, compareTarget, compareKey, compareRevision   = 1, 2, 3, 6
 	compareRangeEnd, compareTargetMod                           = 64, 2
+	compareValue, compareTargetValue                            = 7, 3
 	operationRange, operationPut, operationDelete, operationTxn = 1, 2, 3, 4
 	spanStart, spanEnd                                          = 1, 2
 	rangeLimit, rangeKeysOnly, rangeCountOnly                   = 3, 8, 9
@@ -44,10 +45,15 @@ func (e *txnEncoder) appendKey(field protowire.Number, key string) {
 func (e *txnEncoder) appendCondition(c condition) {
 	message := e.BeginMessage(txnCompare)
 	e.AppendInteger(compareResult, int64(c.result))
-	e.AppendInteger(compareTarget, compareTargetMod)
 	e.appendKey(compareKey, c.span.Start)
-	// The revision is part of a oneof, so it is present even if it is 0.
-	e.Buffer = protowire.AppendVarint(protowire.AppendTag(e.Buffer, compareRevision, protowire.VarintType), uint64(c.revision))
+	if len(c.value) > 0 {
+		e.AppendInteger(compareTarget, compareTargetValue)
+		e.AppendBytes(compareValue, wire.ViewAsString(c.value))
+	} else {
+		e.AppendInteger(compareTarget, compareTargetMod)
+		// The revision is part of a oneof, so it is present even if it is 0.
+		e.Buffer = protowire.AppendVarint(protowire.AppendTag(e.Buffer, compareRevision, protowire.VarintType), uint64(c.revision))
+	}
 	e.appendKey(compareRangeEnd, c.span.End)
 	e.EndMessage(message)
 }

@@ -80,17 +80,13 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
 	}
 	for index, s := range b.submissions {
 		e.appendRequest(txnSuccess, operationTxn, func() {
-			if e.appendOperation(s.operation); len(s.operation.conditions) > 0 {
+			e.appendOperation(s.operation)
+			if e.appendOwnedTouches(b.touches, s.operation); len(s.operation.conditions) > 0 {
 				e.appendWrite(txnFailure, write{span: Key(l.getMarkerKey(index)), value: sequenceValue})
 			}
 		})
 	}
-	for _, touch := range b.touches {
-		e.appendRequest(txnSuccess, operationTxn, func() {
-			e.appendCondition(newPresenceCondition(touch.span.Start))
-			e.appendWrite(txnSuccess, touch)
-		})
-	}
+	e.appendSharedTouches(b.touches)
 	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: sequenceValue})
 	e.appendQuery(txnFailure, List(l.sequenceKey))
 	return e

@@ -36,13 +36,23 @@ type condition struct {
 	span     Span
 	result   pb.Compare_CompareResult
 	revision int64
+	// value, if not empty, is compared instead of revision.
+	value []byte
 }
 
 func newRevisionCondition(key string, revision int64) condition {
-	return condition{Key(key), pb.Compare_EQUAL, revision}
+	return condition{span: Key(key), result: pb.Compare_EQUAL, revision: revision}
 }
 
-func newPresenceCondition(key string) condition { return condition{Key(key), pb.Compare_GREATER, 0} }
+func newPresenceCondition(key string) condition {
+	return condition{span: Key(key), result: pb.Compare_GREATER}
+}
+
+func newEmptyCondition(span Span) condition { return condition{span: span, result: pb.Compare_EQUAL} }
+
+func newValueCondition(key string, limit []byte) condition {
+	return condition{span: Key(key), result: pb.Compare_LESS, value: limit}
+}
 
 type write struct {
 	span     Span
@@ -56,7 +66,7 @@ type write struct {
 type Operation struct {
 	conditions  []condition
 	writes      []write
-	touches     []write
+	touches     []Touch
 	isExpedited bool
 }
 
@@ -72,12 +82,17 @@ func (o *Operation) RequirePresent(key string) {
 
 // RequireEmpty adds the condition that span holds no key.
 func (o *Operation) RequireEmpty(span Span) {
-	o.conditions = append(o.conditions, condition{span, pb.Compare_EQUAL, 0})
+	o.conditions = append(o.conditions, newEmptyCondition(span))
 }
 
 // RequireNoneNewer adds the condition that no key in span was put after revision. Deletions pass.
 func (o *Operation) RequireNoneNewer(span Span, revision int64) {
-	o.conditions = append(o.conditions, condition{span, pb.Compare_LESS, revision + 1})
+	o.conditions = append(o.conditions, condition{span: span, result: pb.Compare_LESS, revision: revision + 1})
+}
+
+// RequireValueBelow adds the condition that key exists, with a value that precedes limit in byte order.
+func (o *Operation) RequireValueBelow(key string, limit []byte) {
+	o.conditions = append(o.conditions, newValueCondition(key, limit))
 }
 
 // Put sets key to value.
@@ -96,12 +111,6 @@ func (o *Operation) Delete(key string) { o.DeleteSpan(Key(key)) }
 // DeleteSpan removes every key in span.
 func (o *Operation) DeleteSpan(span Span) {
 	o.writes = append(o.writes, write{span: span, isDelete: true})
-}
-
-// Touch sets key to value if it exists, in the operation's transaction but whether or not its
-// conditions hold. Operations that touch the same key can share a batch; the last value wins.
-func (o *Operation) Touch(key string, value []byte) {
-	o.touches = append(o.touches, write{span: Key(key), value: value})
 }
 
 // Expedite has a Committer send the operation without a wait for the transactions in flight. It costs

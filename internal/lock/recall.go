@@ -54,7 +54,7 @@ func (t *Turn) evictUnlessExtended(ctx context.Context, holder uint64) error {
 		return err
 	}
 	// Every waiter for a children lock writes the recall key, and its release needs no space.
-	if recall.ModRevision > t.recallRevision && !t.isForChildrenLock() {
+	if recall.ModRevision > t.recallRevision && !t.isConcurrent() {
 		t.recallRevision = recall.ModRevision
 		return nil
 	}

@@ -29,7 +29,7 @@ var waiterSequence atomic.Uint64
 
 // Turn is the head of an inode's queue after all conflicting holders have released their locks.
 // While it lasts, no other node is granted a lock or changes the inode, except to fold appends.
-// The waiters for a children lock only keep it from being granted, so they all have their turns at once.
+// The waiters for a children lock or time lease only keep it from being granted, so they all have their turns at once.
 type Turn struct {
 	// WasContested means that another node wrote to the inode or was queued ahead.
 	WasContested bool
@@ -42,6 +42,8 @@ type Turn struct {
 	revision int64
 	// recallRevision is that of the last recall, or of its last extension that prevented an eviction.
 	recallRevision int64
+	// recalledAt is a boot time after the last recall.
+	recalledAt time.Duration
 }
 
 // WaitForTurn queues for the inode. The exclusive holder is recalled, and if isExclusive the
@@ -99,6 +101,8 @@ func (t *Turn) waitForBlockers(ctx context.Context, isObsolete func(*meta.Inode)
 		record, waiters, holders, err := t.readBlockers(ctx)
 		if err != nil || len(waiters)+len(holders) == 0 {
 			return err
+		} else if t.haveLeasesExpired(holders, isRecalled) {
+			return t.DeleteExpiredLeases()
 		}
 		if isObsolete != nil && isObsolete(record) {
 			return kv.ErrConflict
@@ -146,16 +150,17 @@ func (t *Turn) readBlockers(ctx context.Context) (record *meta.Inode, waiters, h
 			if t.isExclusive && isForeign(id) {
 				holders = append(holders, id)
 			}
-		} else if !t.isForChildrenLock() && isQueuedAhead(pair, t.key, t.revision) && !t.incarnation.IsKnownVoid(id) {
+		} else if !t.isConcurrent() && isQueuedAhead(pair, t.key, t.revision) && !t.incarnation.IsKnownVoid(id) {
 			waiters, t.WasContested = append(waiters, id), t.WasContested || id != t.incarnation.ID
 		}
 	}
 	return record, waiters, holders, nil
 }
 
-func (t *Turn) isForChildrenLock() bool {
+// isConcurrent reports whether all waiters have their turns at once.
+func (t *Turn) isConcurrent() bool {
 	_, isChildrenLock := meta.ParseChildrenLock(t.inode)
-	return isChildrenLock
+	return isChildrenLock || t.isForTimeLease()
 }
 
 func isQueuedAhead(waiter kv.Pair, ownKey string, ownRevision int64) bool {
@@ -177,7 +182,7 @@ func (t *Turn) recall(ctx context.Context, holders []uint64, isRecalled map[uint
 		} else if err != nil {
 			return err
 		}
-		t.recallRevision = revision
+		t.recallRevision, t.recalledAt = revision, t.incarnation.Now()
 		for _, id := range ids {
 			isRecalled[id] = true
 		}

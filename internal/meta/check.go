@@ -17,7 +17,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 	case ClassAppend:
 		_, err = DecodeAppend(pair)
 	case ClassDirectoryTime:
-		_, err = DecodeDirectoryTime(pair)
+		_, err = DecodeDirectoryTime(pair, kv.Pair{})
 	case ClassAdvisory, ClassAdvisoryWait:
 		_, err = DecodeAdvisoryLocks(pair)
 	case ClassAreaOwner:

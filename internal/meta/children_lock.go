@@ -9,7 +9,7 @@ func GetChildrenLock(directory uint64) uint64 { return directory | childrenLockB
 
 // ParseChildrenLock is the inverse of GetChildrenLock.
 func ParseChildrenLock(number uint64) (directory uint64, isChildrenLock bool) {
-	return number &^ childrenLockBit, number&childrenLockBit != 0
+	return number &^ childrenLockBit, number&timeLeaseBits == childrenLockBit
 }
 
 // IsCoverable reports whether a change of this version requires that no other incarnation holds the

@@ -42,6 +42,11 @@ func newCodec[Record any](sample Record, encode func(Record) []byte, decode func
 	}}
 }
 
+func decodeDirectoryTime(pair kv.Pair) (meta.DirectoryTime, error) {
+	version, err := meta.DecodeDirectoryTime(pair, kv.Pair{})
+	return version.DirectoryTime, err
+}
+
 // encodeEntry follows docs/format.md.
 func encodeEntry(entry meta.Entry) []byte {
 	value := append(meta.EncodeNumber(entry.Number), byte(entry.Type>>12))
@@ -66,7 +71,7 @@ var binaryCodecs = map[string]codec{
 	"entry":          newCodec(meta.Entry{Number: 5, Type: syscall.S_IFREG, Inode: sampleInode}, encodeEntry, meta.DecodeEntry),
 	"page":           newCodec(samplePage, meta.Page.Encode, meta.DecodePage),
 	"append":         newCodec(meta.Append{Time: 9, Chunks: samplePage[1:]}, meta.Append.Encode, meta.DecodeAppend),
-	"directory time": newCodec(meta.DirectoryTime{ModifyTime: 1, ChangeTime: 2}, meta.DirectoryTime.Encode, meta.DecodeDirectoryTime),
+	"directory time": newCodec(meta.DirectoryTime{ModifyTime: 1, ChangeTime: 2}, meta.DirectoryTime.Encode, decodeDirectoryTime),
 	"area owner":     newCodec(meta.AreaOwner{Incarnation: 3, Released: true}, meta.AreaOwner.Encode, meta.DecodeAreaOwner),
 	"merge state":    newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600}, meta.MergeState.Encode, meta.DecodeMergeState),
 	"space log":      newCodec(sampleRuns, meta.EncodeRuns, testVolume.DecodeRuns),

@@ -30,5 +30,5 @@ func GetDelegationNumber(inode uint64) uint64 { return inode | delegationBit }
 
 // ParseDelegationNumber is the inverse of GetDelegationNumber.
 func ParseDelegationNumber(number uint64) (inode uint64, isDelegation bool) {
-	return number &^ delegationBit, number&delegationBit != 0
+	return number &^ delegationBit, number&timeLeaseBits == delegationBit
 }

@@ -57,33 +57,3 @@ func (d *decoder) readEntry(pair kv.Pair) (Entry, error) {
 	}
 	return entry, nil
 }
-
-// DirectoryTime holds the times that change with a directory's entries. It has its own key so that
-// a create does not rewrite the parent. The directory's ctime is the later of both ChangeTimes.
-type DirectoryTime struct {
-	ModifyTime, ChangeTime int64
-}
-
-// Encode returns the stored form of the record.
-func (t DirectoryTime) Encode() []byte {
-	e := make(encoder, 0, 12)
-	e.writeInt(t.ChangeTime)
-	e.writeInt(t.ChangeTime - t.ModifyTime)
-	return e
-}
-
-// DecodeDirectoryTime decodes a pair of ClassDirectoryTime that exists.
-func DecodeDirectoryTime(pair kv.Pair) (DirectoryTime, error) {
-	d := decoder{data: pair.Value}
-	times := DirectoryTime{ChangeTime: d.readInt()}
-	times.ModifyTime = times.ChangeTime - d.readInt()
-	if err := d.finish(); err != nil {
-		return DirectoryTime{}, fmt.Errorf("times of directory %d: %w", GetKeyNumber(pair.Key, 0), err)
-	}
-	return times, nil
-}
-
-// PutDirectoryTime adds the write of a directory's times.
-func PutDirectoryTime(operation *kv.Operation, directory *Inode) {
-	operation.Put(ClassDirectoryTime.Key(directory.Number), DirectoryTime{directory.ModifyTime, directory.ChangeTime}.Encode())
-}

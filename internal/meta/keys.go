@@ -28,6 +28,7 @@ const (
 	ClassInode         Class = "i" // inode: Inode.
 	ClassEntry         Class = "e" // parent, name: Entry.
 	ClassDirectoryTime Class = "t" // inode: DirectoryTime.
+	ClassLateChange    Class = "u" // inode: empty. A change of entries rewrites it if it cannot raise the DirectoryTime.
 	ClassPage          Class = "p" // inode, page index: Page.
 	ClassAppend        Class = "a" // inode, incarnation, sequence: Append.
 	ClassAppendGate    Class = "G" // inode: empty. Appends commit while it exists.

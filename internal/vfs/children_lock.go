@@ -76,18 +76,25 @@ func (s *session) getCoveredView(ctx context.Context, n *inode) *view {
 // tryLockChildren takes the children lock of a directory if that needs no wait for another node, and
 // reports whether it is held.
 func (s *session) tryLockChildren(ctx context.Context, directory uint64) bool {
-	l := s.fs.table.acquire(meta.GetChildrenLock(directory))
+	return s.tryLockWithoutRecord(ctx, meta.GetChildrenLock(directory), &kv.Operation{}, func(l *inode, revision int64) {
+		l.coverage.grantRevision.Store(revision)
+	})
+}
+
+// tryLockWithoutRecord takes a children lock or time lease under the conditions in operation, and reports whether
+// it is held. onGrant runs before the lock's mode is set.
+func (s *session) tryLockWithoutRecord(ctx context.Context, number uint64, operation *kv.Operation, onGrant func(l *inode, revision int64)) bool {
+	l := s.fs.table.acquire(number)
 	defer s.fs.table.release(l)
 	if s.lockInode(ctx, l) != nil {
 		return false
 	}
 	defer l.mutex.Unlock()
 	if l.getMode() == unlocked && s.mayTakeLock(l) {
-		var operation kv.Operation
-		lock.RequireNoWaiter(&operation, l.number)
+		lock.RequireNoWaiter(operation, l.number)
 		operation.Put(lock.GetSharedKey(l.number, s.ID), nil)
-		if revision, err := s.Committer.Commit(&operation); err == nil {
-			l.coverage.grantRevision.Store(revision)
+		if revision, err := s.Committer.Commit(operation); err == nil {
+			onGrant(l, revision)
 			s.setMode(l, shared)
 		} else {
 			l.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
@@ -113,7 +120,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 		return nil
 	}
 	if turn := t.turns[l]; turn != nil {
-		t.childrenLocks = append(t.childrenLocks, l)
+		t.recordlessLocks = append(t.recordlessLocks, l)
 		turn.RequireNoLaterHolder(&t.Operation)
 		return nil
 	}
@@ -124,7 +131,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 		}
 		ownKey := lock.GetSharedKey(number, s.ID)
 		if slices.ContainsFunc(snapshot.Results[0].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey }) {
-			t.childrenLocks = append(t.childrenLocks, t.acquire(number))
+			t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
 			return errNeedsTurn
 		}
 	}
@@ -136,12 +143,12 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 	return nil
 }
 
-// endUncovering ends an attempt, and returns the children locks whose turns the next one needs.
+// endUncovering ends an attempt, and returns the recordlessLocks whose turns the next one needs.
 func (t *transaction) endUncovering() []*inode {
 	for _, n := range t.uncovered {
 		n.coverage.editCount.Add(-1)
 	}
-	locks := slices.Compact(sortInodes(t.childrenLocks...))
-	t.uncovered, t.childrenLocks = nil, nil
+	locks := slices.Compact(sortInodes(t.recordlessLocks...))
+	t.uncovered, t.recordlessLocks = nil, nil
 	return locks
 }

@@ -54,11 +54,11 @@ func TestAScanOfAQuietDirectoryTakesOneLockAndFewRequests(t *testing.T) {
 		requestCount.Store(0)
 		last := scanFiles(t, scanner, scannedFileCount)
 		require.Less(t, requestCount.Load(), int64(scannedFileCount/10))
-		require.Equal(t, 1, v.CountKeys(meta.ClassLock))
+		require.Equal(t, 1, countLocksWithoutTimeLeases(v))
 
 		_, err := writer.Make(ctx, describeFile("new"))
 		require.NoError(t, err)
-		require.Equal(t, 1, v.CountKeys(meta.ClassLock), "a create needs no recall")
+		require.Equal(t, 1, countLocksWithoutTimeLeases(v), "a create needs no recall")
 		_, err = scanner.Lookup(ctx, meta.RootInode, "new")
 		require.NoError(t, err)
 

@@ -149,7 +149,7 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 	attributes := getAttributesOf(record)
 	if record.IsDirectory() {
 		s.setMode(n, shared)
-		attributes.Lease = s.offerLease(n)
+		attributes.Lease, attributes.MayHaveOldTimes = s.offerLease(n), true
 	}
 	return attributes, nil
 }

@@ -2,104 +2,150 @@ package vfs
 
 import (
 	"context"
-	"sync"
+	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
 const (
-	// directoryTimeLifetime is how long a locked directory's mtime may lag in this node's memory.
-	directoryTimeLifetime = 250 * time.Millisecond
-	// directoryReuseWindow is how long after its last use a directory's times are read along with
-	// those of others. A further key costs about a twentieth of a request.
-	directoryReuseWindow  = 2 * time.Second
-	maxDirectoryTimeBatch = 64
+	// busyDirectoryWindow is how long after a change of its entries a directory is expected to have more callers.
+	busyDirectoryWindow = 40 * time.Millisecond
+	// minTimeMargin, in nanoseconds and in revisions, allows for the changes of a directory's entries that overtake
+	// an edit of its inode. It doubles with each attempt, up to maxMarginDoublings times.
+	minTimeMargin      = 1 << 15
+	maxMarginDoublings = 16
 )
 
-// cachedDirectoryTime is immutable. Other nodes change a directory's times without a recall, so it expires.
-type cachedDirectoryTime struct {
-	meta.DirectoryTime
-	// The other fields are from before the read.
-	expiresAt time.Duration
-	// record is replaced when the times are set explicitly, which has to be visible at once.
-	record    *meta.Inode
-	lastTouch int64
+// directoryTimes is what a node knows about a directory's mtime and ctime. Changes of entries do not recall the
+// directory's lock, so the times are current only in a fresh view or under a timeLease.
+type directoryTimes struct {
+	// latest is the newest version seen.
+	latest atomic.Pointer[meta.DirectoryTimeVersion]
+	// ownRevision is that of this node's latest write.
+	ownRevision atomic.Int64
+	detector    quietDetector
+	// lease is set in the inode that stands for the lease, before its mode.
+	lease atomic.Pointer[timeLease]
 }
 
-// recentDirectories has the locked directories whose times were asked for a moment ago. It only
-// selects what to read ahead.
-type recentDirectories struct {
-	mutex  sync.Mutex
-	inodes map[*inode]struct{}
-}
-
-func (n *inode) getValidDirectoryTime(now time.Duration) *cachedDirectoryTime {
-	if cached := n.directoryTime.Load(); cached != nil && now < cached.expiresAt && cached.record == n.record.Load() {
-		return cached
-	}
-	return nil
-}
-
-// listExpired adds n, and returns it followed by other directories whose times have expired.
-func (r *recentDirectories) listExpired(n *inode, now time.Duration) []*inode {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	expired := []*inode{n}
-	for other := range r.inodes {
-		if other.getMode() == unlocked || other.idleTicks.Load() > int32(directoryReuseWindow/maintenanceInterval) {
-			delete(r.inodes, other)
-		} else if other != n && len(expired) < maxDirectoryTimeBatch && other.getValidDirectoryTime(now) == nil {
-			expired = append(expired, other)
+func (fs *FileSystem) observeDirectoryTime(directory *inode, version meta.DirectoryTimeVersion) {
+	fs.clock.observe(version.ChangeTime)
+	for version.Revision != 0 {
+		known := directory.times.latest.Load()
+		if (known != nil && known.Revision >= version.Revision) || directory.times.latest.CompareAndSwap(known, new(version)) {
+			return
 		}
 	}
-	if r.inodes == nil || len(r.inodes) >= 8*maxDirectoryTimeBatch {
-		r.inodes = map[*inode]struct{}{}
-	}
-	// A walk of a tree visits each directory once, so only one that is asked for again is added.
-	if n.directoryTime.Load() != nil {
-		r.inodes[n] = struct{}{}
-	}
-	return expired
 }
 
-// getCachedDirectoryTime is up to directoryTimeLifetime old if the remembered record is current.
-func (s *session) getCachedDirectoryTime(ctx context.Context, n *inode) (meta.DirectoryTime, error) {
-	now := s.Now()
-	cached := n.getValidDirectoryTime(now)
-	if cached == nil {
-		return s.readDirectoryTimes(ctx, s.recentDirectories.listExpired(n, now), now)
+func (s *session) readDirectoryTime(ctx context.Context, directory *inode) (meta.DirectoryTimeVersion, error) {
+	snapshot, err := s.Client.Read(ctx, meta.GetDirectoryTimeQueries(directory.number)...)
+	var v view
+	if err == nil {
+		err = v.decodeRelatedKeys(snapshot.Results)
 	}
-	if lastTouch := n.lastTouch.Load(); lastTouch != cached.lastTouch {
-		return meta.DirectoryTime{ModifyTime: lastTouch, ChangeTime: lastTouch}, nil
-	}
-	return cached.DirectoryTime, nil
+	s.fs.observeDirectoryTime(directory, v.directoryTime)
+	return v.directoryTime, err
 }
 
-// readDirectoryTimes caches the times of directories, and returns those of the first.
-func (s *session) readDirectoryTimes(ctx context.Context, directories []*inode, now time.Duration) (meta.DirectoryTime, error) {
-	queries, copies := make([]kv.Query, len(directories)), make([]*cachedDirectoryTime, len(directories))
-	for index, n := range directories {
-		queries[index] = kv.Get(meta.ClassDirectoryTime.Key(n.number))
-		copies[index] = &cachedDirectoryTime{expiresAt: now + directoryTimeLifetime, record: n.record.Load(), lastTouch: n.lastTouch.Load()}
+func (a *Attributes) applyDirectoryTime(times meta.DirectoryTime) {
+	a.ModifyTime, a.ChangeTime = times.ModifyTime, max(a.ChangeTime, times.ChangeTime)
+}
+
+// applyRememberedTime completes the attributes of a directory without a request to the store.
+func (a *Attributes) applyRememberedTime(directory *inode) {
+	a.MayHaveOldTimes = true
+	if version := directory.times.latest.Load(); version != nil {
+		a.applyDirectoryTime(version.DirectoryTime)
 	}
-	snapshot, err := s.Client.Read(ctx, queries...)
+}
+
+// getAttributesWithTimes is getAttributesWithStores with the current times of a directory. If those cost a store
+// read, it first asks needsTimes, unless that is nil. The result has a Lease only if its times stay current.
+func (s *session) getAttributesWithTimes(ctx context.Context, n *inode, needsTimes func() bool) (Attributes, error) {
+	var lease *timeLease
+	if record := n.record.Load(); record != nil && record.IsDirectory() {
+		lease = s.findTimeLease(n)
+	}
+	attributes, err := s.getAttributesWithStores(ctx, n)
+	if err != nil || !attributes.MayHaveOldTimes {
+		return attributes, err
+	}
+	// The lease is checked on both sides, so the record and the times were current at the same instant.
+	if lease != nil && s.Now() < lease.getValidUntil(s) {
+		s.fs.observeDirectoryTime(n, lease.times)
+		attributes.applyDirectoryTime(lease.times.DirectoryTime)
+		attributes.MayHaveOldTimes, attributes.Lease.times = false, lease
+		return attributes, nil
+	}
+	if s.countUnleasedUse(n); needsTimes != nil && !needsTimes() {
+		attributes.Lease = CacheLease{}
+		return attributes, nil
+	}
+	return s.readDirectoryAttributes(ctx, n)
+}
+
+func (s *session) readDirectoryAttributes(ctx context.Context, n *inode) (Attributes, error) {
+	v, err := s.fs.readView(ctx, n, 0, 0)
 	if err != nil {
-		return meta.DirectoryTime{}, err
+		return Attributes{}, err
 	}
-	for index, n := range directories {
-		fresh, previous := copies[index], n.directoryTime.Load()
-		if pair := snapshot.Results[index].GetFirst(); pair.Exists() {
-			if fresh.DirectoryTime, err = meta.DecodeDirectoryTime(pair); err != nil && index == 0 {
-				return meta.DirectoryTime{}, err
-			}
-		} else if err = nil; previous != nil {
-			fresh.DirectoryTime = previous.DirectoryTime
-		}
-		if err == nil && (previous == nil || previous.expiresAt <= fresh.expiresAt) {
-			n.directoryTime.CompareAndSwap(previous, fresh)
+	attributes := getAttributesOf(v.record)
+	attributes.applyDirectoryTime(v.directoryTime.DirectoryTime)
+	return attributes, nil
+}
+
+// touch increases the times of a directory whose entries change, after requireDirectory. The kernel blocks all
+// other calls in that directory until the commit, whose latency therefore limits the rate of a busy one.
+func (t *transaction) touch(directory uint64) {
+	n := t.acquire(directory)
+	if slices.Contains(t.touched, n) {
+		return
+	}
+	// t.now can predate the read of the directory's record.
+	now := max(t.now, n.record.Load().ChangeTime)
+	meta.TouchDirectory(&t.Operation, directory, now, t.session.Client.GetRevision(), getTimeLeaseKeys(directory).Span)
+	if t.touched = append(t.touched, n); !t.isDeferred && t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) {
+		t.Expedite()
+	}
+}
+
+// setDirectoryTime writes the times in the edited record of a directory.
+func (t *transaction) setDirectoryTime(directory *inode, record *meta.Inode) {
+	meta.PutDirectoryTime(&t.Operation, record)
+	t.touched = append(t.touched, directory)
+}
+
+// requireTouchable adds the conditions for a write of the times of all touched directories. It finds all the
+// leases that need a turn, or the wait for one would end the turn of another.
+func (t *transaction) requireTouchable() (result error) {
+	for _, directory := range t.touched {
+		if err := t.requireUnleasedTimes(directory.number); errors.Is(err, errNeedsTurn) {
+			result = err
+		} else if err != nil {
+			return err
 		}
 	}
-	return copies[0].DirectoryTime, nil
+	return result
+}
+
+// advanceClockPastEntries makes the next timestamp exceed the times that changes of a directory's entries
+// have given it when the attempt commits.
+func (t *transaction) advanceClockPastEntries(directory *inode) error {
+	s := t.session
+	if t.isFresh {
+		if version, err := s.readDirectoryTime(t.ctx, directory); err != nil || version.Revision == 0 {
+			return err
+		}
+	}
+	margin := int64(minTimeMargin) << min(t.attempt, maxMarginDoublings)
+	maxRevision := s.Client.GetRevision() + margin
+	if version := directory.times.latest.Load(); version != nil {
+		s.fs.clock.observe(version.Base + margin + maxRevision)
+	}
+	meta.RequireTouchedBefore(&t.Operation, directory.number, s.fs.clock.getNext(), maxRevision)
+	return nil
 }

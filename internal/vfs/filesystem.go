@@ -35,6 +35,9 @@ type Kernel interface {
 	// InvalidateDirectory returns once the kernel caches neither the attributes nor the name of a
 	// directory under any CacheLease.
 	InvalidateDirectory(inode uint64)
+	// InvalidateAttributes returns once the kernel caches no attributes that GetAttributes has returned for a
+	// directory. It waits neither for a request nor for a timeout.
+	InvalidateAttributes(directory uint64)
 	// InvalidateChildren returns once the kernel caches no attributes under a CacheLease of the children
 	// lock of a directory, and InvalidateChild once it caches none of one inode. Neither waits for a request.
 	InvalidateChildren(directory uint64)

@@ -62,8 +62,8 @@ type inode struct {
 	isLockingForFill atomic.Bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
-	lastTouch     atomic.Int64
-	directoryTime atomic.Pointer[cachedDirectoryTime]
+	lastTouch atomic.Int64
+	times     directoryTimes
 	// scan is set once the directory has been listed or searched.
 	scan atomic.Pointer[directoryScan]
 	// cachedChunks is guarded by dataCache.mutex.

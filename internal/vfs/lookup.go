@@ -19,6 +19,9 @@ type Attributes struct {
 	// Parent and Name are meaningful only for a directory.
 	Parent uint64
 	Name   string
+	// MayHaveOldTimes means that a directory's ModifyTime and ChangeTime are only the latest that this node has seen.
+	// No program may get them, so the kernel must not cache the attributes, and Lease applies only to the name.
+	MayHaveOldTimes bool
 	// Lease tells whether the kernel may cache the attributes.
 	Lease CacheLease
 
@@ -34,12 +37,17 @@ func getAttributesOf(record *meta.Inode) Attributes {
 	}
 }
 
-func (a *Attributes) applyDirectoryTime(times meta.DirectoryTime) {
-	a.ModifyTime, a.ChangeTime = times.ModifyTime, max(a.ChangeTime, times.ChangeTime)
+// Lookup returns the attributes of the inode that a name leads to. It never lets the kernel cache those of a
+// directory, because they could not be withdrawn until the kernel has the inode.
+func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (Attributes, error) {
+	attributes, err := fs.lookUpName(ctx, parent, name)
+	if attributes.MayHaveOldTimes && attributes.Lease.GetCoveringDirectory() != 0 {
+		attributes.Lease = CacheLease{}
+	}
+	return attributes, err
 }
 
-// Lookup returns the attributes of the inode that a name leads to.
-func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (Attributes, error) {
+func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string) (Attributes, error) {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return Attributes{}, err
@@ -55,11 +63,11 @@ func (fs *FileSystem) Lookup(ctx context.Context, parent uint64, name string) (A
 		if isCached, err := s.lockIfCached(ctx, n); err != nil {
 			return Attributes{}, err
 		} else if isCached && key.isNameOf(n.record.Load()) {
-			return s.getCachedAttributesAndUnlock(ctx, n)
+			return s.getCachedAttributesAndUnlock(n), nil
 		} else if isCached {
 			n.mutex.Unlock()
 		} else if v := s.getRememberedView(ctx, n); v != nil && key.isNameOf(v.record) {
-			return s.getViewAttributes(ctx, n, v)
+			return s.getViewAttributes(n, v), nil
 		} else if n.prefersSharedAppend() {
 			// The entry lacks the size, but the inode's own record confirms the name.
 			if attributes, err := s.getAttributes(ctx, n); err == nil && key.isNameOf(n.record.Load()) {
@@ -122,31 +130,38 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 // The first call after a create ignores the end of ctx. It completes the open(2), which has already
 // had its effect, and which the caller would repeat after EINTR.
 func (fs *FileSystem) GetAttributes(ctx context.Context, number uint64) (Attributes, error) {
-	attributes, err := fs.tryGetAttributes(ctx, number)
+	return fs.GetNeededAttributes(ctx, number, nil)
+}
+
+// GetNeededAttributes is GetAttributes, but it calls needsTimes, unless that is nil, before it reads the store only
+// for the times of a directory. If that reports false, the result has MayHaveOldTimes.
+func (fs *FileSystem) GetNeededAttributes(ctx context.Context, number uint64, needsTimes func() bool) (Attributes, error) {
+	attributes, err := fs.tryGetAttributes(ctx, number, needsTimes)
 	if err == nil || ctx.Err() == nil {
 		return attributes, err
 	}
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
 	if n.isBeingOpened.Load() {
-		return fs.tryGetAttributes(context.WithoutCancel(ctx), number)
+		return fs.tryGetAttributes(context.WithoutCancel(ctx), number, needsTimes)
 	}
 	return attributes, err
 }
 
-func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64) (Attributes, error) {
+func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64, needsTimes func() bool) (Attributes, error) {
 	s, n, err := fs.enter(ctx, number)
 	if err != nil {
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
-	attributes, err := s.getAttributesWithStores(ctx, n)
+	attributes, err := s.getAttributesWithTimes(ctx, n, needsTimes)
 	if err == nil {
 		n.isBeingOpened.Store(false)
 	}
 	if record := n.record.Load(); isGone(err) && record != nil && record.IsDirectory() {
 		// A removed directory can still be open, or be a working directory.
 		attributes = getAttributesOf(record)
+		attributes.applyRememberedTime(n)
 		attributes.Links = 0
 		return attributes, nil
 	}
@@ -171,28 +186,26 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 	if isCached, err := s.lockIfCached(ctx, n); err != nil {
 		return Attributes{}, err
 	} else if isCached {
-		return s.getCachedAttributesAndUnlock(ctx, n)
+		return s.getCachedAttributesAndUnlock(n), nil
 	}
 	v, err := s.getView(ctx, n, 0, 0)
 	if err != nil {
 		return Attributes{}, err
 	}
-	return s.getViewAttributes(ctx, n, v)
+	return s.getViewAttributes(n, v), nil
 }
 
-func (s *session) getViewAttributes(ctx context.Context, n *inode, v *view) (_ Attributes, err error) {
+func (s *session) getViewAttributes(n *inode, v *view) Attributes {
 	attributes, isCovered := getAttributesOf(v.record), v.lease.IsOffered()
-	// Only its own lock lets the kernel cache the name of a directory. One visit of a walk stays below the threshold.
-	if attributes.Lease = v.lease; !isCovered || (v.record.IsDirectory() && n.freshReadCount.Add(1) >= fileReadsBeforeLock) {
+	// Only its own lock lets the kernel cache the name of a directory. One visit of a walk stays below the threshold,
+	// although a GetAttributes follows each of its lookups.
+	if attributes.Lease = v.lease; !isCovered || (v.record.IsDirectory() && n.freshReadCount.Add(1) >= 2*fileReadsBeforeLock) {
 		s.countFreshRead(n, v.record)
 	}
-	if times := v.directoryTime; v.record.IsDirectory() {
-		if isCovered {
-			if times, err = s.getCachedDirectoryTime(ctx, n); err != nil {
-				return Attributes{}, err
-			}
-		}
-		attributes.applyDirectoryTime(times)
+	if v.record.IsDirectory() && isCovered {
+		attributes.applyRememberedTime(n)
+	} else if v.record.IsDirectory() {
+		attributes.applyDirectoryTime(v.directoryTime.DirectoryTime)
 	}
 	attributes.Size = v.getSize()
 	for _, appended := range v.appends {
@@ -200,10 +213,10 @@ func (s *session) getViewAttributes(ctx context.Context, n *inode, v *view) (_ A
 		attributes.ModifyTime, attributes.ChangeTime = max(attributes.ModifyTime, appended.Time), max(attributes.ChangeTime, appended.Time)
 	}
 	s.fs.clock.observe(attributes.ChangeTime)
-	return attributes, nil
+	return attributes
 }
 
-func (s *session) getCachedAttributesAndUnlock(ctx context.Context, n *inode) (Attributes, error) {
+func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
 	defer n.mutex.Unlock()
 	record := n.getWorkingRecord()
 	attributes := getAttributesOf(record)
@@ -212,14 +225,10 @@ func (s *session) getCachedAttributesAndUnlock(ctx context.Context, n *inode) (A
 	}
 	n.addWritablePages(&attributes)
 	if record.IsDirectory() && record.Links > 0 {
-		times, err := s.getCachedDirectoryTime(ctx, n)
-		if err != nil {
-			return Attributes{}, err
-		}
-		attributes.applyDirectoryTime(times)
+		attributes.applyRememberedTime(n)
 		attributes.Lease = s.offerLease(n)
 	}
-	return attributes, nil
+	return attributes
 }
 
 // ReadLink returns the target of a symbolic link.

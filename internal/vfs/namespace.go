@@ -84,6 +84,9 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 		} else if err := cmp.Or(t.checkVictim(records[0], options), t.checkRemoval(bindings[0], records[0], options)); err != nil {
 			return err
 		}
+		if _, err := t.requireDirectory(parent); err != nil {
+			return err
+		}
 		t.Delete(bindings[0].getEntryKey())
 		t.dropLink(records[0])
 		t.touch(parent)
@@ -273,6 +276,9 @@ func (t *transaction) requireSameFile(source, target binding) error {
 }
 
 func (t *transaction) requireValidMove(source, target binding, mode RenameMode) error {
+	if _, err := t.requireDirectory(source.parent); err != nil {
+		return err
+	}
 	if source.parent != target.parent {
 		if _, err := t.requireDirectory(target.parent); err != nil {
 			return err

@@ -176,7 +176,8 @@ func (t *transaction) reserveScope(scope Scope) error {
 	return kv.ErrConflict
 }
 
-// listLocks returns the inodes of scope, starting with the source, and the children locks that can cover them.
+// listLocks returns the inodes of scope, starting with the source, the children locks that can cover them,
+// and the time leases of the directories that change.
 func (t *transaction) listLocks(scope Scope) ([]*inode, error) {
 	inodes, err := t.listInodes(scope)
 	for _, n := range inodes {
@@ -187,6 +188,11 @@ func (t *transaction) listLocks(scope Scope) ([]*inode, error) {
 			return nil, err
 		} else if v.record.Name != "" {
 			inodes = append(inodes, t.acquire(meta.GetChildrenLock(v.record.Parent)))
+		}
+	}
+	for _, directory := range []uint64{scope.Source.Parent, scope.Target.Parent} {
+		if directory != 0 && len(inodes) > 0 {
+			inodes = append(inodes, t.acquire(meta.GetTimeLease(directory)))
 		}
 	}
 	return inodes, err

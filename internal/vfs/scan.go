@@ -93,8 +93,12 @@ func (d *directoryScan) addBatch(entries []meta.Entry) {
 	d.readUntil, d.runLength = entries[len(entries)-1].Name, d.runLength+len(entries)
 }
 
+func (s *session) getAge(timestamp int64) time.Duration {
+	return time.Duration(s.fs.config.WallClock().UnixNano() - timestamp)
+}
+
 func (s *session) isOld(changeTime int64) bool {
-	return s.fs.config.WallClock().UnixNano()-changeTime >= int64(quietAge) || hook.IsSet(hook.LockChildrenEagerly)
+	return s.getAge(changeTime) >= quietAge || hook.IsSet(hook.LockChildrenEagerly)
 }
 
 // lockAheadOfScan is called for each entry that a lookup has found in the store.
@@ -120,9 +124,14 @@ func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 
 // lockChildrenIfQuiet reports whether the lock is held. The removals of rm -r leave a directory quiet.
 func (s *session) lockChildrenIfQuiet(ctx context.Context, directory *inode) bool {
-	times, err := s.getCachedDirectoryTime(ctx, directory)
-	isOwnChange := directory.getScan().wasQuiet && times.ChangeTime <= directory.lastTouch.Load()
-	return err == nil && (isOwnChange || s.isOld(times.ChangeTime)) && s.tryLockChildren(ctx, directory.number)
+	times, err := s.readDirectoryTime(ctx, directory)
+	if err != nil {
+		return false
+	}
+	// Without the time lease, the permission check of each stat in the directory would read the store.
+	s.runInBackground(directory, &directory.times.detector.isProbing, func() { s.leaseTimesIfQuiet(directory, times) })
+	isOwnChange := directory.getScan().wasQuiet && times.Revision <= directory.times.ownRevision.Load()
+	return (isOwnChange || s.isOld(times.ChangeTime)) && s.tryLockChildren(ctx, directory.number)
 }
 
 // readEntriesAhead remembers and returns up to entryCount entries from firstName on.

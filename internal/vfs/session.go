@@ -43,7 +43,7 @@ type session struct {
 
 	advisories *lock.AdvisoryTable
 
-	recentDirectories recentDirectories
+	timeLeases timeLeaseRenewal
 
 	inodeSequence   atomic.Uint64
 	appendSequence  atomic.Uint64
@@ -74,6 +74,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.advisories = lock.NewAdvisoryTable(incarnation, fs.config.Kernel.WaitForCloses)
 	lock.FollowRecalls(incarnation, s.serveRecall, s.isReleaseDelayed)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
+	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
 	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
 	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, func(ctx context.Context) error {

@@ -52,6 +52,9 @@ func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
 		return getAttributesOf(record), nil
 	}
 	attributes, err := s.getAttributes(s.Lifetime, n)
+	if attributes.MayHaveOldTimes {
+		attributes, err = s.readDirectoryAttributes(s.Lifetime, n)
+	}
 	if isGone(err) {
 		return getAttributesOf(n.record.Load()), nil
 	}
@@ -72,7 +75,7 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 		return t.requestEndOfSharedAppend(n)
 	}
 	if change.ModifyTime != nil && record.IsDirectory() {
-		meta.PutDirectoryTime(&t.Operation, record)
+		t.setDirectoryTime(n, record)
 	}
 	return nil
 }

@@ -14,12 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const (
-	// conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
-	conflictsBeforeQueuing = 4
-	// busyDirectoryWindow is how long after a change of its entries a directory is expected to have more callers.
-	busyDirectoryWindow = 40 * time.Millisecond
-)
+// conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
+const conflictsBeforeQueuing = 4
 
 var errNeedsTurn = errors.New("an inode is locked by another node")
 
@@ -55,8 +51,8 @@ type transaction struct {
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
 	locked, referenced []*inode
-	// uncovered count this attempt in their editCount, and childrenLocks need a turn.
-	uncovered, childrenLocks []*inode
+	// uncovered count this attempt in their editCount, and recordlessLocks are the children locks and time leases that need a turn.
+	uncovered, recordlessLocks []*inode
 
 	attempt int
 	turns   map[*inode]*lock.Turn
@@ -89,8 +85,8 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		} else {
 			err = t.confirmErrno(err)
 		}
-		childrenLocks := t.endUncovering()
-		contended := append(t.unlockInodes(err == nil), childrenLocks...)
+		recordlessLocks := t.endUncovering()
+		contended := append(t.unlockInodes(err == nil), recordlessLocks...)
 		var errno syscall.Errno
 		switch {
 		case errors.Is(err, errNeedsTurn):
@@ -136,16 +132,6 @@ func (t *transaction) requireDirectory(number uint64) (*meta.Inode, error) {
 	return record, nil
 }
 
-// touch updates the times of a directory whose entries change. The kernel blocks all other calls in
-// that directory until the commit, whose latency therefore limits the rate of a busy one.
-func (t *transaction) touch(directory uint64) {
-	t.Touch(meta.ClassDirectoryTime.Key(directory), meta.DirectoryTime{ModifyTime: t.now, ChangeTime: t.now}.Encode())
-	n := t.acquire(directory)
-	if t.touched = append(t.touched, n); !t.isDeferred && t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) {
-		t.Expedite()
-	}
-}
-
 // sortInodes returns inodes in the order in which their mutexes and turns are taken.
 func sortInodes(inodes ...*inode) []*inode {
 	return slices.SortedFunc(slices.Values(inodes), func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
@@ -168,6 +154,9 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 		record, err := t.requireUnlocked(n)
 		if err == nil {
 			err = t.requireUncovered(n, record)
+		}
+		if err == nil && record.IsDirectory() {
+			err = t.advanceClockPastEntries(n)
 		}
 		if err != nil {
 			return nil, err
@@ -237,10 +226,13 @@ func (t *transaction) requestEndOfSharedAppend(n *inode) error {
 
 func (t *transaction) commit() error {
 	s := t.session
+	if err := t.requireTouchable(); err != nil {
+		return err
+	}
 	for _, edit := range t.edits {
 		if edit.record.IsDirectory() && edit.record.Links == 0 {
 			t.Delete(meta.ClassInode.Key(edit.inode.number))
-			t.Delete(meta.ClassDirectoryTime.Key(edit.inode.number))
+			meta.DeleteDirectoryTime(&t.Operation, edit.inode.number)
 		} else {
 			meta.PutInode(&t.Operation, edit.record)
 		}
@@ -266,6 +258,7 @@ func (t *transaction) commit() error {
 	}
 	for _, directory := range t.touched {
 		raiseTo(&directory.lastTouch, t.now)
+		raiseTo(&directory.times.ownRevision, revision)
 	}
 	if t.orphaned != nil {
 		s.orphans.add(orphan{number: t.orphaned.Number, revision: revision, record: t.orphaned})

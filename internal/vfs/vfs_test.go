@@ -28,6 +28,7 @@ var writable = vfs.OpenOptions{IsWritable: true}
 type cachelessKernel struct{}
 
 func (cachelessKernel) InvalidateDirectory(uint64)                  {}
+func (cachelessKernel) InvalidateAttributes(uint64)                 {}
 func (cachelessKernel) InvalidateChildren(uint64)                   {}
 func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (cachelessKernel) InvalidateChild(uint64)                      {}

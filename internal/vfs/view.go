@@ -22,7 +22,7 @@ type view struct {
 	record        *meta.Inode
 	pages         map[uint64]meta.Page
 	appends       []meta.Append
-	directoryTime meta.DirectoryTime
+	directoryTime meta.DirectoryTimeVersion
 	// isGateOpen means that more appends can commit.
 	isGateOpen bool
 	// lease is offered if the view comes from a children lock.
@@ -57,7 +57,7 @@ func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstPage, 
 		readsTime, readsAppends := hint == nil || hint.IsDirectory(), includesAppends && hint != nil && hint.SharedAppend
 		queries := []kv.Query{kv.Get(meta.ClassInode.Key(n.number))}
 		if readsTime {
-			queries = append(queries, kv.Get(meta.ClassDirectoryTime.Key(n.number)))
+			queries = append(queries, meta.GetDirectoryTimeQueries(n.number)...)
 		}
 		if readsAppends {
 			queries = append(queries, kv.List(meta.ClassAppend.Key(n.number)), kv.Get(meta.ClassAppendGate.Key(n.number)))
@@ -75,7 +75,9 @@ func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstPage, 
 		}
 		fs.observe(n, v.record, snapshot.Revision)
 		if hint = v.record; readsAppends || !includesAppends || !v.record.SharedAppend {
-			return v, v.decodeRelatedKeys(snapshot.Results[1:])
+			err := v.decodeRelatedKeys(snapshot.Results[1:])
+			fs.observeDirectoryTime(n, v.directoryTime)
+			return v, err
 		}
 	}
 }
@@ -89,11 +91,12 @@ func decodeLiveInode(pair kv.Pair) (*meta.Inode, error) {
 }
 
 func (v *view) decodeRelatedKeys(results []kv.Result) (err error) {
-	for _, result := range results {
+	for index, result := range results {
 		for _, pair := range result.Pairs {
 			switch meta.Class(pair.Key[:1]) {
 			case meta.ClassDirectoryTime:
-				v.directoryTime, err = meta.DecodeDirectoryTime(pair)
+				v.directoryTime, err = meta.DecodeDirectoryTime(pair, results[index+1].GetFirst())
+			case meta.ClassLateChange:
 			case meta.ClassAppendGate:
 				v.isGateOpen = true
 			case meta.ClassAppend:

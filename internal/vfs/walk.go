@@ -75,21 +75,11 @@ func newLockBudget(directoryCount int32) *atomic.Int32 {
 // lockAhead starts to take the children locks of the quiet directories among numbers, to read their
 // first batches, and to do the same below them while budget lasts. The directories of a level share requests.
 func (s *session) lockAhead(numbers []uint64, budget *atomic.Int32) {
-	var directories []*inode
 	for _, number := range numbers {
-		if s.fs.table.findHeldChildrenLock(number) == nil && budget.Add(-1) >= 0 {
-			directories = append(directories, s.fs.table.acquire(number))
+		if s.fs.table.findHeldChildrenLock(number) != nil || budget.Add(-1) < 0 {
+			continue
 		}
-	}
-	for batch := range slices.Chunk(directories, maxDirectoryTimeBatch) {
-		go s.lockBatchAhead(batch, budget)
-	}
-}
-
-// lockBatchAhead releases the references of directories.
-func (s *session) lockBatchAhead(directories []*inode, budget *atomic.Int32) {
-	_, _ = s.readDirectoryTimes(s.Lifetime, directories, s.Now()) // After a failure, each is read alone.
-	for _, n := range directories {
+		n := s.fs.table.acquire(number)
 		s.runInBackground(n, &n.getScan().isReading, func() {
 			if s.lockChildrenIfQuiet(s.Lifetime, n) {
 				s.lockAhead(listSubdirectories(s.readEntriesAhead(s.Lifetime, n, "", minReadAheadEntries)), budget)

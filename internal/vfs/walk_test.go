@@ -47,9 +47,13 @@ func TestAWalkLocksAndReadsTheDirectoriesBelowIt(t *testing.T) {
 		listDirectories(t, walker, 50*time.Millisecond, meta.RootInode, path[0], path[1])
 		lockCount := v.CountKeys(meta.ClassLock)
 		for range 5 {
+			start := time.Now()
 			attributes, err := walker.Lookup(ctx, parent, name)
 			require.NoError(t, err)
+			attributes, err = walker.GetAttributes(ctx, attributes.Inode)
+			require.NoError(t, err)
 			require.Equal(t, parent, attributes.Lease.GetCoveringDirectory())
+			require.Zero(t, time.Since(start))
 			time.Sleep(20 * time.Millisecond)
 		}
 		require.Equal(t, lockCount, v.CountKeys(meta.ClassLock), "one visit takes no shared lock")
@@ -67,7 +71,7 @@ func TestAWalkLocksABoundedNumberOfDirectoriesAndReleasesThem(t *testing.T) {
 		path := makeTree(t, writer, meta.RootInode, 1, 1, 20, 20)
 		time.Sleep(20 * time.Second)
 		listDirectories(t, walker, 50*time.Millisecond, meta.RootInode, path[0], path[1])
-		require.InDelta(t, 245, v.CountKeys(meta.ClassLock), 11, "each of the first 22 subdirectories can count twice against the budget of 256")
+		require.InDelta(t, 245, countLocksWithoutTimeLeases(v), 11, "each of the first 22 subdirectories can count twice against the budget of 256")
 		time.Sleep(4 * time.Second)
 		require.Zero(t, v.CountKeys(meta.ClassLock))
 	})

@@ -53,6 +53,15 @@ func TestMigrate(t *testing.T) {
 		require.Equal(t, testvolume.Digest([]byte(testvolume.AppendedContent)), target.ReadTree()["/appended"].Content)
 		runMigrate(t, source, target).RequireFailure(t, "a different volume")
 	})
+	runWithVolumes("directory times that depend on revisions", func(t *testing.T, source, target *testvolume.Volume) {
+		source.Use(func(member *headless.Node) {
+			require.NoError(t, member.Remove(t.Context(), meta.RootInode, "small", false))
+		})
+		source.Put(meta.ClassLateChange.Key(meta.RootInode), nil)
+		expected := source.ReadTree()["/"]
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.Equal(t, expected, target.ReadTree()["/"])
+	})
 	runWithVolumes("many files", func(t *testing.T, source, target *testvolume.Volume) {
 		source.Use(func(member *headless.Node) {
 			options := populate.Options{Name: "many", FileCount: 3000, WorkersPerNode: 100, Progress: func(int) {}}

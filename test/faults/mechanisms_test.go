@@ -40,6 +40,8 @@ func TestSafetyMechanisms(t *testing.T) {
 		hook.SkipWatchResync:        recallAfterCompaction,
 		hook.SkipOutcomeResolution:  loseReplyToMkdir,
 		hook.SkipChildrenLockRecall: extendCoveredFile,
+		hook.SkipTimeLeaseRecall:    changeQuietDirectory,
+		hook.SkipTimeLeaseExpiry:    changeQuietDirectoryOfBlockedHolder,
 		hook.SkipReadLeaseExpiry:    changeLeasedFiles,
 	} {
 		t.Run(string(removal), func(t *testing.T) {

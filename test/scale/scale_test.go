@@ -74,6 +74,7 @@ func (b countingBackend) Txn(ctx context.Context, request []byte, timeout time.D
 type cachelessKernel struct{}
 
 func (cachelessKernel) InvalidateDirectory(uint64)                  {}
+func (cachelessKernel) InvalidateAttributes(uint64)                 {}
 func (cachelessKernel) InvalidateChildren(uint64)                   {}
 func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (cachelessKernel) InvalidateChild(uint64)                      {}

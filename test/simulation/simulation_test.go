@@ -76,7 +76,7 @@ func TestRemovedMechanismIsDetected(t *testing.T) {
 	const maxSeedCount = 20_000
 	for _, name := range []hook.Name{
 		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync, hook.SkipReadLeaseExpiry,
-		hook.SkipOutcomeResolution, hook.SkipSync, hook.SkipChildrenLockRecall, hook.SkipLostWritesCheck,
+		hook.SkipOutcomeResolution, hook.SkipSync, hook.SkipChildrenLockRecall, hook.SkipTimeLeaseRecall, hook.SkipLostWritesCheck,
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			results := getDeterministicWorker(t, "-remove="+string(name)).runSeeds(1, maxSeedCount, 1)

@@ -30,6 +30,7 @@ type Node struct {
 type absentKernel struct{}
 
 func (absentKernel) InvalidateDirectory(uint64)                  {}
+func (absentKernel) InvalidateAttributes(uint64)                 {}
 func (absentKernel) InvalidateChildren(uint64)                   {}
 func (absentKernel) WaitForCloses(context.Context, uint64) error { return nil }
 func (absentKernel) InvalidateChild(uint64)                      {}

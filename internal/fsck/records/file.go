@@ -17,8 +17,8 @@ var ErrChanged = errors.New("the file changed while its extent map was read")
 
 // File is the stored pairs of one inode number at one revision. Any of them may be absent.
 type File struct {
-	Number                                           uint64
-	Inode, DirectoryTime, Orphan, AppendGate, Folder kv.Pair
+	Number                                                       uint64
+	Inode, DirectoryTime, LateChange, Orphan, AppendGate, Folder kv.Pair
 	// Appends are in file order.
 	Appends []kv.Pair
 
@@ -31,7 +31,7 @@ func ReadFile(ctx context.Context, client *kv.Client, number uint64) (*File, err
 	snapshot, err := client.ReadAlone(ctx,
 		kv.Get(meta.ClassInode.Key(number)), kv.Get(meta.ClassDirectoryTime.Key(number)), kv.Get(meta.ClassOrphan.Key(number)),
 		kv.Get(meta.ClassAppendGate.Key(number)), kv.Get(meta.ClassFolder.Key(number)), kv.List(meta.ClassAppend.Key(number)),
-		kv.Query{Span: kv.Prefix(meta.ClassPage.Key(number)), Limit: pagesPerRead})
+		kv.Query{Span: kv.Prefix(meta.ClassPage.Key(number)), Limit: pagesPerRead}, kv.Get(meta.ClassLateChange.Key(number)))
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,7 @@ func ReadFile(ctx context.Context, client *kv.Client, number uint64) (*File, err
 	return &File{
 		Number: number, Inode: results[0].GetFirst(), DirectoryTime: results[1].GetFirst(), Orphan: results[2].GetFirst(),
 		AppendGate: results[3].GetFirst(), Folder: results[4].GetFirst(), Appends: results[5].Pairs,
-		client: client, pages: results[6],
+		LateChange: results[7].GetFirst(), client: client, pages: results[6],
 	}, nil
 }
 

@@ -80,5 +80,22 @@ func LoadImage(t *testing.T, endpoints []string, image Image) *Volume {
 	}
 	state.FreeBound = freeBound
 	v.Put(meta.ClassMergeState.Key(), state.Encode())
+	v.restoreDirectoryTimes(image)
 	return v
+}
+
+// restoreDirectoryTimes replaces the times that depend on the image's revisions with explicit ones.
+func (v *Volume) restoreDirectoryTimes(image Image) {
+	pairs := map[string]kv.Pair{}
+	for _, record := range image.Records {
+		pairs[string(record.Key)] = kv.Pair{Key: string(record.Key), Value: record.Value, ModRevision: record.Revision}
+	}
+	for key, pair := range pairs {
+		if directory := meta.GetKeyNumber(key, 0); key == meta.ClassDirectoryTime.Key(directory) {
+			times, err := meta.DecodeDirectoryTime(pair, pairs[meta.ClassLateChange.Key(directory)])
+			if require.NoError(v.t, err); times.Base != 0 {
+				v.Put(key, times.Encode())
+			}
+		}
+	}
 }

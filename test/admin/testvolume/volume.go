@@ -209,6 +209,8 @@ func (v *Volume) addToTree(member *headless.Node, tree map[string]File, volumePa
 		for _, name := range v.listNames(member, number) {
 			child, err := member.Lookup(ctx, number, name)
 			require.NoError(v.t, err)
+			child, err = member.GetAttributes(ctx, child.Inode)
+			require.NoError(v.t, err)
 			v.addToTree(member, tree, path.Join(volumePath, name), child)
 		}
 	}

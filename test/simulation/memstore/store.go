@@ -141,11 +141,13 @@ func (s *Store) chooseBranches(request *pb.TxnRequest) (*pb.TxnResponse, error) 
 }
 
 func (s *Store) isViolated(compare *pb.Compare) bool {
-	if compare.Target != pb.Compare_MOD {
-		panic("memstore: comparison target " + compare.Target.String() + " is not implemented")
-	}
 	first, end := s.findRange(compare.Key, compare.RangeEnd)
 	pairs := s.pairs[first:end]
+	if compare.Target == pb.Compare_VALUE && compare.Result == pb.Compare_LESS {
+		return len(pairs) == 0 || bytes.Compare(pairs[0].Value, compare.GetValue()) >= 0
+	} else if compare.Target != pb.Compare_MOD {
+		panic("memstore: comparison " + compare.String() + " is not implemented")
+	}
 	if len(pairs) == 0 {
 		pairs = []*mvccpb.KeyValue{nil}
 	}

@@ -30,6 +30,7 @@ var actions = []action{
 	{1, (*client).statRepeatedly},
 	{1, func(c *client) { c.listDirectory(c.drawDirectory()) }},
 	{1, (*client).scanDirectory},
+	{2, (*client).pollDirectory},
 	{2, (*client).makeDirectory},
 	{1, (*client).makeSymbolicLink},
 	{1, (*client).linkPath},

@@ -28,7 +28,9 @@ type kernel struct {
 	names map[model.Path]cachedName
 	// covered has the attributes under children locks, by inode. Local changes leave them to the node.
 	covered map[uint64]cachedName
-	pages   map[pageKey]cleanPage
+	// directories has the attributes under time leases, by inode.
+	directories map[uint64]cachedName
+	pages       map[pageKey]cleanPage
 	// A fill, writeback or invalidation of a page holds its lock.
 	pageLocks  map[pageKey]wait.Mutex
 	dirtyPages map[pageKey]*dirtyPage
@@ -38,7 +40,7 @@ type kernel struct {
 
 func newKernel(p *process) *kernel {
 	return &kernel{
-		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{},
+		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{}, directories: map[uint64]cachedName{},
 		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{},
 	}
 }
@@ -49,6 +51,7 @@ func (k *kernel) startLocalChange() (finish func()) {
 		defer k.mutex.Unlock()
 		k.changeCount, k.runningChangeCount = k.changeCount+1, k.runningChangeCount+delta
 		clear(k.names)
+		clear(k.directories)
 		clear(k.pages)
 	}
 	count(1)
@@ -82,21 +85,33 @@ func (k *kernel) lookUp(ctx context.Context, path model.Path) (vfs.Attributes, e
 
 func (k *kernel) getAttributes(ctx context.Context, inode uint64) (vfs.Attributes, error) {
 	k.mutex.Lock()
-	cached := k.covered[inode]
+	cached, changeCount := k.covered[inode], k.changeCount
+	if directory, isCached := k.directories[inode]; isCached {
+		cached = directory
+	}
 	k.mutex.Unlock()
 	if k.process.getBootTime() < cached.validUntil {
 		return cached.attributes, nil
 	}
-	return k.process.fs.GetAttributes(ctx, inode)
+	attributes, err := k.process.fs.GetAttributes(ctx, inode)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if err == nil && isDirectory(attributes) && attributes.Lease.IsOffered() && k.isUnchangedSince(changeCount) {
+		validUntil, _ := attributes.Lease.Confirm()
+		k.directories[inode] = cachedName{attributes, validUntil}
+	}
+	return attributes, err
 }
 
 func (k *kernel) InvalidateChildren(directory uint64) {
 	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 10*time.Millisecond))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	maps.DeleteFunc(k.covered, func(_ uint64, cached cachedName) bool {
+	isCovered := func(_ uint64, cached cachedName) bool {
 		return cached.attributes.Lease.GetCoveringDirectory() == directory
-	})
+	}
+	maps.DeleteFunc(k.covered, isCovered)
+	maps.DeleteFunc(k.directories, isCovered)
 }
 
 func (*kernel) WaitForCloses(context.Context, uint64) error { return nil }
@@ -105,11 +120,18 @@ func (k *kernel) InvalidateChild(inode uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	delete(k.covered, inode)
+	delete(k.directories, inode)
+}
+
+func (k *kernel) InvalidateAttributes(directory uint64) {
+	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 10*time.Millisecond))
+	k.InvalidateChild(directory)
 }
 
 func (k *kernel) InvalidateDirectory(inode uint64) {
 	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 100*time.Millisecond))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	delete(k.directories, inode)
 	maps.DeleteFunc(k.names, func(_ model.Path, cached cachedName) bool { return cached.attributes.Inode == inode })
 }

@@ -26,6 +26,7 @@ type monitor struct {
 	areaOwners map[uint64]meta.AreaOwner
 	// inodesByUID finds the inode of a create with an unknown outcome. Each create has its own UID.
 	inodesByUID map[uint32]uint64
+	directories directoryMonitor
 	heldLocks   []*heldLock
 }
 
@@ -50,6 +51,7 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 	defer s.monitor.mutex.Unlock()
 	s.pauses.isSuspended = true
 	defer func() { s.pauses.isSuspended = false }()
+	s.checkDirectoryTimes(revision, changes)
 	for _, change := range changes {
 		pair := decodePair(change.KeyValue)
 		if !change.IsDelete {

@@ -72,12 +72,14 @@ func (c *client) lookUp(path model.Path) (attributes vfs.Attributes, exists bool
 
 func (c *client) statInode(inode uint64) (attributes vfs.Attributes, exists bool) {
 	operation := &model.NameOperation{Kind: model.Stat, Inode: inode}
+	timesAtCall := c.getStoredTimes(inode)
 	exists = c.callNamespace(operation, func(ctx context.Context, _ *vfs.FileSystem) (err error) {
 		attributes, err = c.current.kernel.getAttributes(ctx, inode)
 		operation.Mode, operation.Links = attributes.Mode, attributes.Links
 		return err
 	})
 	if exists {
+		c.checkReportedTimes(attributes, timesAtCall)
 		c.recordAttributes(operation.Interval, attributes)
 	}
 	return attributes, exists

@@ -1,0 +1,54 @@
+package kv
+
+// Touch writes one of two keys: Key if Value exceeds its value in byte order, and otherwise MarkerKey.
+// So the value never decreases, and the later revision of the two keys always increases. An operation that
+// tests or writes MarkerKey must do the same to Key.
+//
+// Operations that touch the same key can share a batch, in which the highest value wins. A shared touch
+// takes effect even if all its operations fail, provided that Key exists and Guard is empty.
+type Touch struct {
+	Key, MarkerKey string
+	Value          []byte
+	// Guard is a span that the operation requires to be empty.
+	Guard Span
+}
+
+// Touch adds a touch. The operation's conditions must imply that its Key exists.
+func (o *Operation) Touch(touch Touch) { o.touches = append(o.touches, touch) }
+
+// batchTouch combines the touches of one key in a batch.
+type batchTouch struct {
+	Touch
+	// owner is the only operation with this touch, or nil if it is shared.
+	owner *Operation
+}
+
+// appendTouch appends the touch to the success branch of the current transaction.
+func (e *txnEncoder) appendTouch(touch Touch) {
+	e.appendRequest(txnSuccess, operationTxn, func() {
+		e.appendCondition(newValueCondition(touch.Key, touch.Value))
+		e.appendWrite(txnSuccess, write{span: Key(touch.Key), value: touch.Value})
+		e.appendWrite(txnFailure, write{span: Key(touch.MarkerKey)})
+	})
+}
+
+// appendOwnedTouches appends the touches that only owner has.
+func (e *txnEncoder) appendOwnedTouches(touches []batchTouch, owner *Operation) {
+	for _, touch := range touches {
+		if touch.owner == owner {
+			e.appendTouch(touch.Touch)
+		}
+	}
+}
+
+func (e *txnEncoder) appendSharedTouches(touches []batchTouch) {
+	for _, touch := range touches {
+		if touch.owner == nil {
+			e.appendRequest(txnSuccess, operationTxn, func() {
+				e.appendCondition(newPresenceCondition(touch.Key))
+				e.appendCondition(newEmptyCondition(touch.Guard))
+				e.appendTouch(touch.Touch)
+			})
+		}
+	}
+}

@@ -28,7 +28,7 @@ only those with O_DIRECT do.
 
 Where the evidence can mislead, the node returns an error and not an empty read or a skipped truncate, so a wrong guess costs a
 retry. A submission queue is weaker evidence than a control block, because it keeps completed entries and may lose
-running ones. `docs/consistency.md` lists what remains.
+running ones. It no longer places data; see [caller-evidence.md](caller-evidence.md). `docs/consistency.md` lists what remains.
 
 ## Hidden callers
 

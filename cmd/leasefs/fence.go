@@ -50,14 +50,14 @@ func newFenceCommand() *cobra.Command {
 		return runWithStore(ctx, volumeSettings, func(client *kv.Client) error {
 			config := membership.Config{Client: client, Fence: manualFence{}, Now: wait.GetBootTime}
 			if *force {
-				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
+				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0], true)
 			}
 			return runWithFenceMethod(target.Disk, fenceConfig, func(device *disk.Device, method fence.Method) error {
 				if _, err := meta.LoadVolume(ctx, client, device); err != nil {
 					return err
 				}
 				config.Fence = method
-				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0])
+				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0], false)
 			})
 		})
 	}
@@ -65,13 +65,15 @@ func newFenceCommand() *cobra.Command {
 	return command
 }
 
-// manualFence stands for a fence that the operator has already applied. It supports only Fence.
+// manualFence stands for a fence that the operator has already applied. It supports only CheckPeer and Fence.
 type manualFence struct{ fence.Method }
+
+func (manualFence) CheckPeer(fence.Identity) error { return nil }
 
 func (manualFence) Fence(context.Context, fence.Identity) error { return nil }
 
 // fenceNode fences every current incarnation of the node named nodeName.
-func fenceNode(ctx context.Context, output io.Writer, config membership.Config, nodeName string) error {
+func fenceNode(ctx context.Context, output io.Writer, config membership.Config, nodeName string, isPoweredOff bool) error {
 	members, err := membership.ListMembers(ctx, config.Client)
 	if err != nil {
 		return err
@@ -90,6 +92,14 @@ func fenceNode(ctx context.Context, output io.Writer, config membership.Config, 
 			}
 		}
 		fmt.Fprintf(output, "Fenced node %q, incarnation %d.\n", nodeName, member.Incarnation)
+	}
+	if isPoweredOff {
+		if hasReleased, err := membership.ReleaseInitiators(ctx, config.Client, nodeName); err != nil {
+			return err
+		} else if hasReleased {
+			fmt.Fprintf(output, "Another host may now use the initiator names of node %q.\n", nodeName)
+			return nil
+		}
 	}
 	if !slices.Contains(nodeNames, nodeName) {
 		return fmt.Errorf("node %q is not a member of the volume; the members are %q", nodeName, nodeNames)

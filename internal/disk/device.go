@@ -52,7 +52,25 @@ type Device struct {
 	avoidsAIOWrites bool
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
 	// with those that were reopened from it.
-	ioMutex *sync.RWMutex
+	ioMutex *ioMutex
+}
+
+// ioMutex is locked exclusively while quiescerCount, which countMutex guards, is positive.
+type ioMutex struct {
+	sync.RWMutex
+	countMutex    sync.Mutex
+	quiescerCount int
+}
+
+func (m *ioMutex) addQuiescers(delta int) {
+	m.countMutex.Lock()
+	defer m.countMutex.Unlock()
+	if m.quiescerCount == 0 {
+		m.Lock()
+	}
+	if m.quiescerCount += delta; m.quiescerCount == 0 {
+		m.Unlock()
+	}
 }
 
 // Open opens the regular file or block device at path for direct, synchronous I/O.
@@ -65,7 +83,7 @@ func Open(path string) (*Device, error) {
 	if !isBlockDevice && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("disk %q is neither a regular file nor a block device", path)
 	}
-	device := &Device{path: path, isBlockDevice: isBlockDevice, ioMutex: new(sync.RWMutex)}
+	device := &Device{path: path, isBlockDevice: isBlockDevice, ioMutex: new(ioMutex)}
 	if err := device.openFile(path, 0); err != nil {
 		return nil, err
 	}
@@ -175,9 +193,10 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 func (d *Device) DisableAIOWrites() { d.avoidsAIOWrites = true }
 
 // RunQuiesced calls operation while no ReadAt or WriteAt is running on d or on a reopened copy.
+// Concurrent calls do not exclude each other.
 func (d *Device) RunQuiesced(operation func() error) error {
-	d.ioMutex.Lock()
-	defer d.ioMutex.Unlock()
+	d.ioMutex.addQuiescers(1)
+	defer d.ioMutex.addQuiescers(-1)
 	return operation()
 }
 

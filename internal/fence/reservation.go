@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
@@ -19,50 +20,53 @@ const (
 	maximumResetRetryDelay = 200 * time.Millisecond
 )
 
+// Quiescer is a Method whose Fence can stall the I/O that other nodes have in flight.
+type Quiescer interface {
+	// NeedsQuiescence reports whether all nodes should be inside RunQuiesced during a fence. Safety
+	// does not depend on it.
+	NeedsQuiescence() bool
+	// RunQuiesced is disk.Device.RunQuiesced.
+	RunQuiesced(operation func() error) error
+}
+
 // reservationMethod fences with a SCSI or NVMe persistent reservation of type "write exclusive, all
-// registrants". Each Writer registers a new random key, and a fencer preempts that key, so a late
-// fencer cannot affect a later incarnation.
+// registrants". Each Writer registers a new key, and a fencer preempts that key, so a late fencer
+// cannot affect a later incarnation.
 //
-// A registration belongs to a host's path to the disk, not to a process. Registering would therefore
-// restore the access of a fenced process on the same host, or replace the key of a live one. For that
-// reason a key is registered only under the host's exclusive claim on the device, which each Writer
-// holds until its last write has returned.
+// A registration belongs to an initiator's path to the disk, not to a process. A fence therefore holds
+// only if no path of the victim has another key:
+//   - A key is registered only under the host's exclusive claim on the device, which each Writer holds
+//     until its last write has returned.
+//   - The key of another host's Writer is never replaced, so a missing key was preempted or released.
+//   - Attach removes the host's earlier keys, which failed paths retain.
+//   - Fence also removes the keys that belong to no Writer.
 //
-// No key is ever unregistered. The reservation ends with its last registration, and the disk would
-// then accept writes from a fenced process that is still paused. A host's next registration replaces
-// its previous key, so keys do not accumulate.
+// A closed Writer leaves a released key. The reservation ends with its last registration, and the disk
+// would then accept writes from a fenced process that is still paused.
 //
-// mutex serializes the reservation commands of this process. It is taken before writer.mutex.
+// All commands go to the paths' own devices. dm-multipath drops the abort from PREEMPT AND ABORT, and
+// unregisters every path if one fails to register.
+//
+// The lock order is mutex, reservationWriter.pathMutex, reservationWriter.accessMutex, writer.mutex.
 type reservationMethod struct {
-	device    *disk.Device
+	device *disk.Device
+	// directory is the sysfs directory of device.
+	directory string
 	skipReset bool
 	local     reservationTarget
+	// reportsAborts is set if the disk is known to complete the commands that a fence aborts.
+	reportsAborts atomic.Bool
 
+	// mutex serializes Attach and Fence.
 	mutex sync.Mutex
-	// attached is the latest Writer, which may be closed, and attachedKey is its key.
-	attached    *writer
-	attachedKey uint64
-}
-
-// reservationTarget is the identity of a writer under the reservation method.
-type reservationTarget struct {
-	Hostname   string   `json:"hostname"`
-	BootID     string   `json:"boot_id"`
-	Key        uint64   `json:"key"`
-	Initiators []string `json:"initiators,omitempty"`
-}
-
-func (t reservationTarget) String() string {
-	return fmt.Sprintf("reservation (key %#016x on %q)", t.Key, t.Hostname)
+	// attached is the latest Writer, which may be closed.
+	attached *reservationWriter
 }
 
 func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 	directory, err := findWholeDisk(device)
 	if err != nil {
 		return nil, err
-	}
-	if isMultipath(directory) {
-		return nil, fmt.Errorf("disk %q is a dm-multipath device, which does not pass on PREEMPT AND ABORT; use a fence agent", device.Path())
 	}
 	hostname, hostnameErr := os.Hostname()
 	bootID, bootErr := readBootID()
@@ -71,46 +75,36 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 	}
 	return &reservationMethod{
 		device:    device,
+		directory: directory,
 		skipReset: config.SkipLogicalUnitReset,
-		local:     reservationTarget{Hostname: hostname, BootID: bootID, Initiators: readInitiators(directory)},
+		local: reservationTarget{
+			Hostname: hostname, BootID: bootID, NodeName: config.NodeName,
+			ProductUUID: readAttribute("/sys/class/dmi/id/product_uuid"),
+		},
 	}, nil
 }
 
-func (m *reservationMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	claimed, key, err := m.claimAndRegister(ctx)
-	if err != nil {
-		return nil, err
-	}
-	w, err := newWriter(claimed, defaultBufferName)
-	if err != nil {
-		return nil, err
-	}
-	w.isFenced = func(writeErr error) bool { return errors.Is(writeErr, disk.ErrReservationConflict) }
+// describeHost returns m.local with the initiators of the current paths.
+func (m *reservationMethod) describeHost() (reservationTarget, error) {
 	target := m.local
-	target.Key = key
-	if w.identity, err = encodeIdentity(MethodReservation, target); err != nil {
-		return nil, errors.Join(err, w.Close())
+	paths, err := listPaths(m.directory)
+	for _, path := range paths {
+		target.Initiators = append(target.Initiators, path.initiators...)
 	}
-	m.attached, m.attachedKey = w, key
-	return w, nil
+	slices.Sort(target.Initiators)
+	target.Initiators = slices.Compact(target.Initiators)
+	return target, err
 }
 
-// claimAndRegister returns the claimed device and a new key that holds the reservation.
-func (m *reservationMethod) claimAndRegister(ctx context.Context) (*disk.Device, uint64, error) {
-	claimed, err := waitForClaim(ctx, func() (*disk.Device, error) { return reopenWithClaim(m.device) })
+func (m *reservationMethod) Attach(ctx context.Context, incarnation uint64) (Writer, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	w, err := m.createWriter(ctx, incarnation, 0)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	key := rand.Uint64() | 1 // Key 0 means "unregister".
-	if err = registerKey(claimed, key); err == nil {
-		err = acquireReservation(claimed, key)
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, claimed.Close())
-	}
-	return claimed, key, nil
+	m.attached = w
+	return w, nil
 }
 
 func (m *reservationMethod) CheckPeer(peer Identity) error {
@@ -120,22 +114,21 @@ func (m *reservationMethod) CheckPeer(peer Identity) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if target.BootID == m.local.BootID && target.Key != m.attachedKey {
-		return fmt.Errorf("%w: %s is on this host", ErrIdentityInUse, target)
+	if m.attached != nil && target.Key == m.attached.key {
+		return nil
 	}
-	for _, name := range target.Initiators {
-		if target.BootID == m.local.BootID || !slices.Contains(m.local.Initiators, name) {
-			continue
-		}
-		if target.Hostname == m.local.Hostname {
-			return fmt.Errorf("%w: %s has this host's initiator %q", ErrIdentityInUse, target, name)
-		}
-		return fmt.Errorf("host %q has this host's NVMe host ID or SCSI initiator name %q", target.Hostname, name)
-	}
-	return nil
+	return m.checkDistinct(target)
 }
 
-func (m *reservationMethod) Fence(ctx context.Context, victim Identity) error {
+func (m *reservationMethod) checkDistinct(peer reservationTarget) error {
+	local, err := m.describeHost()
+	if err != nil {
+		return err
+	}
+	return local.checkDistinct(peer)
+}
+
+func (m *reservationMethod) Fence(ctx context.Context, victim Identity) (err error) {
 	target, err := decodeIdentity[reservationTarget](MethodReservation, victim)
 	if err != nil {
 		return err
@@ -145,41 +138,84 @@ func (m *reservationMethod) Fence(ctx context.Context, victim Identity) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.attached != nil && target.Key == m.attachedKey {
-		if err := m.attached.Close(); err != nil {
+	w := m.attached
+	if w != nil && target.Key == w.key {
+		if err := w.Close(); err != nil {
 			return err
 		}
 	}
-	if m.attached != nil && !m.attached.isClosed() {
-		return m.preemptAndDrain(ctx, m.attachedKey, target.Key)
+	if w == nil || w.isClosed() {
+		var predecessorKey reservationKey
+		if err := m.checkDistinct(target); errors.Is(err, ErrIdentityInUse) {
+			predecessorKey = target.Key
+		} else if err != nil {
+			return err
+		}
+		if w, err = m.createWriter(ctx, 0, predecessorKey); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, w.Close()) }()
 	}
-	claimed, key, err := m.claimAndRegister(ctx)
+	w.registerNewPaths()
+	return m.runOnAnyPath(func(path openPath) error {
+		if err := removeVictimKeys(path, w.key, target); err != nil {
+			return err
+		}
+		return m.drainWrites(ctx, path)
+	})
+}
+
+// removeVictimKeys returns nil if the disk has a reservation, and no key with which victim can write.
+func removeVictimKeys(path openPath, ownKey reservationKey, victim reservationTarget) error {
+	err := path.removeKeys(ownKey, func(key reservationKey) bool {
+		// A check may run while nodes of leasefs 0.3.0 have the volume mounted.
+		return key == victim.Key || (!key.isWriterKey() && !victim.IsCheck)
+	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.preemptAndDrain(ctx, key, target.Key), claimed.Close())
-}
-
-func (m *reservationMethod) preemptAndDrain(ctx context.Context, ownKey, victimKey uint64) error {
-	// A conflict means that victimKey is already gone, or that ownKey is.
-	if err := preemptKey(m.device, ownKey, victimKey); err != nil && !errors.Is(err, errReservationConflict) {
-		return err
-	}
-	// No key is registered twice, so success proves that ownKey was valid during the preemption. It
-	// also proves that a reservation excludes unregistered hosts.
-	if err := acquireReservation(m.device, ownKey); err != nil {
+	if err := path.acquireReservation(ownKey); err != nil {
 		return fmt.Errorf("confirm the fence (this node may itself be fenced): %w", err)
 	}
-	if m.skipReset {
+	keys, err := path.readKeys()
+	if err == nil && slices.Contains(keys, victim.Key) {
+		return fmt.Errorf("%q still lists the key of %s after its preemption", path.getDeviceNode(), victim)
+	}
+	return err
+}
+
+// drainWrites resets a SCSI disk. NVMe has no such request, and its preemption drains.
+func (m *reservationMethod) drainWrites(ctx context.Context, path openPath) error {
+	if m.skipReset || path.isNVMe {
 		return nil
 	}
 	// A reset can fail while other hosts are busy or resetting too.
 	for attempt := 1; ; attempt++ {
-		err := resetLogicalUnit(m.device)
+		// LIO's iSCSI target deadlocks on a reset that aborts commands of the requesting host.
+		err := m.device.RunQuiesced(path.resetLogicalUnit)
 		if err == nil || attempt == resetAttemptCount || wait.Sleep(ctx, rand.N(maximumResetRetryDelay)) != nil {
 			return err
 		}
 	}
+}
+
+func (m *reservationMethod) NeedsQuiescence() bool { return !m.skipReset && !m.reportsAborts.Load() }
+
+func (m *reservationMethod) RunQuiesced(operation func() error) error {
+	return m.device.RunQuiesced(operation)
+}
+
+// runOnAnyPath calls operation for one path after another until it succeeds.
+func (m *reservationMethod) runOnAnyPath(operation func(openPath) error) error {
+	paths, failures := listPaths(m.directory)
+	for _, path := range paths {
+		err := path.runOpened(m.device, operation)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 func (m *reservationMethod) Close() error { return nil }

@@ -3,6 +3,7 @@ package fence
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -15,21 +16,46 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 )
 
-func (u logicalUnit) attachAll(t *testing.T, config Config) (methods []Method, writers []Writer) {
-	for index, device := range u.devices {
-		methods = append(methods, createMethod(t, config, device))
-		writers = append(writers, attachWriter(t, methods[index], uint64(index)))
+// createHostMethod returns a method with the device, the host name and the boot ID of host.
+func (u *logicalUnit) createHostMethod(t *testing.T, config Config, host int) *reservationMethod {
+	method := createMethod(t, config, u.devices[host]).(*reservationMethod)
+	method.local.Hostname, method.local.BootID = fmt.Sprint("host", host), fmt.Sprint("boot", host)
+	return method
+}
+
+func (u *logicalUnit) attachAll(t *testing.T, config Config) (methods []Method, writers []Writer) {
+	for index := range u.devices {
+		methods = append(methods, u.createHostMethod(t, config, index))
+		writers = append(writers, attachWriter(t, methods[index], uint64(index+1)))
 	}
 	return methods, writers
 }
 
 func writeText(w Writer, text string) error { return w.Write(0, [][]byte{[]byte(text)}) }
 
-func (u logicalUnit) requireText(t *testing.T, expected string) {
+func (u *logicalUnit) requireText(t *testing.T, expected string) {
 	t.Helper()
 	for _, device := range u.devices {
 		require.Equal(t, expected, string(bytes.TrimRight(readDisk(t, device, 0, disk.BlockSize), "\x00")))
 	}
+}
+
+// requireAllPathsFenced writes through each path of host directly, like a write that was already on its way.
+func (u *logicalUnit) requireAllPathsFenced(t *testing.T, host int) {
+	t.Helper()
+	for _, path := range u.paths[host] {
+		err := openDisk(t, path.deviceNode).WriteAt(disk.AllocateAligned(disk.BlockSize), stallableDeviceSize-disk.BlockSize)
+		require.ErrorIs(t, err, disk.ErrReservationConflict, path.deviceNode)
+	}
+}
+
+func repeatUntilDone(ctx context.Context, group *errgroup.Group, operation func() error) {
+	group.Go(func() (err error) {
+		for err == nil && ctx.Err() == nil {
+			err = operation()
+		}
+		return err
+	})
 }
 
 func TestGuestFenceAndRejoin(t *testing.T) {
@@ -43,6 +69,7 @@ func TestGuestFenceAndRejoin(t *testing.T) {
 			require.NoError(t, writeText(writers[victim], "before"))
 			require.NoError(t, methods[fencer].Fence(t.Context(), identity))
 			require.ErrorIs(t, writeText(writers[victim], "late"), ErrFenced)
+			unit.requireAllPathsFenced(t, victim)
 			unit.requireText(t, "before")
 
 			require.ErrorContains(t, methods[victim].Fence(t.Context(), writers[fencer].Identity()), "may itself be fenced")
@@ -75,7 +102,7 @@ func TestGuestHostCannotRegisterWhileOldWriterExists(t *testing.T) {
 	methods, writers := unit.attachAll(t, Config{})
 	require.NoError(t, methods[1].Fence(t.Context(), writers[0].Identity()))
 
-	successor := createMethod(t, Config{}, unit.devices[0])
+	successor := unit.createHostMethod(t, Config{}, 0)
 	require.ErrorIs(t, successor.CheckPeer(writers[0].Identity()), ErrIdentityInUse)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
@@ -133,12 +160,7 @@ func TestGuestSurvivorWritesThroughConcurrentFences(t *testing.T) {
 	defer cancel()
 	var load errgroup.Group
 	for range 4 {
-		load.Go(func() (err error) {
-			for err == nil && ctx.Err() == nil {
-				err = writeText(writers[1], "survivor")
-			}
-			return err
-		})
+		repeatUntilDone(ctx, &load, func() error { return writeText(writers[1], "survivor") })
 	}
 	const fenceCount = 50
 	var durations []time.Duration
@@ -167,9 +189,33 @@ func TestGuestUnsupportedDevices(t *testing.T) {
 	_, err = New(Config{Method: MethodFile}, unit.devices[0], uuid.Nil)
 	require.ErrorContains(t, err, "needs a regular file")
 
-	runCommand(t, "sh", "-c", `printf 'n\np\n1\n\n\nw\n' | fdisk "$0"`, unit.devices[0].Path())
+	if *guestMultipath == multipathMapper {
+		_, err = New(Config{}, openDisk(t, unit.paths[0][0].deviceNode), uuid.Nil)
+		require.ErrorContains(t, err, "is one path of a multipath device")
+		return
+	}
+	runCommand(t, "sh", "-c", `printf 'n\np\n1\n\n\nw\n' | busybox fdisk "$0"`, unit.devices[0].Path())
 	partitions, err := filepath.Glob(unit.devices[0].Path() + "*1")
 	require.NoError(t, err)
 	_, err = New(Config{}, openDisk(t, partitions[0]), uuid.Nil)
 	require.ErrorContains(t, err, "needs a whole disk")
+}
+
+func TestGuestCloneCannotReplaceKey(t *testing.T) {
+	skipUnlessGuest(t, *guestTarget == targetNVMe)
+	unit := createLogicalUnit(t, 512)
+	methods, writers := unit.attachAll(t, Config{})
+	unit.addHost(t, 0)
+	clone := unit.createHostMethod(t, Config{}, initiatorCount)
+	require.ErrorIs(t, clone.CheckPeer(writers[0].Identity()), ErrSharedInitiator)
+	_, err := clone.Attach(t.Context(), 9)
+	require.ErrorIs(t, err, ErrSharedInitiator)
+	require.ErrorIs(t, clone.Fence(t.Context(), writers[0].Identity()), ErrSharedInitiator)
+	require.NoError(t, writeText(writers[0], "original"))
+	require.NoError(t, methods[1].Fence(t.Context(), writers[0].Identity()))
+	unit.requireAllPathsFenced(t, 0)
+
+	require.NoError(t, writers[0].Close())
+	require.NoError(t, attachWriter(t, methods[0], 10).Close())
+	require.NoError(t, writeText(attachWriter(t, clone, 11), "after a clean leave"))
 }

@@ -22,12 +22,43 @@ var initiatorPatterns = []string{
 type diskPath struct {
 	// directory is in sysfs.
 	directory string
-	isNVMe    bool
+	// id is not reused by a later device, unlike directory.
+	id string
+	// isWholeDisk is false for a path of a dm-multipath disk.
+	isWholeDisk bool
+	isNVMe      bool
 	// initiators is empty if sysfs has no name for the transport.
 	initiators []string
 }
 
 func (p diskPath) getDeviceNode() string { return "/dev/" + filepath.Base(p.directory) }
+
+// openPath sends commands through one path.
+type openPath struct {
+	diskPath
+	descriptor int
+}
+
+// runOpened calls operation with the path, which belongs to device. It fails at once if the kernel knows
+// that a path of a multipath disk is down, because a command would wait for the transport's timeout.
+func (p diskPath) runOpened(device *disk.Device, operation func(openPath) error) error {
+	if p.isWholeDisk {
+		return operation(openPath{p, device.Descriptor()})
+	}
+	if state := readAttribute(p.directory + "/device/state"); state != "" && state != "running" && state != "live" {
+		return fmt.Errorf("path %q of disk %q is in state %q", p.getDeviceNode(), device.Path(), state)
+	}
+	// udev would probe the device after the close of a writable descriptor.
+	descriptor, err := unix.Open(p.getDeviceNode(), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open path %q of disk %q: %w", p.getDeviceNode(), device.Path(), err)
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	if directory, _ := findSysfsDirectory(descriptor); directory != p.directory {
+		return fmt.Errorf("%q is no longer a path of disk %q", p.getDeviceNode(), device.Path())
+	}
+	return operation(openPath{p, descriptor})
+}
 
 // readAttribute returns the value of a sysfs attribute, or "" if it cannot be read.
 func readAttribute(path string) string {
@@ -81,13 +112,14 @@ func resolveLinks(pattern string) (targets []string) {
 }
 
 // listPaths returns the current paths of the disk with the sysfs directory diskDirectory, including failed ones.
+// It returns at least one path, or an error.
 func listPaths(diskDirectory string) (paths []diskPath, err error) {
 	directories := []string{diskDirectory}
 	if isMultipath(diskDirectory) {
 		directories = resolveLinks(diskDirectory + "/slaves/*")
 	}
 	for _, directory := range directories {
-		path := diskPath{directory: directory}
+		path := diskPath{directory: directory, id: directory + ":" + readAttribute(directory+"/diskseq"), isWholeDisk: directory == diskDirectory}
 		subsystem, _ := os.Readlink(directory + "/device/subsystem")
 		path.isNVMe = strings.HasPrefix(filepath.Base(subsystem), "nvme")
 		if !path.isNVMe && filepath.Base(subsystem) != "scsi" {
@@ -101,6 +133,9 @@ func listPaths(diskDirectory string) (paths []diskPath, err error) {
 				path.getDeviceNode(), path.initiators)
 		}
 		paths = append(paths, path)
+	}
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("disk %q has no paths", filepath.Base(diskDirectory))
 	}
 	return paths, nil
 }

@@ -114,7 +114,7 @@ func (i *Incarnation) Close(ctx context.Context) error {
 	i.tasks.Wait()
 	err := i.Writer.Close()
 	if err == nil {
-		err = recordDeparture(ctx, i.Client, i.ID)
+		err = recordDeparture(ctx, i.Client, meta.Member{Incarnation: i.ID})
 	}
 	return errors.Join(err, i.revokeLeases(ctx))
 }
@@ -131,6 +131,7 @@ func (i *Incarnation) start() {
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
 	i.Repeat("check members", 0, (&monitor{Incarnation: i}).checkAfterHeartbeat)
+	i.startQuiescing()
 	metrics.Incarnations.Inc()
 }
 

@@ -77,7 +77,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 		return nil, err
 	}
 	incarnation := &Incarnation{Config: config, ID: id, volume: volume}
-	if incarnation.Writer, err = config.Fence.Attach(ctx, id); err != nil {
+	if incarnation.Writer, err = attachToDisk(ctx, config, id); err != nil {
 		return nil, fmt.Errorf("attach to the disk: %w", err)
 	}
 	if err := incarnation.register(ctx); err != nil {

@@ -17,8 +17,10 @@ import (
 // A fence of a reusable identity would also cut off the member's successor, if another node recorded
 // the departure meanwhile. That is safe, but fails the successor's writes. So such a fence starts only
 // while the member exists, and has a key while it runs, for which a successor waits before it attaches.
+// The same key tells the other nodes to quiesce, if the fence method needs that.
 func applyFence(ctx context.Context, config Config, member meta.Member) error {
-	if !member.FenceIdentity.IsReusable() {
+	_, needsQuiescence := getQuiescer(config.Fence)
+	if !member.FenceIdentity.IsReusable() && !needsQuiescence {
 		return config.Fence.Fence(ctx, member.FenceIdentity)
 	}
 	lease, err := config.Client.GrantLease(ctx, leaseTTL)
@@ -38,21 +40,31 @@ func applyFence(ctx context.Context, config Config, member meta.Member) error {
 	} else if err != nil {
 		return err
 	}
+	if needsQuiescence && wait.Sleep(ctx, quiesceDelay) != nil {
+		return ctx.Err()
+	}
 	return config.Fence.Fence(ctx, member.FenceIdentity)
 }
 
 // waitForPendingFences requires that no member has this node's fence identity, so that no further
 // fence of it can start.
 func waitForPendingFences(ctx context.Context, config Config) error {
+	if err := waitForMatchingFences(ctx, config.Client, func(pair kv.Pair) bool {
+		return errors.Is(config.Fence.CheckPeer(pair.Value), fence.ErrIdentityInUse)
+	}); err != nil {
+		return fmt.Errorf("wait for another node to finish fencing node %q: %w", config.NodeName, err)
+	}
+	return nil
+}
+
+func waitForMatchingFences(ctx context.Context, client *kv.Client, isMatch func(kv.Pair) bool) error {
 	for {
-		snapshot, err := config.Client.Read(ctx, kv.List(meta.ClassPendingFence.Key()))
-		if err != nil || !slices.ContainsFunc(snapshot.Results[0].Pairs, func(pair kv.Pair) bool {
-			return errors.Is(config.Fence.CheckPeer(pair.Value), fence.ErrIdentityInUse)
-		}) {
+		snapshot, err := client.Read(ctx, kv.List(meta.ClassPendingFence.Key()))
+		if err != nil || !slices.ContainsFunc(snapshot.Results[0].Pairs, isMatch) {
 			return err
 		}
 		if err := wait.Sleep(ctx, HeartbeatInterval/4); err != nil {
-			return fmt.Errorf("wait for another node to finish fencing node %q: %w", config.NodeName, err)
+			return err
 		}
 	}
 }

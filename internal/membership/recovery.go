@@ -20,6 +20,10 @@ const clockRateMargin = ValidityWindow / 20
 // FenceMember revokes a member's lease, cuts its access to the disk, waits until its caches are
 // invalid, and records the fence. It is idempotent, and the caller need not be a member.
 func FenceMember(ctx context.Context, config Config, member meta.Member) error {
+	// A fencer that is not attached registers with the disk.
+	if _, err := checkFencedHosts(ctx, config); err != nil {
+		return err
+	}
 	if err := deleteAliveKey(ctx, config.Client, member.Incarnation); err != nil {
 		return err
 	}
@@ -47,7 +51,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
 		return err
 	}
-	if err := recordDeparture(ctx, config.Client, member.Incarnation); err != nil {
+	if err := recordDeparture(ctx, config.Client, member); err != nil {
 		return err
 	}
 	log.Info("fenced a member")
@@ -84,8 +88,9 @@ func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*
 }
 
 // recordDeparture voids the locks, pins, horizon and areas of an incarnation that can no
-// longer write to the disk or answer from a cache.
-func recordDeparture(ctx context.Context, client *kv.Client, id uint64) error {
+// longer write to the disk or answer from a cache. member has a fence identity if its process may still run.
+func recordDeparture(ctx context.Context, client *kv.Client, member meta.Member) error {
+	id := member.Incarnation
 	hook.Trace(hook.FenceRecording, id)
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassMember.Key(id))
@@ -93,6 +98,9 @@ func recordDeparture(ctx context.Context, client *kv.Client, id uint64) error {
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
 	operation.Put(meta.ClassDeparture.Key(id), nil)
+	if member.FenceIdentity.HasInitiators() {
+		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
+	}
 	_, err := client.Apply(ctx, &operation)
 	return ignoreConflict(err)
 }

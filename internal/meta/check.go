@@ -26,7 +26,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeUsagePage(pair)
 	case ClassMergeState:
 		_, err = DecodeMergeState(pair)
-	case ClassMember:
+	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
 	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder:
 		_, err = DecodeNumber(pair.Value)

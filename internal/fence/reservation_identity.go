@@ -1,0 +1,79 @@
+package fence
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// ErrSharedInitiator means that the disk cannot distinguish this host from another one, so that a
+// registration by either grants access to both.
+var ErrSharedInitiator = errors.New("two hosts have the same NVMe host ID or SCSI initiator name")
+
+// reservationKey has a hash of its host in the upper 32 bits. The key of a Writer continues with 24
+// random bits and writerKeyMarker. The keys of leasefs 0.3.0 are random and odd.
+type reservationKey uint64
+
+const (
+	hostHashMask    reservationKey = 0xffffffff << 32
+	writerKeyMarker                = 0x4c
+)
+
+func (k reservationKey) isWriterKey() bool { return k&0xff == writerKeyMarker }
+
+func (k reservationKey) hasSameHost(other reservationKey) bool { return (k^other)&hostHashMask == 0 }
+
+// getReleasedKey returns the key that replaces k when its Writer is closed.
+func (k reservationKey) getReleasedKey() reservationKey { return k&hostHashMask | 1 }
+
+// reservationTarget is the identity of a writer under the reservation method.
+type reservationTarget struct {
+	Hostname string         `json:"hostname"`
+	BootID   string         `json:"boot_id"`
+	Key      reservationKey `json:"key"`
+	NodeName string         `json:"node_name,omitempty"`
+	// ProductUUID comes from the firmware, so it differs between clones of a system disk.
+	ProductUUID string   `json:"product_uuid,omitempty"`
+	Initiators  []string `json:"initiators,omitempty"`
+	// IsCheck marks a writer that is not a member of a volume.
+	IsCheck bool `json:"is_check,omitempty"`
+}
+
+func (t reservationTarget) String() string {
+	return fmt.Sprintf("reservation (key %#016x on %q)", uint64(t.Key), t.Hostname)
+}
+
+func (t reservationTarget) generateKey() reservationKey {
+	hash := sha256.Sum256([]byte(t.ProductUUID + "/" + t.Hostname))
+	return reservationKey(binary.BigEndian.Uint64(hash[:]))&hostHashMask | rand.N[reservationKey](1<<24)<<8 | writerKeyMarker
+}
+
+// isSameHost reports whether peer ran on this host, in this boot or an earlier one.
+func (t reservationTarget) isSameHost(peer reservationTarget) bool {
+	hasSameName := t.Hostname == peer.Hostname || (t.NodeName != "" && t.NodeName == peer.NodeName)
+	// Only root can read the UUID.
+	hasOtherFirmware := t.ProductUUID != peer.ProductUUID && t.ProductUUID != "" && peer.ProductUUID != ""
+	return t.BootID == peer.BootID || (hasSameName && !hasOtherFirmware)
+}
+
+// checkDistinct returns nil if the registrations of this host and of peer are independent.
+func (t reservationTarget) checkDistinct(peer reservationTarget) error {
+	if t.isSameHost(peer) || (peer.Key.isWriterKey() && peer.Key.hasSameHost(t.generateKey())) {
+		return fmt.Errorf("%w: %s is on this host, or on one with the same name", ErrIdentityInUse, peer)
+	}
+	for _, name := range peer.Initiators {
+		if slices.Contains(t.Initiators, name) {
+			return fmt.Errorf("%w: %q is also used by host %q; give each host its own", ErrSharedInitiator, name, peer.Hostname)
+		}
+	}
+	return nil
+}
+
+// HasInitiators reports whether Method.CheckPeer can return ErrSharedInitiator for the identity.
+func (identity Identity) HasInitiators() bool {
+	target, err := decodeIdentity[reservationTarget](MethodReservation, identity)
+	return err == nil && len(target.Initiators) > 0
+}

@@ -123,7 +123,7 @@ func (t *transaction) setDirectoryTime(directory *inode, record *meta.Inode) {
 // leases that need a turn, or the wait for one would end the turn of another.
 func (t *transaction) requireTouchable() (result error) {
 	for _, directory := range t.touched {
-		if err := t.requireUnleasedTimes(directory.number); errors.Is(err, errNeedsTurn) {
+		if err := t.requireUnleasedTimes(directory); errors.Is(err, errNeedsTurn) {
 			result = err
 		} else if err != nil {
 			return err

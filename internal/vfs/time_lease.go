@@ -136,11 +136,12 @@ func getTimeLeaseKeys(directory uint64) kv.Query {
 	return lock.ListSharedKeys(meta.GetTimeLease(directory))
 }
 
-// requireUnleasedTimes adds the condition that no node holds a directory's time lease. It releases this node's own.
-func (t *transaction) requireUnleasedTimes(directory uint64) error {
-	s, number, keys := t.session, meta.GetTimeLease(directory), getTimeLeaseKeys(directory)
-	l := s.fs.table.find(number)
-	if l != nil && l.getMode() == shared {
+// requireUnleasedTimes adds the condition that no node holds a directory's time lease. It releases this node's own,
+// and keeps a running probe from taking it.
+func (t *transaction) requireUnleasedTimes(directory *inode) error {
+	s, number, keys := t.session, meta.GetTimeLease(directory.number), getTimeLeaseKeys(directory.number)
+	isProbing, l := directory.times.detector.isProbing.Load(), s.fs.table.find(number)
+	if isProbing || (l != nil && l.getMode() == shared) {
 		l = t.acquire(number)
 		l.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
 		if err := s.releaseLock(l, false); err != nil {

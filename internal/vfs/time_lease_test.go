@@ -145,3 +145,27 @@ func TestDirectoryTimesIncreaseBesideAClockThatIsAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeDoesNotConflictWithItsOwnNodesProbe(t *testing.T) {
+	const failureMarkerLength = 11
+	for useCount := range 40 {
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			v.Store.OnCommit = func(_ int64, changes []memstore.Change) {
+				for _, change := range changes {
+					key := strings.TrimPrefix(string(change.Key), kv.GetVolumePrefix(""))
+					assert.False(t, len(key) == failureMarkerLength && meta.Class(key[:1]) == meta.ClassSequence, "a conflict after %d uses", useCount)
+				}
+			}
+			fs := startNode(t, v, nil)
+			makeFile(t, fs, "first")
+			time.Sleep(2 * time.Second)
+			for range useCount {
+				_, err := fs.GetNeededAttributes(t.Context(), meta.RootInode, func() bool { return false })
+				require.NoError(t, err)
+				time.Sleep(300 * time.Microsecond)
+			}
+			makeFile(t, fs, "second")
+		})
+	}
+}

@@ -20,12 +20,13 @@ type openFile struct {
 	hasRequestedLock atomic.Bool
 	history          transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
-	isMapped atomic.Bool
+	isMapped     atomic.Bool
+	splicedPages splicedPages
 }
 
 func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {
 	return vfs.OpenOptions{
-		PID: header.Pid, IsWritable: flags&syscall.O_ACCMODE != syscall.O_RDONLY,
+		PID: header.Pid, IsWritable: flags&syscall.O_ACCMODE != syscall.O_RDONLY, IsWriteOnly: flags&syscall.O_ACCMODE == syscall.O_WRONLY,
 		Truncates: flags&syscall.O_TRUNC != 0, ClearsPrivileges: fuseFlags&fuse.OPEN_KILL_SUIDGID != 0,
 	}
 }
@@ -61,7 +62,7 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		length, err := handle.ReadPages(ctx, in.Offset, buffer)
-		o.server.redirectSplice(ctx, handle, in)
+		o.server.expireSplicedPages(ctx, handle, in)
 		return fuse.ReadResultData(buffer[:length]), toStatus(err)
 	}
 	seriesStart, err := o.server.checkRead(ctx, &handle.history, in)
@@ -69,12 +70,9 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		return nil, toStatus(err)
 	}
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
-		return !handle.MayExceedKernelSize() && o.server.sendFullRead(in, parts)
+		return o.server.sendFullRead(in, parts)
 	})
 	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
-	if length > 0 && handle.MayExceedKernelSize() {
-		o.raiseKernelSizeForReader(ctx, in.Pid, handle)
-	}
 	return fuse.ReadResultData(buffer[:length]), toStatus(err)
 }
 

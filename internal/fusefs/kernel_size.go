@@ -4,25 +4,16 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
-	"github.com/leasefs/leasefs/internal/wait"
+	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// copy_file_range, asynchronous reads and a splice from the page cache return 0 at the kernel's own
-// size of a file, without a request. The functions here raise that size when other nodes extend the file.
-
-const (
-	sizePollInterval = time.Second
-	// maxSizePolls bounds the store reads of one pass. More open files than this are sampled at random.
-	maxSizePolls = 64
-	// maxSizeRefreshes bounds the retries while the kernel ignores replies, as it does beside local writes.
-	maxSizeRefreshes = 8
-)
+// copy_file_range, asynchronous reads, page faults, FIONREAD and a splice from the page cache end at the
+// kernel's own size of a file, without a request. The functions here update that when other nodes change the file.
 
 // readKernelSize returns the kernel's size of the open file of a request, if findInodePath finds that.
 func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (size uint64, isKnown bool) {
@@ -32,51 +23,48 @@ func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (siz
 	return current.size, current.inode == header.NodeId
 }
 
-// raiseKernelSizeForReader precedes the reply to a READ, so that the caller's next call does not end
-// before a size that this one has seen.
-func (o *operations) raiseKernelSizeForReader(ctx context.Context, thread uint32, handle *openFile) {
-	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
-	if !isKnown || slices.Contains([]uint64{unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER}, call.Number) {
-		defer o.server.memory.suspendLimit()()
-		o.raiseKernelSize(ctx, thread, handle)
+// RefreshAttributes implements vfs.Kernel.
+func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs.Attributes) (isApplied bool) {
+	defer s.memory.suspendLimit()()
+	// The kernel drops its ACLs, and ignores the replies to all earlier requests.
+	if !s.invalidateInode(file.Inode) {
+		return true
 	}
+	path, release := s.findInodePath(ctx, opener, file.Inode)
+	defer release()
+	current := readKernelCopy(path)
+	if current.inode != file.Inode || current.size < file.Size {
+		s.raiseKernelSize(file.Inode, file.Size)
+	}
+	if path == "" || readKernelCopy(path) == s.describeKernelCopy(file) {
+		return ctx.Err() == nil
+	}
+	reply, err := refreshKernelCopy(ctx, path)
+	// The file can have changed again, and the kernel can have applied another reply in place of this one.
+	if current = readKernelCopy(path); min(file.Size, reply.size) <= current.size && current.size <= max(file.Size, reply.size) {
+		reply.size = current.size
+	}
+	return err == nil && current == reply && s.isPathOf(path, file.Inode)
 }
 
-// raiseKernelSize looks for the file among the descriptors of thread first.
-func (o *operations) raiseKernelSize(ctx context.Context, thread uint32, handle *openFile) {
-	inode, _ := handle.Identify()
-	handle.UpdateKernelSize(ctx, func(size uint64) bool {
-		path, release := o.server.findInodePath(ctx, thread, inode)
-		defer release()
-		for range maxSizeRefreshes {
-			if current := readKernelCopy(path); current.inode != inode || current.size >= size {
-				return current.inode == inode
-			}
-			reply, err := refreshKernelCopy(ctx, path)
-			if err != nil {
-				break
-			}
-			size = min(size, reply.size)
-		}
-		return false
-	})
-}
-
-// followOpenFiles raises the kernel's size of files that stay open, until ctx ends. A caller that has
-// reached that size sends no more requests.
-func (o *operations) followOpenFiles(ctx context.Context) {
-	// Only the handles of the previous pass are polled, so a short open costs nothing.
-	var previous map[*openFile]bool
-	wait.Repeat(ctx, sizePollInterval, func() {
-		current, pollCount := map[*openFile]bool{}, 0
-		for _, handle := range o.files.list() {
-			if current[handle] = true; previous[handle] && pollCount < maxSizePolls {
-				pollCount++
-				_, opener := handle.Identify()
-				o.raiseKernelSize(ctx, opener, handle)
-			}
-		}
-		previous = current
+// raiseKernelSize needs no path to the file, and also works while the kernel ignores replies.
+//
+// It sends FUSE_NOTIFY_STORE for the last byte, at a null address. The kernel raises the size first, and then fails
+// with EFAULT. So the page cache gets no data, for which this node would need a lock.
+func (s *Server) raiseKernelSize(inode, size uint64) {
+	if size == 0 {
+		return
+	}
+	var message struct {
+		fuse.OutHeader
+		fuse.NotifyStoreOut
+	}
+	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
+	message.NotifyStoreOut = fuse.NotifyStoreOut{Nodeid: inode, Offset: size - 1, Size: 1}
+	vectors := [2]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(unsafe.Sizeof(message))}, {Len: 1}}
+	s.operations.watchdog.start(s.deviceNumber) // The write waits for the lock of the page.
+	_ = s.connection.Control(func(descriptor uintptr) {
+		_, _, _ = unix.Syscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
 	})
 }
 

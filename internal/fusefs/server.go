@@ -157,7 +157,6 @@ func (s *Server) Close() error { return s.device.Close() }
 func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	go s.operations.followOpenFiles(ctx)
 	go s.operations.warnOfLocalLocks(ctx)
 	s.startWalker()
 	defer s.grants.walker.Close()

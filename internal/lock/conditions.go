@@ -35,20 +35,21 @@ func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 // RequireUncontended adds the condition that the inode has no waiter, and no shared lock except
 // that of sharedHolder, which may be 0.
 func RequireUncontended(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, kv.Prefix(meta.ClassLock.Key(inode)), inode, sharedHolder)
+	requireNoOtherKey(operation, meta.ClassLock.Key(inode), inode, sharedHolder, GetSharedKey)
 }
 
 // RequireNoSharedHolder is RequireUncontended, except that it allows waiters.
 func RequireNoSharedHolder(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, ListSharedKeys(inode).Span, inode, sharedHolder)
+	requireNoOtherKey(operation, meta.ClassLock.Key(inode, meta.LockShared), inode, sharedHolder, GetSharedKey)
 }
 
-func requireNoOtherKey(operation *kv.Operation, all kv.Span, inode, sharedHolder uint64) {
-	if sharedHolder == 0 {
+func requireNoOtherKey(operation *kv.Operation, prefix string, inode, holder uint64, getKey func(inode, holder uint64) string) {
+	all := kv.Prefix(prefix)
+	if holder == 0 {
 		operation.RequireEmpty(all)
 		return
 	}
-	ownKey := GetSharedKey(inode, sharedHolder)
+	ownKey := getKey(inode, holder)
 	operation.RequireEmpty(kv.Span{Start: all.Start, End: ownKey})
 	operation.RequireEmpty(all.After(ownKey))
 }

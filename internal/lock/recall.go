@@ -17,12 +17,11 @@ const (
 	extensionInterval = 2 * time.Second
 )
 
-// FollowRecalls calls release with the inode and revision of every recall, at least once, until the incarnation
+// FollowRecalls calls release for every recall or notification, at least once, until the incarnation
 // ends. release must not block, and must lead to the deletion of the recall key. While isDelayed
 // reports that other nodes delay the releases, the deadlines of the recalls are extended.
-func FollowRecalls(incarnation *membership.Incarnation, release func(inode uint64, revision int64), isDelayed func() bool) {
-	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval,
-		func(pair kv.Pair) { release(meta.GetKeyNumber(pair.Key, 1), pair.ModRevision) })
+func FollowRecalls(incarnation *membership.Incarnation, release func(recall kv.Pair), isDelayed func() bool) {
+	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval, release)
 	incarnation.Repeat("extend recalls", extensionInterval, func(ctx context.Context) error {
 		if !isDelayed() {
 			return nil

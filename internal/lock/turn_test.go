@@ -86,7 +86,7 @@ func TestWaitersForAChildrenLockDoNotWaitForEachOther(t *testing.T) {
 		operation.Put(meta.ClassLock.Key(number, meta.LockWaiting, first.ID, 0), nil)
 		_, err := v.Client.Apply(t.Context(), &operation)
 		require.NoError(t, err)
-		lock.FollowRecalls(holder, func(uint64, int64) {
+		lock.FollowRecalls(holder, func(kv.Pair) {
 			var release kv.Operation
 			release.Delete(lock.GetSharedKey(number, holder.ID))
 			release.Delete(meta.ClassRecall.Key(holder.ID, number))

@@ -38,7 +38,8 @@ const (
 
 	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
 	ClassPin          Class = "P" // inode, incarnation: empty.
-	ClassRecall       Class = "R" // incarnation, inode: empty.
+	ClassSubscription Class = "n" // inode, incarnation: empty.
+	ClassRecall       Class = "R" // incarnation, inode, and for a notification its sender: empty.
 	ClassAdvisory     Class = "K" // inode, incarnation: AdvisoryLocks.
 	ClassAdvisoryWait Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
 

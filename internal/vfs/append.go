@@ -186,7 +186,7 @@ func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
 	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
 	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
 	s.allocator.LogAllocated(&operation, chunks)
-	_, err := s.Committer.Commit(&operation)
+	_, err := s.commitChanges(&operation, inodeChange{inode: n, affectsKernels: true})
 	if n.appends.gateOpenUntil = 0; err == nil {
 		n.appends.gateOpenUntil = s.Now() + sharedAppendTimeout/2
 	}

@@ -42,6 +42,9 @@ type Kernel interface {
 	// lock of a directory, and InvalidateChild once it caches none of one inode. Neither waits for a request.
 	InvalidateChildren(directory uint64)
 	InvalidateChild(inode uint64)
+	// RefreshAttributes makes one attempt to give the kernel the size and permissions of file, or newer ones.
+	// The thread opener has opened it.
+	RefreshAttributes(ctx context.Context, opener uint32, file *Attributes) (isApplied bool)
 	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an
 	// advisory lock, and that a program had closed before the call.
 	WaitForCloses(ctx context.Context, inode uint64) error

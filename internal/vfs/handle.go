@@ -12,9 +12,10 @@ import (
 
 // OpenOptions describes how a file is opened.
 type OpenOptions struct {
-	PID        uint32
-	IsWritable bool
-	Truncates  bool
+	PID         uint32
+	IsWritable  bool
+	IsWriteOnly bool
+	Truncates   bool
 	// ClearsPrivileges applies to the truncation.
 	ClearsPrivileges bool
 }
@@ -47,11 +48,17 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 	if err = s.addHandle(ctx, h); err != nil {
 		return nil, err
 	}
-	if options.IsWritable {
+	if h.countReader(1); options.IsWritable {
 		err = s.dropReadOnlyPages(ctx, n)
 	}
 	if err == nil && options.Truncates {
+		finish := n.startTruncation()
 		err = s.truncate(ctx, n, AttributeChange{Size: new(uint64), ClearsPrivileges: options.ClearsPrivileges})
+		finish()
+		ctx = s.Lifetime // The call has taken effect.
+	}
+	if err == nil {
+		err = s.subscribeForOpen(ctx, n)
 	}
 	if err != nil {
 		h.Close()
@@ -63,6 +70,7 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 // openNew returns a handle for an inode that is about to be created.
 func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 	h := &Handle{fs: s.fs, inode: n, options: options}
+	h.countReader(1)
 	n.isBeingOpened.Store(true)
 	raiseTo(&n.linkedRevision, s.Client.GetRevision())
 	n.open.mutex.Lock()
@@ -74,19 +82,6 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 
 // Identify returns the file's inode number and the thread that opened it.
 func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
-
-// pollSize returns a recent published size. It does not count as a use of the file, so it takes and
-// keeps no lock. It may overlap Close.
-func (h *Handle) pollSize(ctx context.Context) (uint64, error) {
-	if h.inode.getMode() != unlocked {
-		return h.inode.record.Load().Size, nil
-	}
-	v, err := h.fs.readView(ctx, h.inode, 0, 0)
-	if err != nil {
-		return 0, err
-	}
-	return v.getSize(), nil
-}
 
 func (h *Handle) getFailure() error {
 	if failure := h.failure.Load(); failure != nil {
@@ -138,6 +133,9 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 	if err == nil {
 		err = s.syncInBackground(ctx, h.inode, release)
 	}
+	if err == nil {
+		err = s.notifySubscribers(ctx, h.inode)
+	}
 	if s != nil && h.getFailure() != nil {
 		s.storeOutcome(ctx, h.inode)
 	}
@@ -157,5 +155,7 @@ func (h *Handle) Close() {
 		_ = s.releaseLock(n, false)
 	}
 	h.setStreaming(false)
+	h.countReader(-1)
+	s.notifyInBackground(n)
 	h.fs.removeHandle(h)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // kernelAttributes tells in what the kernel's copy of a file's attributes may be out of date. The
@@ -13,14 +14,23 @@ import (
 type kernelAttributes struct {
 	// changedPermissions is a record with a new mode or owner that the kernel may not have applied.
 	changedPermissions atomic.Pointer[meta.Inode]
-	// extended is a record with a size that another node has raised, and the kernel may not have applied.
-	extended atomic.Pointer[meta.Inode]
+	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
+	mayBeStale atomic.Bool
+	refreshes  sharedTask
+	// A truncation finishes before the attributes for its reply are read.
+	startedTruncations, finishedTruncations atomic.Uint32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
 	privilegeChecks atomic.Int32
 	// updating is held without any other lock.
 	updating sync.RWMutex
+
+	subscription  subscription
+	isSubscribing atomic.Bool
+	notifier      notifier
+	// coveredReaders is used in a children lock. It has the files whose subscriptions are due with the release.
+	coveredReaders inodeSet
 }
 
 // noteDifferences compares two versions of an inode, in either order. known may be nil.
@@ -35,27 +45,58 @@ func (n *inode) noteDifferences(known, record *meta.Inode) {
 	if newer.Mode != older.Mode || newer.UID != older.UID || newer.GID != older.GID {
 		n.kernel.changedPermissions.Store(newer)
 	}
-	if newer.Size > older.Size && (n.getMode() != exclusive || older.SharedAppend) {
-		n.kernel.extended.Store(newer)
+	if n.getMode() == unlocked && (newer.Size != older.Size || !hasSamePermissions(older, newer)) {
+		n.kernel.mayBeStale.Store(true)
 	}
 }
 
-// MayExceedKernelSize reports whether the file, as last seen, may be longer than the kernel believes.
-func (h *Handle) MayExceedKernelSize() bool {
-	record := h.inode.record.Load()
-	return h.inode.kernel.extended.Load() != nil || (record != nil && record.SharedAppend)
+func hasSamePermissions(x, y *meta.Inode) bool {
+	xACL, _ := x.GetXattr(accessACLXattr)
+	yACL, _ := y.GetXattr(accessACLXattr)
+	return x.Mode == y.Mode && x.UID == y.UID && x.GID == y.GID && xACL == yACL
 }
 
-// UpdateKernelSize reads the file's size, and passes it to update if the kernel's may be lower. update
-// reports whether the kernel is now current. UpdateKernelSize may overlap Close.
-func (h *Handle) UpdateKernelSize(ctx context.Context, update func(size uint64) bool) {
-	size, err := h.pollSize(ctx)
-	if err != nil || !h.MayExceedKernelSize() {
-		return
+// refreshKernelCopy returns once the kernel's size and permissions of a file are from minRevision or later.
+func (s *session) refreshKernelCopy(ctx context.Context, n *inode, minRevision int64) error {
+	k := &n.kernel
+	return k.refreshes.runUntil(ctx, minRevision, func() (int64, error) {
+		for attempt := 0; ; attempt++ {
+			revision := s.Client.GetRevision()
+			isApplied, err := s.tryRefreshKernelCopy(ctx, n, attempt > 0)
+			if isGone(err) || (err == nil && isApplied) {
+				return revision, nil
+			} else if err == nil {
+				err = wait.Backoff(ctx, attempt)
+			}
+			if err != nil {
+				return 0, err
+			}
+		}
+	})
+}
+
+// tryRefreshKernelCopy can delay this node's writes, because the kernel ignores the replies that overlap their ends.
+func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, delaysWrites bool) (isApplied bool, err error) {
+	k := &n.kernel
+	if delaysWrites && k.updating.TryLock() {
+		defer k.updating.Unlock()
 	}
-	if extended := h.inode.kernel.extended.Load(); update(size) && size >= h.inode.record.Load().Size {
-		h.inode.kernel.extended.CompareAndSwap(extended, nil)
+	finishedTruncations := k.finishedTruncations.Load()
+	attributes, err := s.getAttributes(ctx, n)
+	if err != nil {
+		return false, err
 	}
+	k.mayBeStale.Store(false)
+	isApplied = s.fs.config.Kernel.RefreshAttributes(ctx, k.subscription.getOpener(), &attributes)
+	// The kernel ignores replies during a truncation, which may be waiting for the node that waits for
+	// this refresh. It applies that call's own reply, which will be at least as new as attributes.
+	isTruncating := k.startedTruncations.Load() != finishedTruncations
+	return (isApplied || isTruncating) && k.finishedTruncations.Load() == finishedTruncations, nil
+}
+
+func (n *inode) startTruncation() (finish func()) {
+	n.kernel.startedTruncations.Add(1)
+	return func() { n.kernel.finishedTruncations.Add(1) }
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a

@@ -219,7 +219,12 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 	return err
 }
 
-func (s *session) serveRecall(number uint64, revision int64) {
+func (s *session) serveRecall(recall kv.Pair) {
+	if lock.IsNotification(recall.Key) {
+		go s.serveNotification(recall)
+		return
+	}
+	number, revision := meta.GetKeyNumber(recall.Key, 1), recall.ModRevision
 	if inode, isDelegation := meta.ParseDelegationNumber(number); isDelegation {
 		go s.advisories.GetAdvisory(inode).ServeRecall(revision)
 		return
@@ -257,6 +262,7 @@ func (s *session) releaseLock(n *inode, isRecall bool) error {
 		n.releasing.Unlock()
 	}()
 	s.invalidateDirectory(n)
+	s.subscribeCoveredReaders(n)
 	if err := s.lockInodeForRelease(n); err != nil {
 		return err
 	}
@@ -278,7 +284,7 @@ func (s *session) releaseLock(n *inode, isRecall bool) error {
 			return nil
 		}
 	}
-	_, err := s.Committer.Commit(&operation)
+	_, err := s.commitChanges(&operation, inodeChange{inode: n, endsUnlocked: n.getMode() == shared})
 	if err == nil {
 		s.setMode(n, unlocked)
 	}

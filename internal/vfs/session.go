@@ -148,6 +148,8 @@ func (s *session) maintainInodes(ctx context.Context) error {
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n, false) })
 		}
 		s.pinIfLongOpen(n)
+		s.subscribeInBackground(n)
+		s.notifyInBackground(n)
 		s.fs.table.release(n)
 	}
 	metrics.LocksHeld.Set(float64(s.lockCount.Load()))

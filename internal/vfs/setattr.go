@@ -32,7 +32,15 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
+	if err := s.setAttributes(ctx, n, change); err != nil {
+		return Attributes{}, err
+	}
+	return s.getAttributesAfterChange(n)
+}
+
+func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeChange) (err error) {
 	if change.Size != nil {
+		defer n.startTruncation()()
 		err = s.truncate(ctx, n, change)
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
 		err = bufferErr
@@ -41,9 +49,9 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		n.freshReadCount.Store(0) // The lookups of a series of changes are no sign of reuse.
 	}
 	if err != nil {
-		return Attributes{}, err
+		return err
 	}
-	return s.getAttributesAfterChange(n)
+	return s.notifyAfterChange(ctx, n)
 }
 
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.

@@ -229,15 +229,16 @@ func (t *transaction) commit() error {
 	if err := t.requireTouchable(); err != nil {
 		return err
 	}
+	changes := make([]inodeChange, 0, 2)
 	for _, edit := range t.edits {
-		if edit.record.IsDirectory() && edit.record.Links == 0 {
+		if changes = append(changes, edit.inode.describeChange(edit.record)); edit.record.IsDirectory() && edit.record.Links == 0 {
 			t.Delete(meta.ClassInode.Key(edit.inode.number))
 			meta.DeleteDirectoryTime(&t.Operation, edit.inode.number)
 		} else {
 			meta.PutInode(&t.Operation, edit.record)
 		}
 	}
-	revision, err := s.Committer.Commit(&t.Operation)
+	revision, err := s.commitChanges(&t.Operation, changes...)
 	if err != nil {
 		return err
 	}

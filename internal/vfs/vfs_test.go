@@ -244,3 +244,6 @@ func TestSlowCreateIsPinnedBeforeItCommits(t *testing.T) {
 		require.NoError(t, fs.Close(ctx))
 	})
 }
+
+// RefreshAttributes implements vfs.Kernel.
+func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }

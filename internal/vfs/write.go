@@ -263,7 +263,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Operation) error {
 	meta.RequireUnchanged(operation, record)
 	meta.PutInode(operation, record)
-	revision, err := s.Committer.Commit(operation)
+	revision, err := s.commitPublication(operation, n, record)
 	if err == nil {
 		record.Revision = revision
 		s.fs.observe(n, record, revision)

@@ -88,7 +88,7 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerChec
 		return err
 	}
 	defer fs.table.release(n)
-	return s.transact(ctx, func(t *transaction) error {
+	err = s.transact(ctx, func(t *transaction) error {
 		records, err := t.edit(n)
 		if err != nil {
 			return err
@@ -101,4 +101,8 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerChec
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return s.notifyAfterChange(ctx, n)
 }

@@ -32,17 +32,18 @@ type scenario func(c *cluster, a, b *node) error
 func TestSafetyMechanisms(t *testing.T) {
 	t.Parallel()
 	for removal, run := range map[hook.Name]scenario{
-		hook.SkipFence:              func(c *cluster, a, b *node) error { return c.probeLateWrite(a, b, newFileName()) },
-		hook.SkipIncarnationGuard:   commitAfterFence,
-		hook.SkipRecallWait:         overwriteCachedFile,
-		hook.SkipReadHorizon:        reuseSpaceUnderReader,
-		hook.SkipSync:               killAfterClose,
-		hook.SkipWatchResync:        recallAfterCompaction,
-		hook.SkipOutcomeResolution:  loseReplyToMkdir,
-		hook.SkipChildrenLockRecall: extendCoveredFile,
-		hook.SkipTimeLeaseRecall:    changeQuietDirectory,
-		hook.SkipTimeLeaseExpiry:    changeQuietDirectoryOfBlockedHolder,
-		hook.SkipReadLeaseExpiry:    changeLeasedFiles,
+		hook.SkipFence:                  func(c *cluster, a, b *node) error { return c.probeLateWrite(a, b, newFileName()) },
+		hook.SkipIncarnationGuard:       commitAfterFence,
+		hook.SkipRecallWait:             overwriteCachedFile,
+		hook.SkipReadHorizon:            reuseSpaceUnderReader,
+		hook.SkipSync:                   killAfterClose,
+		hook.SkipWatchResync:            recallAfterCompaction,
+		hook.SkipOutcomeResolution:      loseReplyToMkdir,
+		hook.SkipChildrenLockRecall:     extendCoveredFile,
+		hook.SkipTimeLeaseRecall:        changeQuietDirectory,
+		hook.SkipTimeLeaseExpiry:        changeQuietDirectoryOfBlockedHolder,
+		hook.SkipReadLeaseExpiry:        changeLeasedFiles,
+		hook.SkipSubscriberNotification: extendOpenFile,
 	} {
 		t.Run(string(removal), func(t *testing.T) {
 			if runInOwnProcess(t) {

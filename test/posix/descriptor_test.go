@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -44,39 +42,6 @@ func TestOpenDescriptors(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestSendfileFollowsAGrowingFile(t *testing.T) {
-	testfs.NewSuite(t, 2).Run("from the old size", func(t *testing.T, a, b string) {
-		testfs.WriteFile(t, a+"/f", "x")
-		file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY)
-		for offset := range int64(10) {
-			data, err := testfs.ReadBySendfile(file, offset)
-			require.NoError(t, err)
-			require.Equal(t, "x", string(data), "offset %d", offset)
-			testfs.Append(t, a+"/f", "x")
-		}
-	})
-}
-
-func TestKernelSizeFollowsAnIdleDescriptor(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("copy_file_range", func(t *testing.T, a, b string) {
-			runtime.LockOSThread() // A node without root finds the descriptor through the thread that opened it.
-			defer runtime.UnlockOSThread()
-			testfs.WriteFile(t, a+"/f", "")
-			file, destination := testfs.OpenFile(t, b+"/f", unix.O_RDONLY), testfs.OpenFile(t, b+"/copy", unix.O_CREAT|unix.O_RDWR)
-			for _, data := range []string{"1", "2"} {
-				testfs.Append(t, a+"/f", data)
-				harness.WaitUntil(t, "a copy from the old size", func() bool {
-					count, err := unix.CopyFileRange(int(file.Fd()), nil, int(destination.Fd()), nil, readLimit, 0)
-					require.NoError(t, err)
-					return count > 0
-				})
-			}
-			testfs.RequireDescriptorContent(t, destination, "12")
-		})
-	})
 }
 
 // readLimit exceeds the size of every version in TestOpenDescriptors.
@@ -137,12 +102,16 @@ func readByMapping(t *testing.T, file *os.File) []byte {
 	return data
 }
 
-// readAsynchronously makes one O_DIRECT read by io_submit.
 func readAsynchronously(t *testing.T, file *os.File) []byte {
+	return readAsynchronouslyFrom(t, file, 0)
+}
+
+// readAsynchronouslyFrom makes one O_DIRECT read by io_submit.
+func readAsynchronouslyFrom(t *testing.T, file *os.File, offset int64) []byte {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	require.NoError(t, err)
 	buffer := allocateAligned(t, readLimit)
-	return buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})]
+	return buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer, offset: int(offset)})]
 }
 
 // copyRange calls copy_file_range until it reports the end of source.

@@ -40,7 +40,7 @@ func chmodInUserNamespace(t *testing.T, file *os.File, userCount int) unix.Errno
 	return unix.Errno(command.ProcessState.ExitCode())
 }
 
-// These calls reach the node without a lookup, so the kernel still has the old owner.
+// These calls need no lookup, and a write-only descriptor has no subscription, so the kernel still has the old owner.
 func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 	const aclName = "system.posix_acl_access"
 	const aclOfMode777 = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x07\x00\xff\xff\xff\xff"
@@ -57,7 +57,7 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 		"futimes":    {unix.CAP_FOWNER, func(descriptor int) error { return unix.Futimes(descriptor, make([]unix.Timeval, 2)) }},
 	} {
 		suite.Run(name, func(t *testing.T, a, b string) {
-			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
 			require.NoError(t, file.Chown(owner.uid, owner.gid))
 			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
 			expected := testfs.GetStat(t, b+"/f")
@@ -74,7 +74,7 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 	}
 
 	suite.Run("a capability counts only in a user namespace that maps the new owner", func(t *testing.T, a, b string) {
-		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
 		require.NoError(t, file.Chown(owner.uid, owner.gid))
 		require.NoError(t, unix.Chown(b+"/f", member.uid, member.gid))
 		expected := testfs.GetStat(t, b+"/f")
@@ -104,7 +104,7 @@ func TestFormerOwnerIsRefusedWithoutEvidenceOfACapability(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
 	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
 		suite.Run("fchmod", func(t *testing.T, a, b string) {
-			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDONLY)
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
 			require.NoError(t, file.Chown(owner.uid, owner.gid))
 			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
 			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))

@@ -169,3 +169,6 @@ func verifyFile(ctx context.Context, node *vfs.FileSystem, file vfs.NewInode) er
 	}
 	return err
 }
+
+// RefreshAttributes implements vfs.Kernel.
+func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }

@@ -103,3 +103,6 @@ func (n *Node) CreateFile(ctx context.Context, parent uint64, name string, conte
 	}
 	return attributes.Inode, handle.Flush(ctx, 0)
 }
+
+// RefreshAttributes implements vfs.Kernel.
+func (absentKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }

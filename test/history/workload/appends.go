@@ -23,6 +23,8 @@ func newAppendsStep(c *client) func() {
 		if c.chooseOneIn(2) {
 			request := operation{Object: path, Action: history.Write, Stamp: c.newStamp(), Length: c.chooseLength(maxRecordLength)}
 			c.recordDurableWrite(request, path, unix.O_WRONLY|unix.O_APPEND, appendRecord)
+		} else if c.chooseOneIn(4) {
+			c.recordKernelSize(path)
 		} else if stat := c.recordSize(path); !stat.HasFailed() {
 			c.recordTail(path, max(0, stat.Size-tailLength))
 		}

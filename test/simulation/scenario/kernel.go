@@ -128,6 +128,8 @@ func (k *kernel) InvalidateAttributes(directory uint64) {
 	k.InvalidateChild(directory)
 }
 
+func (k *kernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
+
 func (k *kernel) InvalidateDirectory(inode uint64) {
 	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 100*time.Millisecond))
 	k.mutex.Lock()

@@ -62,7 +62,7 @@ func (c *client) removeTree() {
 func (s *simulation) describeLeftoverKeys() string {
 	for _, class := range []meta.Class{
 		meta.ClassDeparture, meta.ClassAppend, meta.ClassAppendGate, meta.ClassFolder, meta.ClassOrphan, meta.ClassLock,
-		meta.ClassPin, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
+		meta.ClassPin, meta.ClassSubscription, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
 		meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassAppender,
 	} {
 		if pairs := s.listKeys(class); len(pairs) > 0 {

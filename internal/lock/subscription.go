@@ -1,0 +1,106 @@
+package lock
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// RequireNoOtherSubscriber adds the condition that no incarnation but subscriber, which may be 0, subscribes to inode.
+func RequireNoOtherSubscriber(operation *kv.Operation, inode, subscriber uint64) {
+	requireNoOtherKey(operation, meta.ClassSubscription.Key(inode), inode, subscriber, GetSubscriptionKey)
+}
+
+// GetSubscriptionKey returns the key by which an incarnation asks to be notified of changes to inode.
+func GetSubscriptionKey(inode, incarnation uint64) string {
+	return meta.ClassSubscription.Key(inode, incarnation)
+}
+
+// IsNotification reports whether a ClassRecall key comes from NotifySubscribers. Its deletion is the acknowledgement.
+func IsNotification(recallKey string) bool { return meta.GetKeyNumber(recallKey, 2) != 0 }
+
+// NotifySubscribers returns once each other subscriber of inode has acknowledged a notification that was
+// written during the call, or is void. An incarnation must make one call at a time for each inode.
+func NotifySubscribers(ctx context.Context, incarnation *membership.Incarnation, inode uint64) error {
+	snapshot, err := incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
+	if err != nil {
+		return err
+	}
+	var subscribers []uint64
+	for _, pair := range snapshot.Results[0].Pairs {
+		if id := meta.GetKeyNumber(pair.Key, 1); id != incarnation.ID {
+			subscribers = append(subscribers, id)
+		}
+	}
+	for pending := range slices.Chunk(subscribers, kv.MaxWidth) {
+		n := notification{incarnation, inode, pending}
+		if err := n.send(ctx); err != nil {
+			return err
+		}
+		if err := n.waitForAcknowledgements(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type notification struct {
+	sender *membership.Incarnation
+	inode  uint64
+	// pending has the subscribers that have yet to acknowledge.
+	pending []uint64
+}
+
+func (n *notification) getKey(subscriber uint64) string {
+	return meta.ClassRecall.Key(subscriber, n.inode, n.sender.ID)
+}
+
+// dropVoidSubscribers reports whether any subscriber remains.
+func (n *notification) dropVoidSubscribers() bool {
+	n.pending = slices.DeleteFunc(n.pending, n.sender.IsKnownVoid)
+	return len(n.pending) > 0
+}
+
+func (n *notification) send(ctx context.Context) error {
+	for n.dropVoidSubscribers() {
+		var operation kv.Operation
+		for _, id := range n.pending {
+			operation.RequirePresent(meta.ClassMember.Key(id))
+			operation.Put(n.getKey(id), nil)
+		}
+		if _, err := n.sender.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+		if err := checkLiveness(ctx, n.sender, n.pending); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *notification) waitForAcknowledgements(ctx context.Context) error {
+	for poller := (queuePoller{incarnation: n.sender}); n.dropVoidSubscribers(); {
+		if err := poller.sleep(ctx, 0, n.pending); err != nil {
+			return err
+		}
+		var queries []kv.Query
+		for _, id := range n.pending {
+			queries = append(queries, kv.Get(n.getKey(id)))
+		}
+		snapshot, err := n.sender.Client.Read(ctx, queries...)
+		if err != nil {
+			return err
+		}
+		n.pending = nil
+		for _, result := range snapshot.Results {
+			if pair := result.GetFirst(); pair.Exists() {
+				n.pending = append(n.pending, meta.GetKeyNumber(pair.Key, 0))
+			}
+		}
+	}
+	return nil
+}

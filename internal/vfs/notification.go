@@ -1,0 +1,143 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// notifier tracks this node's changes to a file's size or permissions of which subscribers may not know.
+//
+// Such a change first tries to commit on the condition that there is no subscriber. If there is one, it commits
+// anyway, and the call that promises its visibility waits for the acknowledgements. That wait holds none of
+// the inode's mutexes, and a refresh never waits for a call that is in it, so two nodes can notify each other.
+type notifier struct {
+	// A notification is due until rounds has reached changedRevision.
+	changedRevision atomic.Int64
+	rounds          sharedTask
+	// publishedSize is the size in this node's last commit. Another node may have died before its notification of any other.
+	publishedSize atomic.Uint64
+	isRunning     atomic.Bool
+}
+
+// inodeChange describes what a commit does to one inode.
+type inodeChange struct {
+	inode *inode
+	// affectsKernels means that the size or the permissions change.
+	affectsKernels bool
+	// endsUnlocked means that this node holds no lock on the inode afterwards. It requires the inode's mutex.
+	endsUnlocked bool
+}
+
+// describeChange compares the next version of n with the current one.
+func (n *inode) describeChange(next *meta.Inode) inodeChange {
+	current := n.record.Load()
+	if current == nil || next.IsDirectory() {
+		return inodeChange{inode: n}
+	}
+	return inodeChange{n, current.Size != next.Size || !hasSamePermissions(current, next), next.Writer == 0 && n.getMode() != shared}
+}
+
+// commitChanges commits operation with the subscriptions that changes require, and notes which notifications are due.
+func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange) (revision int64, err error) {
+	var subscribed []*inode
+	for _, change := range changes {
+		if n := change.inode; change.endsUnlocked && s.needsSubscription(n) {
+			operation.Put(lock.GetSubscriptionKey(n.number, s.ID), nil)
+			subscribed = append(subscribed, n)
+		}
+	}
+	conditional, hasCondition := *operation, false
+	for _, change := range changes {
+		if n := change.inode; change.affectsKernels {
+			var ownID uint64
+			if hasReader, _ := n.kernel.subscription.getState(s); hasReader {
+				ownID = s.ID
+			}
+			lock.RequireNoOtherSubscriber(&conditional, n.number, ownID)
+			hasCondition = true
+		}
+	}
+	revision, err = s.Committer.Commit(&conditional)
+	mayHaveSubscribers := hasCondition && errors.Is(err, kv.ErrConflict)
+	if mayHaveSubscribers {
+		revision, err = s.Committer.Commit(operation)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, change := range changes {
+		if change.affectsKernels && mayHaveSubscribers {
+			raiseTo(&change.inode.kernel.notifier.changedRevision, revision)
+		}
+	}
+	for _, n := range subscribed {
+		s.noteSubscription(n, revision)
+	}
+	return revision, nil
+}
+
+// commitPublication is commitChanges for the next version of a file that is locked exclusively or being folded.
+func (s *session) commitPublication(operation *kv.Operation, n *inode, next *meta.Inode) (revision int64, err error) {
+	if next.SharedAppend || n.getMode() != exclusive { // A fold leaves the size that programs see unchanged.
+		return s.Committer.Commit(operation)
+	}
+	change, publishedSize := n.describeChange(next), &n.kernel.notifier.publishedSize
+	change.affectsKernels = change.affectsKernels || next.Size != publishedSize.Load()
+	if revision, err = s.commitChanges(operation, change); err == nil {
+		publishedSize.Store(next.Size)
+	}
+	return revision, err
+}
+
+// notifySubscribers returns once the kernels of all subscribers have the changes to n that this node had
+// committed before the call. Concurrent callers share a round.
+func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
+	o := &n.kernel.notifier
+	if !o.isDue() {
+		return nil
+	}
+	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
+		revision := o.changedRevision.Load()
+		return revision, lock.NotifySubscribers(ctx, s.Incarnation, n.number)
+	})
+}
+
+func (o *notifier) isDue() bool {
+	return o.rounds.revision.Load() < o.changedRevision.Load() && !hook.IsSet(hook.SkipSubscriberNotification)
+}
+
+// notifyAfterChange is notifySubscribers for a call that has taken effect, and so must not fail because it is
+// interrupted or the store is full. The notification then continues in the background.
+func (s *session) notifyAfterChange(ctx context.Context, n *inode) error {
+	if err := s.notifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
+		return err
+	}
+	s.notifyInBackground(n)
+	return nil
+}
+
+// notifyInBackground covers the publications for which no call waits.
+func (s *session) notifyInBackground(n *inode) {
+	if o := &n.kernel.notifier; o.isDue() {
+		s.runInBackground(n, &o.isRunning, func() { _ = s.notifySubscribers(s.Lifetime, n) })
+	}
+}
+
+// serveNotification refreshes the kernel's copy and acknowledges. After a failure the key is reported again.
+func (s *session) serveNotification(notification kv.Pair) {
+	n := s.fs.table.acquire(meta.GetKeyNumber(notification.Key, 1))
+	defer s.fs.table.release(n)
+	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.refreshKernelCopy(s.Lifetime, n, notification.ModRevision) != nil {
+		return
+	}
+	var operation kv.Operation
+	operation.RequireRevision(notification.Key, notification.ModRevision)
+	operation.Delete(notification.Key)
+	_, _ = s.Committer.Commit(&operation)
+}

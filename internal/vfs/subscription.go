@@ -1,0 +1,225 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// subscriptionLeadTime is how long before the expiry of a read lease the commit of a subscription starts.
+const subscriptionLeadTime = 10 * time.Millisecond
+
+// subscription makes other nodes notify this one of changes to a file that it has open for reading, because
+// the kernel answers some calls on a descriptor from its own copy of the attributes. notification.go has both ends.
+//
+// It is a key, which is written only when nothing else keeps the file from changing: with the release of the
+// inode's lock, before the end of a read lease or children lock, or else during the open. So a short open writes none.
+type subscription struct {
+	// mutex is taken after the inode's mutex.
+	mutex       sync.Mutex
+	readerCount int
+	// opener is the thread that last opened the file for reading.
+	opener uint32
+	// session wrote the key at revision. It is nil if there is no key.
+	session  *session
+	revision int64
+	// The key is due when timer fires, or when childrenLock is released. Both can be nil.
+	timer        *time.Timer
+	childrenLock *inode
+}
+
+// getState reports whether the file has a readable handle, and whether s has written its key.
+func (u *subscription) getState(s *session) (hasReader, hasKey bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.readerCount > 0, u.session == s
+}
+
+func (u *subscription) getOpener() uint32 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.opener
+}
+
+func (s *session) needsSubscription(n *inode) bool {
+	hasReader, hasKey := n.kernel.subscription.getState(s)
+	return hasReader && !hasKey
+}
+
+// countReader adds delta to the readers of the handle's file, unless the handle is write-only.
+func (h *Handle) countReader(delta int) {
+	if h.options.IsWriteOnly {
+		return
+	}
+	u := &h.inode.kernel.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.readerCount += delta; delta > 0 {
+		u.opener = h.options.PID
+	}
+	u.releaseIfClosed(h.inode)
+}
+
+// releaseIfClosed requires mutex.
+func (u *subscription) releaseIfClosed(n *inode) {
+	if u.readerCount > 0 {
+		return
+	}
+	if u.cancelDeferral(n); u.session != nil {
+		u.session.deferDeletion(lock.GetSubscriptionKey(n.number, u.session.ID), u.revision)
+		u.session, u.revision = nil, 0
+	}
+}
+
+// deferDeletion deletes key unless a later open has written it again after revision.
+func (s *session) deferDeletion(key string, revision int64) {
+	var operation kv.Operation
+	operation.RequireRevision(key, revision)
+	operation.Delete(key)
+	s.Committer.DeferRelease(&operation)
+}
+
+// cancelDeferral requires mutex.
+func (u *subscription) cancelDeferral(n *inode) {
+	if u.timer != nil {
+		u.timer.Stop()
+	}
+	if u.childrenLock != nil {
+		u.childrenLock.kernel.coveredReaders.remove(n)
+	}
+	u.timer, u.childrenLock = nil, nil
+}
+
+// subscribeForOpen follows countReader. It defers the subscription if a read lease or children lock allows that.
+func (s *session) subscribeForOpen(ctx context.Context, n *inode) error {
+	if !s.needsSubscription(n) {
+		return nil
+	}
+	// A writer that has the lock already could commit at the instant at which the lease expires.
+	if v := s.getLeasedView(n); v != nil && v.record.Writer == 0 {
+		s.subscribeAfter(n, n.leased.Load().expiresAt-s.Now()-subscriptionLeadTime)
+		return nil
+	}
+	if v := s.getCoveredView(ctx, n); v != nil {
+		// A release that began before the addition may have missed it.
+		if n.subscribeWithRelease(v.lease.inode); s.getCoveredView(ctx, n) != nil {
+			return nil
+		}
+	}
+	return s.subscribeAndRefresh(ctx, n)
+}
+
+func (s *session) subscribeAfter(n *inode, delay time.Duration) {
+	u := &n.kernel.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.timer == nil {
+		u.timer = time.AfterFunc(delay, func() { s.subscribeInBackground(n) })
+	}
+}
+
+// subscribeInBackground also runs in each maintenance pass, which covers a fence and a full store.
+func (s *session) subscribeInBackground(n *inode) {
+	if hasReader, hasKey := n.kernel.subscription.getState(s); hasReader && (n.kernel.mayBeStale.Load() || (!hasKey && n.getMode() == unlocked)) {
+		s.runInBackground(n, &n.kernel.isSubscribing, func() { _ = s.subscribeAndRefresh(s.Lifetime, n) })
+	}
+}
+
+// inodeSet is safe for concurrent use. Its mutex is taken last.
+type inodeSet struct {
+	mutex   sync.Mutex
+	members map[*inode]struct{}
+}
+
+func (i *inodeSet) add(n *inode) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.members == nil {
+		i.members = map[*inode]struct{}{}
+	}
+	i.members[n] = struct{}{}
+}
+
+func (i *inodeSet) remove(n *inode) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	delete(i.members, n)
+}
+
+func (i *inodeSet) list() []*inode {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Collect(maps.Keys(i.members))
+}
+
+// subscribeWithRelease defers the subscription of n to the release of a children lock.
+func (n *inode) subscribeWithRelease(childrenLock *inode) {
+	u := &n.kernel.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.childrenLock = childrenLock
+	childrenLock.kernel.coveredReaders.add(n)
+}
+
+// subscribeCoveredReaders precedes the release of a children lock.
+func (s *session) subscribeCoveredReaders(childrenLock *inode) {
+	var group sync.WaitGroup
+	for _, n := range childrenLock.kernel.coveredReaders.list() {
+		group.Go(func() { _ = s.subscribe(s.Lifetime, n) }) // It fails only with the session.
+	}
+	group.Wait()
+}
+
+func (s *session) subscribeAndRefresh(ctx context.Context, n *inode) error {
+	if err := s.subscribe(ctx, n); err != nil || !n.kernel.mayBeStale.Load() {
+		return err
+	}
+	return s.refreshKernelCopy(ctx, n, s.Client.GetRevision())
+}
+
+// subscribe writes the key if the file needs one. A full store is no error, because it admits no change either.
+func (s *session) subscribe(ctx context.Context, n *inode) error {
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	record := n.record.Load()
+	if n.getMode() != unlocked || record == nil || !s.needsSubscription(n) {
+		return nil
+	}
+	var operation kv.Operation
+	meta.RequireUnchanged(&operation, record)
+	err := kv.ErrConflict
+	if !record.SharedAppend { // An append does not change the record.
+		_, err = s.commitAndSubscribe(&operation, n)
+	}
+	if errors.Is(err, kv.ErrConflict) {
+		_, err = s.commitAndSubscribe(&kv.Operation{}, n)
+		n.kernel.mayBeStale.Store(true)
+	}
+	if errors.Is(err, kv.ErrStoreFull) {
+		return nil
+	}
+	return err
+}
+
+// commitAndSubscribe requires the inode's mutex. It commits an operation that does not change n, and after which n has no lock.
+func (s *session) commitAndSubscribe(operation *kv.Operation, n *inode) (revision int64, err error) {
+	return s.commitChanges(operation, inodeChange{inode: n, endsUnlocked: true})
+}
+
+func (s *session) noteSubscription(n *inode, revision int64) {
+	u := &n.kernel.subscription
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.session, u.revision = s, revision
+	u.cancelDeferral(n)
+	u.releaseIfClosed(n)
+}

@@ -1,0 +1,155 @@
+package vfs_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+var writeOnly = vfs.OpenOptions{IsWritable: true, IsWriteOnly: true}
+
+// sizeKernel keeps the size of one file.
+type sizeKernel struct {
+	cachelessKernel
+	size atomic.Uint64
+}
+
+func (k *sizeKernel) RefreshAttributes(_ context.Context, _ uint32, file *vfs.Attributes) bool {
+	time.Sleep(time.Millisecond)
+	k.size.Store(file.Size)
+	return true
+}
+
+// subscriptionFixture is an empty file, a node that appends to it, and a node that opens it.
+type subscriptionFixture struct {
+	t              *testing.T
+	volume         *memvolume.Volume
+	writer, reader *vfs.FileSystem
+	kernel         sizeKernel
+	isReaderCutOff atomic.Bool
+	inode          uint64
+}
+
+func runWithSubscriptionFixture(t *testing.T, name string, test func(f *subscriptionFixture)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			f := &subscriptionFixture{t: t, volume: memvolume.Format(t, 4)}
+			f.writer = startNode(t, f.volume, nil)
+			f.reader = startNodeWithKernel(t, f.volume, func() memstore.Delivery {
+				return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: f.isReaderCutOff.Load()}
+			}, &f.kernel)
+			attributes, err := f.writer.Make(t.Context(), describeFile("file"))
+			require.NoError(t, err)
+			f.inode = attributes.Inode
+			test(f)
+		})
+	})
+}
+
+func (f *subscriptionFixture) lookUpFile() {
+	_, err := f.reader.Lookup(f.t.Context(), meta.RootInode, "file")
+	require.NoError(f.t, err)
+}
+
+func (f *subscriptionFixture) openFile(fs *vfs.FileSystem, options vfs.OpenOptions) *vfs.Handle {
+	handle, err := fs.Open(f.t.Context(), f.inode, options)
+	require.NoError(f.t, err)
+	return handle
+}
+
+func (f *subscriptionFixture) appendAndFlush(handle *vfs.Handle) {
+	require.NoError(f.t, handle.Write(f.t.Context(), 0, []byte("x"), vfs.WriteOptions{IsAppend: true}))
+	require.NoError(f.t, handle.Flush(f.t.Context(), 0))
+}
+
+func (f *subscriptionFixture) requireAppendReachesKernel() {
+	f.appendAndFlush(f.openFile(f.writer, writeOnly))
+	kernelSize := f.kernel.size.Load()
+	attributes, err := f.writer.GetAttributes(f.t.Context(), f.inode)
+	require.NoError(f.t, err)
+	require.Equal(f.t, attributes.Size, kernelSize)
+}
+
+func (f *subscriptionFixture) requireNoSubscription() {
+	require.Zero(f.t, f.volume.CountKeys(meta.ClassSubscription))
+}
+
+func TestFlushWaitsForTheKernelOfEachReader(t *testing.T) {
+	runWithSubscriptionFixture(t, "no lease", func(f *subscriptionFixture) {
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "read lease", func(f *subscriptionFixture) {
+		f.lookUpFile()
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.requireNoSubscription()
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "shared lock", func(f *subscriptionFixture) {
+		for range 20 {
+			f.lookUpFile()
+			time.Sleep(30 * time.Millisecond)
+		}
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.requireNoSubscription()
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "exclusive lock", func(f *subscriptionFixture) {
+		handle, inode := createFile(f.t, f.reader, "created")
+		f.inode = inode
+		f.appendAndFlush(handle)
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "children lock", func(f *subscriptionFixture) {
+		makeScannedFiles(f.t, f.writer)
+		time.Sleep(20 * time.Second)
+		attributes := scanFiles(f.t, f.reader, scannedFileCount)
+		require.NotZero(f.t, attributes.Lease.GetCoveringDirectory())
+		f.inode = attributes.Inode
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.requireNoSubscription()
+		f.requireAppendReachesKernel()
+	})
+}
+
+func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
+	runWithSubscriptionFixture(t, "open within a read lease", func(f *subscriptionFixture) {
+		f.lookUpFile()
+		handle := f.openFile(f.reader, vfs.OpenOptions{})
+		time.Sleep(5 * time.Millisecond)
+		handle.Close()
+		for range 50 {
+			f.requireNoSubscription()
+			time.Sleep(time.Millisecond)
+		}
+	})
+	runWithSubscriptionFixture(t, "closed reader beside a write-only handle", func(f *subscriptionFixture) {
+		f.appendAndFlush(f.openFile(f.reader, writeOnly))
+		f.openFile(f.reader, vfs.OpenOptions{}).Close()
+		time.Sleep(2 * time.Second)
+		f.requireNoSubscription()
+	})
+}
+
+func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
+	runWithSubscriptionFixture(t, "cut off", func(f *subscriptionFixture) {
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.isReaderCutOff.Store(true)
+		start := time.Now()
+		f.appendAndFlush(f.openFile(f.writer, writeOnly))
+		require.InDelta(f.t, 8, time.Since(start).Seconds(), 2)
+		f.isReaderCutOff.Store(false)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(f.t, 1, f.kernel.size.Load(), "the size after the rejoin")
+		f.requireAppendReachesKernel()
+	})
+}

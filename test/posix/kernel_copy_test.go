@@ -1,0 +1,147 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// getKernelSize returns the size on which the kernel acts without a request. The position of file must be 0.
+func getKernelSize(file *os.File) (int, error) { return unix.IoctlGetInt(int(file.Fd()), unix.TIOCINQ) }
+
+func requireKernelSize(t *testing.T, file *os.File, expected int) {
+	t.Helper()
+	size, err := getKernelSize(file)
+	require.NoError(t, err)
+	require.Equal(t, expected, size, "FIONREAD")
+}
+
+// P2 for the calls that end at the kernel's size of the file.
+func TestCallsFromTheOldEndOfAFile(t *testing.T) {
+	const step = 8 * kib
+	readers := map[string]func(t *testing.T, file *os.File, mapping []byte, offset int64) []byte{
+		"mapping": func(t *testing.T, _ *os.File, mapping []byte, offset int64) []byte {
+			output := testfs.OpenFile(t, t.TempDir()+"/output", unix.O_CREAT|unix.O_RDWR)
+			_, err := output.Write(mapping[offset:][:step]) // The kernel's load gives EFAULT in place of SIGBUS.
+			require.NoError(t, err)
+			return readByPread(t, output)
+		},
+		"sendfile": func(t *testing.T, file *os.File, _ []byte, offset int64) []byte {
+			data, err := testfs.ReadBySendfile(file, offset)
+			require.NoError(t, err)
+			flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+			require.NoError(t, err)
+			require.Zero(t, flags&unix.O_DIRECT, "O_DIRECT of the source")
+			return data
+		},
+		"copy_file_range": func(t *testing.T, file *os.File, _ []byte, offset int64) []byte {
+			output := testfs.OpenFile(t, file.Name()+".copy", unix.O_CREAT|unix.O_RDWR|unix.O_TRUNC)
+			_, err := unix.CopyFileRange(int(file.Fd()), &offset, int(output.Fd()), nil, step, 0)
+			require.NoError(t, err)
+			return readByPread(t, output)
+		},
+		"io_submit": func(t *testing.T, file *os.File, _ []byte, offset int64) []byte {
+			return readAsynchronouslyFrom(t, file, offset)
+		},
+	}
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, read := range readers {
+			for _, flags := range []int{unix.O_RDONLY, unix.O_RDWR} {
+				suite.Run(fmt.Sprintf("%s with access mode %d", name, flags), func(t *testing.T, a, b string) {
+					file := testfs.OpenFile(t, b+"/f", flags|unix.O_CREAT)
+					mapping, err := unix.Mmap(int(file.Fd()), 0, mib, unix.PROT_READ, unix.MAP_SHARED)
+					require.NoError(t, err)
+					defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+					for index := range 10 {
+						expected := testfs.GenerateBytes(index, step)
+						testfs.Append(t, a+"/f", expected)
+						testfs.RequireBytes(t, expected, read(t, file, mapping, int64(index*step)), fmt.Sprint("append ", index))
+					}
+				})
+			}
+		}
+	})
+}
+
+// Each reader creates its file, so that no result depends on whether its node runs within a read lease.
+func TestKernelSizeFollowsOtherNodes(t *testing.T) {
+	suite := testfs.NewSuite(t, 3)
+	suite.Run("truncate and fallocate", func(t *testing.T, a, b string) {
+		file := testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDONLY)
+		for _, size := range []int{100, 7, mib, 0} {
+			require.NoError(t, unix.Truncate(a+"/f", int64(size)))
+			requireKernelSize(t, file, size)
+		}
+		writer := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
+		require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 5000))
+		require.NoError(t, writer.Sync())
+		requireKernelSize(t, file, 5000)
+	})
+
+	suite.RunOnAllMounts("shared appends by all readers", func(t *testing.T, directories []string) {
+		var files []*os.File
+		for _, path := range testfs.JoinEach(directories, "log") {
+			files = append(files, testfs.OpenFile(t, path, unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC))
+		}
+		observer := testfs.OpenFile(t, files[0].Name(), unix.O_RDONLY)
+		var savedBytes atomic.Int64
+		testfs.RunConcurrently(t, len(files), func(index int) error {
+			for range 50 {
+				if _, err := files[index].WriteString("x"); err != nil {
+					return err
+				}
+				minSize := savedBytes.Add(1)
+				if size, err := getKernelSize(observer); err != nil || (index > 0 && int64(size) < minSize) {
+					return fmt.Errorf("FIONREAD is %d after %d saved bytes: %w", size, minSize, err)
+				}
+			}
+			return nil
+		})
+	})
+
+	suite.Run("two readers that resize the file do not deadlock", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f.source", "x")
+		files := []*os.File{testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_DSYNC), testfs.OpenFile(t, b+"/f", unix.O_RDWR|unix.O_DSYNC)}
+		sources := []*os.File{testfs.OpenFile(t, a+"/f.source", unix.O_RDONLY), testfs.OpenFile(t, b+"/f.source", unix.O_RDONLY)}
+		testfs.RunConcurrently(t, len(files), func(index int) (err error) {
+			descriptor := int(files[index].Fd())
+			for size := int64(index); size < 60 && err == nil; size += 2 {
+				_, err = unix.CopyFileRange(int(sources[index].Fd()), new(int64), descriptor, new(size+200), 1, 0)
+				err = errors.Join(err, unix.Ftruncate(descriptor, size), unix.Fallocate(descriptor, 0, size, 100), unix.Fchmod(descriptor, uint32(0o600+size)))
+			}
+			return err
+		})
+		require.NoError(t, files[0].Truncate(1000))
+		requireKernelSize(t, files[1], 1000)
+	})
+}
+
+func TestKernelPermissionsFollowOtherNodes(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "setfacl")
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("fchmod by the new owner", func(t *testing.T, a, b string) {
+			file := testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDONLY)
+			require.NoError(t, unix.Chown(a+"/f", owner.uid, owner.gid))
+			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
+		})
+
+		suite.Run("fgetxattr of an ACL", func(t *testing.T, a, b string) {
+			const aclName = "system.posix_acl_access"
+			file := testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDONLY)
+			for _, entry := range []string{"u:1001:r", "u:1002:r", "g:1003:r"} {
+				testfs.RunScript(t, a, "setfacl -m "+entry+" f")
+				require.Equal(t, getXattr(t, a+"/f", aclName), readSizedValue(t, func(buffer []byte) (int, error) {
+					return unix.Fgetxattr(int(file.Fd()), aclName, buffer)
+				}))
+			}
+		})
+	})
+}

@@ -151,10 +151,13 @@ func TestChangeDoesNotConflictWithItsOwnNodesProbe(t *testing.T) {
 	for useCount := range 40 {
 		synctest.Test(t, func(t *testing.T) {
 			v := memvolume.Format(t, 4)
+			var hasConflict atomic.Bool
 			v.Store.OnCommit = func(_ int64, changes []memstore.Change) {
 				for _, change := range changes {
 					key := strings.TrimPrefix(string(change.Key), kv.GetVolumePrefix(""))
-					assert.False(t, len(key) == failureMarkerLength && meta.Class(key[:1]) == meta.ClassSequence, "a conflict after %d uses", useCount)
+					if len(key) == failureMarkerLength && meta.Class(key[:1]) == meta.ClassSequence {
+						hasConflict.Store(true)
+					}
 				}
 			}
 			fs := startNode(t, v, nil)
@@ -166,6 +169,7 @@ func TestChangeDoesNotConflictWithItsOwnNodesProbe(t *testing.T) {
 				time.Sleep(300 * time.Microsecond)
 			}
 			makeFile(t, fs, "second")
+			require.False(t, hasConflict.Load(), "a conflict after %d uses", useCount)
 		})
 	}
 }

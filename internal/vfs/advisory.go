@@ -61,7 +61,7 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	advisory.WrapGrant = func(commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
 	if h.inode.open.isLockOwner(request) {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
-		if err = h.Sync(s.Lifetime); err == nil && request.IsFlock {
+		if err = h.publishWrites(s.Lifetime); err == nil && request.IsFlock {
 			err = advisory.UnlockOtherType(s.Lifetime, request)
 		}
 		if err != nil {

@@ -111,12 +111,17 @@ func (h *Handle) getSession(ctx context.Context) (*session, error) {
 
 // Sync publishes the file's buffered writes. A lock that nodes queue for ends in the same commit.
 func (h *Handle) Sync(ctx context.Context) error {
-	err := h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
+	err := h.publishWrites(ctx)
 	// The kernel writes mapped pages back through any writable handle.
 	if err != nil || h.hasChangedFile.Load() || (h.options.IsWritable && h.inode.open.hasMapping()) {
 		return err
 	}
 	return h.checkOtherWriters(ctx)
+}
+
+// publishWrites is Sync as a side effect of another call, which does not report the lost writes of other handles.
+func (h *Handle) publishWrites(ctx context.Context) error {
+	return h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
 }
 
 // Flush is called for each close of a descriptor. It publishes the file's buffered writes if the

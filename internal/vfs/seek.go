@@ -20,7 +20,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	if err := s.publishOwnStores(h.inode); err != nil {
 		return 0, err
 	}
-	if err := h.Sync(ctx); err != nil {
+	if err := h.publishWrites(ctx); err != nil {
 		return 0, err
 	}
 	attributes, err := s.getAttributesWithStores(ctx, h.inode)

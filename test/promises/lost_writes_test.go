@@ -45,6 +45,12 @@ func requireUnpublishable(t *testing.T, cluster *harness.Cluster, name string) {
 		require.Equal(t, unix.EIO, unix.Rename(mount+name, mount+"/absent"))
 		require.Equal(t, unix.EIO, unix.Link(mount+name, mount+"/absent"))
 		require.Equal(t, unix.EIO, unix.Renameat2(unix.AT_FDCWD, mount+"/target", unix.AT_FDCWD, mount+name, unix.RENAME_EXCHANGE))
+		reader := testfs.OpenFile(t, mount+name, unix.O_RDONLY)
+		for _, how := range []int{unix.LOCK_SH, unix.LOCK_EX, unix.LOCK_UN} {
+			require.NoError(t, unix.Flock(int(reader.Fd()), how|unix.LOCK_NB))
+		}
+		_, err := reader.Seek(0, unix.SEEK_DATA)
+		require.NotErrorIs(t, err, unix.EIO)
 		require.NoError(t, os.Chmod(mount+name, 0o600), "a change of attributes, which must keep the mark")
 	}
 	require.Equal(t, expectedInode, testfs.GetStat(t, target).Ino)

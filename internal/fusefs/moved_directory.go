@@ -29,7 +29,7 @@ const (
 	// A move needs kernel locks, and the caller of the GETATTR may hold one. Attempts are counted and not
 	// timed, so that a pause of this node uses up only one.
 	moveAttemptCount = 20
-	// removalAttemptCount applies to a call that may be a rename or removal, which often holds such a lock.
+	// removalAttemptCount applies to a call that is known to be a rename or removal, which often holds such a lock.
 	removalAttemptCount = 3
 	moveLookupTimeout   = 50 * time.Millisecond
 	maxDrainTime        = 250 * time.Millisecond
@@ -98,7 +98,7 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
-	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); !isKnown || call.IsRemoval() {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && call.IsRemoval() {
 		attemptCount, failure = removalAttemptCount, nil
 	}
 	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {

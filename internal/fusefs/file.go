@@ -95,11 +95,7 @@ func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	return toStatus(o.files.get(in.Fh).Sync(interruption(cancel)))
 }
 
-func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	file := o.files.remove(in.Fh)
-	file.Close()
-	o.server.closes.noteClosed(file)
-}
+func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { o.files.remove(in.Fh).Close() }
 
 func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE

@@ -22,10 +22,17 @@ type pendingCloses struct {
 	lastMarker                  atomic.Uint64
 
 	mutex sync.Mutex
-	// markers has a channel for each marker in the kernel's queue, and lockingFiles one for each running RELEASE
-	// of a file that has requested an advisory lock.
-	markers      map[uint64]chan struct{}
-	lockingFiles map[*openFile]chan struct{}
+	// markers has a channel for each marker in the kernel's queue.
+	markers map[uint64]chan struct{}
+	// lockingRequests has a *lockingRequest for each request id.
+	lockingRequests sync.Map
+}
+
+// lockingRequest is a running background request for a file that has requested an advisory lock. It is either the
+// RELEASE, or a readahead or writeback until whose reply the kernel delays the RELEASE.
+type lockingRequest struct {
+	inode    uint64
+	answered chan struct{}
 }
 
 func isBackgroundRequest(r request) bool {
@@ -36,62 +43,69 @@ func isBackgroundRequest(r request) bool {
 	return mayOverlapNextRequest(r)
 }
 
-func addChannel[Key uint64 | *openFile](mutex *sync.Mutex, channels *map[Key]chan struct{}, key Key) chan struct{} {
-	mutex.Lock()
-	defer mutex.Unlock()
-	if *channels == nil {
-		*channels = map[Key]chan struct{}{}
+func (p *pendingCloses) addMarker(marker uint64) (arrived chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.markers == nil {
+		p.markers = map[uint64]chan struct{}{}
 	}
-	(*channels)[key] = make(chan struct{})
-	return (*channels)[key]
+	p.markers[marker] = make(chan struct{})
+	return p.markers[marker]
 }
 
-func closeChannel[Key uint64 | *openFile](mutex *sync.Mutex, channels *map[Key]chan struct{}, key Key) {
-	mutex.Lock()
-	defer mutex.Unlock()
-	if channel := (*channels)[key]; channel != nil {
-		close(channel)
-		delete(*channels, key)
+func (p *pendingCloses) removeMarker(marker uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if arrived := p.markers[marker]; arrived != nil {
+		close(arrived)
+		delete(p.markers, marker)
 	}
 }
 
 // noteRequest must see the requests in the order of the device.
 func (p *pendingCloses) noteRequest(r request, files *handleTable[openFile]) {
-	if isBackgroundRequest(r) {
-		p.startedCount.Add(1)
+	header := r.getHeader()
+	if header.Opcode == opNotifyReply {
+		p.removeMarker(header.Unique)
 	}
-	switch header := r.getHeader(); header.Opcode {
-	case opNotifyReply:
-		closeChannel(&p.mutex, &p.markers, header.Unique)
-	case opRelease:
-		if file := files.get(castPrefix[fuse.ReleaseIn](r).Fh); file.hasRequestedLock.Load() {
-			addChannel(&p.mutex, &p.lockingFiles, file)
-		}
+	if !isBackgroundRequest(r) {
+		return
+	}
+	p.startedCount.Add(1)
+	if header.Opcode == opReleaseDirectory {
+		return
+	}
+	// READ and WRITE have the handle at the same offset.
+	if file := files.get(castPrefix[fuse.ReleaseIn](r).Fh); file != nil && file.hasRequestedLock.Load() {
+		inode, _ := file.Identify()
+		p.lockingRequests.Store(header.Unique, &lockingRequest{inode, make(chan struct{})})
 	}
 }
 
-func (p *pendingCloses) noteClosed(file *openFile) {
-	if file.hasRequestedLock.Load() {
-		closeChannel(&p.mutex, &p.lockingFiles, file)
+// noteReply follows the reply to a background request.
+func (p *pendingCloses) noteReply(unique uint64) {
+	p.finishedCount.Add(1)
+	if value, exists := p.lockingRequests.LoadAndDelete(unique); exists {
+		close(value.(*lockingRequest).answered)
 	}
 }
 
-// WaitForCloses implements vfs.Kernel.
+// WaitForCloses implements vfs.Kernel. The second pass is for the RELEASE requests that the first one has let through.
 func (s *Server) WaitForCloses(ctx context.Context, inode uint64) error {
-	if err := s.waitForQueuedRequests(ctx, inode); err != nil {
-		return err
-	}
-	var closes []chan struct{}
-	s.closes.mutex.Lock()
-	for file, closed := range s.closes.lockingFiles {
-		if number, _ := file.Identify(); number == inode {
-			closes = append(closes, closed)
-		}
-	}
-	s.closes.mutex.Unlock()
-	for _, closed := range closes {
-		if err := waitForChannel(ctx, closed); err != nil {
+	for range 2 {
+		if err := s.waitForQueuedRequests(ctx, inode); err != nil {
 			return err
+		}
+		var running []chan struct{}
+		for _, value := range s.closes.lockingRequests.Range {
+			if r := value.(*lockingRequest); r.inode == inode {
+				running = append(running, r.answered)
+			}
+		}
+		for _, answered := range running {
+			if err := waitForChannel(ctx, answered); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -118,13 +132,16 @@ func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklo
 	}
 	p, message := &s.closes, make([]byte, unsafe.Sizeof(notification{}))
 	marker, finishedCount := p.lastMarker.Add(1), p.finishedCount.Load()
-	arrived := addChannel(&p.mutex, &p.markers, marker)
-	*castPrefix[notification](message) = notification{
-		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
-		fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: inode},
+	arrived := p.addMarker(marker)
+	sendMarker := func(node uint64) bool {
+		*castPrefix[notification](message) = notification{
+			fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
+			fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: node},
+		}
+		return s.writeNotification(message)
 	}
-	if !s.writeNotification(message) { // A request keeps its inode in the kernel until its reply.
-		closeChannel(&p.mutex, &p.markers, marker)
+	if !sendMarker(inode) && !sendMarker(inode^movedBit) { // A request keeps its inode in the kernel until its reply.
+		p.removeMarker(marker)
 		return false, nil
 	}
 	err = waitForChannel(ctx, arrived)

@@ -233,7 +233,7 @@ func (s *Server) forwardInterrupt(r request) {
 func (s *Server) answer(r request) {
 	defer s.memory.release(countDataBytes(r))
 	if isBackgroundRequest(r) {
-		defer s.closes.finishedCount.Add(1)
+		defer s.closes.noteReply(r.getHeader().Unique)
 		if isWriteback(r) {
 			defer s.writeback.noteEnd(r.getHeader().NodeId)
 		}

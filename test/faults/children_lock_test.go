@@ -2,8 +2,10 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // sizeWatcher calls fstat on one file without a break, which keeps its children lock in use.
@@ -24,18 +27,23 @@ type sizeWatcher struct {
 	call      *pendingCall
 }
 
-// watchCoveredFile creates a file on writer, and watches it under a children lock of reader.
-func (c *cluster) watchCoveredFile(writer, reader *node) *sizeWatcher {
+// createCoveredChild calls create on writer, and returns the new name once a children lock of reader covers it.
+func (c *cluster) createCoveredChild(writer, reader *node, create func(path string) error) (name string) {
 	_, err := c.setHook(reader, hook.LockChildrenEagerly, "")
 	require.NoError(c.t, err)
-	w := new(sizeWatcher)
 	require.NoError(c.t, waitUntil("a children lock", waitTimeout, func() bool {
-		w.name = newFileName() // A file that is looked up often gets a lock of its own.
-		require.NoError(c.t, os.WriteFile(writer.getPath(w.name), nil, 0o644))
-		_, err := os.Stat(reader.getPath(w.name))
+		name = newFileName() // A file that is looked up often gets a lock of its own.
+		require.NoError(c.t, create(writer.getPath(name)))
+		_, err := os.Stat(reader.getPath(name))
 		require.NoError(c.t, err)
-		return strings.Contains(c.runCommand("locks", "/"+w.name).RequireSuccess(c.t), "children")
+		return strings.Contains(c.runCommand("locks", "/"+name).RequireSuccess(c.t), "children")
 	}))
+	return name
+}
+
+// watchCoveredFile creates a file on writer, and watches it under a children lock of reader.
+func (c *cluster) watchCoveredFile(writer, reader *node) *sizeWatcher {
+	w := &sizeWatcher{name: c.createCoveredChild(writer, reader, func(path string) error { return os.WriteFile(path, nil, 0o644) })}
 	file, err := os.Open(reader.getPath(w.name))
 	require.NoError(c.t, err)
 	w.call = startCall(func() error {
@@ -96,4 +104,58 @@ func TestStopBeforeReplyUnderAChildrenLock(t *testing.T) {
 	time.Sleep(time.Second)
 	require.NoError(t, w.stop())
 	c.requireContent(w.name, []byte{1})
+}
+
+// Under a children lock, only the replies about a subdirectory carry a timeout. If one is late, the kernel must not
+// cache attributes that have since changed, whether the whole node or only that reply was delayed.
+func TestLateCachingReplyUnderAChildrenLock(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{stopProcess, blockCaller} {
+		t.Run(action, func(t *testing.T) {
+			if runInOwnProcess(t) {
+				return
+			}
+			c := startCluster(t, clusterOptions{nodeCount: 2})
+			require.NoError(t, changeModeBeforeCachingReply(c, c.nodes[0], c.nodes[1], action))
+		})
+	}
+}
+
+func changeModeBeforeCachingReply(c *cluster, a, b *node, action string) error {
+	const newMode = unix.S_IFDIR | 0o700
+	var directory *os.File
+	var unset func()
+	require.NoError(c.t, waitUntil("a reply with a timeout", waitTimeout, func() bool {
+		name := c.createCoveredChild(b, a, func(path string) error { return os.Mkdir(path, 0o755) })
+		directory = testfs.OpenFile(c.t, a.getPath(name), unix.O_PATH)
+		time.Sleep(hookDelay) // The refresh of the root ends.
+		var err error
+		unset, err = c.setHook(a, hook.BeforeCachingReply, action)
+		require.NoError(c.t, err)
+		for range 8 { // No call may follow the one that starts the refresh, because its reply would end the timeout.
+			descriptor := int(directory.Fd())
+			startCall(func() error { return unix.Fstat(descriptor, &unix.Stat_t{}) })
+			if c.waitForPause(hook.BeforeCachingReply, 30*time.Millisecond, a) != nil {
+				return true
+			}
+		}
+		unset()
+		return c.waitForPause(hook.BeforeCachingReply, 0, a) != nil
+	}))
+	change := startCall(func() error { return unix.Chmod(b.getPath(filepath.Base(directory.Name())), newMode) })
+	if action == stopProcess {
+		require.NoError(c.t, errors.Join(change.wait(), a.resume()))
+	} else {
+		change.hasReturned(time.Second)
+	}
+	defer startCall(func() error { unset(); return nil }).hasReturned(waitTimeout) // unset outlasts the timeout.
+	require.NoError(c.t, change.wait())
+	for range 100 {
+		time.Sleep(5 * time.Millisecond)
+		var status unix.Stat_t
+		if unix.Fstat(int(directory.Fd()), &status) == nil && status.Mode != newMode {
+			return fmt.Errorf("%w: %s saw mode %#o after a chmod to %#o", errViolation, a.name, status.Mode, newMode)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"errors"
 	"os"
 	"runtime"
 	"testing"
@@ -42,11 +41,7 @@ func TestSignalDoesNotFailACallThatWaitsForAFence(t *testing.T) {
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	thread, start := unix.Gettid(), time.Now()
+	thread := unix.Gettid()
 	defer time.AfterFunc(100*time.Millisecond, func() { _ = unix.Tgkill(os.Getpid(), thread, unix.SIGURG) }).Stop()
-	err := unix.Truncate(cluster.GetMount(1, "file"), 1)
-	if errors.Is(err, unix.EINTR) && time.Since(start) > 20*time.Second {
-		t.Skip("the machine delayed the fence beyond the limit for a signal")
-	}
-	require.NoError(t, err)
+	require.NoError(t, unix.Truncate(cluster.GetMount(1, "file"), 1))
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/aligned"
+	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
 
@@ -158,6 +159,7 @@ func (d *Device) ReadAt(buffer []byte, offset int64) error {
 	if d.queue.TryRead(d.descriptor, buffer, offset) {
 		return nil
 	}
+	defer d.prepareBlockingCall()()
 	_, err := d.file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -178,6 +180,7 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	if !d.avoidsAIOWrites && d.queue.TryWrite(d.descriptor, buffer, offset) {
 		return nil
 	}
+	defer d.prepareBlockingCall()()
 	_, err := d.file.WriteAt(buffer, offset)
 	if errors.Is(err, unix.EBADE) {
 		err = fmt.Errorf("%w: %w", ErrReservationConflict, err)
@@ -186,6 +189,15 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
 	}
 	return nil
+}
+
+// prepareBlockingCall keeps the process running during a pread(2) or pwrite(2). On tmpfs those only copy.
+func (d *Device) prepareBlockingCall() (finish func()) {
+	if d.fileSystemType == unix.TMPFS_MAGIC {
+		return func() {}
+	}
+	eventloop.ReserveProcessors()
+	return eventloop.ReleaseProcessors
 }
 
 // DisableAIOWrites makes WriteAt stay in one system call until its write completes. It must precede

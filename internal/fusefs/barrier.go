@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 // requestBarrier delays one kind of request for an inode while thread makes a change that the kernel has not applied.
@@ -48,7 +49,7 @@ func (w *barrierSet) update(edit func([]*requestBarrier) []*requestBarrier) {
 // noteRequest ignores a READ or WRITE, which can belong to an earlier, asynchronous call of its thread.
 func (w *barrierSet) noteRequest(header *fuse.InHeader) {
 	for _, barrier := range w.list() {
-		if header.Pid == barrier.thread && header.Pid != 0 && header.Opcode != opRead && header.Opcode != opWrite && barrier.hasSucceeded.Load() {
+		if header.Pid == barrier.thread && header.Pid != 0 && header.Opcode != transport.OpRead && header.Opcode != transport.OpWrite && barrier.hasSucceeded.Load() {
 			barrier.remove()
 		}
 	}

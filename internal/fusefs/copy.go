@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -15,7 +16,7 @@ import (
 // nodes, which may be waiting for this kernel to apply their attributes.
 func (o *operations) CopyFileRange(cancel <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	ctx, destination := interruption(cancel), o.files.get(in.FhOut)
-	if in.Len <= maxTransferBytes && in.NodeId != in.NodeIdOut && !destination.isSynchronous && !destination.HasMapping() &&
+	if in.Len <= transport.MaxTransferBytes && in.NodeId != in.NodeIdOut && !destination.isSynchronous && !destination.HasMapping() &&
 		destination.TryStartInvalidatingCall(in.Pid) {
 		defer o.server.blockStats(ctx, &in.InHeader, in.NodeIdOut)()
 		length, err := o.copyRange(ctx, in, destination)

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 // aliasBit marks a node id that is not an inode number.
@@ -200,17 +202,17 @@ func (d *directoryNodes) listAliases(inode uint64) (ids []uint64) {
 }
 
 // applyForget handles a FORGET or BATCH_FORGET request.
-func (d *directoryNodes) applyForget(r request) {
+func (d *directoryNodes) applyForget(r transport.Request) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if header := r.getHeader(); header.Opcode == opForget {
-		d.dropLookups(header.NodeId, castPrefix[fuse.ForgetIn](r).Nlookup)
+	if header := r.GetHeader(); header.Opcode == transport.OpForget {
+		d.dropLookups(header.NodeId, transport.CastPrefix[fuse.ForgetIn](r).Nlookup)
 		return
 	}
 	type forgetRecord struct{ id, lookupCount uint64 }
 	const batchHeaderBytes = unsafe.Sizeof(fuse.InHeader{}) + 8
 	for data := range slices.Chunk(r[batchHeaderBytes:], int(unsafe.Sizeof(forgetRecord{}))) {
-		record := castPrefix[forgetRecord](data)
+		record := transport.CastPrefix[forgetRecord](data)
 		d.dropLookups(record.id, record.lookupCount)
 	}
 }

@@ -57,23 +57,23 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	return toStatus(err)
 }
 
-func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (int, fuse.Status) {
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		length, err := handle.ReadPages(ctx, in.Offset, buffer)
 		o.server.expireSplicedPages(ctx, handle, in)
-		return fuse.ReadResultData(buffer[:length]), toStatus(err)
+		return length, toStatus(err)
 	}
 	seriesStart, err := o.server.checkRead(ctx, &handle.history, in)
 	if err != nil {
-		return nil, toStatus(err)
+		return 0, toStatus(err)
 	}
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
 		return o.server.sendFullRead(in, parts)
 	})
 	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
-	return fuse.ReadResultData(buffer[:length]), toStatus(err)
+	return length, toStatus(err)
 }
 
 // closeInterruptDelay outlasts a wait for space and the fence of another node. A close cannot be

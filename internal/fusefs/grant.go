@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -51,8 +52,8 @@ type grant struct {
 	timeout time.Duration
 	// writeBy is the boot time after which the reply must go out with zero timeouts.
 	writeBy time.Duration
-	// issuedAt is a boot time during the walk. startedBy is one by which the timeout had started, or 0.
-	issuedAt, startedBy time.Duration
+	// previousWalkEnd and startedBy are finish times of the walker. startedBy is 0 until it has changed.
+	previousWalkEnd, startedBy time.Duration
 }
 
 // grantTracker knows until when the kernel may use the name of each directory.
@@ -78,14 +79,17 @@ type grantTracker struct {
 // the reply has no name.
 func (s *Server) grantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
 	isCovered := attributes.Lease.GetCoveringDirectory() != 0
-	switch {
-	case !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || getTimeoutsOffset(header.Opcode) == 0:
-	case isCovered && !s.grants.mayCacheCovered(attributes):
-	case s.grants.walker.FindTarget(header.Pid) == node:
-		return s.grants.start(header, attributes, node, entry)
-	default:
-		s.noteMiss(node, attributes.Inode, isCovered, header.Opcode == opGetAttributes)
+	if !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || getTimeoutsOffset(header.Opcode) == 0 ||
+		(isCovered && !s.grants.mayCacheCovered(attributes)) {
+		return 0
 	}
+	if header.Opcode == transport.OpGetAttributes {
+		s.directories.noteQuiet(node)
+	}
+	if s.grants.walker.FindTarget(header.Pid) == node {
+		return s.grants.start(header, attributes, node, entry)
+	}
+	s.noteMiss(node, attributes.Inode, isCovered)
 	return 0
 }
 
@@ -105,7 +109,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - walkerDelay - tickSlack
-	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, issuedAt: now, grantedName: grantedName{entry, header.NodeId}}
+	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, previousWalkEnd: t.walker.GetFinishTime(), grantedName: grantedName{entry, header.NodeId}}
 	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
@@ -129,7 +133,7 @@ func (t *grantTracker) removeExpired(now time.Duration) {
 
 // hasStarted reports whether the kernel has applied a grant. It requires the mutex.
 func (t *grantTracker) hasStarted(g *grant) bool {
-	if finishedAt := t.walker.GetFinishTime(); g.startedBy == 0 && finishedAt > g.issuedAt {
+	if finishedAt := t.walker.GetFinishTime(); g.startedBy == 0 && finishedAt != g.previousWalkEnd {
 		g.startedBy = finishedAt
 	}
 	return g.startedBy != 0
@@ -198,9 +202,9 @@ func (t *grantTracker) noteRename(source, target grantedName) {
 // getTimeoutsOffset returns the position of the timeouts in a reply, or 0 if it may have none.
 func getTimeoutsOffset(opcode uint32) int {
 	switch opcode {
-	case opLookup, opMakeDirectory:
+	case transport.OpLookup:
 		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.EntryOut{}.EntryValidNsec))
-	case opGetAttributes:
+	case transport.OpGetAttributes:
 		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
 	}
 	return 0
@@ -209,10 +213,10 @@ func getTimeoutsOffset(opcode uint32) int {
 // findTimeouts returns the 8 bytes of a reply that hold its timeouts, or nil if they are zero.
 func findTimeouts(opcode uint32, reply []byte) *uint64 {
 	offset := getTimeoutsOffset(opcode)
-	if offset == 0 || len(reply) <= offset || *castPrefix[uint64](reply[offset:]) == 0 {
+	if offset == 0 || len(reply) <= offset || *transport.CastPrefix[uint64](reply[offset:]) == 0 {
 		return nil
 	}
-	return castPrefix[uint64](reply[offset:])
+	return transport.CastPrefix[uint64](reply[offset:])
 }
 
 func (s *Server) writeGrant(reply []byte, timeouts *uint64) {
@@ -223,6 +227,6 @@ func (s *Server) writeGrant(reply []byte, timeouts *uint64) {
 	}
 	runWithDeadline(writeBy, timeouts, func() {
 		hook.Pause(hook.BeforeCachingReply)
-		s.writeReply(reply)
+		s.device.WriteReply(reply)
 	})
 }

@@ -15,7 +15,7 @@ const fuseHandleType = 0x81
 // isPathOf reports whether path leads to an inode of this mount. It sends no request.
 func (s *Server) isPathOf(path string, inode uint64) bool {
 	current := readKernelCopy(path)
-	return current.device == s.deviceNumber && current.inode == inode
+	return current.device == s.device.Number && current.inode == inode
 }
 
 // findInodePath returns a path in /proc to an open file, or "" if there is none. Unlike a name, it needs

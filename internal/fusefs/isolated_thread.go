@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
@@ -19,11 +20,13 @@ import (
 // and task must use no descriptor of the process: it may not call the store or the disk.
 func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), err error) {
 	done, exiting := make(chan error, 1), make(chan struct{})
+	eventloop.ReserveProcessors()
 	runOnDisposableThread(func() {
 		err := detachDescriptors()
 		if err == nil {
 			err = task()
 		}
+		eventloop.ReleaseProcessors()
 		done <- err
 		<-exiting
 	})

@@ -21,7 +21,7 @@ type kernelCopy struct {
 }
 
 func (s *Server) describeKernelCopy(file *vfs.Attributes) kernelCopy {
-	return kernelCopy{s.deviceNumber, file.Inode, file.Size, file.Mode, file.UID, file.GID}
+	return kernelCopy{s.device.Number, file.Inode, file.Size, file.Mode, file.UID, file.GID}
 }
 
 // getAttributesForSeek answers the GETATTR of a thread's lseek(SEEK_END), and returns only once the

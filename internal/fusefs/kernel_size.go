@@ -25,7 +25,7 @@ func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (siz
 
 // RefreshAttributes implements vfs.Kernel.
 func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs.Attributes) (isApplied bool) {
-	defer s.memory.suspendLimit()()
+	defer s.device.SuspendMemoryLimit()()
 	// The kernel drops its ACLs, and ignores the replies to all earlier requests.
 	if !s.invalidateInode(file.Inode) {
 		return true
@@ -62,10 +62,7 @@ func (s *Server) raiseKernelSize(inode, size uint64) {
 	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
 	message.NotifyStoreOut = fuse.NotifyStoreOut{Nodeid: inode, Offset: size - 1, Size: 1}
 	vectors := [2]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(unsafe.Sizeof(message))}, {Len: 1}}
-	s.operations.watchdog.start(s.deviceNumber) // The write waits for the lock of the page.
-	_ = s.connection.Control(func(descriptor uintptr) {
-		_, _, _ = unix.Syscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
-	})
+	s.device.NotifyAndWait(vectors[:]...) // The write waits for the lock of the page.
 }
 
 // list returns the open handles in random order.

@@ -23,7 +23,7 @@ func (o *operations) warnOfLocalLocks(ctx context.Context) {
 			continue
 		}
 		// The kernel has no record of the locks that this process grants.
-		if description, isFound := procinfo.Host.FindAdvisoryLock(o.server.deviceNumber); isFound {
+		if description, isFound := procinfo.Host.FindAdvisoryLock(o.server.device.Number); isFound {
 			slog.Warn("a lock on a directory or special file does not exclude other nodes; lock a regular file",
 				"proc_locks_entry", description)
 			return

@@ -94,7 +94,7 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (bool, error) {
 	if !o.hasOldParent(header.NodeId, attributes) {
 		return true, nil
-	} else if o.getDentryMove(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.deviceNumber {
+	} else if o.getDentryMove(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -65,8 +66,8 @@ func (l *lastLookups) followsOtherFile(thread uint32, entry entryName) bool {
 // Between its lookups and its own request, such a call checks the permissions of its directories.
 func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 	switch header.Opcode {
-	case opLookup, opUnlink, opRename, opRename2:
-	case opGetAttributes, opGetXattr:
+	case transport.OpLookup, transport.OpUnlink, transport.OpRename, transport.OpRename2:
+	case transport.OpGetAttributes, transport.OpGetXattr:
 		if lookup := l.take(header.Pid); lookup.inode != 0 && lookup.nodeID != header.NodeId {
 			l.store(header.Pid, lookup)
 		}

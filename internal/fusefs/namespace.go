@@ -95,22 +95,22 @@ var renameModes = map[uint32]vfs.RenameMode{
 	0: vfs.RenameReplace, unix.RENAME_NOREPLACE: vfs.RenameNoReplace, unix.RENAME_EXCHANGE: vfs.RenameExchange,
 }
 
-func (o *operations) Rename(cancel <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	mode, isSupported := renameModes[in.Flags]
+func (o *operations) Rename(cancel <-chan struct{}, in *fuse.InHeader, newParentNode uint64, flags uint32, oldName, newName string) fuse.Status {
+	mode, isSupported := renameModes[flags]
 	if !isSupported {
 		return fuse.EINVAL
 	}
 	finishSource := o.server.uncacheName(interruption(cancel), in.Pid, in.NodeId, oldName)
-	finishTarget := o.server.uncacheName(interruption(cancel), in.Pid, in.Newdir, newName)
-	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(in.Newdir), newName}
-	err := o.runRemoval(cancel, &in.InHeader, removal{
-		source: source, target: target, targetNode: in.Newdir, hasVictim: mode == vfs.RenameReplace,
+	finishTarget := o.server.uncacheName(interruption(cancel), in.Pid, newParentNode, newName)
+	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(newParentNode), newName}
+	err := o.runRemoval(cancel, in, removal{
+		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
 			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 		},
 	})
-	if err == nil && o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{in.Newdir, newName}, mode == vfs.RenameExchange) {
-		o.server.grants.noteRename(grantedName{source, in.NodeId}, grantedName{target, in.Newdir})
+	if err == nil && o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{newParentNode, newName}, mode == vfs.RenameExchange) {
+		o.server.grants.noteRename(grantedName{source, in.NodeId}, grantedName{target, newParentNode})
 	}
 	status := toStatus(err)
 	finishSource(status)

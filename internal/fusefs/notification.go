@@ -2,10 +2,12 @@ package fusefs
 
 import (
 	"slices"
-	"syscall"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 // InvalidateDirectory implements vfs.Kernel.
@@ -32,27 +34,26 @@ func (s *Server) InvalidatePages(inode, offset, length uint64) {
 
 // invalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
 func (s *Server) invalidatePageRange(inode uint64, offset, length int64) {
-	s.operations.watchdog.start(s.deviceNumber)
-	defer s.memory.suspendLimit()()
-	s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: offset, Length: length})
+	defer s.device.SuspendMemoryLimit()()
+	s.device.NotifyAndWait(encodeInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: offset, Length: length}))
 }
 
 // invalidateInode drops an inode's attributes. It reports whether the kernel has the inode.
 func (s *Server) invalidateInode(inode uint64) (isKnown bool) {
-	return s.sendInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1})
+	return s.device.Notify(encodeInvalidation(fuse.NotifyInvalInodeOut{Ino: inode, Off: -1}))
 }
 
-func (s *Server) sendInvalidation(invalidation fuse.NotifyInvalInodeOut) (isKnown bool) {
+func encodeInvalidation(invalidation fuse.NotifyInvalInodeOut) unix.Iovec {
 	type notification struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
 	}
 	message := make([]byte, unsafe.Sizeof(notification{}))
-	*castPrefix[notification](message) = notification{
+	*transport.CastPrefix[notification](message) = notification{
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_INODE},
 		invalidation,
 	}
-	return s.writeNotification(message)
+	return transport.NewPart(message)
 }
 
 // expireName returns once the kernel has no valid dentry of a name. If it has one, that needs the parent's lock.
@@ -63,20 +64,9 @@ func (s *Server) expireName(parentNode uint64, name string) {
 		fuse.NotifyInvalEntryOut
 	}
 	message := slices.Concat(make([]byte, unsafe.Sizeof(notification{})), []byte(name+"\x00"))
-	*castPrefix[notification](message) = notification{
+	*transport.CastPrefix[notification](message) = notification{
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_ENTRY},
 		fuse.NotifyInvalEntryOut{Parent: parentNode &^ movedBit, NameLen: uint32(len(name)), Flags: expireOnly},
 	}
-	s.operations.watchdog.start(s.deviceNumber)
-	s.writeNotification(message)
-}
-
-func (s *Server) writeNotification(message []byte) (isKnown bool) {
-	// The write can block on pages or a directory, so it must not hold the lock of os.File.Write, for which the
-	// invalidations of other inodes would wait. It fails if the kernel has forgotten the inode.
-	_ = s.connection.Control(func(descriptor uintptr) {
-		_, err := syscall.Write(int(descriptor), message)
-		isKnown = err == nil
-	})
-	return isKnown
+	s.device.NotifyAndWait(transport.NewPart(message))
 }

@@ -18,10 +18,8 @@ import (
 
 const preferredIOBytes = 128 << 10
 
-// operations translates FUSE requests to vfs calls. The kernel falls back on its own
-// implementations of those that stay unimplemented, such as statx.
+// operations translates FUSE requests to vfs calls.
 type operations struct {
-	fuse.RawFileSystem
 	fs       *vfs.FileSystem
 	server   *Server
 	files    handleTable[openFile]
@@ -33,11 +31,6 @@ type operations struct {
 	runningChanges runningChanges
 	// dentryMoves maps a thread to its *dentryMove.
 	dentryMoves sync.Map
-	watchdog    watchdog
-}
-
-func newOperations(fs *vfs.FileSystem, server *Server) *operations {
-	return &operations{RawFileSystem: fuse.NewDefaultRawFileSystem(), fs: fs, server: server}
 }
 
 // handleTable maps FUSE file handles to open files or directories.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -35,12 +36,12 @@ type lockingRequest struct {
 	answered chan struct{}
 }
 
-func isBackgroundRequest(r request) bool {
-	switch r.getHeader().Opcode {
-	case opRelease, opReleaseDirectory:
+func isBackgroundRequest(r transport.Request) bool {
+	switch r.GetHeader().Opcode {
+	case transport.OpRelease, transport.OpReleaseDirectory:
 		return true
 	}
-	return mayOverlapNextRequest(r)
+	return r.MayOverlapNextRequest()
 }
 
 func (p *pendingCloses) addMarker(marker uint64) (arrived chan struct{}) {
@@ -63,20 +64,20 @@ func (p *pendingCloses) removeMarker(marker uint64) {
 }
 
 // noteRequest must see the requests in the order of the device.
-func (p *pendingCloses) noteRequest(r request, files *handleTable[openFile]) {
-	header := r.getHeader()
-	if header.Opcode == opNotifyReply {
+func (p *pendingCloses) noteRequest(r transport.Request, files *handleTable[openFile]) {
+	header := r.GetHeader()
+	if header.Opcode == transport.OpNotifyReply {
 		p.removeMarker(header.Unique)
 	}
 	if !isBackgroundRequest(r) {
 		return
 	}
 	p.startedCount.Add(1)
-	if header.Opcode == opReleaseDirectory {
+	if header.Opcode == transport.OpReleaseDirectory {
 		return
 	}
 	// READ and WRITE have the handle at the same offset.
-	if file := files.get(castPrefix[fuse.ReleaseIn](r).Fh); file != nil && file.hasRequestedLock.Load() {
+	if file := files.get(transport.CastPrefix[fuse.ReleaseIn](r).Fh); file != nil && file.hasRequestedLock.Load() {
 		inode, _ := file.Identify()
 		p.lockingRequests.Store(header.Unique, &lockingRequest{inode, make(chan struct{})})
 	}
@@ -134,11 +135,11 @@ func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklo
 	marker, finishedCount := p.lastMarker.Add(1), p.finishedCount.Load()
 	arrived := p.addMarker(marker)
 	sendMarker := func(node uint64) bool {
-		*castPrefix[notification](message) = notification{
+		*transport.CastPrefix[notification](message) = notification{
 			fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
 			fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: node},
 		}
-		return s.writeNotification(message)
+		return s.device.Notify(transport.NewPart(message))
 	}
 	if !sendMarker(inode) && !sendMarker(inode^movedBit) { // A request keeps its inode in the kernel until its reply.
 		p.removeMarker(marker)

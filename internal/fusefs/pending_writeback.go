@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -25,8 +26,8 @@ type pendingWriteback struct {
 	finishedCount uint64
 }
 
-func isWriteback(r request) bool {
-	return r.getHeader().Opcode == opWrite && castPrefix[fuse.WriteIn](r).WriteFlags&fuse.WRITE_CACHE != 0
+func isWriteback(r transport.Request) bool {
+	return r.GetHeader().Opcode == transport.OpWrite && transport.CastPrefix[fuse.WriteIn](r).WriteFlags&fuse.WRITE_CACHE != 0
 }
 
 // noteStart must see the requests in the order of the device.
@@ -56,7 +57,7 @@ func (p *pendingWriteback) getState(inode uint64) (isRunning, isAnyRunning bool,
 
 // WaitForWriteback implements vfs.Kernel.
 func (s *Server) WaitForWriteback(ctx context.Context, inode uint64) error {
-	defer s.memory.suspendLimit()()
+	defer s.device.SuspendMemoryLimit()()
 	for lastSeenAt := time.Now(); ; {
 		_, _, finishedBefore := s.writeback.getState(inode)
 		mayHaveBacklog, err := s.waitForMarker(ctx, inode)

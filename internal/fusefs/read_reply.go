@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 )
 
@@ -19,16 +20,15 @@ func (s *Server) sendFullRead(in *fuse.ReadIn, parts [][]byte) (isSent bool) {
 	header := &fuse.OutHeader{Length: headerLength, Unique: in.Unique}
 	vectors := append(make([]unix.Iovec, 0, 1+len(parts)), unix.Iovec{Base: (*byte)(unsafe.Pointer(header)), Len: uint64(header.Length)})
 	for _, part := range parts {
-		vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))})
+		vectors = append(vectors, transport.NewPart(part))
 		header.Length += uint32(len(part))
 	}
 	if header.Length != headerLength+in.Size {
 		return false
 	}
 	hook.Pause(hook.BeforeEarlyReadReply)
-	_ = s.connection.Control(func(descriptor uintptr) {
-		_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
-		isSent = errno == 0
-	})
+	if isSent = s.device.WriteReplyParts(vectors); isSent {
+		in.Unique = answeredEarly
+	}
 	return isSent
 }

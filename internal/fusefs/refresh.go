@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -30,6 +31,8 @@ type refreshState struct {
 	sequence                uint64
 	nextAttemptAt           time.Duration
 	missCount, failureCount int
+	// wasQuiet means that the attributes have been cacheable since the last refresh began.
+	wasQuiet bool
 }
 
 func (s *Server) startWalker() {
@@ -73,8 +76,16 @@ func (d *directoryNodes) findRefreshState(id uint64) *refreshState {
 	return nil
 }
 
-// noteMiss refreshes the name of a directory, and its attributes too if includesAttributes.
-func (s *Server) noteMiss(node, inode uint64, isCovered, includesAttributes bool) {
+// noteQuiet makes the next refresh of a directory include its attributes.
+func (d *directoryNodes) noteQuiet(node uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if state := d.findRefreshState(node); state != nil {
+		state.wasQuiet = true
+	}
+}
+
+func (s *Server) noteMiss(node, inode uint64, isCovered bool) {
 	d := &s.directories
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -89,27 +100,27 @@ func (s *Server) noteMiss(node, inode uint64, isCovered, includesAttributes bool
 	}
 	switch {
 	case delay > 0:
-		go s.refreshAfterDelay(node, inode, includesAttributes, delay, drainTime > 0)
+		go s.refreshAfterDelay(node, inode, delay, drainTime > 0)
 	case isDue:
-		s.enqueueRefresh(node, includesAttributes)
+		s.enqueueRefresh(node)
 	}
 }
 
-func (s *Server) refreshAfterDelay(node, inode uint64, includesAttributes bool, delay time.Duration, blocksWalks bool) {
+func (s *Server) refreshAfterDelay(node, inode uint64, delay time.Duration, blocksWalks bool) {
 	if blocksWalks {
 		defer s.walkBarriers.add(inode, 0, func() {}).remove()
 	}
-	time.Sleep(delay)
+	_ = wait.Sleep(context.Background(), delay)
 	s.directories.mutex.Lock()
-	sequence := s.enqueueRefresh(node, includesAttributes)
+	sequence := s.enqueueRefresh(node)
 	s.directories.mutex.Unlock()
 	for ; blocksWalks && delay > 0 && !s.grants.walker.HasFinished(sequence); delay -= minRefreshInterval {
-		time.Sleep(minRefreshInterval)
+		_ = wait.Sleep(context.Background(), minRefreshInterval)
 	}
 }
 
 // enqueueRefresh requires directories.mutex, and returns the sequence number of the walk, or 0.
-func (s *Server) enqueueRefresh(id uint64, includesAttributes bool) uint64 {
+func (s *Server) enqueueRefresh(id uint64) uint64 {
 	const maxDepth = 2048
 	reversedPath := make([]string, 0, 16)
 	for ancestor := id; ancestor != fuse.FUSE_ROOT_ID; {
@@ -120,6 +131,6 @@ func (s *Server) enqueueRefresh(id uint64, includesAttributes bool) uint64 {
 		reversedPath, ancestor = append(reversedPath, node.entry.name), node.entry.parent&^movedBit
 	}
 	state := s.directories.findRefreshState(id)
-	state.sequence = s.grants.walker.Enqueue(id, append(reversedPath, s.mountPoint), includesAttributes)
+	state.sequence, state.wasQuiet = s.grants.walker.Enqueue(id, append(reversedPath, s.mountPoint), state.wasQuiet), false
 	return state.sequence
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
@@ -53,7 +54,7 @@ func (s *Server) probeRing() {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	exit, err := runOnIsolatedThread(ctx, func() (err error) {
-		if readKernelCopy(s.mountPoint).device != s.deviceNumber {
+		if readKernelCopy(s.mountPoint).device != s.device.Number {
 			return errors.New("the mount point leads to another file system")
 		}
 		s.ringProbe.thread.Store(uint32(unix.Gettid()))
@@ -97,25 +98,25 @@ func findRingDefects(path string, flags int) (ringDefects, error) {
 }
 
 // tryAnswerProbe answers r if that is about the probe's file.
-func (s *Server) tryAnswerProbe(r request) (isAnswered bool) {
-	header := r.getHeader()
-	if header.NodeId != probeNode && (header.Opcode != opLookup || header.Pid == 0 || header.Pid != s.ringProbe.thread.Load() ||
+func (s *Server) tryAnswerProbe(r transport.Request) (isAnswered bool) {
+	header := r.GetHeader()
+	if header.NodeId != probeNode && (header.Opcode != transport.OpLookup || header.Pid == 0 || header.Pid != s.ringProbe.thread.Load() ||
 		string(r[unsafe.Sizeof(*header):]) != probeName+"\x00") {
 		return false
 	}
 	attributes := fuse.Attr{Ino: probeNode, Size: 1, Mode: unix.S_IFREG | 0o400, Nlink: 1, Owner: header.Owner}
 	switch header.Opcode {
-	case opForget:
-	case opLookup:
+	case transport.OpForget:
+	case transport.OpLookup:
 		sendReply(s, header.Unique, fuse.OK, fuse.EntryOut{NodeId: probeNode, Attr: attributes})
-	case opGetAttributes:
+	case transport.OpGetAttributes:
 		sendReply(s, header.Unique, fuse.OK, fuse.AttrOut{Attr: attributes})
-	case opOpen:
+	case transport.OpOpen:
 		sendReply(s, header.Unique, fuse.OK, fuse.OpenOut{OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH})
-	case opPoll:
+	case transport.OpPoll:
 		sendReply(s, header.Unique, fuse.OK, alwaysReady)
-	case opRead:
-		if castPrefix[fuse.ReadIn](r).Offset == 0 {
+	case transport.OpRead:
+		if transport.CastPrefix[fuse.ReadIn](r).Offset == 0 {
 			sendReply(s, header.Unique, fuse.OK, [1]byte{})
 		} else {
 			sendReply(s, header.Unique, fuse.OK, struct{}{})
@@ -130,7 +131,7 @@ func (s *Server) tryAnswerProbe(r request) (isAnswered bool) {
 func sendReply[Payload any](s *Server, unique uint64, status fuse.Status, payload Payload) {
 	const headerLength = unsafe.Sizeof(fuse.OutHeader{})
 	reply := make([]byte, headerLength+unsafe.Sizeof(payload))
-	*castPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: unique}
-	*castPrefix[Payload](reply[headerLength:]) = payload
-	s.writeReply(reply)
+	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: unique}
+	*transport.CastPrefix[Payload](reply[headerLength:]) = payload
+	s.device.WriteReply(reply)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 // maxShortReads bounds the distinct short reads that a handle remembers.
@@ -126,7 +127,7 @@ func (h *transferHistory) announceContinuation() {
 func listRequestStarts(seriesStart, lastOffset uint64) (starts []byteRange) {
 	span := min(lastOffset-seriesStart, maxCallBytes)
 	for count := range span/uint64(fullRequestBytes) + 1 {
-		starts = append(starts, byteRange{lastOffset - min(count*maxTransferBytes, span), lastOffset - count*uint64(fullRequestBytes) + 1})
+		starts = append(starts, byteRange{lastOffset - min(count*transport.MaxTransferBytes, span), lastOffset - count*uint64(fullRequestBytes) + 1})
 	}
 	return starts
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // fullRequestBytes is the least length of a WRITE that the kernel has cut from one larger buffer.
-var fullRequestBytes = maxTransferBytes - unix.Getpagesize()
+var fullRequestBytes = transport.MaxTransferBytes - unix.Getpagesize()
 
 // earlyReplyBytes is the length from which the copy of a WRITE takes longer than a second reply.
 const earlyReplyBytes = 32 << 10
@@ -44,7 +45,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
 	}
 	if len(data) >= earlyReplyBytes {
-		options.Acknowledge = func() { o.server.acknowledgeWrite(in.Unique, len(data)) }
+		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }
 	}
 	if !options.IsAppend && len(data) < fullRequestBytes {
 		options.MayBeAppend = true
@@ -77,7 +78,8 @@ func (o *operations) writeWithUnknownFlags(ctx context.Context, handle *openFile
 }
 
 // acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one
-// meanwhile. The kernel rejects the ordinary reply that follows, because it never reuses a request's id.
-func (s *Server) acknowledgeWrite(unique uint64, byteCount int) {
-	sendReply(s, unique, fuse.OK, fuse.WriteOut{Size: uint32(byteCount)})
+// meanwhile.
+func (s *Server) acknowledgeWrite(header *fuse.InHeader, byteCount int) {
+	sendReply(s, header.Unique, fuse.OK, fuse.WriteOut{Size: uint32(byteCount)})
+	header.Unique = answeredEarly
 }

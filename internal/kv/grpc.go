@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/leasefs/leasefs/internal/kv/unary"
+	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -64,7 +66,7 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient("passthrough:///"+getAddress(endpoint),
 		grpc.WithTransportCredentials(transport),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return rawio.Dial(ctx, address) }),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(flowWindowBytes),
 		grpc.WithStaticConnWindowSize(flowWindowBytes),

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -296,12 +295,7 @@ func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
 		return nil, err
 	}
 	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name}, l.listVolumeArguments()...)
-	command := l.buildCommand(arguments)
-	// Nodes that each assume all cores spend their CPU time in the Go scheduler's spinning threads.
-	if os.Getenv("GOMAXPROCS") == "" {
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/len(l.state.Nodes))))
-	}
-	return command, nil
+	return l.buildCommand(arguments), nil
 }
 
 func (l *launcher) listVolumeArguments() []string {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fusefs"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -92,6 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
 		return errors.Join(err, leaveVolume(fs))
 	}
+	eventloop.AdaptProcessors()
 	err = serveMount(ctx, config, server, fs)
 	return errors.Join(err, leaveVolume(fs), server.Close())
 }

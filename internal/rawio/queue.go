@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/eventloop"
 )
 
 const (
@@ -42,14 +44,17 @@ type slot struct {
 	result chan int64
 }
 
-// Queue runs direct I/O through Linux AIO. Completions arrive through the runtime's poller, so a
+// Queue runs direct I/O through Linux AIO. Completions arrive through the event loop, so a
 // goroutine that waits for the disk holds no thread. It is safe for concurrent use.
 type Queue struct {
 	context         uintptr
-	events          *os.File
+	events          *Descriptor
+	source          *eventloop.Source
 	slots           [queueDepth]slot
 	free            chan *slot
 	retriesBlocking bool
+	// completions belongs to the event loop.
+	completions [queueDepth]completion
 }
 
 // NewQueue returns an empty queue. With retriesBlocking, a transfer that the kernel cannot start without
@@ -60,11 +65,7 @@ func NewQueue(retriesBlocking bool) (*Queue, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	q.events = os.NewFile(uintptr(eventfd), "eventfd")
-	raw, err := q.events.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, q.events.Close())
-	}
+	q.events = NewDescriptor(eventfd)
 	if _, _, errno := syscall.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		return nil, errors.Join(describeSetupError(errno), q.events.Close())
 	}
@@ -75,13 +76,10 @@ func NewQueue(retriesBlocking bool) (*Queue, error) {
 		}
 		q.free <- &q.slots[index]
 	}
-	go func() {
-		// The poller is edge-triggered and every completion signals, so the counter is never read.
-		_ = raw.Read(func(uintptr) (isDone bool) {
-			q.deliverCompletions()
-			return false
-		})
-	}()
+	// Every completion is an edge, so the counter is never read.
+	if q.source, err = eventloop.Watch(eventfd, unix.EPOLLIN|unix.EPOLLET, func(uint32) { q.deliverCompletions() }); err != nil {
+		return nil, errors.Join(err, q.events.Close())
+	}
 	return q, nil
 }
 
@@ -93,13 +91,12 @@ func describeSetupError(errno syscall.Errno) error {
 }
 
 func (q *Queue) deliverCompletions() {
-	var completions [queueDepth]completion
 	var noWait unix.Timespec
 	count, _, errno := syscall.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, queueDepth,
-		uintptr(unsafe.Pointer(&completions)), uintptr(unsafe.Pointer(&noWait)), 0)
+		uintptr(unsafe.Pointer(&q.completions)), uintptr(unsafe.Pointer(&noWait)), 0)
 	switch errno { //nolint:exhaustive // Other errors mean that the queue is closed.
 	case 0:
-		for _, completed := range completions[:count] {
+		for _, completed := range q.completions[:count] {
 			q.slots[completed.data].result <- completed.result
 		}
 	case syscall.EINTR:
@@ -160,6 +157,7 @@ func (q *Queue) Close() error {
 		<-q.free
 	}
 	close(q.free)
+	q.source.Remove()
 	err := q.events.Close()
 	// This waits for an RCU grace period, and fails only for an unknown context.
 	go syscall.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) //nolint:errcheck // See above.

@@ -5,25 +5,27 @@ package wait
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
-// GetBootTime reads CLOCK_BOOTTIME, which keeps running while the machine is suspended.
-func GetBootTime() time.Duration {
-	var now unix.Timespec
-	// unix.ClockGettime would wake the runtime's monitor thread. The call fails only for an unknown clock.
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
-	return time.Duration(now.Nano())
-}
+// maxShortSleep is the longest sleep that the event loop must not delay.
+const maxShortSleep = 8 * time.Millisecond
+
+var shortSleepCount atomic.Int32
+
+// HasShortSleep reports whether a Sleep of a few milliseconds is running.
+func HasShortSleep() bool { return shortSleepCount.Load() > 0 }
 
 // Sleep blocks for duration, or returns the error of ctx when it ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
 	// Under synctest, an expired timer can crash the race detector; see journal/flaky-tests.md.
 	if duration <= 0 {
 		return ctx.Err()
+	}
+	if duration <= maxShortSleep {
+		shortSleepCount.Add(1)
+		defer shortSleepCount.Add(-1)
 	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()

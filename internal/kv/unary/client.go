@@ -80,13 +80,11 @@ func (c *Client) takeConnection(ctx context.Context, deadline time.Time) (*conne
 	if c.mutex.Unlock(); isClosed {
 		return nil, net.ErrClosed
 	}
-	dialed, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", c.address)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := rawio.Dial(ctx, c.address)
 	if err != nil {
 		return nil, err
-	}
-	socket, err := rawio.WrapSocket(dialed.(*net.TCPConn)) //nolint:forcetypeassert // The network is TCP.
-	if err != nil {
-		return nil, errors.Join(err, dialed.Close())
 	}
 	if c.tls == nil {
 		return newConnection(socket, "http", c.address, c.method), nil

@@ -1,10 +1,8 @@
-package fusefs
+package transport
 
 import (
 	"runtime"
 	"time"
-
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 const cpuLoadInterval = 50 * time.Millisecond
@@ -13,15 +11,13 @@ const cpuLoadInterval = 50 * time.Millisecond
 type cpuLoad struct {
 	// countRunnable is nil if the machine never counts as overloaded.
 	countRunnable func() int
-	sampledAt     time.Time
+	sampledAt     time.Duration
 	wasOverloaded bool
 }
 
-func (l *cpuLoad) isOverloaded(now time.Time) bool {
-	if l.countRunnable != nil && now.Sub(l.sampledAt) >= cpuLoadInterval {
+func (l *cpuLoad) isOverloaded(now time.Duration) bool {
+	if l.countRunnable != nil && (l.sampledAt == 0 || now-l.sampledAt >= cpuLoadInterval) {
 		l.sampledAt, l.wasOverloaded = now, l.countRunnable() > runtime.NumCPU()
 	}
 	return l.wasOverloaded
 }
-
-func countRunnableThreads() int { return procinfo.Host.CountRunnableThreads() }

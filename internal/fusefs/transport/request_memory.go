@@ -1,4 +1,4 @@
-package fusefs
+package transport
 
 import (
 	"sync/atomic"
@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// requestMemoryShare is the inverse of the share of the memory limit that requests in flight may hold.
-	requestMemoryShare = 8
 	// uncountedBytes is about what a thread's request costs in any case, with its goroutine.
 	uncountedBytes = 32 << 10
 	// If no request returns its memory for blockedTimeout, all wait for a lock or the store. The limit
@@ -34,20 +32,20 @@ type requestMemory struct {
 	usedBytes         atomic.Int64
 	invalidationCount atomic.Int32
 	changed           chan struct{}
-	// extraBytes is the growth of the limit. Only the reader uses it.
-	extraBytes int64
+	// extraBytes is the growth of the limit.
+	extraBytes atomic.Int64
 }
 
 // countDataBytes returns the memory that a large transfer holds, and 0 for other requests. A READ
 // needs its reply, and as much again for the chunks.
-func countDataBytes(r request) (byteCount int) {
-	switch r.getHeader().Opcode {
-	case opWrite:
+func countDataBytes(r Request) (byteCount int) {
+	switch r.GetHeader().Opcode {
+	case OpWrite:
 		byteCount = cap(r)
-	case opRead:
-		byteCount = 2 * chunkio.GetBufferCapacity(headerBytes+getPayloadLimit(r))
-	case opCopyFileRange, opCopyFileRange64:
-		byteCount = 2 * int(min(castPrefix[fuse.CopyFileRangeIn](r).Len, maxTransferBytes))
+	case OpRead:
+		byteCount = 2 * chunkio.GetBufferCapacity(ReplyHeaderBytes+r.GetPayloadLimit())
+	case OpCopyFileRange:
+		byteCount = 2 * int(min(CastPrefix[fuse.CopyFileRangeIn](r).Len, MaxTransferBytes))
 	}
 	if byteCount <= uncountedBytes {
 		return 0
@@ -55,7 +53,17 @@ func countDataBytes(r request) (byteCount int) {
 	return byteCount
 }
 
-func (m *requestMemory) add(byteCount int) { m.usedBytes.Add(int64(byteCount)) }
+// add reports whether the device must not be read until waitForRoom has returned.
+func (m *requestMemory) add(byteCount int) (isOverLimit bool) {
+	if m.usedBytes.Add(int64(byteCount)) <= m.limitBytes {
+		m.extraBytes.Store(0)
+	}
+	return m.isOverLimit()
+}
+
+func (m *requestMemory) isOverLimit() bool {
+	return m.usedBytes.Load() > m.limitBytes+m.extraBytes.Load() && m.invalidationCount.Load() == 0
+}
 
 func (m *requestMemory) release(byteCount int) {
 	if m.usedBytes.Add(-int64(byteCount))+int64(byteCount) > m.limitBytes {
@@ -70,13 +78,9 @@ func (m *requestMemory) suspendLimit() (resume func()) {
 	return func() { m.invalidationCount.Add(-1) }
 }
 
-// waitForRoom is called by the one reader of the device, after it has dispatched a request with data.
 func (m *requestMemory) waitForRoom() {
-	if m.usedBytes.Load() <= m.limitBytes {
-		m.extraBytes = 0
-	}
-	for m.usedBytes.Load() > m.limitBytes+m.extraBytes && m.invalidationCount.Load() == 0 {
-		timeout, mayGrow := stalledReadInterval, m.limitBytes+m.extraBytes < maxLimitFactor*m.limitBytes
+	for m.isOverLimit() {
+		timeout, mayGrow := stalledReadInterval, m.limitBytes+m.extraBytes.Load() < maxLimitFactor*m.limitBytes
 		if mayGrow {
 			timeout = blockedTimeout
 		}
@@ -86,7 +90,7 @@ func (m *requestMemory) waitForRoom() {
 			if !mayGrow {
 				return
 			}
-			m.extraBytes = min(m.extraBytes+m.limitBytes, (maxLimitFactor-1)*m.limitBytes)
+			m.extraBytes.Store(min(m.extraBytes.Load()+m.limitBytes, (maxLimitFactor-1)*m.limitBytes))
 		}
 	}
 }

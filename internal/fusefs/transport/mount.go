@@ -1,4 +1,4 @@
-package fusefs
+package transport
 
 import (
 	"errors"
@@ -39,7 +39,7 @@ var genericOptions = map[string]struct {
 func mount(source, mountPoint string, options []string) (int, error) {
 	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	// The deferred create relies on default_permissions; see operations.Create.
-	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", maxTransferBytes), "subtype=" + fileSystemName}
+	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + fileSystemName}
 	var attributeOptions []string
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]

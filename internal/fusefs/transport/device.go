@@ -1,0 +1,196 @@
+// Package transport mounts a FUSE file system, reads its requests, and writes its replies and notifications.
+// It uses go-fuse's message types but not its server, which costs a thread and an allocation for each request.
+//
+// Lock order: workerPool.mutex is a leaf.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/eventloop"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// Handler serves the requests of a Device.
+type Handler interface {
+	// Inspect sees every request in the kernel's order, and must not block. It reports whether r needs Answer.
+	Inspect(r Request) (needsAnswer bool)
+	// Answer runs on a goroutine of its own, and writes the reply. scratch has ScratchBytes. cancel is closed by
+	// Device.Interrupt. All three are reused for a later request.
+	Answer(cancel <-chan struct{}, r Request, scratch []byte)
+}
+
+// Device is the connection of a mount.
+type Device struct {
+	// Number is the st_dev of the mount's files.
+	Number     uint64
+	descriptor *rawio.Descriptor
+	mountPoint string
+	memory     requestMemory
+	workers    workerPool
+	watchdog   watchdog
+	result     chan error
+	// source is nil until Serve, and is guarded by closing.
+	source  *eventloop.Source
+	closing sync.Mutex
+
+	// These belong to the event loop.
+	buffer   []byte
+	detector serialDetector
+}
+
+// Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
+// about memoryLimit bytes at most.
+func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Device, error) {
+	descriptor, err := mount(source, mountPoint, options)
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{descriptor: rawio.NewDescriptor(descriptor), mountPoint: mountPoint, result: make(chan error, 1)}
+	d.memory.limitBytes, d.memory.changed, d.workers.memory = memoryLimit, make(chan struct{}, 1), &d.memory
+	var status unix.Statx_t
+	if err = answerInit(descriptor); err == nil {
+		err = errors.Join(unix.SetNonblock(descriptor, true), unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &status))
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close(), d.Unmount())
+	}
+	d.Number = unix.Mkdev(status.Dev_major, status.Dev_minor)
+	return d, nil
+}
+
+// Unmount detaches the mount. Files that are still open keep working until Close.
+func (d *Device) Unmount() error { return unmount(d.mountPoint) }
+
+// Close ends Serve and fails every later call on the mount.
+func (d *Device) Close() error {
+	d.stop(nil)
+	return d.descriptor.Close()
+}
+
+func (d *Device) stop(err error) {
+	d.closing.Lock()
+	defer d.closing.Unlock()
+	if d.source != nil {
+		d.source.Remove()
+	}
+	select {
+	case d.result <- err:
+	default:
+	}
+}
+
+// Serve passes requests to handler until the mount is removed or the device is closed.
+func (d *Device) Serve(handler Handler) (err error) {
+	d.workers.handler, d.buffer = handler, chunkio.GetBuffer(chunkio.MessageBytes)
+	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
+	d.closing.Lock()
+	if len(d.result) == 0 {
+		d.descriptor.Use(func(number uintptr) {
+			if d.source, err = eventloop.Watch(int(number), 0, d.readRequest); err == nil {
+				d.source.SpinWhile(d.detector.yield)
+				d.source.SetEvents(unix.EPOLLIN)
+			}
+		})
+	}
+	if d.closing.Unlock(); err != nil {
+		return err
+	}
+	return <-d.result
+}
+
+// readRequest reads one request. The device is level-triggered, so no second read has to find it empty.
+func (d *Device) readRequest(uint32) {
+	readStart := wait.GetMonotonicTime()
+	length, errno := d.descriptor.Transfer(syscall.SYS_READ, d.buffer)
+	switch errno { //nolint:exhaustive // Any other error ends the connection.
+	case 0:
+	case syscall.EAGAIN, syscall.ENOENT:
+		return
+	case syscall.ENODEV, syscall.EBADF:
+		d.stop(nil)
+		return
+	default:
+		d.stop(fmt.Errorf("read from /dev/fuse: %w", errno))
+		return
+	}
+	r := Request(d.buffer[:length])
+	if d.detector.noteRequest(r.GetHeader().Pid, readStart); !d.workers.handler.Inspect(r) {
+		return
+	}
+	w := d.workers.take(r.GetHeader())
+	switch {
+	case length <= len(w.message):
+		r = append(w.message[:0], r...)
+	case length <= copyLimitBytes && d.memory.usedBytes.Load() > 0:
+		r = chunkio.CopyToBuffer(r)
+	default:
+		d.buffer = chunkio.GetBuffer(len(d.buffer))
+	}
+	byteCount := countDataBytes(r)
+	isOverLimit := byteCount > 0 && d.memory.add(byteCount)
+	if w.requests <- r; isOverLimit {
+		d.pauseUntilRoom()
+	}
+}
+
+func (d *Device) pauseUntilRoom() {
+	d.closing.Lock()
+	defer d.closing.Unlock()
+	d.source.SetEvents(0)
+	go func() {
+		d.memory.waitForRoom()
+		d.source.SetEvents(unix.EPOLLIN)
+	}()
+}
+
+// SuspendMemoryLimit admits every request until the result is called. It is for a request that waits for later ones.
+func (d *Device) SuspendMemoryLimit() (resume func()) { return d.memory.suspendLimit() }
+
+// WriteReply ignores errors, which mean that the request or the connection no longer exists.
+func (d *Device) WriteReply(reply []byte) {
+	_, _ = d.descriptor.Transfer(syscall.SYS_WRITE, reply)
+	d.detector.noteReply()
+}
+
+// WriteReplyParts is WriteReply for a reply in several buffers. It reports whether the kernel took it.
+func (d *Device) WriteReplyParts(parts []unix.Iovec) (isSent bool) {
+	d.descriptor.Use(func(number uintptr) {
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, number, uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+		isSent = errno == 0
+	})
+	d.detector.noteReply()
+	return isSent
+}
+
+// Notify writes a notification for which the kernel takes no lock that a request can hold. It reports false if the
+// kernel has forgotten the inode.
+func (d *Device) Notify(parts ...unix.Iovec) (isKnown bool) {
+	d.descriptor.Use(func(number uintptr) {
+		_, _, errno := unix.Syscall(unix.SYS_WRITEV, number, uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
+		isKnown = errno == 0
+	})
+	return isKnown
+}
+
+// NewPart describes data as a part of a message.
+func NewPart(data []byte) unix.Iovec {
+	return unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
+}
+
+// NotifyAndWait is Notify for a notification that can wait for pages or for the lock of a directory.
+func (d *Device) NotifyAndWait(parts ...unix.Iovec) (isKnown bool) {
+	eventloop.ReserveProcessors()
+	defer eventloop.ReleaseProcessors()
+	d.watchdog.start(d.Number)
+	return d.Notify(parts...)
+}

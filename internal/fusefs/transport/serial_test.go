@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+func TestOnlyASeriesOfRequestsFromOneThreadIsPolledFor(t *testing.T) {
+	for name, test := range map[string]struct {
+		threadCount            uint32
+		answerTime, callerTime time.Duration
+		expectsPolling         bool
+	}{
+		"one prompt thread":   {1, pollWindow / 8, pollWindow / 2, true},
+		"a series of commits": {1, time.Millisecond, pollWindow / 2, true},
+		"one slow thread":     {1, pollWindow / 8, pollWindow, false},
+		"two prompt threads":  {2, pollWindow / 8, pollWindow / 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var detector serialDetector
+				for index := range uint32(maxPollScore) {
+					time.Sleep(test.callerTime)
+					readStart := wait.GetMonotonicTime()
+					time.Sleep(2 * pollWindow) // The read of a large request.
+					detector.noteRequest(1+index%test.threadCount, readStart)
+					time.Sleep(test.answerTime)
+					detector.noteReply()
+				}
+				require.Equal(t, test.expectsPolling, detector.yield())
+				time.Sleep(pollWindow)
+				require.False(t, detector.yield())
+			})
+		})
+	}
+}
+
+func TestSeriesIsSuspendedWhileTheMachineIsOverloaded(t *testing.T) {
+	require.Positive(t, procinfo.Host.CountRunnableThreads(), "the reading thread is runnable")
+	synctest.Test(t, func(t *testing.T) {
+		var runnableCount int
+		detector := serialDetector{load: cpuLoad{countRunnable: func() int { return runnableCount }}}
+		for _, excess := range []int{0, 1, 0} {
+			runnableCount = runtime.NumCPU() + excess
+			time.Sleep(cpuLoadInterval)
+			for range maxPollScore {
+				detector.noteRequest(1, wait.GetMonotonicTime())
+			}
+			require.Equal(t, excess == 0, detector.yield())
+		}
+	})
+}

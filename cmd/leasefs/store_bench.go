@@ -24,6 +24,8 @@ func newStoreBenchCommand() *cobra.Command {
 	flags.IntVar(&options.Directories, "directories", 256, "`count` of directories that receive files at one time")
 	flags.IntVar(&options.DirectoryFiles, "directory-files", 0, "`count` of files after which a directory is replaced; 0 for never")
 	flags.DurationVar(&options.Retention, "retention", 5*time.Second, "`time` until a file is deleted; 0 only creates files")
+	flags.IntVar(&options.ColdFiles, "cold-files", 0, "`count` of files to write before the first run on a store")
+	flags.Float64Var(&options.ColdShare, "cold-share", 0.25, "`fraction` of new files for which a random one of --cold-files is read and deleted")
 	flags.IntVar(&options.ReadsPerWrite, "reads", 3, "`count` of read transactions per write transaction")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "`time` to run")
 	flags.DurationVar(&options.Timeout, "timeout", 2*time.Minute, "`time` after which a request is sent again")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"time"
 
@@ -39,7 +40,7 @@ type client struct {
 
 func newClient(options Options, prefix string, index int) *client {
 	return &client{
-		options: options, prefix: prefix, index: uint64(index), random: rand.New(rand.NewPCG(1, uint64(index))),
+		options: options, prefix: prefix, index: uint64(index), random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(prefix))), uint64(index))),
 		writeLatency: newHistogram(), readLatency: newHistogram(),
 	}
 }
@@ -52,6 +53,7 @@ func (current *client) runLoad(ctx context.Context, start time.Time) error {
 		period = time.Duration(options.Clients*options.BatchFiles) * time.Second / time.Duration(options.FileRate)
 	}
 	due := start.Add(period * time.Duration(current.index) / time.Duration(options.Clients))
+	var coldDeletions []*pb.RequestOp
 	for time.Since(start) < options.Duration && ctx.Err() == nil {
 		periodCount := 1
 		if period == 0 {
@@ -60,7 +62,8 @@ func (current *client) runLoad(ctx context.Context, start time.Time) error {
 			time.Sleep(time.Until(due))
 			periodCount = min(1+int(time.Since(due)/period), max(48/options.BatchFiles, 1))
 		}
-		if err := current.commitOperations(ctx, current.buildWrites(periodCount*options.BatchFiles)); err != nil {
+		err := current.commitOperations(ctx, append(current.buildWrites(periodCount*options.BatchFiles), coldDeletions...))
+		if err != nil {
 			return err
 		}
 		if err := current.writeLatency.RecordValue(time.Since(due).Microseconds()); err != nil {
@@ -71,6 +74,9 @@ func (current *client) runLoad(ctx context.Context, start time.Time) error {
 			if err := current.readFiles(ctx, index); err != nil {
 				return err
 			}
+		}
+		if coldDeletions, err = current.readColdFiles(ctx); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
@@ -137,15 +143,24 @@ func (current *client) readFiles(ctx context.Context, readIndex int) error {
 			buildRange(&pb.RangeRequest{Key: members, RangeEnd: buildPrefixEnd(members), CountOnly: true}),
 			buildRange(&pb.RangeRequest{Key: entries, RangeEnd: buildPrefixEnd(entries), Limit: 16, KeysOnly: true}))
 	}
-	start := time.Now()
-	response, _, err := current.sendTxn(ctx, &pb.TxnRequest{Success: operations})
+	responses, err := current.sendRead(ctx, operations)
 	if err != nil {
 		return err
 	}
 	for index, value := range expected {
-		if found := response.Responses[index].GetResponseRange().Kvs; (len(found) == 0) != (value == nil) || len(found) > 0 && !bytes.Equal(found[0].Value, value) {
+		if found := responses[index].GetResponseRange().Kvs; (len(found) == 0) != (value == nil) || len(found) > 0 && !bytes.Equal(found[0].Value, value) {
 			return fmt.Errorf("key %q has %v, expected the value %q", operations[index].GetRequestRange().Key, found, value)
 		}
 	}
-	return current.readLatency.RecordValue(time.Since(start).Microseconds())
+	return nil
+}
+
+// sendRead sends operations in one transaction and records its latency.
+func (current *client) sendRead(ctx context.Context, operations []*pb.RequestOp) ([]*pb.ResponseOp, error) {
+	start := time.Now()
+	response, _, err := current.sendTxn(ctx, &pb.TxnRequest{Success: operations})
+	if err != nil {
+		return nil, err
+	}
+	return response.Responses, current.readLatency.RecordValue(time.Since(start).Microseconds())
 }

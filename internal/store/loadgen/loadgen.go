@@ -33,6 +33,10 @@ type Options struct {
 	DirectoryFiles int
 	// Retention is how long a file exists. With 0, files are only created, with 2 keys each.
 	Retention time.Duration
+	// ColdFiles is the number of files that are written before the first run on a store. For ColdShare of
+	// the new files, a random one of them is read and then deleted.
+	ColdFiles int
+	ColdShare float64
 	// ReadsPerWrite is the number of read transactions per write transaction.
 	ReadsPerWrite int
 	Duration      time.Duration
@@ -68,7 +72,7 @@ func summarizeLatency(histogram *hdrhistogram.Histogram) Latency {
 // Run generates load under a new random key prefix, and leaves the keys of the remaining files.
 func Run(ctx context.Context, options Options) (Report, error) {
 	if options.Clients < 1 || options.BatchFiles < 1 || options.Directories < 1 || min(options.Duration, options.Timeout) <= 0 ||
-		min(options.FileRate, options.DirectoryFiles, options.ReadsPerWrite) < 0 || options.Retention < 0 {
+		min(options.FileRate, options.DirectoryFiles, options.ReadsPerWrite, options.ColdFiles) < 0 || options.ColdShare < 0 || options.Retention < 0 {
 		return Report{}, errors.New("clients, batch, directories, duration and timeout must be positive, and no option may be negative")
 	}
 	prefix := fmt.Sprintf("bench%06x/", rand.Uint32()>>8)
@@ -81,6 +85,11 @@ func Run(ctx context.Context, options Options) (Report, error) {
 		}
 		aliveKey := clients[index].buildKey(classAlive, uint64(index))
 		if _, _, err := clients[index].sendTxn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{buildVersionCompare(aliveKey, 0)}, Success: []*pb.RequestOp{buildPut(aliveKey, nil)}}); err != nil {
+			return Report{}, err
+		}
+	}
+	if options.ColdFiles > 0 {
+		if err := populateColdFiles(ctx, clients, options.ColdFiles); err != nil {
 			return Report{}, err
 		}
 	}

@@ -28,7 +28,11 @@ type file struct {
 }
 
 func (current *client) buildKey(class byte, numbers ...uint64) []byte {
-	key := append(append(make([]byte, 0, 48), current.prefix...), class)
+	return buildPrefixedKey(current.prefix, class, numbers...)
+}
+
+func buildPrefixedKey(prefix string, class byte, numbers ...uint64) []byte {
+	key := append(append(make([]byte, 0, 48), prefix...), class)
 	for _, number := range numbers {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}

@@ -159,13 +159,13 @@ func CreateDirectory(t testing.TB) string {
 	t.Cleanup(func() {
 		require.NoError(t, mountpoint.DetachUnder(directory))
 		require.NoError(t, os.RemoveAll(directory))
-		removeWitnesses(t, directory)
+		removeHighWaterMarks(t, directory)
 	})
 	return directory
 }
 
-// removeWitnesses removes the files that replicas with data under directory keep in their default --runtime-dir.
-func removeWitnesses(t testing.TB, directory string) {
+// removeHighWaterMarks removes the files that replicas with data under directory keep in their default --runtime-dir.
+func removeHighWaterMarks(t testing.TB, directory string) {
 	paths, err := filepath.Glob("/dev/shm/leasefs-store-*/*.witness")
 	require.NoError(t, err)
 	for _, path := range paths {

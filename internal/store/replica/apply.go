@@ -81,10 +81,10 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	}
 	proposals := replica.attachProposals(message.Entries, entries)
 	if err := replica.Engine.Apply(entries); err != nil {
-		finishProposals(proposals, rpctypes.ErrGRPCStopped)
+		rejectProposals(proposals, rpctypes.ErrGRPCStopped)
 		return err
 	}
-	finishProposals(proposals, nil)
+	defer flushResponses(finishProposals(proposals)) // the socket writes overlap the next apply
 	applySeconds.Observe(time.Since(start).Seconds())
 	last := entries[len(entries)-1]
 	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes || last.Index > replica.checkpointIndex.Load()+checkpointEntryCount {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -32,6 +33,9 @@ type Proposal struct {
 	// Release, if set, is called once this replica has applied the command, has rejected it, or has
 	// stopped leading. It precedes Finish, and has the same restrictions.
 	Release func()
+	// Flush, if set, follows Finish of all proposals that finish together, so that their responses can share a
+	// write. It has the same restrictions. The Replica does not use the proposal or its memory afterwards.
+	Flush func()
 }
 
 // proposalState groups proposals into batches. A batch is one log entry: a random ID, then commands.
@@ -60,20 +64,37 @@ func (replica *Replica) Propose(ctx context.Context, proposal *Proposal) error {
 
 // Submit is Propose without waiting. If it returns nil, proposal.Finish will be called.
 func (replica *Replica) Submit(proposal *Proposal) error {
-	err := ErrNotLeader
-	replica.driveRaft(func() {
-		switch {
-		case !replica.isLeader() || proposal.Term != 0 && proposal.Term != replica.hardState.Term:
-		case replica.outstandingBytes > maxOutstandingBytes:
-			err = rpctypes.ErrGRPCRequestTooManyRequests
-		default:
-			replica.queued, err = append(replica.queued, proposal), nil
-			replica.outstandingBytes += len(proposal.Payload)
-		}
-	})
+	err := replica.queueProposals([]*Proposal{proposal})
 	if err != nil && proposal.Release != nil {
 		proposal.Release()
 	}
+	return err
+}
+
+// SubmitAll is Submit for several proposals, which it finishes after an error too. It may overwrite the
+// slice, and does not keep it.
+func (replica *Replica) SubmitAll(proposals []*Proposal) {
+	if err := replica.queueProposals(proposals); err != nil {
+		rejectProposals(proposals, err)
+	}
+}
+
+// queueProposals accepts all proposals or none.
+func (replica *Replica) queueProposals(proposals []*Proposal) error {
+	err := ErrNotLeader
+	replica.driveRaft(func() {
+		switch {
+		case !replica.isLeader():
+		case slices.ContainsFunc(proposals, func(proposal *Proposal) bool { return proposal.Term != 0 && proposal.Term != replica.hardState.Term }):
+		case replica.outstandingBytes > maxOutstandingBytes:
+			err = rpctypes.ErrGRPCRequestTooManyRequests
+		default:
+			replica.queued, err = append(replica.queued, proposals...), nil
+			for _, proposal := range proposals {
+				replica.outstandingBytes += len(proposal.Payload)
+			}
+		}
+	})
 	return err
 }
 
@@ -106,7 +127,7 @@ func (replica *Replica) flushProposals() bool {
 	}
 	replica.batches[batchID] = batch
 	if replica.raw.Propose(replica.entryBuffer) != nil {
-		finishProposals(replica.takeBatch(batchID), ErrNotLeader)
+		rejectProposals(replica.takeBatch(batchID), ErrNotLeader)
 	}
 	batchSizes.Observe(float64(count))
 	return true
@@ -122,22 +143,38 @@ func (replica *Replica) takeBatch(batchID uint64) []*Proposal {
 	return batch
 }
 
-func finishProposals(proposals []*Proposal, err error) {
+// finishProposals returns those that have Flush, in the memory of proposals. The others end with Finish.
+func finishProposals(proposals []*Proposal) (unflushed []*Proposal) {
+	unflushed = proposals[:0]
 	for _, proposal := range proposals {
-		if err != nil {
-			proposal.Err = err
+		if proposal.Flush != nil {
+			unflushed = append(unflushed, proposal)
 		}
 		if proposal.Release != nil {
 			proposal.Release()
 		}
 		proposal.Finish()
 	}
+	return unflushed
+}
+
+func flushResponses(proposals []*Proposal) {
+	for _, proposal := range proposals {
+		proposal.Flush()
+	}
+}
+
+func rejectProposals(proposals []*Proposal, err error) {
+	for _, proposal := range proposals {
+		proposal.Err = err
+	}
+	flushResponses(finishProposals(proposals))
 }
 
 func (replica *Replica) failProposals() {
 	for batchID := range replica.batches {
-		finishProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+		rejectProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 	}
-	finishProposals(replica.queued, ErrNotLeader)
+	rejectProposals(replica.queued, ErrNotLeader)
 	replica.queued, replica.outstandingBytes = nil, 0
 }

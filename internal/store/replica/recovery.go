@@ -17,7 +17,7 @@ const probeInterval = 50 * time.Millisecond
 
 // recoveryState protects Raft from a replica that has forgotten votes or entries.
 //
-// A replica is trusted at its start only with a valid stamp and a log that the witness confirms. Any
+// A replica is trusted at its start only with a valid stamp and a log that the log high-water mark confirms. Any
 // other first probes every other voter. Each term in which it voted and each entry that it
 // acknowledged is known to one of them. It then never votes in the highest reported term, and never
 // for a log that ends before the most up-to-date reported one, the floor. It answers clients, and is
@@ -43,7 +43,7 @@ type probeReply struct {
 // assessData decides whether to trust the data directory. It precedes all log writes.
 func (replica *Replica) assessData(stampHash uint64) error {
 	frameNumber := replica.log.GetFrameNumber()
-	verdict := replica.witness.verifyLog(stampHash, frameNumber)
+	verdict := replica.highWaterMark.verifyLog(stampHash, frameNumber)
 	if stampHash != 0 && (verdict == logRolledBack || replica.hardState.Term == 0 || replica.Engine.GetMetadata().Index == 0) {
 		slog.Warn("the data directory lacks writes of this replica's last run")
 		if err := removeStamp(replica.config.State.Directory); err != nil {
@@ -55,8 +55,8 @@ func (replica *Replica) assessData(stampHash uint64) error {
 	if !replica.trusted {
 		stampHash = 0
 	}
-	replica.witness.stampHash.Store(stampHash)
-	replica.witness.frameNumber.Store(frameNumber)
+	replica.highWaterMark.stampHash.Store(stampHash)
+	replica.highWaterMark.frameNumber.Store(frameNumber)
 	return nil
 }
 
@@ -256,7 +256,7 @@ func (replica *Replica) finishRecovery() {
 				return err
 			}
 		}
-		replica.witness.stampHash.Store(stampHash)
+		replica.highWaterMark.stampHash.Store(stampHash)
 		replica.driveRaft(func() {
 			replica.stampHash, replica.trusted, replica.recovery = stampHash, true, ""
 			replica.publishStatus()

@@ -58,10 +58,10 @@ type Config struct {
 	// RetainedLogBytes is how much of the log before the last checkpoint stays in memory for a
 	// replica that is down. One that needs more gets a snapshot.
 	RetainedLogBytes int
-	// RuntimeDirectory holds the witness. It must be on tmpfs.
+	// RuntimeDirectory holds the log high-water mark. It must be on tmpfs.
 	RuntimeDirectory string
 	// DistrustData treats the data directory as outdated. TrustData treats it as complete where the
-	// witness cannot tell, as after a reboot.
+	// log high-water mark cannot tell, as after a reboot.
 	DistrustData, TrustData bool
 	// AcceptDataLoss lets recovery proceed although most replicas have lost their data.
 	AcceptDataLoss bool
@@ -89,14 +89,14 @@ type Status struct {
 type Replica struct {
 	Engine *state.Engine
 
-	config  Config
-	parent  context.Context
-	ctx     context.Context // ends with parent or at a fatal error
-	fail    context.CancelCauseFunc
-	workers sync.WaitGroup
-	log     *raftlog.Log
-	witness *witness
-	storage logStorage
+	config        Config
+	parent        context.Context
+	ctx           context.Context // ends with parent or at a fatal error
+	fail          context.CancelCauseFunc
+	workers       sync.WaitGroup
+	log           *raftlog.Log
+	highWaterMark *highWaterMark
+	storage       logStorage
 
 	status atomic.Pointer[Status]
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
@@ -171,7 +171,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	replica.log, replica.hardState = log, contents.HardState
-	if replica.witness, err = openWitness(config); err != nil {
+	if replica.highWaterMark, err = openHighWaterMark(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("--runtime-dir: %w", err), log.Close(), engine.Close())
 	}
 	if err = replica.assessData(stampHash); err == nil {
@@ -214,7 +214,7 @@ func (replica *Replica) Run(listener net.Listener) error {
 }
 
 func (replica *Replica) closeFiles() error {
-	return errors.Join(replica.log.Close(), replica.witness.close(), replica.Engine.Close())
+	return errors.Join(replica.log.Close(), replica.highWaterMark.close(), replica.Engine.Close())
 }
 
 func (replica *Replica) startRaft() error {

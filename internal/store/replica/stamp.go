@@ -14,7 +14,7 @@ import (
 
 // The stamp marks a data directory whose replica has finished recovery. It records the inode number
 // and change time of an empty anchor file. No copy preserves those, so a directory that was restored
-// from a file-level backup has no valid stamp. A block-level rollback keeps it valid; see witness.
+// from a file-level backup has no valid stamp. A block-level rollback keeps it valid; see highWaterMark.
 const (
 	anchorName = "anchor"
 	stampName  = "stamp"

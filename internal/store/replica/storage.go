@@ -53,10 +53,10 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 	return entryID{snapshot.GetMetadata().GetTerm(), snapshot.GetMetadata().GetIndex()}
 }
 
-// appendToLog makes hardState and entries durable, and then records the write in the witness.
+// appendToLog makes hardState and entries durable, and then records the write in the log high-water mark.
 func (replica *Replica) appendToLog(hardState raftlog.HardState, entries []*raftpb.Entry) error {
 	err := replica.log.Append(hardState, entries)
-	replica.witness.frameNumber.Store(replica.log.GetFrameNumber())
+	replica.highWaterMark.frameNumber.Store(replica.log.GetFrameNumber())
 	return err
 }
 

@@ -15,23 +15,25 @@ import (
 )
 
 const (
-	witnessHeaderSize = 16
-	// orphanedWitnessAge is the age at which the witness of a deleted data directory is removed.
-	orphanedWitnessAge = 24 * time.Hour
+	markHeaderSize = 16
+	// markSuffix is that of version 0.3.0, so that a replica keeps its mark across an upgrade.
+	markSuffix = ".witness"
+	// orphanedMarkAge is the age at which the log high-water mark of a deleted data directory is removed.
+	orphanedMarkAge = 24 * time.Hour
 )
 
-// witness records the number of the last log write in a memory-mapped file on tmpfs. It outlives the
+// highWaterMark records the number of the last log write in a memory-mapped file on tmpfs. It outlives the
 // process but not the boot, and a rollback of the data disk does not reach it. So until the next
 // reboot it tells whether the log has all writes that this replica acknowledged.
 //
 // The file holds the hash of the stamp (0 during recovery), the frame number, and the path of the
 // data directory. Its name derives from the member, so that each run replaces the previous record.
-type witness struct {
+type highWaterMark struct {
 	mapping                []byte
 	stampHash, frameNumber *atomic.Uint64
 }
 
-// logVerdict is what a witness says about a log.
+// logVerdict is what a log high-water mark says about a log.
 type logVerdict int
 
 const (
@@ -40,7 +42,7 @@ const (
 	logRolledBack
 )
 
-func openWitness(config Config) (*witness, error) {
+func openHighWaterMark(config Config) (*highWaterMark, error) {
 	if err := os.MkdirAll(config.RuntimeDirectory, 0o700); err != nil {
 		return nil, err
 	}
@@ -51,38 +53,38 @@ func openWitness(config Config) (*witness, error) {
 	if !status.IsDir() || int(status.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || status.Mode()&0o022 != 0 {
 		return nil, fmt.Errorf("%q must be a directory that only user %d can write", config.RuntimeDirectory, os.Geteuid())
 	}
-	removeOrphanedWitnesses(config.RuntimeDirectory)
+	removeOrphanedMarks(config.RuntimeDirectory)
 	dataDirectory, err := filepath.Abs(config.State.Directory)
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%016x.witness", hashText(config.Name+"="+config.InitialCluster[config.Name]))
+	name := fmt.Sprintf("%016x", hashText(config.Name+"="+config.InitialCluster[config.Name])) + markSuffix
 	file, err := os.OpenFile(filepath.Join(config.RuntimeDirectory, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	// The write also allocates the page, so a full tmpfs fails here and not with SIGBUS.
-	if _, err := file.WriteAt([]byte(dataDirectory+"\x00"), witnessHeaderSize); err != nil {
+	if _, err := file.WriteAt([]byte(dataDirectory+"\x00"), markHeaderSize); err != nil {
 		return nil, err
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, witnessHeaderSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, markHeaderSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	return &witness{mapping, (*atomic.Uint64)(unsafe.Pointer(&mapping[0])), (*atomic.Uint64)(unsafe.Pointer(&mapping[8]))}, nil
+	return &highWaterMark{mapping, (*atomic.Uint64)(unsafe.Pointer(&mapping[0])), (*atomic.Uint64)(unsafe.Pointer(&mapping[8]))}, nil
 }
 
-// removeOrphanedWitnesses ignores errors, because a remaining file costs only one page.
-func removeOrphanedWitnesses(directory string) {
+// removeOrphanedMarks ignores errors, because a remaining file costs only one page.
+func removeOrphanedMarks(directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
-		if status, err := entry.Info(); err != nil || filepath.Ext(path) != ".witness" || time.Since(status.ModTime()) < orphanedWitnessAge {
+		if status, err := entry.Info(); err != nil || filepath.Ext(path) != markSuffix || time.Since(status.ModTime()) < orphanedMarkAge {
 			continue
 		}
-		if content, _ := os.ReadFile(path); len(content) > witnessHeaderSize {
-			dataDirectory, _, _ := strings.Cut(string(content[witnessHeaderSize:]), "\x00")
+		if content, _ := os.ReadFile(path); len(content) > markHeaderSize {
+			dataDirectory, _, _ := strings.Cut(string(content[markHeaderSize:]), "\x00")
 			if _, err := os.Stat(dataDirectory); errors.Is(err, os.ErrNotExist) {
 				_ = os.Remove(path)
 			}
@@ -92,7 +94,7 @@ func removeOrphanedWitnesses(directory string) {
 
 // verifyLog judges a log that ends at frameNumber in a directory with stampHash. A frame is recorded
 // after its write and before its acknowledgement, so a complete log may be one frame ahead.
-func (current *witness) verifyLog(stampHash, frameNumber uint64) logVerdict {
+func (current *highWaterMark) verifyLog(stampHash, frameNumber uint64) logVerdict {
 	switch recorded := current.frameNumber.Load(); {
 	case current.stampHash.Load() != stampHash || frameNumber > recorded+1:
 		return logUnverified
@@ -102,4 +104,4 @@ func (current *witness) verifyLog(stampHash, frameNumber uint64) logVerdict {
 	return logComplete
 }
 
-func (current *witness) close() error { return unix.Munmap(current.mapping) }
+func (current *highWaterMark) close() error { return unix.Munmap(current.mapping) }

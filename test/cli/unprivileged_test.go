@@ -31,6 +31,10 @@ func TestUpAsUnprivilegedUser(t *testing.T) {
 	}
 	result.RequireSuccess(t)
 	runAsNobody("sh", "-c", `echo content > "$0"`, cluster.GetMount(0, "file")).RequireSuccess(t)
+	// The opener exits, so node 1 has no path by which it could stat the file. 0x541B is FIONREAD.
+	const printKernelSize = `open(R, "+>", $ARGV[1]) or die; $opener = $$; exit if fork; select(undef, undef, undef, 0.01) while getppid == $opener;
+		open(W, ">>", $ARGV[0]) or die; print W "abc"; close W or die; ioctl(R, 0x541B, $size = "") or die; print unpack("i", $size)`
+	require.Equal(t, "3", runAsNobody("perl", "-e", printKernelSize, cluster.GetMount(0, "log"), cluster.GetMount(1, "log")).RequireSuccess(t))
 	cluster.GetNode(1).Kill()
 	runAsNobody(binary, "up", "--detach", "--dir", cluster.Directory).RequireSuccess(t)
 	require.Equal(t, "content\n", runAsNobody("cat", cluster.GetMount(1, "file")).RequireSuccess(t))

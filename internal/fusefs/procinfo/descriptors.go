@@ -12,12 +12,6 @@ func (r *Reader) GetDescriptorPath(thread uint32, descriptor int) string {
 	return r.getThreadPath(thread, fmt.Sprintf("fd/%d", descriptor))
 }
 
-// ReadDescriptorFlags returns the file status flags of a thread's descriptor, such as O_DIRECT.
-func (r *Reader) ReadDescriptorFlags(thread uint32, descriptor int) (flags int, isKnown bool) {
-	value, isKnown := r.readField(thread, fmt.Sprintf("fdinfo/%d", descriptor), "flags", "%o")
-	return int(value), isKnown
-}
-
 // ListDescriptors returns the open descriptors of thread, or nil if they are unknown.
 func (r *Reader) ListDescriptors(thread uint32) []int {
 	descriptors, _ := listDescriptors(r.getThreadPath(thread, "fd"))

@@ -62,12 +62,6 @@ func (r *Reader) readField(thread uint32, file, name, verb string) (value uint64
 	return value, err == nil
 }
 
-// ReadProcessID returns the id of the process that contains thread.
-func (r *Reader) ReadProcessID(thread uint32) (pid int, isKnown bool) {
-	value, isKnown := r.readField(thread, "status", "Tgid", "%d")
-	return int(value), isKnown
-}
-
 // ReadName returns the name of thread, or "" if it is unknown.
 func (r *Reader) ReadName(thread uint32) string {
 	name, _ := r.readThreadFile(thread, "comm")

@@ -22,3 +22,6 @@ Releasing the hold when a create fails fixes only the first row. A timeout on ho
 
 Chosen: a pin that replaces a hold needs neither a read nor a condition. The hold predates any orphan key of the inode, so
 reclamation cannot have begun, and the commit keeps a second reference to it. A pin of an absent inode is harmless.
+
+The simulation now keeps handles of failed creates open, requires that horizons advance, and writes near the size limit. With this
+fix and that of the size limit both removed, 75 of 1,000 seeds failed, 62 of them on a stalled horizon.

@@ -51,7 +51,8 @@ type daemon struct {
 }
 
 // Up creates the cluster if necessary, starts its missing processes and returns when all serve, except for
-// those that are stopped by a signal. If it fails on a cluster that was down, it leaves the cluster down.
+// those that are stopped by a signal. If it fails on a cluster that was down, it leaves the cluster down,
+// except for replicas that the recover command needs.
 func Up(ctx context.Context, options Options) (*State, error) {
 	if _, err := ReadState(options.Directory); errors.Is(err, ErrNoCluster) {
 		if err := options.Settings.validate(); err != nil {
@@ -78,7 +79,9 @@ func Up(ctx context.Context, options Options) (*State, error) {
 	}
 	wasRunning := l.state.IsRunning()
 	if err := l.startCluster(ctx); err != nil {
-		if !wasRunning {
+		if !wasRunning && l.needsRecovery(ctx) {
+			err = fmt.Errorf("%w\nthe replicas keep running for 'leasefs recover' with --dir %q", err, directory)
+		} else if !wasRunning {
 			err = errors.Join(err, stopCluster(directory, l.state, DefaultShutdownTimeout))
 		}
 		return nil, err

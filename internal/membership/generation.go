@@ -12,7 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// GenerationInterval is the time between two advances of the generation by the janitor.
+// GenerationInterval is the time between two advances of the generation by the oldest member.
 const GenerationInterval = time.Second
 
 // ErrStoreRestored reports a store that has lost changes. It would issue incarnation ids and inode numbers twice.
@@ -75,6 +75,10 @@ func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, v
 // AdvanceGeneration makes the disk prove that every earlier copy of the store is outdated. It ends the
 // incarnation if the store is such a copy.
 func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
+	if err := i.advancing.Lock(ctx); err != nil {
+		return err
+	}
+	defer i.advancing.Unlock()
 	stamp, revision, err := readGeneration(ctx, i.Client, i.Disk, i.volume)
 	if errors.Is(err, ErrStoreRestored) {
 		slog.Error("leaving the volume", "incarnation", i.ID, "error", err)
@@ -98,7 +102,7 @@ func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
 }
 
 // TryAdvanceGeneration is AdvanceGeneration after a join or before a leave, which a disk that refuses
-// writes must not prevent. The janitor's next advance makes up for a failure.
+// writes must not prevent. The next periodic advance makes up for a failure.
 func (i *Incarnation) TryAdvanceGeneration(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
 	defer cancel()

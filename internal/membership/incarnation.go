@@ -60,6 +60,8 @@ type Incarnation struct {
 	heartbeats chan struct{}
 	// renewed is closed and replaced after each successful heartbeat.
 	renewed atomic.Pointer[chan struct{}]
+	// advancing keeps a leave and a periodic AdvanceGeneration from conflicting. No other lock is held when it is taken.
+	advancing wait.Mutex
 	// voided has the ids of members that are known to be gone.
 	voided idSet
 }
@@ -123,7 +125,7 @@ func (i *Incarnation) start() {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
 	i.rank.Store(monitorCount)
-	i.heartbeats = make(chan struct{}, 1)
+	i.heartbeats, i.advancing = make(chan struct{}, 1), wait.NewMutex()
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
 	i.Committer.CheckValue = i.volume.CheckRecord

@@ -3,6 +3,7 @@
 package hook
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,7 +34,8 @@ func init() {
 	if directory == "" {
 		return
 	}
-	source := &directorySource{directory: directory, pid: strconv.Itoa(os.Getpid())}
+	// LEASEFS_HOOK_PID is the id of this process in the test's PID namespace, if that is another one.
+	source := &directorySource{directory: directory, pid: cmp.Or(os.Getenv("LEASEFS_HOOK_PID"), strconv.Itoa(os.Getpid()))}
 	source.readFiles()
 	Install(source)
 	go func() {

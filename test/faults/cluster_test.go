@@ -37,6 +37,8 @@ type clusterOptions struct {
 	store     string
 	// dataDirectory, if set, holds the disk file and the replicas' data.
 	dataDirectory string
+	// namespaceOwner, if set, is the result of testfs.StartInNamespaces. The nodes run in its namespaces.
+	namespaceOwner int
 }
 
 // node is one mount, which reaches the store only through its proxy.
@@ -99,6 +101,9 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 			"--endpoints", strings.Join(storeProxy.Endpoints, ","), "--metrics-listen", n.metricsAddress)
 		n.mount = mount
 		require.NoError(t, os.MkdirAll(mount, 0o755))
+		if options.namespaceOwner != 0 {
+			n.useNamespacesOf(options.namespaceOwner)
+		}
 		c.nodes = append(c.nodes, n)
 	}
 	require.NoError(t, c.recoverAll())

@@ -33,6 +33,7 @@ type injector struct {
 	target *node
 	// scratchDirectory is relative to the root of the volume, and is removed after the round.
 	scratchDirectory string
+	round            *round
 }
 
 // recordFault records the interval in which call runs as a fault of the node with index nodeIndex.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/history"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 var (
@@ -31,27 +33,39 @@ var (
 // TestRandomFaults checks the histories of all workloads under seeded, overlapping faults.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
+	for index, store := range strings.Split(*storesFlag, ",") {
+		t.Run(store, func(t *testing.T) {
+			if !runInOwnProcess(t) {
+				runRandomFaults(t, clusterOptions{store: store}, *seedFlag+uint64(index))
+			}
+		})
+	}
+}
+
+// The nodes run in a PID namespace of their own, so they cannot identify the recorders' threads.
+func TestHiddenCallersUnderRandomFaults(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	} else if !runInOwnProcess(t) {
+		runRandomFaults(t, clusterOptions{namespaceOwner: testfs.StartInNamespaces(t, "echo; cat")}, *seedFlag)
+	}
+}
+
+func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	require.GreaterOrEqual(t, *mountsFlag, 3, "-faults.mounts")
 	kindPattern, err := regexp.Compile(*kindsFlag)
 	require.NoError(t, err, "-faults.kinds")
-	for index, store := range strings.Split(*storesFlag, ",") {
-		t.Run(store, func(t *testing.T) {
-			if runInOwnProcess(t) {
-				return
-			}
-			seed := *seedFlag + uint64(index)
-			t.Logf("-faults.stores %s -faults.seed %d", store, seed)
-			c := startCluster(t, clusterOptions{nodeCount: *mountsFlag, store: store, diskSize: *diskSizeFlag << 20})
-			runRounds(c, newSchedule(c, seed, func(kind faultKind) bool { return kindPattern.MatchString(string(kind.name)) }), seed)
-		})
-	}
+	options.nodeCount, options.diskSize = *mountsFlag, *diskSizeFlag<<20
+	c := startCluster(t, options)
+	t.Logf("-faults.stores %s -faults.seed %d", c.store, seed)
+	runRounds(c, newSchedule(c, seed, func(kind faultKind) bool { return kindPattern.MatchString(string(kind.name)) }), seed)
 }
 
 func runRounds(c *cluster, s *schedule, seed uint64) {
 	command, initialFreeBytes := c.buildHistoryCommand(), getFreeBytes(c.t, c.nodes[0])
 	operationCount := 0
 	for index := 0; time.Duration(index)**roundFlag < *durationFlag; index++ {
-		r := c.startRound(command, fmt.Sprint("round", index), seed<<20+uint64(index))
+		r := c.startRound(c.selectUser(command, seed+uint64(index)), fmt.Sprint("round", index), seed<<20+uint64(index))
 		unsetHook := func() {}
 		if index%3 == 1 { // The workloads seldom leave a directory quiet enough for a children lock.
 			var err error

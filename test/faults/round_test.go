@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,8 +20,10 @@ import (
 // processes, so that a blocked call or an fcntl lock of one node does not affect another.
 type round struct {
 	*cluster
-	name    string
-	command string
+	name string
+	// command runs the history program, as the user of the round.
+	command      []string
+	lastInstance atomic.Uint64
 	// injector records the faults of the round.
 	injector  injector
 	recorders []*daemon
@@ -28,30 +31,30 @@ type round struct {
 	operationCount int
 }
 
-// buildHistoryCommand returns the path of the command that records histories. LEASEFS_TEST_HISTORY_BINARY
+// buildHistoryCommand returns the command that records histories. LEASEFS_TEST_HISTORY_BINARY
 // names a prebuilt one, for a machine that cannot build.
-func (c *cluster) buildHistoryCommand() string {
+func (c *cluster) buildHistoryCommand() []string {
 	if path := os.Getenv("LEASEFS_TEST_HISTORY_BINARY"); path != "" {
-		return path
+		return []string{path}
 	}
 	path := filepath.Join(c.directory, "history")
 	harness.RunProgram(c.t, nil, "go", "build", "-buildvcs=false", "-o", path, "../history/cmd/history").RequireSuccess(c.t)
-	return path
+	return []string{path}
 }
 
 // startRound prepares the directory name and starts a recorder on each node.
-func (c *cluster) startRound(command, name string, seed uint64) *round {
+func (c *cluster) startRound(command []string, name string, seed uint64) *round {
 	r := &round{cluster: c, name: name, command: command}
 	recorder, err := history.NewRecorder(r.getRecordPath("faults"), history.ReadMonotonicClock)
 	require.NoError(c.t, err)
-	r.injector = injector{cluster: c, recorder: recorder, scratchDirectory: name + "-scratch"}
+	r.injector = injector{cluster: c, recorder: recorder, scratchDirectory: name + "-scratch", round: r}
 	now, _ := history.ReadMonotonicClock()
 	c.t.Logf("%s starts at %s, which is %.3f in the records", name, time.Now().Format("15:04:05.000"), time.Duration(now).Seconds())
 	require.NoError(c.t, os.Mkdir(c.nodes[0].getPath(r.injector.scratchDirectory), 0o755))
-	harness.RunProgram(c.t, nil, command, "prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes))).RequireSuccess(c.t)
+	harness.RunProgram(c.t, nil, command[0], slices.Concat(command[1:], []string{"prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes))})...).RequireSuccess(c.t)
 	for _, n := range c.nodes {
 		arguments := append(r.listArguments("record", n), "--seed", fmt.Sprint(seed), "--rate", fmt.Sprint(*rateFlag), "--duration", "24h")
-		d := c.newDaemon("recorder"+fmt.Sprint(n.index), append([]string{command}, arguments...)...)
+		d := c.newDaemon("recorder"+fmt.Sprint(n.index), arguments...)
 		require.NoError(c.t, d.start())
 		r.recorders = append(r.recorders, d)
 	}
@@ -81,10 +84,10 @@ func (r *round) getRecordPath(source string) string {
 }
 
 func (r *round) listArguments(subcommand string, n *node) []string {
-	return []string{
+	return slices.Concat(r.command, []string{
 		subcommand, n.getPath(r.name), "--nodes", fmt.Sprint(len(r.nodes)), "--node", fmt.Sprint(n.index),
 		"--clock", "monotonic", "--output", r.getRecordPath(subcommand + "-" + n.name),
-	}
+	})
 }
 
 // finish stops the recorders, audits on the node auditor, and returns the violations.
@@ -98,7 +101,7 @@ func (r *round) finish(auditor *node) []check.Violation {
 		// The history shows the calls that keep a recorder from exiting.
 		_ = waitUntil("exit", time.Until(deadline), func() bool { return !recorder.getProcess().IsAlive() })
 	}
-	audit := r.newDaemon("audit", append([]string{r.command}, r.listArguments("audit", auditor)...)...)
+	audit := r.newDaemon("audit", r.listArguments("audit", auditor)...)
 	require.NoError(r.t, audit.start())
 	_ = waitUntil("exit", waitTimeout, func() bool { return !audit.getProcess().IsAlive() })
 	require.NoError(r.t, r.injector.recorder.Close())

@@ -36,6 +36,19 @@ func MergeRecords(paths []string, uncertainty time.Duration) ([]Operation, error
 	return operations, nil
 }
 
+// ImportKilledRecord copies the record at path, whose recorder was killed and has exited, and ends its open calls.
+func (r *Recorder) ImportKilledRecord(path string) error {
+	operations, err := MergeRecords([]string{path}, 0)
+	_, now := r.clock()
+	for _, operation := range operations {
+		if operation.ID = r.allocateID(); operation.Error == NoReturn {
+			operation.Error, operation.Return = Killed, now
+		}
+		r.writeLine(operation)
+	}
+	return err
+}
+
 // readRecord returns the last line of each operation. It ignores an incomplete final line.
 func readRecord(path string) (map[uint64]Operation, error) {
 	file, err := os.Open(path)

@@ -74,6 +74,8 @@ const (
 	Never = int64(math.MaxInt64 / 2)
 	// NoReturn is the Error of a call that did not return.
 	NoReturn = "no return"
+	// Killed is the Error of a call whose process was killed. Its Return is a time after the exit.
+	Killed = "killed"
 )
 
 // Operation is one call and its result. Times are in nanoseconds of the recorder's Clock.
@@ -99,6 +101,8 @@ type Operation struct {
 	Length int64  `json:"length,omitempty"`
 	// Section identifies the critical section, for the operations of Locks.
 	Section uint64 `json:"section,omitempty"`
+	// IsBlocking marks a request that waits for an advisory lock.
+	IsBlocking bool `json:"blocking,omitempty"`
 
 	Inode       uint64  `json:"inode,omitempty"`
 	IsDirectory bool    `json:"directory,omitempty"`
@@ -144,6 +148,7 @@ func (o Operation) String() string {
 	appendField(&line, " %q", o.Name)
 	appendField(&line, " target=%q", o.Target)
 	appendField(&line, " section=%#x", o.Section)
+	appendField(&line, " blocking=%t", o.IsBlocking)
 	appendField(&line, " stamp=%#x", o.Stamp)
 	appendField(&line, " offset=%d", o.Offset)
 	appendField(&line, " length=%d", o.Length)

@@ -35,11 +35,7 @@ func NewRecorder(path string, clock Clock) (*Recorder, error) {
 // Record runs call, which fills in the results of operation, and returns the completed operation.
 // An error from call is recorded as an unknown outcome.
 func (r *Recorder) Record(operation Operation, call func(*Operation) error) Operation {
-	r.mutex.Lock()
-	r.lastID++
-	operation.ID = r.lastID
-	r.mutex.Unlock()
-
+	operation.ID = r.allocateID()
 	operation.Return, operation.Error = Never, NoReturn
 	operation.Call, _ = r.clock()
 	r.writeLine(operation)
@@ -55,6 +51,13 @@ func (r *Recorder) Record(operation Operation, call func(*Operation) error) Oper
 	}
 	r.writeLine(operation)
 	return operation
+}
+
+func (r *Recorder) allocateID() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lastID++
+	return r.lastID
 }
 
 func (r *Recorder) writeLine(operation Operation) {

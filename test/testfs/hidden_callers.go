@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,10 +13,8 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 )
 
-// hiddenClusterScript runs a cluster until the end of its input. It first drops its mount namespace's copies of
-// other tests' mounts, which would keep their FUSE connections open.
-const hiddenClusterScript = `umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null
-"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
+// hiddenClusterScript runs a cluster until the end of its input.
+const hiddenClusterScript = `"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
 
 // RunWithVisibleAndHiddenCallers adds the same cases to two suites of two mounts. The nodes of the second run in
 // a PID namespace of their own, so they cannot find the test's threads in /proc.
@@ -25,19 +24,28 @@ func RunWithVisibleAndHiddenCallers(t *testing.T, addCases func(suite *Suite)) {
 }
 
 func startHiddenSuite(t *testing.T) *Suite {
+	directory := harness.CreateDirectory(t)
+	pid := StartInNamespaces(t, hiddenClusterScript, harness.GetBinary(t), directory)
+	mountPrefix := fmt.Sprintf("/proc/%d/root%s/mnt/", pid, directory)
+	return &Suite{t: t, mounts: []string{mountPrefix + "0", mountPrefix + "1"}}
+}
+
+// StartInNamespaces runs a shell script in new PID and mount namespaces, and returns the pid of the shell's parent
+// once the script has printed a line. The script must exit at the end of its input.
+func StartInNamespaces(t *testing.T, script string, arguments ...string) (pid int) {
+	// The new namespace's copies of other tests' mounts would keep their FUSE connections open.
+	const prologue = "umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null\n"
 	unshareFlags := []string{"--pid", "--fork", "--mount-proc"}
 	if output, err := exec.Command("unshare", append(unshareFlags, "true")...).CombinedOutput(); err != nil {
 		t.Skipf("cannot create a PID namespace: %v: %s", err, output)
 	}
-	directory := harness.CreateDirectory(t)
-	command := exec.Command("unshare", append(unshareFlags, "--propagation", "slave", "sh", "-c", hiddenClusterScript, harness.GetBinary(t), directory)...)
+	command := exec.Command("unshare", slices.Concat(unshareFlags, []string{"--propagation", "slave", "sh", "-c", prologue + script}, arguments)...)
 	command.Env, command.Stderr = append(os.Environ(), "LEASEFS_CONFIG="+os.DevNull), os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
 	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
 	_, err := output.Read(make([]byte, 1))
-	require.NoError(t, err, "start the cluster")
-	mountPrefix := fmt.Sprintf("/proc/%d/root%s/mnt/", command.Process.Pid, directory)
-	return &Suite{t: t, mounts: []string{mountPrefix + "0", mountPrefix + "1"}}
+	require.NoError(t, err, "start the script")
+	return command.Process.Pid
 }

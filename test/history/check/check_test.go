@@ -115,9 +115,12 @@ func TestCheckTree(t *testing.T) {
 	move := newCall(history.RenameNoReplace, "d0", "d1/d0", 0)
 	nested := newCall(history.Stat, "d1/d0", "", 0)
 	listing := newListing(".", history.Entry{Name: "d1", Inode: 11}, history.Entry{Name: "d2"}, history.Entry{Name: "d3"})
+	root := newCall(history.Stat, ".", "", 1)
 	runScenarios(t, checkTree, map[string]scenario{
 		"new parent":       {[]operation{move, listing, newCall(history.StatParent, "d0", "", 11)}, ""},
-		"stale parent":     {[]operation{move, listing, newCall(history.StatParent, "d0", "", 1)}, illegal},
+		"stale parent":     {[]operation{move, listing, newCall(history.StatParent, "d0", "", 1), root}, illegal},
+		"root as parent":   {[]operation{newCall(history.StatParent, "d0", "", 1), root}, ""},
+		"unknown parent":   {[]operation{newCall(history.StatParent, "d0", "", 99), root}, "no directory"},
 		"moved directory":  {[]operation{move, nested, newListing("d1", history.Entry{Name: "d0"})}, ""},
 		"cycle":            {[]operation{withLateReturn(move), withLateReturn(newCall(history.RenameNoReplace, "d1", "d0/d1", 0))}, illegal},
 		"stale ancestor":   {[]operation{move, newCall(history.RenameNoReplace, "d1", "d2/d1", 0), nested}, illegal},
@@ -228,6 +231,9 @@ func TestCheckLocks(t *testing.T) {
 		"lost lock is not reported": {[]operation{exclusive, shared, newUse(1), newUse(2)}, "conflicting"},
 		"refusal beside a holder":   {[]operation{exclusive, withAnswer(shared, "EAGAIN"), write}, ""},
 		"refusal after the unlock":  {[]operation{exclusive, write, withAnswer(shared, "EAGAIN")}, "refused"},
+		"refusal after the close":   {[]operation{exclusive, {Action: history.Close, Section: 1}, withAnswer(shared, "EAGAIN")}, "refused"},
+		"refusal by a dead holder":  {[]operation{exclusive, failedClose, withAnswer(shared, "EAGAIN")}, ""},
+		"dead holder was replaced":  {[]operation{exclusive, newLock(history.LockExclusive, 3), {Action: history.Close, Section: 3}, withAnswer(shared, "EAGAIN")}, "refused"},
 		"unlock does not publish":   {[]operation{exclusive, write, shared, newUse(2)}, illegal},
 	})
 }
@@ -252,8 +258,12 @@ func TestCheckErrors(t *testing.T) {
 		"ENOSPC with free space":     {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
 		"ESTALE":                     {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
 		"EINTR without a wait":       {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
-		"EINTR of a blocked call":    {[]operation{{Error: interrupted}}, ""},
-		"early EINTR of a close":     {[]operation{{Action: history.Close, Error: interrupted}}, "no fault may cause"},
+		"EINTR of a blocked call":    {[]operation{fault, {Error: interrupted}}, ""},
+		"early EINTR with a quorum":  {[]operation{fault, {Node: 1, Error: interrupted}}, "no fault may cause"},
+		"late EINTR with a quorum":   {[]operation{{Error: interrupted, Return: 120 * second}}, ""},
+		"EINTR of a wait for a lock": {[]operation{{Action: history.LockShared, IsBlocking: true, Error: interrupted}}, ""},
+		"EINTR of a lock attempt":    {[]operation{{Action: history.LockShared, Error: interrupted}}, "no fault may cause"},
+		"early EINTR of a close":     {[]operation{fault, {Action: history.Close, Error: interrupted}}, "no fault may cause"},
 		"EIO on a full volume":       {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
 		"ESTALE after a fence":       {[]operation{fault, staleRead}, ""},
 		"ESTALE without a fence":     {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},

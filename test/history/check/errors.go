@@ -23,12 +23,15 @@ const recoveryTimeout = 15 * time.Second
 const interrupted = "EINTR"
 
 // mayBeInterrupted reports whether failure lasted as long as docs/consistency.md requires for EINTR.
-func mayBeInterrupted(failure operation) bool {
-	minDuration := 3 * time.Second
-	if failure.Action == history.Close {
-		minDuration = 30 * time.Second
+func mayBeInterrupted(failure operation, mayLackQuorum bool) bool {
+	minDuration := 20 * time.Second
+	if mayLackQuorum {
+		minDuration = 3 * time.Second
 	}
-	return failure.Action == history.LockShared || failure.Action == history.LockExclusive || failure.Return-failure.Call >= int64(minDuration)
+	if failure.Action == history.Close || failure.Action == history.Commit && failure.Name == "close" {
+		minDuration += 27 * time.Second
+	}
+	return failure.IsBlocking || failure.Return-failure.Call >= int64(minDuration)
 }
 
 // isFaultError reports whether a fault may cause the error of failure, as docs/consistency.md lists
@@ -71,12 +74,19 @@ func affectsNode(fault operation, node int) bool {
 
 // explainFailure returns why the failure is a violation, or "" if a fault may have caused it.
 func explainFailure(failure operation, faults []operation, options Options) string {
+	followsFault := func(start int64) bool {
+		return options.HasUnrecordedFaults || slices.ContainsFunc(faults, func(fault operation) bool {
+			return affectsNode(fault, failure.Node) &&
+				(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
+				fault.Call <= failure.Return && start <= fault.Return+int64(recoveryTimeout)
+		})
+	}
 	switch {
 	case failure.IsAudit:
 		return "in the audit"
-	case failure.Error == interrupted && mayBeInterrupted(failure):
+	case failure.Error == history.Killed, failure.Error == interrupted && mayBeInterrupted(failure, followsFault(failure.Call)):
 		return ""
-	case options.HasUnrecordedFaults && (failure.Error == history.NoReturn || isFaultError(failure)):
+	case options.HasUnrecordedFaults && failure.Error == history.NoReturn:
 		return ""
 	case failure.Error == history.NoReturn && slices.ContainsFunc(faults, func(fault operation) bool {
 		return fault.Action == MachineFailure && affectsNode(fault, failure.Node) && failure.Call <= fault.Return
@@ -84,11 +94,7 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 		return ""
 	case !isFaultError(failure):
 		return "although no fault may cause that error"
-	case slices.ContainsFunc(faults, func(fault operation) bool {
-		return affectsNode(fault, failure.Node) &&
-			(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
-			fault.Call <= failure.Return && failure.GetStart() <= fault.Return+int64(recoveryTimeout)
-	}):
+	case followsFault(failure.GetStart()):
 		return ""
 	}
 	return "although no such fault affected the node"

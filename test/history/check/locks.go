@@ -52,21 +52,32 @@ func checkLocks(operations []operation) *Violation {
 	return cmp.Or(checkRegister(operations), checkRefusals(operations))
 }
 
-// checkRefusals checks that a conflicting lock may have existed during each request that got EAGAIN. Only
-// the unlock that ends a Write proves a release, since the kernel reports a close to the node asynchronously.
+// checkRefusals checks that a conflicting lock may have existed during each request that got EAGAIN.
 func checkRefusals(operations []operation) *Violation {
-	unlockTimes := map[uint64]int64{}
-	for _, write := range selectSuccesses(operations, history.Write) {
-		unlockTimes[write.Section] = write.Return
-	}
-	requests := selectOperations(operations, history.LockShared, history.LockExclusive)
+	requests, releaseTimes := selectOperations(operations, history.LockShared, history.LockExclusive), findReleaseTimes(operations)
 	for _, refused := range requests {
 		if refused.Answer != "" && !slices.ContainsFunc(requests, func(other operation) bool {
 			conflicts := other.Answer == "" && (other.Action == history.LockExclusive || refused.Action == history.LockExclusive)
-			return conflicts && other.Call <= refused.Return && refused.Call <= cmp.Or(unlockTimes[other.Section], history.Never)
+			return conflicts && other.Call <= refused.Return && refused.Call <= releaseTimes[other.Section]
 		}) {
 			return newViolation("a lock was refused although no client held one in conflict", refused)
 		}
 	}
 	return nil
+}
+
+// findReleaseTimes returns for each section a time by which its lock was free. A Write ends with an unlock or a
+// close. If a section has neither, because its node or process failed, a later exclusive grant proves the release.
+func findReleaseTimes(operations []operation) map[uint64]int64 {
+	releaseTimes, grants := map[uint64]int64{}, selectSuccesses(operations, history.LockExclusive)
+	for _, request := range selectOperations(operations, history.LockShared, history.LockExclusive) {
+		releaseTimes[request.Section] = history.Never
+		if index := slices.IndexFunc(grants, func(o operation) bool { return o.Answer == "" && o.Call > request.Return }); index >= 0 {
+			releaseTimes[request.Section] = grants[index].Return
+		}
+	}
+	for _, release := range selectSuccesses(operations, history.Write, history.Close) {
+		releaseTimes[release.Section] = min(releaseTimes[release.Section], release.Return)
+	}
+	return releaseTimes
 }

@@ -19,15 +19,22 @@ const lookUp history.Action = "look_up"
 // within the interval of the call.
 func checkTree(operations []operation) *Violation {
 	var steps []operation
-	namesByInode := map[uint64]string{} // It lacks the root.
+	namesByInode := map[uint64]string{}
 	for _, o := range operations {
+		if o.Action == history.Stat && o.Name == "." && !o.HasFailed() {
+			namesByInode[o.Inode] = "."
+		}
 		for _, entry := range o.Entries {
 			namesByInode[entry.Inode] = entry.Name
 		}
 	}
 	for _, o := range operations {
 		if o.Action == history.StatParent {
-			if o.Name = path.Join(namesByInode[o.Inode], o.Name); !o.HasFailed() {
+			if parent, isKnown := namesByInode[o.Inode]; !o.HasFailed() {
+				if !isKnown {
+					return newViolation(`".." is no directory of the tree`, o)
+				}
+				o.Name = path.Join(parent, o.Name)
 				steps = append(steps, o)
 			}
 			continue

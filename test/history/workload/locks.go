@@ -59,7 +59,7 @@ func prepareLocks(directory string, group int) error {
 
 func newLocksStep(c *client) func() {
 	kinds := lockKinds
-	if c.index != 0 || c.LocalMutex != nil {
+	if c.index != 0 && c.Instance == 0 || c.LocalMutex != nil {
 		kinds = kinds[:len(kinds)-1]
 	}
 	return func() {
@@ -88,7 +88,7 @@ func auditLocks(c *client) {
 }
 
 func (c *client) runSection(group string, kind lockKind, action history.Action, isBlocking bool) {
-	request := operation{Object: group + kind.suffix, Action: action, Section: c.newStamp()}
+	request := operation{Object: group + kind.suffix, Action: action, Section: c.newStamp(), IsBlocking: isBlocking}
 	lockType := map[history.Action]int16{history.LockShared: unix.F_RDLCK, history.LockExclusive: unix.F_WRLCK}[action]
 	fd := -1
 	locked := c.record(request, func(result *operation) (err error) {
@@ -103,7 +103,12 @@ func (c *client) runSection(group string, kind lockKind, action history.Action, 
 	if fd < 0 {
 		return
 	}
-	defer c.recordClose(request, descriptor{fd, locked.Call})
+	request.IsBlocking = false
+	defer func(request operation) {
+		if fd >= 0 {
+			c.recordClose(request, descriptor{fd, locked.Call})
+		}
+	}(request)
 	if locked.HasFailed() || locked.Answer != "" {
 		return
 	}
@@ -114,9 +119,13 @@ func (c *client) runSection(group string, kind lockKind, action history.Action, 
 		return
 	}
 	if action == history.LockExclusive && !c.isAudit {
-		// There is no fsync: the unlock must publish the value.
+		// There is no fsync: the unlock or close must publish the value.
 		request.Action, request.Stamp = history.Write, c.newStamp()
 		c.record(request, func(result *operation) error {
+			if c.chooseOneIn(2) {
+				defer func() { fd = -1 }()
+				return cmp.Or(writeRange(fd, result), unix.Close(fd))
+			}
 			return cmp.Or(writeRange(fd, result), kind.setLock(fd, unix.F_UNLCK, false))
 		})
 	}

@@ -68,6 +68,7 @@ func (c *client) recordParent(group, directory string) {
 
 func auditTree(c *client) {
 	for _, group := range c.listGroups() {
+		c.recordStat(operation{Object: group, Action: history.Stat, Name: "."})
 		c.walkTree(group, ".", 0)
 	}
 }

@@ -22,6 +22,9 @@ type Config struct {
 	Node      int
 	NodeCount int
 	Seed      uint64
+	// Instance, if not 0, numbers a further run beside a node's main one, up to MaxInstance. It omits the first
+	// client of each workload, which can be the only writer of an object.
+	Instance uint64
 	// Rate is the mean number of steps per second of each client.
 	Rate float64
 	// LocalMutex is set when several nodes run in one process on a local file system, where a read
@@ -29,6 +32,11 @@ type Config struct {
 	// locks that belong to a process.
 	LocalMutex *sync.Mutex
 }
+
+// MaxInstance is the highest Config.Instance that has stamps of its own.
+const MaxInstance = 1<<(32-instanceShift) - 1
+
+const instanceShift = 22
 
 // clientsPerWorkload is above one so that calls also race within a node.
 const clientsPerWorkload = 2
@@ -80,11 +88,11 @@ func Prepare(config Config) error {
 func Run(ctx context.Context, config Config, recorder *history.Recorder) {
 	var clients sync.WaitGroup
 	for workloadIndex, workload := range history.Workloads {
-		for index := range clientsPerWorkload {
+		for index := int(min(config.Instance, 1)); index < clientsPerWorkload; index++ {
 			number := uint64(config.Node+1)<<8 | uint64(workloadIndex)<<4 | uint64(index)
 			c := &client{
 				Config: config, workload: workload, index: index, recorder: recorder,
-				random: rand.New(rand.NewPCG(config.Seed, number)), lastStamp: number << 32,
+				random: rand.New(rand.NewPCG(config.Seed, number)), lastStamp: number<<32 | config.Instance<<instanceShift,
 			}
 			clients.Go(func() { runClient(ctx, c) })
 		}

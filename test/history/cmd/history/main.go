@@ -100,6 +100,8 @@ func newRecordCommand() *cobra.Command {
 	command := newRecordingCommand("record", "Run the workloads until --duration, SIGINT or SIGTERM", &config, func(recorder *history.Recorder) error {
 		if config.Rate <= 0 {
 			return fmt.Errorf("--rate %v must be positive", config.Rate)
+		} else if config.Instance > workload.MaxInstance {
+			return fmt.Errorf("--instance %d must be at most %d", config.Instance, workload.MaxInstance)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), duration)
 		defer cancel()
@@ -110,6 +112,7 @@ func newRecordCommand() *cobra.Command {
 	})
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "length of the run")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
+	command.Flags().Uint64Var(&config.Instance, "instance", 0, "distinct number, from 1, of a further recorder on the same mount")
 	command.Flags().Float64Var(&config.Rate, "rate", 10, "steps per second of each of the 22 clients")
 	return command
 }

@@ -77,7 +77,7 @@ func TestYoungerMemberFencesIfTheOldestCannot(t *testing.T) {
 		joinFencers(v, failingCount, memdisk.Plan{Latency: time.Millisecond, Fails: true})
 		joinFencers(v, workingCount, memdisk.Plan{Latency: time.Millisecond})
 		joinAndPartition(v)
-		time.Sleep(45 * time.Second)
+		time.Sleep(30 * time.Second)
 		require.Equal(t, failingCount+workingCount, v.CountKeys(meta.ClassMember))
 	})
 }

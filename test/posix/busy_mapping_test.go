@@ -91,6 +91,17 @@ func TestRecallOfBusyMapping(t *testing.T) {
 		recallDuring(t, a, b, func(_, offset int) error { return loadZero(mapping, offset) })
 	})
 
+	// Such an open waits for the recall, which waits for the pages that the fills have locked.
+	suite.Run("loads beside writable opens", func(t *testing.T, a, b string) {
+		_, mapping := mapSparseFile(t, a+"/f", unix.O_RDONLY, unix.PROT_READ)
+		recallDuring(t, a, b, func(thread, offset int) error {
+			if thread == 0 {
+				return testfs.TryOpen(a+"/f", unix.O_RDWR)
+			}
+			return loadZero(mapping, offset)
+		})
+	})
+
 	// Each mmap drops the file's pages without a request, so fills arrive for pages that the node believes cached.
 	suite.Run("loads from new mappings", func(t *testing.T, a, b string) {
 		file, _ := mapSparseFile(t, a+"/f", unix.O_RDONLY, unix.PROT_READ)

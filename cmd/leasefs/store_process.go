@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/eventloop"
 )
 
 // tuneStoreRuntime sets defaults that the environment can override; journal/store-request-path.md
@@ -17,6 +19,7 @@ func tuneStoreRuntime(configuredBytes int64) []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 2) // the readers of two peers block in read(2)
 	}
+	eventloop.AddDedicated(min(1+runtime.NumCPU()/8, 2))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
 	}

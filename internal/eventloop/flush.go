@@ -22,10 +22,14 @@ type flushQueue struct {
 	deferred []Flusher
 }
 
-var flushes flushQueue
+var flushQueues [1 + maxDedicatedCount]flushQueue
 
 // ScheduleFlush calls f.Flush: once after the goroutines of the loop's current events have run, or otherwise at once.
-func ScheduleFlush(f Flusher) {
+func ScheduleFlush(f Flusher) { Main.ScheduleFlush(f) }
+
+// ScheduleFlush is the function ScheduleFlush on this loop.
+func (id ID) ScheduleFlush(f Flusher) {
+	flushes := &flushQueues[id]
 	flushes.mutex.Lock()
 	isDeferring := flushes.isDeferring.Load()
 	if isDeferring && !slices.Contains(flushes.deferred, f) {

@@ -46,7 +46,17 @@ type loop struct {
 	mutex   sync.Mutex
 }
 
-var getLoop = sync.OnceValues(func() (*loop, error) {
+var loops struct {
+	mutex   sync.Mutex
+	started [1 + maxDedicatedCount]*loop
+}
+
+func (id ID) getLoop() (*loop, error) {
+	loops.mutex.Lock()
+	defer loops.mutex.Unlock()
+	if l := loops.started[id]; l != nil {
+		return l, nil
+	}
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -56,16 +66,26 @@ var getLoop = sync.OnceValues(func() (*loop, error) {
 	if err = unix.SetNonblock(descriptor, true); err == nil {
 		l.file, err = os.NewFile(uintptr(descriptor), "epoll").SyscallConn()
 	}
-	if err == nil {
-		wait.Go(l.run)
+	if err != nil {
+		return nil, err
 	}
-	return l, err
-})
+	if loops.started[id] = l; id == Main {
+		wait.Go(l.run)
+	} else {
+		wait.Go(func() { l.runDedicated(&flushQueues[id]) })
+	}
+	return l, nil
+}
 
 // Watch calls handle on the loop's goroutine whenever descriptor has one of the epoll events. handle must not block. It may
 // be called without a cause, and once more after Remove.
 func Watch(descriptor int, events uint32, handle func(events uint32)) (*Source, error) {
-	l, err := getLoop()
+	return Main.Watch(descriptor, events, handle)
+}
+
+// Watch is the function Watch on this loop.
+func (id ID) Watch(descriptor int, events uint32, handle func(events uint32)) (*Source, error) {
+	l, err := id.getLoop()
 	if err != nil {
 		return nil, err
 	}
@@ -113,20 +133,25 @@ func (s *Source) Remove() {
 func (s *Source) SpinWhile(shouldSpin func() bool) { s.loop.shouldSpin.Store(&shouldSpin) }
 
 func (l *loop) run() {
+	flushes := &flushQueues[Main]
 	for {
 		eventCount := l.waitForEvents()
 		isSerial := hasOneProcessor.Load()
 		flushes.isDeferring.Store(isSerial)
-		sources := *l.sources.Load()
-		for _, event := range l.events[:eventCount] {
-			if s := sources[event.Fd]; s != nil {
-				s.handle(event.Events)
-			}
-		}
+		l.dispatchEvents(eventCount)
 		if isSerial {
 			runtime.Gosched()
 			flushes.runDeferred()
 			runtime.Gosched() // The scheduler now and then resumes a yielding goroutine before the others.
+		}
+	}
+}
+
+func (l *loop) dispatchEvents(eventCount int) {
+	sources := *l.sources.Load()
+	for _, event := range l.events[:eventCount] {
+		if s := sources[event.Fd]; s != nil {
+			s.handle(event.Events)
 		}
 	}
 }

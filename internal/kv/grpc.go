@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/leasefs/leasefs/internal/kv/unary"
 	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -50,10 +49,10 @@ type route struct {
 // sending to a paused replica.
 type grpcBackend struct {
 	connections []*grpc.ClientConn
-	// transactions has the client that carries Txn calls to the endpoint of each connection.
-	transactions map[*grpc.ClientConn]*unary.Client
-	route        atomic.Pointer[route]
-	rerouting    wait.Mutex
+	// transports has the transport to the endpoint of each connection.
+	transports map[*grpc.ClientConn]*transport
+	route      atomic.Pointer[route]
+	rerouting  wait.Mutex
 }
 
 // DialEndpoint returns a connection, established on first use, to one endpoint of config.
@@ -87,7 +86,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no store endpoints are configured")
 	}
-	backend := &grpcBackend{rerouting: wait.NewMutex(), transactions: map[*grpc.ClientConn]*unary.Client{}}
+	backend := &grpcBackend{rerouting: wait.NewMutex(), transports: map[*grpc.ClientConn]*transport{}}
 	for _, endpoint := range config.Endpoints {
 		connection, err := DialEndpoint(config, endpoint)
 		if err != nil {
@@ -95,7 +94,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 			return nil, err
 		}
 		backend.connections = append(backend.connections, connection)
-		backend.transactions[connection] = unary.NewClient(getAddress(endpoint), pb.KV_Txn_FullMethodName, config.TLS)
+		backend.transports[connection] = newTransport(getAddress(endpoint), config.TLS)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -146,6 +145,7 @@ func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) er
 			failures = append(failures, answer.err)
 			continue
 		}
+		b.transports[answer.connection].chooseProtocol(answer.status.GetVersion())
 		term, bestTerm := answer.status.GetRaftTerm(), best.status.GetRaftTerm()
 		if best.status == nil || term > bestTerm || (term == bestTerm && isLeader(answer.status)) {
 			best = answer
@@ -184,7 +184,7 @@ func (b *grpcBackend) Reroute(ctx context.Context) {
 }
 
 func (b *grpcBackend) Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
-	return b.transactions[b.route.Load().connection].Call(ctx, request, timeout)
+	return b.transports[b.route.Load().connection].callTxn(ctx, request, timeout)
 }
 
 func (b *grpcBackend) NoteTerm(term uint64) {
@@ -253,6 +253,6 @@ func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision
 func (b *grpcBackend) Close() {
 	for _, connection := range b.connections {
 		_ = connection.Close()
-		b.transactions[connection].Close()
+		b.transports[connection].close()
 	}
 }

@@ -65,20 +65,26 @@ func (d *direction) hasExpired() bool {
 	return deadline != 0 && wait.GetMonotonicTime() >= time.Duration(deadline)
 }
 
+// detachSocket closes connection, which takes its socket out of the runtime's poller, and returns another descriptor of that.
+func detachSocket(connection *net.TCPConn) (descriptor int, err error) {
+	defer connection.Close()
+	original, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := original.Control(func(fd uintptr) { descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return descriptor, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
+}
+
 // Dial connects to a TCP address.
 func Dial(ctx context.Context, address string) (*LoopSocket, error) {
 	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	defer dialed.Close()                                 // This takes the socket out of the runtime's poller.
-	original, err := dialed.(*net.TCPConn).SyscallConn() //nolint:forcetypeassert // The network is TCP.
+	descriptor, err := detachSocket(dialed.(*net.TCPConn)) //nolint:forcetypeassert // The network is TCP.
 	if err != nil {
 		return nil, err
-	}
-	var descriptor int
-	if controlErr := original.Control(func(fd uintptr) { descriptor, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil || err != nil {
-		return nil, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
 	}
 	s := &LoopSocket{descriptor: NewDescriptor(descriptor), localAddress: dialed.LocalAddr(), remoteAddress: dialed.RemoteAddr()}
 	s.reading.initialize()
@@ -99,9 +105,9 @@ func (s *LoopSocket) handleEvents(events uint32) {
 	s.writing.wake()
 }
 
-// transfer returns the error syscall.EAGAIN unwrapped.
-func (s *LoopSocket) transfer(systemCall uintptr, name string, buffer []byte) (int, error) {
-	length, errno := s.descriptor.Transfer(systemCall, buffer)
+// transferSocket returns the error syscall.EAGAIN unwrapped.
+func transferSocket(descriptor *Descriptor, systemCall uintptr, name string, buffer []byte) (int, error) {
+	length, errno := descriptor.Transfer(systemCall, buffer)
 	switch errno { //nolint:exhaustive // The default covers the rest.
 	case 0:
 		return length, nil
@@ -121,7 +127,7 @@ func (s *LoopSocket) Read(buffer []byte) (int, error) {
 		if s.isDrained {
 			<-s.reading.ready
 		}
-		length, err := s.transfer(syscall.SYS_READ, "read", buffer)
+		length, err := transferSocket(s.descriptor, syscall.SYS_READ, "read", buffer)
 		if errors.Is(err, syscall.EAGAIN) {
 			s.isDrained = true
 			continue
@@ -151,7 +157,7 @@ func (s *LoopSocket) Write(buffer []byte) (length int, err error) {
 
 // TryWrite writes as much of buffer as the socket takes without a wait. It must not overlap another write.
 func (s *LoopSocket) TryWrite(buffer []byte) (int, error) {
-	length, err := s.transfer(syscall.SYS_WRITE, "write", buffer)
+	length, err := transferSocket(s.descriptor, syscall.SYS_WRITE, "write", buffer)
 	if errors.Is(err, syscall.EAGAIN) {
 		return 0, nil
 	}

@@ -7,9 +7,11 @@
 package rawio
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -18,12 +20,24 @@ import (
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// stream, once set, has the connection. Only its TLS session then calls Read and Write.
+	stream atomic.Pointer[Stream]
 }
 
 // WrapSocket returns connection with raw reads and writes. Deadlines and Close work as before.
 func WrapSocket(connection *net.TCPConn) (net.Conn, error) {
 	raw, err := connection.SyscallConn()
-	return &socket{connection, raw}, err
+	return &socket{TCPConn: connection, raw: raw}, err
+}
+
+// ConfigureClientTLS returns a copy of config for the client port of a store at address, or nil if config is nil.
+func ConfigureClientTLS(config *tls.Config, address string) *tls.Config {
+	if config = config.Clone(); config != nil {
+		if config.NextProtos = []string{"h2"}; config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(address)
+		}
+	}
+	return config
 }
 
 // Transfer makes a raw read or write system call on a descriptor that does not block.
@@ -39,6 +53,9 @@ func Transfer(systemCall, descriptor uintptr, buffer []byte) (int, syscall.Errno
 }
 
 func (s *socket) Read(buffer []byte) (length int, err error) {
+	if stream := s.stream.Load(); stream != nil {
+		return stream.readSocket(buffer)
+	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(descriptor uintptr) bool {
 		length, errno = Transfer(syscall.SYS_READ, descriptor, buffer)
@@ -53,6 +70,10 @@ func (s *socket) Read(buffer []byte) (length int, err error) {
 }
 
 func (s *socket) Write(buffer []byte) (length int, err error) {
+	if stream := s.stream.Load(); stream != nil {
+		stream.queueCiphertext(buffer)
+		return len(buffer), nil
+	}
 	var errno syscall.Errno
 	err = s.raw.Write(func(descriptor uintptr) bool {
 		for errno = 0; errno == 0 && length < len(buffer); {

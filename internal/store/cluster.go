@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/leasefs/leasefs/internal/store/frame"
 )
 
 func (current *server) formatURLs(address string) []string {
@@ -76,11 +78,11 @@ func (current *server) MemberPromote(ctx context.Context, request *pb.MemberProm
 	})
 }
 
-// Status reports the version of the etcd API whose semantics the store follows.
+// Status reports the version of the etcd API whose semantics the store follows, and that it has the frame protocol.
 func (current *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	replicaStatus, diskBytes := current.replica.GetStatus(), int64(current.replica.Engine.GetStatistics().DiskBytes)
 	response := &pb.StatusResponse{
-		Header: current.buildHeader(), Version: version.Version, DbSize: diskBytes, DbSizeInUse: diskBytes,
+		Header: current.buildHeader(), Version: version.Version + "+" + frame.VersionMetadata, DbSize: diskBytes, DbSizeInUse: diskBytes,
 		Leader: replicaStatus.Leader, RaftTerm: replicaStatus.Term,
 	}
 	response.RaftIndex, response.RaftAppliedIndex = current.replica.GetProgress()

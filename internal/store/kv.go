@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"path"
 	"sync"
 	"time"
@@ -20,10 +19,7 @@ import (
 // maxPooledBytes keeps the buffers of rare large requests out of the pools.
 const maxPooledBytes = 256 << 10
 
-var (
-	parsers         = sync.Pool{New: func() any { return &wire.Parser{} }}
-	responseBuffers = sync.Pool{New: func() any { return &wire.Encoder{Buffer: make([]byte, rpc.PrefixSize, 1024)} }}
-)
+var parsers = sync.Pool{New: func() any { return &wire.Parser{} }}
 
 // registerKVService adds etcd's KV service, with handlers that work on encoded messages.
 func (current *server) registerKVService(rpcServer *rpc.Server) {
@@ -42,7 +38,7 @@ func (current *server) registerKVService(rpcServer *rpc.Server) {
 			},
 		}}}, nil)
 		rpcServer.SetFastPath(method, func(call *rpc.Call, request []byte) bool {
-			return current.tryServeKV(call, state.Command{Kind: kind, Payload: request})
+			return current.tryServeKV(grpcCall{call}, state.Command{Kind: kind, Payload: request})
 		})
 	}
 }
@@ -56,87 +52,36 @@ func parseCommand(parser *wire.Parser, command state.Command) (*wire.Operation, 
 }
 
 // appendIdentity completes the header of an encoded response.
-func (current *server) appendIdentity(response []byte) []byte {
-	replicaStatus, encoder := current.replica.GetStatus(), wire.Encoder{Buffer: response}
+func appendIdentity(response []byte, replicaStatus *replica.Status) []byte {
+	encoder := wire.Encoder{Buffer: response}
 	encoder.AppendHeader(wire.Header{ClusterID: replicaStatus.ClusterID, MemberID: replicaStatus.ID, Term: replicaStatus.Term})
 	return encoder.Buffer
 }
 
-func recycleResponse(response *wire.Encoder) {
-	if cap(response.Buffer) <= maxPooledBytes {
-		response.Buffer = response.Buffer[:rpc.PrefixSize]
-		responseBuffers.Put(response)
-	}
+// leaseGuardedWrite is a proposal on whose keys no read lease is granted between beginWrite and Release.
+type leaseGuardedWrite struct {
+	replica.Proposal
+	keys   readlease.KeySet
+	server *server
 }
 
-// tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
-// or submits a write. It leaves all other cases, including errors, to serveKV.
-func (current *server) tryServeKV(call *rpc.Call, command state.Command) bool {
-	mark := current.readLeases.GetMark()
-	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
-		return false
-	}
-	parser := parsers.Get().(*wire.Parser)
-	operation, err := parseCommand(parser, command)
-	if err == nil && parser.HasWrites {
-		return current.trySubmitWrite(call, command, operation, parser)
-	}
-	defer parsers.Put(parser)
-	return err == nil && current.tryRead(call, operation, mark)
+func newLeaseGuardedWrite() *leaseGuardedWrite {
+	write := &leaseGuardedWrite{}
+	write.Release = func() { write.server.readLeases.EndWrite(&write.keys) }
+	return write
 }
 
-func (current *server) tryRead(call *rpc.Call, operation *wire.Operation, mark readlease.Mark) bool {
-	response := responseBuffers.Get().(*wire.Encoder)
-	defer recycleResponse(response)
-	var err error
-	if response.Buffer, err = current.replica.Engine.TryRead(operation, response.Buffer); err != nil {
-		return false
-	}
-	inlineReads.Inc()
-	response.Buffer = current.appendIdentity(current.readLeases.Grant(operation, mark, response.Buffer, rpc.PrefixSize))
-	call.Respond(response.Buffer, nil)
-	return true
-}
-
-// trySubmitWrite takes over parser, which holds the memory of operation until that has been applied.
-func (current *server) trySubmitWrite(call *rpc.Call, command state.Command, operation *wire.Operation, parser *wire.Parser) bool {
-	start := time.Now()
-	proposal, delay := current.beginWrite(command, operation)
-	if proposal == nil {
-		return false
-	} else if delay > 0 || current.limiter != nil && !current.limiter.Allow() {
-		proposal.Release()
-		return false
-	}
-	response := responseBuffers.Get().(*wire.Encoder)
-	proposal.Response, proposal.Request = response.Buffer, operation
-	respond := func() {
-		parsers.Put(parser)
-		defer recycleResponse(response)
-		if errors.Is(proposal.Err, replica.ErrNotLeader) {
-			call.RunHandler()
-			return
-		}
-		response.Buffer = current.appendIdentity(proposal.Response)
-		call.Respond(response.Buffer, proposal.Err)
-		writeSeconds.Observe(time.Since(start).Seconds())
-	}
-	proposal.Finish = func() { call.Defer(respond) } // keeps the encoding off the serial apply loop
-	return current.replica.Submit(proposal) == nil
-}
-
-// beginWrite returns the proposal for a write, and how long read leases delay it. No lease is granted
-// on its keys until Release, which the caller must call unless it submits the proposal. It
-// returns nil if this replica does not lead.
-func (current *server) beginWrite(command state.Command, operation *wire.Operation) (*replica.Proposal, time.Duration) {
+// beginWrite fills in write if this replica leads, and returns how long read leases delay it. The caller must
+// then submit it or call its Release.
+func (current *server) beginWrite(write *leaseGuardedWrite, command state.Command, operation *wire.Operation) (delay time.Duration, isLeader bool) {
 	replicaStatus := current.replica.GetStatus()
 	if !replicaStatus.Serving {
-		return nil, 0
+		return 0, false
 	}
-	keys, term := &readlease.KeySet{}, replicaStatus.Term
-	keys.AddWrites(operation)
-	proposal := &replica.Proposal{Command: command, Term: term, Release: func() { current.readLeases.EndWrite(keys) }}
-	return proposal, current.readLeases.BeginWrite(term, operation.Holder, keys)
+	write.server, write.Command, write.Term = current, command, replicaStatus.Term
+	write.keys.Reset()
+	write.keys.AddWrites(operation)
+	return current.readLeases.BeginWrite(write.Term, operation.Holder, &write.keys), true
 }
 
 func (current *server) serveKV(ctx context.Context, method string, command state.Command) (*rawMessage, error) {
@@ -175,7 +120,7 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 			return leader.Invoke(ctx, method, &rawMessage{command.Payload}, response, grpc.ForceCodecV2(newCodec()))
 		})
 	}
-	response.data = current.appendIdentity(response.data)
+	response.data = appendIdentity(response.data, current.replica.GetStatus())
 	return response, err
 }
 
@@ -186,16 +131,17 @@ func (current *server) proposeWrite(ctx context.Context, command state.Command, 
 			return nil, err
 		}
 	}
-	proposal, delay := current.beginWrite(command, operation)
-	if proposal == nil {
+	write := newLeaseGuardedWrite()
+	delay, isLeader := current.beginWrite(write, command, operation)
+	if !isLeader {
 		return nil, replica.ErrNotLeader
 	} else if delay > 0 {
 		delayedWrites.Inc()
 		time.Sleep(delay)
 	}
-	if err := current.replica.Propose(ctx, proposal); err != nil {
+	if err := current.replica.Propose(ctx, &write.Proposal); err != nil {
 		return nil, err
 	}
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return proposal.Response, nil
+	return write.Response, nil
 }

@@ -2,14 +2,17 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +22,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/harness"
 )
 
@@ -91,8 +96,31 @@ func (load *registerLoad) stopAndCheck() {
 	load.cluster.requireEqualStates()
 }
 
+// sendFrameTxn waits for a replica that is down, as grpc.WaitForReady does.
+func sendFrameTxn(ctx context.Context, client *frame.Client, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	payload, err := proto.Marshal(request)
+	for err == nil {
+		var answer frame.Message
+		if answer, err = client.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: payload}, time.Minute); err == nil {
+			response := &pb.TxnResponse{}
+			return response, proto.Unmarshal(answer.Payload, response)
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			err = wait.Sleep(ctx, 20*time.Millisecond)
+		}
+	}
+	return nil, err
+}
+
 func (load *registerLoad) runClient(ctx context.Context, replica *testReplica, clientID int, start time.Time) {
 	random, versions := rand.New(rand.NewPCG(1, uint64(clientID))), map[string]int64{}
+	frames := frame.NewClient(strings.TrimPrefix(replica.connection.Target(), "passthrough:///"), nil)
+	defer frames.Close()
+	sendTxn := func(ctx context.Context, request *pb.TxnRequest, usesFrames bool) (*pb.TxnResponse, error) {
+		if usesFrames {
+			return sendFrameTxn(ctx, frames, request)
+		}
+		return pb.NewKVClient(replica.connection).Txn(ctx, request, grpc.WaitForReady(true))
+	}
 	for sequence := 0; ctx.Err() == nil; sequence++ {
 		input := registerInput{key: strconv.Itoa(random.IntN(registerCount)), isWrite: clientID%2 == 0, value: fmt.Sprint(clientID, "/", sequence)}
 		input.expectedVersion = versions[input.key]
@@ -105,7 +133,7 @@ func (load *registerLoad) runClient(ctx context.Context, replica *testReplica, c
 		operation := porcupine.Operation{ClientId: clientID, Input: input, Call: int64(time.Since(start))}
 		// Short timeouts keep new reads queued at a paused leader, which it answers when it resumes.
 		requestContext, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
-		response, err := pb.NewKVClient(replica.connection).Txn(requestContext, request, grpc.WaitForReady(true))
+		response, err := sendTxn(requestContext, request, sequence%2 == 0)
 		cancel()
 		operation.Return = int64(time.Since(start))
 		output := registerOutput{isUnknown: err != nil}

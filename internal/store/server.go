@@ -52,6 +52,7 @@ type server struct {
 	leases     leaseDeadlines
 	readLeases *readlease.Table
 	leader     leaderConnection
+	proposals  proposalQueue
 }
 
 // Serve runs a replica until ctx ends or a fatal error occurs.
@@ -133,13 +134,14 @@ func serveReplica(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	current := &server{config: config, replica: member, readLeases: readlease.NewTable()}
+	current := &server{config: config, replica: member, readLeases: readlease.NewTable(), proposals: proposalQueue{replica: member}}
 	if config.MaxTxnRate > 0 {
 		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
 	}
 	activeServer.Store(current)
 	rpcServer := rpc.NewServer(newCodec(), maxRequestBytes)
 	current.registerKVService(rpcServer)
+	current.registerFrameProtocol(rpcServer)
 	pb.RegisterClusterServer(rpcServer, current)
 	pb.RegisterLeaseServer(rpcServer, current)
 	pb.RegisterMaintenanceServer(rpcServer, current)

@@ -31,14 +31,7 @@ type Client struct {
 
 // NewClient returns a client that connects when it is used. tlsConfig is nil for plaintext.
 func NewClient(address, method string, tlsConfig *tls.Config) *Client {
-	client := &Client{address: address, method: method}
-	if tlsConfig != nil {
-		client.tls = tlsConfig.Clone()
-		if client.tls.NextProtos = []string{"h2"}; client.tls.ServerName == "" {
-			client.tls.ServerName, _, _ = net.SplitHostPort(address)
-		}
-	}
-	return client
+	return &Client{address: address, method: method, tls: rawio.ConfigureClientTLS(tlsConfig, address)}
 }
 
 // Call sends an encoded request and returns the encoded response. A failure that the server reports

@@ -72,6 +72,14 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn) erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	preface, err := readPreface(socket)
+	if err != nil {
+		return err
+	} else if serve := server.Protocols[preface]; serve != nil {
+		return serve(ctx, socket)
+	} else if preface != http2.ClientPreface {
+		return fmt.Errorf("connection starts with %q, expected the preface of a supported protocol", preface)
+	}
 	current := &connection{
 		server: server, ctx: ctx, socket: socket, flushRequests: make(chan struct{}, 1),
 		calls: map[uint32]*Call{}, sendWindow: defaultWindow, initialWindow: defaultWindow,
@@ -82,9 +90,7 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn) erro
 	current.framer.SetMaxReadFrameSize(maxFramePayload)
 	current.framer.SetReuseFrames()
 	current.encoder, current.decoder = hpack.NewEncoder(&current.headerBlock), hpack.NewDecoder(headerTableSize, current.addHeader)
-	if err := current.exchangePrefaces(input); err != nil {
-		return err
-	}
+	current.sendSettings()
 	server.goroutines.Go(current.runFlusher)
 	defer current.closeAllCalls()
 	for {
@@ -107,28 +113,22 @@ func (server *Server) serveConnection(ctx context.Context, socket net.Conn) erro
 	}
 }
 
-func (current *connection) exchangePrefaces(input io.Reader) error {
-	if err := current.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
+func readPreface(socket net.Conn) (string, error) {
+	preface := make([]byte, len(http2.ClientPreface))
+	err := socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err == nil {
+		_, err = io.ReadFull(socket, preface)
 	}
+	return string(preface), errors.Join(err, socket.SetDeadline(time.Time{}))
+}
+
+func (current *connection) sendSettings() {
 	current.mutex.Lock()
 	_ = current.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxCalls})
 	_ = current.framer.WriteWindowUpdate(0, receiveWindow-defaultWindow)
-	_, err := current.output.WriteTo(current.socket)
-	current.mutex.Unlock()
-	preface := make([]byte, len(http2.ClientPreface))
-	if err == nil {
-		_, err = io.ReadFull(input, preface)
-	}
-	if err != nil {
-		return err
-	}
-	if string(preface) != http2.ClientPreface {
-		return fmt.Errorf("connection starts with %q, expected the HTTP/2 preface", preface)
-	}
-	return current.socket.SetDeadline(time.Time{})
+	current.flushAndUnlock()
 }
 
 func (current *connection) runFlusher() {

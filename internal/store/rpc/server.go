@@ -32,6 +32,9 @@ type method struct {
 
 // Server serves registered services. Registration must precede Serve.
 type Server struct {
+	// Protocols has the handlers of the connections that start with another preface, of the length of HTTP/2's.
+	Protocols map[string]func(context.Context, net.Conn) error
+
 	codec           encoding.CodecV2
 	maxRequestBytes int
 	methods         map[string]*method

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +18,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 )
 
-const maxMessageBytes = 256 << 20
+const (
+	maxMessageBytes = 256 << 20
+	targetScheme    = "passthrough:///"
+)
 
 var errCompacted = errors.New("the watch is compacted")
 
@@ -45,7 +48,7 @@ type StoreProxy struct {
 
 // DialStore returns a connection to a replica that reconnects promptly after a restart.
 func DialStore(endpoint string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+endpoint,
+	return grpc.NewClient(targetScheme+endpoint,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -67,23 +70,12 @@ func StartStoreProxy(ctx context.Context, replicas []*grpc.ClientConn) (*StorePr
 			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return p.forwardCall(stream, replica) }),
 			grpc.MaxRecvMsgSize(maxMessageBytes),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
-		go func() { _ = server.Serve(gatedListener{listener, p}) }() // It ends with the listener.
+		go func() {
+			_ = server.Serve(p.splitProtocols(ctx, listener, strings.TrimPrefix(replica.Target(), targetScheme)))
+		}() // It ends with ctx.
 		context.AfterFunc(ctx, server.Stop)
 	}
 	return p, nil
-}
-
-type gatedListener struct {
-	net.Listener
-	proxy *StoreProxy
-}
-
-func (l gatedListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return newGatedConnection(connection, &l.proxy.Requests, &l.proxy.Replies), nil
 }
 
 // InterceptCommits is Intercept for only the transactions that write.
@@ -165,21 +157,26 @@ func (p *StoreProxy) forwardTransaction(downstream grpc.ServerStream, replica *g
 	if err := downstream.RecvMsg(request); err != nil {
 		return err
 	}
-	send := func(ctx context.Context) (*pb.TxnResponse, error) { return pb.NewKVClient(replica).Txn(ctx, request) }
-	var response *pb.TxnResponse
-	var err error
-	if interceptor := p.interceptor.Load(); interceptor != nil {
-		response, err = (*interceptor)(downstream.Context(), request, send)
-	} else {
-		response, err = send(downstream.Context())
-	}
-	if err == nil && HasWrite(request) {
-		err = p.CommitReplies.Wait(downstream.Context())
-	}
+	response, err := p.runTransaction(downstream.Context(), request, func(ctx context.Context) (*pb.TxnResponse, error) {
+		return pb.NewKVClient(replica).Txn(ctx, request)
+	})
 	if err != nil {
 		return err
 	}
 	return downstream.SendMsg(response)
+}
+
+// runTransaction applies the interceptor and CommitReplies to a transaction of either protocol.
+func (p *StoreProxy) runTransaction(ctx context.Context, request *pb.TxnRequest, send Sender) (response *pb.TxnResponse, err error) {
+	if interceptor := p.interceptor.Load(); interceptor != nil {
+		response, err = (*interceptor)(ctx, request, send)
+	} else {
+		response, err = send(ctx)
+	}
+	if err == nil && HasWrite(request) {
+		err = p.CommitReplies.Wait(ctx)
+	}
+	return response, err
 }
 
 // HasWrite reports whether request puts or deletes a key.

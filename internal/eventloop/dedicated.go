@@ -1,0 +1,45 @@
+package eventloop
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+// ID names one of the process's loops, each of which starts on first use.
+type ID int
+
+const (
+	// Main is the loop of Watch and ScheduleFlush. The others are dedicated: each keeps a processor while it is in use.
+	Main ID = 0
+
+	maxDedicatedCount = 8
+)
+
+var dedicatedCount, assignmentCount atomic.Int64
+
+// AddDedicated adds count processors, at most 8, for the loops of ChooseDedicated. It must be called only once.
+func AddDedicated(count int) {
+	count = min(count, maxDedicatedCount)
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
+	dedicatedCount.Store(int64(count))
+}
+
+// ChooseDedicated returns the dedicated loops in rotation, or Main if there is none.
+func ChooseDedicated() ID {
+	if count := dedicatedCount.Load(); count > 0 {
+		return ID(1 + assignmentCount.Add(1)%count)
+	}
+	return Main
+}
+
+func (l *loop) runDedicated(flushes *flushQueue) {
+	for {
+		eventCount := l.poll(holdMilliseconds)
+		if eventCount == 0 {
+			eventCount = l.park()
+		}
+		flushes.isDeferring.Store(true)
+		l.dispatchEvents(eventCount)
+		flushes.runDeferred()
+	}
+}

@@ -1,0 +1,65 @@
+package kv
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/internal/kv/unary"
+	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// frameRetryInterval is how long gRPC replaces the frame protocol after an endpoint that reports it has refused
+// it. The endpoint is then a gRPC proxy, or its replica has stopped or has been downgraded.
+const frameRetryInterval = 10 * time.Second
+
+// transport carries transactions to one endpoint: in the frame protocol if that has it, and otherwise in gRPC.
+type transport struct {
+	frames *frame.Client
+	grpc   *unary.Client
+	// framesFrom is the monotonic time from which frames are used.
+	framesFrom atomic.Int64
+}
+
+func newTransport(address string, tlsConfig *tls.Config) *transport {
+	t := &transport{frames: frame.NewClient(address, tlsConfig), grpc: unary.NewClient(address, pb.KV_Txn_FullMethodName, tlsConfig)}
+	t.framesFrom.Store(math.MaxInt64)
+	return t
+}
+
+// chooseProtocol takes the version that the endpoint reports.
+func (t *transport) chooseProtocol(version string) {
+	if strings.HasSuffix(version, "+"+frame.VersionMetadata) {
+		t.framesFrom.Store(0)
+	} else {
+		t.framesFrom.Store(math.MaxInt64)
+	}
+}
+
+func (t *transport) usesFrames() bool {
+	from := time.Duration(t.framesFrom.Load())
+	return from == 0 || from <= wait.GetMonotonicTime()
+}
+
+func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
+	if t.usesFrames() {
+		response, err := t.frames.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: request}, timeout)
+		if !errors.Is(err, frame.ErrUnsupported) {
+			return response.Payload, err
+		}
+		t.framesFrom.Store(int64(wait.GetMonotonicTime() + frameRetryInterval))
+	}
+	return t.grpc.Call(ctx, request, timeout)
+}
+
+func (t *transport) close() {
+	t.frames.Close()
+	t.grpc.Close()
+}

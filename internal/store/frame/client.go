@@ -1,0 +1,115 @@
+package frame
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// ErrUnsupported means that the server refused the preface. No request has been sent.
+var ErrUnsupported = errors.New("the server does not accept the frame protocol")
+
+// Client calls one server. It is safe for concurrent use.
+type Client struct {
+	address string
+	tls     *tls.Config
+	// mutex is held while connection is being replaced.
+	mutex      wait.Mutex
+	connection atomic.Pointer[clientConnection]
+	isClosed   atomic.Bool
+}
+
+// NewClient returns a client that connects when it is used. tlsConfig is nil for plaintext.
+func NewClient(address string, tlsConfig *tls.Config) *Client {
+	return &Client{address: address, tls: rawio.ConfigureClientTLS(tlsConfig, address), mutex: wait.NewMutex()}
+}
+
+// Call sends request, which it does not keep, and returns the response. A failure that the server reports is a
+// gRPC status error, and comes with the response's Argument. Any other leaves the outcome unknown.
+func (c *Client) Call(ctx context.Context, request Message, timeout time.Duration) (Message, error) {
+	deadline := wait.GetMonotonicTime() + timeout
+	for {
+		connection := c.connection.Load()
+		if connection != nil {
+			if call := connection.reserveCall(deadline); call != nil {
+				return connection.runCall(ctx, call, request)
+			}
+		}
+		if err := c.replaceConnection(ctx, connection, deadline); err != nil {
+			return Message{}, err
+		}
+	}
+}
+
+func (c *Client) replaceConnection(ctx context.Context, retired *clientConnection, deadline time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, deadline-wait.GetMonotonicTime())
+	defer cancel()
+	if err := c.mutex.Lock(ctx); err != nil {
+		return err
+	}
+	defer c.mutex.Unlock()
+	if c.isClosed.Load() {
+		return net.ErrClosed
+	} else if c.connection.Load() != retired {
+		return nil
+	}
+	stream, err := c.dialStream(ctx)
+	if err != nil {
+		return err
+	}
+	if c.connection.Store(newClientConnection(stream)); c.isClosed.Load() {
+		c.Close()
+	}
+	return nil
+}
+
+func (c *Client) dialStream(ctx context.Context) (*rawio.Stream, error) {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	defer dialed.Close()                                   // The stream has its own descriptor.
+	socket, err := rawio.WrapSocket(dialed.(*net.TCPConn)) //nolint:forcetypeassert // The network is TCP.
+	if err != nil {
+		return nil, err
+	} else if c.tls != nil {
+		socket = tls.Client(socket, c.tls)
+	}
+	defer context.AfterFunc(ctx, func() { _ = dialed.SetDeadline(time.Unix(1, 0)) })()
+	if err := exchangePrefaces(socket); errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, errors.Join(err, ctx.Err())
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	return rawio.NewStream(socket, MaxFrameBytes)
+}
+
+func exchangePrefaces(socket net.Conn) error {
+	_, err := io.WriteString(socket, Preface)
+	// Another protocol's first message may be shorter than the preface.
+	for answer, length := make([]byte, len(Preface)), 0; err == nil && length < len(answer); {
+		var count int
+		count, err = socket.Read(answer[length:])
+		if length += count; string(answer[:length]) != Preface[:length] {
+			return fmt.Errorf("it answered %q", answer[:length])
+		}
+	}
+	return err
+}
+
+// Close closes the connection once its calls have ended, and fails later calls.
+func (c *Client) Close() {
+	c.isClosed.Store(true)
+	if connection := c.connection.Load(); connection != nil {
+		connection.retire()
+	}
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/replica"
+	"github.com/leasefs/leasefs/internal/store/rpc"
+	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// inlineCall is a call of either protocol that is served without a goroutine. No method blocks.
+type inlineCall interface {
+	// respond ends the call with err, or with the response that follows the first rpc.PrefixSize bytes of buffer.
+	respond(buffer []byte, replicaStatus *replica.Status, err error)
+	// scheduleSubmit flushes the queue, after the other requests that have already arrived if the protocol can tell.
+	scheduleSubmit(*proposalQueue)
+	// finishWrite and flushWrite are Finish and Flush of the call's proposal. Together they call respondToWrite,
+	// write the response and release the request.
+	finishWrite(*inlineRequest)
+	flushWrite(*inlineRequest)
+	RunHandler()
+}
+
+type grpcCall struct{ *rpc.Call }
+
+func (call grpcCall) respond(buffer []byte, replicaStatus *replica.Status, err error) {
+	call.Respond(appendIdentity(buffer, replicaStatus), err)
+}
+
+func (grpcCall) scheduleSubmit(queue *proposalQueue) { queue.Flush() }
+
+func (grpcCall) finishWrite(*inlineRequest) {}
+
+// flushWrite keeps HTTP/2's encoding and its blocking write off the apply loop.
+func (call grpcCall) flushWrite(request *inlineRequest) {
+	call.Defer(func() {
+		request.respondToWrite()
+		request.release()
+	})
+}
+
+// proposalQueue holds the writes of an event loop's iteration, so that they share one step of Raft.
+type proposalQueue struct {
+	replica       *replica.Replica
+	mutex         sync.Mutex
+	queued, spare []*replica.Proposal
+}
+
+func (queue *proposalQueue) addProposal(proposal *replica.Proposal) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.queued = append(queue.queued, proposal)
+}
+
+// Flush implements eventloop.Flusher.
+func (queue *proposalQueue) Flush() {
+	queue.mutex.Lock()
+	proposals := queue.queued
+	queue.queued, queue.spare = queue.spare, nil
+	if queue.mutex.Unlock(); len(proposals) > 0 {
+		queue.replica.SubmitAll(proposals)
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.spare = proposals[:0]
+}
+
+// inlineRequest is the reused memory of an inlineCall.
+type inlineRequest struct {
+	parser   wire.Parser
+	response []byte
+
+	call       inlineCall
+	write      *leaseGuardedWrite
+	writeStart time.Duration
+}
+
+var inlineRequests sync.Pool
+
+func acquireInlineRequest() *inlineRequest {
+	if request, isPooled := inlineRequests.Get().(*inlineRequest); isPooled {
+		return request
+	}
+	request := &inlineRequest{response: make([]byte, rpc.PrefixSize, 1024), write: newLeaseGuardedWrite()}
+	request.write.Finish = func() { request.call.finishWrite(request) }
+	request.write.Flush = func() { request.call.flushWrite(request) }
+	return request
+}
+
+func (request *inlineRequest) release() {
+	if cap(request.response) <= maxPooledBytes {
+		request.call, request.response = nil, request.response[:rpc.PrefixSize]
+		inlineRequests.Put(request)
+	}
+}
+
+// tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
+// or submits a write. It leaves all other cases, including errors, to serveKV.
+func (current *server) tryServeKV(call inlineCall, command state.Command) bool {
+	mark := current.readLeases.GetMark()
+	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
+		return false
+	}
+	request := acquireInlineRequest()
+	request.call = call
+	operation, err := parseCommand(&request.parser, command)
+	hasWrites := request.parser.HasWrites
+	if err == nil && hasWrites && current.trySubmitWrite(request, command, operation) {
+		return true
+	}
+	defer request.release()
+	return err == nil && !hasWrites && current.tryRead(request, operation, mark)
+}
+
+func (current *server) tryRead(request *inlineRequest, operation *wire.Operation, mark readlease.Mark) bool {
+	var err error
+	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil {
+		return false
+	}
+	inlineReads.Inc()
+	request.response = current.readLeases.Grant(operation, mark, request.response, rpc.PrefixSize)
+	request.call.respond(request.response, current.replica.GetStatus(), nil)
+	return true
+}
+
+// trySubmitWrite takes over request if it returns true.
+func (current *server) trySubmitWrite(request *inlineRequest, command state.Command, operation *wire.Operation) bool {
+	write := request.write
+	if delay, isLeader := current.beginWrite(write, command, operation); !isLeader {
+		return false
+	} else if delay > 0 || current.limiter != nil && !current.limiter.Allow() {
+		write.Release()
+		return false
+	}
+	request.writeStart, write.Result = wait.GetMonotonicTime(), state.Result{Response: request.response, Request: operation}
+	call := request.call // Another event loop may submit the proposal at once.
+	current.proposals.addProposal(&write.Proposal)
+	call.scheduleSubmit(&current.proposals)
+	return true
+}
+
+func (request *inlineRequest) respondToWrite() {
+	write := request.write
+	if errors.Is(write.Err, replica.ErrNotLeader) {
+		request.call.RunHandler()
+		return
+	} else if write.Err == nil {
+		request.response = write.Response
+	}
+	request.call.respond(request.response, write.server.replica.GetStatus(), write.Err)
+	writeSeconds.Observe((wait.GetMonotonicTime() - request.writeStart).Seconds())
+}

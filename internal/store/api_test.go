@@ -155,7 +155,7 @@ func TestBenchRespectsTransactionRateLimit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, append([]string{"LEASEFS_MAX_TXN_RATE=200"}, stressEnvironment...)...)
 	var report loadgen.Report
-	output := cluster.runCommand("bench", "--json", "--clients", "4", "--duration", "2s", "--retention", "200ms").RequireSuccess(t)
+	output := cluster.runCommand("bench", "--json", "--clients", "4", "--duration", "2s", "--retention", "200ms", "--cold-files", "2000").RequireSuccess(t)
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	require.Positive(t, report.Files)
 	require.Less(t, report.WritesPerSecond, 205.0)

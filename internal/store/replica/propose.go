@@ -62,8 +62,12 @@ func (replica *Replica) Propose(ctx context.Context, proposal *Proposal) error {
 	}
 }
 
-// Submit is Propose without waiting. If it returns nil, proposal.Finish will be called.
+// Submit is Propose without waiting. If it returns nil, proposal.Finish will be called. A proposal can be
+// applied after later ones.
 func (replica *Replica) Submit(proposal *Proposal) error {
+	if replica.divertColdProposal(proposal) {
+		return nil
+	}
 	err := replica.queueProposals([]*Proposal{proposal})
 	if err != nil && proposal.Release != nil {
 		proposal.Release()
@@ -74,6 +78,10 @@ func (replica *Replica) Submit(proposal *Proposal) error {
 // SubmitAll is Submit for several proposals, which it finishes after an error too. It may overwrite the
 // slice, and does not keep it.
 func (replica *Replica) SubmitAll(proposals []*Proposal) {
+	replica.queueOrReject(slices.DeleteFunc(proposals, replica.divertColdProposal))
+}
+
+func (replica *Replica) queueOrReject(proposals []*Proposal) {
 	if err := replica.queueProposals(proposals); err != nil {
 		rejectProposals(proposals, err)
 	}

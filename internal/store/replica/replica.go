@@ -107,6 +107,7 @@ type Replica struct {
 	checkpointRequests  chan struct{}
 	uncheckpointedBytes atomic.Int64
 	checkpointIndex     atomic.Uint64
+	coldQueue           coldQueue
 	transferLocks
 
 	mutex     sync.Mutex

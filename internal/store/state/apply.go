@@ -93,6 +93,8 @@ func (engine *Engine) Apply(entries []Entry) error {
 			return engine.failure
 		}
 	}
+	engine.cache.insertRanges(engine.loads.takeRanges())
+	engine.loadForeignKeys(engine.commands)
 	engine.applyCommands(engine.commands)
 	clear(engine.commands)
 	engine.commands = engine.commands[:0]
@@ -100,12 +102,7 @@ func (engine *Engine) Apply(entries []Entry) error {
 		engine.failure = fmt.Errorf("apply log entries up to %d: %w", engine.metadata.Index, err)
 		return engine.failure
 	}
-	if engine.eagerPublishes > 0 {
-		engine.eagerPublishes--
-		engine.publishView()
-	} else {
-		engine.replaceView(nil)
-	}
+	engine.refreshView()
 	engine.revision.Store(engine.metadata.Revision)
 	engine.History.appendEvents(engine.events, engine.metadata.Revision)
 	engine.parallel.partitions.sampleEvents(engine.events)

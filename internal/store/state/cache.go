@@ -1,6 +1,9 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxLoadCount bounds the records that one miss of a range adds to the cache.
 const maxLoadCount = 64
@@ -24,7 +27,7 @@ type cache struct {
 // resolveKey seeks the floor of key, after loading whatever is needed to know the state of key.
 func (current *cache) resolveKey(key string) *record {
 	floor := current.seekFloor(key)
-	if floor.getKey() == key || floor.gapKnown {
+	if floor.coversKey(key) {
 		return floor
 	}
 	current.loadRange(key, key)
@@ -45,28 +48,29 @@ func (current *cache) isKnownEmpty(start, end string) bool {
 // that is at least end, the next cached record, or maxLoadCount records.
 func (current *cache) loadRange(start, end string) {
 	current.missCount++
-	gapEnd := current.endKey
-	current.root.ascendFromFloor(start, func(cached *record) bool {
-		if cached.getKey() <= start {
-			return true
+	loaded := storedRange{start: start, end: end, gapEnd: cmp.Or(current.root.findSuccessorKey(start), current.endKey), maxCount: maxLoadCount}
+	loaded.readRecords(&current.disk)
+	current.insertRanges([]storedRange{loaded})
+}
+
+// insertRanges inserts each range up to the next cached record, if it still starts in an unknown gap.
+func (current *cache) insertRanges(ranges []storedRange) {
+	for _, loaded := range ranges {
+		records := loaded.records
+		if len(records) == 0 || loaded.snapshot != current.disk.snapshot || current.seekFloor(records[0].getKey()).coversKey(records[0].getKey()) {
+			continue
 		}
-		gapEnd = cached.getKey()
-		return false
-	})
-	loaded := []*record{newRecord(start, "")}
-	reachedGapEnd := current.disk.scanRecords(start, gapEnd, func(stored *record) bool {
-		if stored.getKey() == start {
-			loaded[0] = stored
-		} else {
-			loaded[len(loaded)-1].gapKnown = true
-			loaded = append(loaded, stored)
+		gapEnd := cmp.Or(current.getSuccessorKey(), current.endKey)
+		if loaded.gapEnd != "" && isBelowBound(loaded.gapEnd, gapEnd) { // the gap has grown beyond what was read
+			records[len(records)-1].gapKnown = false
 		}
-		return (end == "" || stored.getKey() < end) && len(loaded) < maxLoadCount
-	})
-	loaded[len(loaded)-1].gapKnown = reachedGapEnd
-	for _, item := range loaded {
-		item.epoch = current.epoch
-		current.setRecord(item)
+		for _, item := range records {
+			if !isBelowBound(item.getKey(), gapEnd) {
+				break
+			}
+			item.epoch = current.epoch
+			current.setRecord(item)
+		}
 	}
 }
 

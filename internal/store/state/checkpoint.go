@@ -107,6 +107,7 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	} else {
 		engine.replaceDiskSnapshot(engine.db.takeSnapshot())
 		engine.checkpointIndex = index
+		engine.refreshView()
 	}
 	engine.mutex.Unlock()
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -159,6 +160,8 @@ func (db *database) closeAfterReaders() error {
 type diskSnapshot struct {
 	data  *pebble.Snapshot
 	owner *database
+	// isReplaced means that the cache refers to a later snapshot, or is about to.
+	isReplaced atomic.Bool
 	referenceCount
 }
 

@@ -19,12 +19,12 @@ import (
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
-// eagerPublishCount is the number of Apply calls that publish a view after a reader needed one.
+// eagerPublishCount is the number of Apply calls that publish a view after the last that a reader used.
 // Without readers, as on a follower, no view is published and the tree is modified in place.
 const eagerPublishCount = 4096
 
-// maxAdmissionRate is how many misses of readers are loaded into the cache each second. A load delays
-// Apply, and such a sample favors the keys that are read most.
+// maxAdmissionRate is how many misses of readers are loaded into the cache each second. Such a
+// sample favors the keys that are read most.
 const maxAdmissionRate = 100
 
 var errClosed = errors.New("state engine is closed")
@@ -45,7 +45,7 @@ type Options struct {
 // One goroutine calls Apply, which holds mutex. Readers take no lock: they load the published view,
 // which Apply replaces before it returns results or delivers events. A checkpoint holds mutex only
 // to freeze the tree and to evict records in small groups. Lock order: checkpointMutex, mutex,
-// History.mutex.
+// then History.mutex or that of loads.
 type Engine struct {
 	History *History
 
@@ -53,6 +53,9 @@ type Engine struct {
 	published  atomic.Pointer[view] // nil if no view of the current state was taken
 	revision   atomic.Int64
 	admissions *rate.Limiter
+	loads      loadQueue
+	// isFullyCached means that the cache has no unknown gap, which saves the search for cold keys.
+	isFullyCached atomic.Bool
 
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
@@ -112,22 +115,25 @@ func (engine *Engine) switchDatabase(directory string) error {
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
+	engine.replaceView(nil)
 	engine.replaceDiskSnapshot(db.takeSnapshot())
 	engine.db, engine.metadata, engine.checkpointIndex = db, metadata, metadata.Index
 	engine.cache.resetTo(&record{})
 	engine.cache.frozenRevision = metadata.Revision
 	engine.cache.loadRange("\x00", "\x00")
+	engine.isFullyCached.Store(engine.cache.isKnownEmpty("\x00", ""))
 	engine.revision.Store(metadata.Revision)
 	engine.History.resetTo(metadata.Revision)
 	return engine.cache.disk.err
 }
 
-// replaceDiskSnapshot makes the cache read from snapshot. The caller holds mutex.
+// replaceDiskSnapshot makes the cache read from snapshot. The caller holds mutex, and replaces the view.
 func (engine *Engine) replaceDiskSnapshot(snapshot *diskSnapshot) {
-	engine.replaceView(nil)
 	disk := &engine.cache.disk
 	disk.closeIterator()
 	if disk.snapshot != nil {
+		disk.snapshot.isReplaced.Store(true)
+		engine.cache.insertRanges(engine.loads.takeRanges())
 		disk.snapshot.release()
 	}
 	disk.snapshot = snapshot
@@ -140,6 +146,7 @@ func (engine *Engine) Close() error {
 	engine.mutex.Lock()
 	db := engine.db
 	engine.failure = errClosed
+	engine.replaceView(nil)
 	engine.replaceDiskSnapshot(nil)
 	engine.mutex.Unlock()
 	return db.closeAfterReaders()
@@ -157,7 +164,7 @@ func (engine *Engine) TryRead(operation *wire.Operation, buffer []byte) ([]byte,
 }
 
 func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInline bool) ([]byte, error) {
-	current, err := engine.acquireView()
+	current, err := engine.acquireView(!isInline)
 	if err != nil {
 		return buffer, err
 	}
@@ -169,23 +176,9 @@ func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInlin
 	if disk.err != nil {
 		err = disk.err
 	} else if miss := reader.lastMiss; miss.start != "" && engine.admissions.Allow() {
-		engine.admitRange(miss.start, miss.end)
+		engine.admitRange(current, miss.start, miss.end)
 	}
 	return reader.Buffer, err
-}
-
-// admitRange caches the first keys of [start, end). Without it, a key or an empty range that is often read
-// but never written would stay uncached for good after an eviction or a restart.
-func (engine *Engine) admitRange(start, end string) {
-	engine.mutex.Lock()
-	defer engine.mutex.Unlock()
-	if floor := engine.cache.seekFloor(start); engine.failure != nil || floor.getKey() == start || floor.gapKnown {
-		return
-	}
-	engine.cache.loadRange(start, end)
-	if engine.failure = engine.cache.disk.err; engine.failure == nil {
-		engine.publishView()
-	}
 }
 
 // GetRevision returns the revision of the applied state.

@@ -208,7 +208,7 @@ func checkHeldViews(t *testing.T, workerBytes int) {
 			}
 		}
 		if index%5 == 0 && index < 2980 {
-			held, err := engine.acquireView()
+			held, err := engine.acquireView(true)
 			require.NoError(t, err)
 			expected[held] = listRecords(held.root)
 		}

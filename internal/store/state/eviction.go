@@ -24,6 +24,7 @@ const (
 func (engine *Engine) shrinkCache(saved checkpoint, hasTime func() bool) {
 	minimumEpoch, keys := uint32(0), saved.tombstoneKeys
 	if budget := engine.options.RecordCacheBytes; saved.cachedBytes-saved.deletedBytes > budget {
+		engine.isFullyCached.Store(false)
 		minimumEpoch, keys = selectMinimumEpoch(saved.root, saved.epoch, budget-budget/8), keys[:0]
 		saved.root.visitGenerations(0, func(item *record) {
 			if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {
@@ -70,6 +71,9 @@ func (engine *Engine) evictKeys(keys []string, cleanRevision int64, minimumEpoch
 				engine.evictInParallel(keys[:count], cleanRevision, minimumEpoch)
 			}
 			keys = keys[count:]
+		}
+		if len(keys) == 0 {
+			engine.refreshView() // HasColdKeys would find the evicted records in the old one
 		}
 		engine.mutex.Unlock()
 		if isPaced && len(keys) > 0 {

@@ -62,7 +62,7 @@ func (current *executor) getRecord(key string) *record {
 	var floor *record
 	if current.writer != nil {
 		floor = current.writer.cache.resolveKey(key)
-	} else if floor = current.root.findFloor(key); !floor.gapKnown && floor.getKey() != key {
+	} else if floor = current.root.findFloor(key); !floor.coversKey(key) {
 		current.lastMiss.start, current.lastMiss.end = key, key
 		return current.disk.getRecord(key)
 	}

@@ -33,6 +33,9 @@ const (
 
 func (current *record) exists() bool { return current.version != 0 }
 
+// coversKey reports whether this record, which is the floor of key, tells the state of key.
+func (current *record) coversKey(key string) bool { return current.gapKnown || current.getKey() == key }
+
 func (current *record) estimateSize() int {
 	return recordOverheadBytes + int(current.keyLength+current.valueLength)
 }

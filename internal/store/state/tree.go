@@ -172,6 +172,17 @@ func (current *node) findPredecessor(key string) *record {
 	}
 }
 
+// findSuccessorKey returns the lowest key above key, or "" if there is none.
+func (current *node) findSuccessorKey(key string) (successor string) {
+	current.ascendFromFloor(key, func(cached *record) bool {
+		if cached.getKey() > key {
+			successor = cached.getKey()
+		}
+		return successor == ""
+	})
+	return successor
+}
+
 // ascendFromFloor visits the floor of key and all later records until visit returns false.
 func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool {
 	index := 0

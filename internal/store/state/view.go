@@ -19,10 +19,11 @@ func (references *referenceCount) tryAcquire() bool {
 
 // view is an immutable state: a tree, and the disk snapshot that its unknown gaps refer to.
 type view struct {
-	root       *node
-	generation uint64
-	disk       *diskSnapshot
-	revision   int64
+	root        *node
+	generation  uint64
+	disk        *diskSnapshot
+	revision    int64
+	wasAcquired atomic.Bool
 	referenceCount
 }
 
@@ -38,6 +39,19 @@ func (engine *Engine) replaceView(next *view) {
 		if previous.release(); previous.Load() > 0 {
 			engine.replacedViews = append(engine.replacedViews, previous)
 		}
+	}
+}
+
+// refreshView replaces the view after a change: with a new one if there were readers lately. The caller holds mutex.
+func (engine *Engine) refreshView() {
+	if current := engine.published.Load(); current != nil && current.wasAcquired.Load() {
+		engine.eagerPublishes = eagerPublishCount
+	}
+	if engine.eagerPublishes > 0 && engine.failure == nil {
+		engine.eagerPublishes--
+		engine.publishView()
+	} else {
+		engine.replaceView(nil)
 	}
 }
 
@@ -57,12 +71,21 @@ func (engine *Engine) publishView() {
 	engine.replaceView(next)
 }
 
-func (engine *Engine) acquireView() (*view, error) {
+// acquireView fails with errWouldBlock if it would have to wait for mutex, unless mayBlock is set.
+func (engine *Engine) acquireView(mayBlock bool) (*view, error) {
 	for {
-		if current := engine.published.Load(); current != nil && current.tryAcquire() {
+		if current := engine.published.Load(); current != nil {
+			if !current.tryAcquire() {
+				continue // it was replaced meanwhile
+			}
+			current.wasAcquired.Store(true)
 			return current, nil
 		}
-		engine.mutex.Lock()
+		if mayBlock {
+			engine.mutex.Lock()
+		} else if !engine.mutex.TryLock() {
+			return nil, errWouldBlock
+		}
 		failure := engine.failure
 		if failure == nil && engine.published.Load() == nil {
 			engine.eagerPublishes = eagerPublishCount

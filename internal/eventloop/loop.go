@@ -39,6 +39,9 @@ type loop struct {
 	file   syscall.RawConn
 	events [32]unix.EpollEvent
 	usage  usageMeter
+	// tryUnpark polls, and stores the number of events in unparkedCount.
+	tryUnpark     func(uintptr) bool
+	unparkedCount int
 
 	shouldSpin atomic.Pointer[func() bool]
 	// sources is replaced under mutex. A removed source leaves nil.
@@ -63,6 +66,10 @@ func (id ID) getLoop() (*loop, error) {
 	}
 	l := &loop{descriptor: descriptor}
 	l.sources.Store(new([]*Source))
+	l.tryUnpark = func(uintptr) bool {
+		l.unparkedCount = l.poll(0)
+		return l.unparkedCount > 0
+	}
 	if err = unix.SetNonblock(descriptor, true); err == nil {
 		l.file, err = os.NewFile(uintptr(descriptor), "epoll").SyscallConn()
 	}
@@ -174,12 +181,9 @@ func (l *loop) waitForEvents() (eventCount int) {
 	return eventCount
 }
 
-func (l *loop) park() (eventCount int) {
-	_ = l.file.Read(func(uintptr) bool { // The file is never closed.
-		eventCount = l.poll(0)
-		return eventCount > 0
-	})
-	return eventCount
+func (l *loop) park() int {
+	_ = l.file.Read(l.tryUnpark) // The file is never closed.
+	return l.unparkedCount
 }
 
 func (l *loop) poll(timeoutMilliseconds uintptr) int {

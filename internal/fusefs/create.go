@@ -22,8 +22,8 @@ type entryName struct {
 // rememberConflict keeps key in conflictedNames for conflictMemory.
 func (o *operations) rememberConflict(key entryName) {
 	marker := new(int)
-	o.conflictedNames.Store(key, marker)
-	time.AfterFunc(conflictMemory, func() { o.conflictedNames.CompareAndDelete(key, marker) })
+	o.conflictedNames.set(key, marker)
+	time.AfterFunc(conflictMemory, func() { o.conflictedNames.remove(key, marker) })
 }
 
 // Create answers before its transaction commits, because the kernel holds the directory's lock until
@@ -39,7 +39,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
-	if _, hasConflicted := o.conflictedNames.Load(key); hasConflicted {
+	if o.conflictedNames.get(key) != nil {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { o.rememberConflict(key) })

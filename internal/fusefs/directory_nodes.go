@@ -46,6 +46,10 @@ type directoryNodes struct {
 func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if node := d.findLatest(entry); node != nil && node.inode == inode {
+		node.lookupCount++
+		return node.id
+	}
 	index := slices.IndexFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry == entry })
 	if index < 0 {
 		index = len(d.byInode[inode])
@@ -123,8 +127,8 @@ func (d *directoryNodes) getParent(id uint64) uint64 {
 	node := d.byID[id]
 	if node == nil {
 		return 0
-	} else if parent := d.byID[node.entry.parent]; parent != nil {
-		return parent.inode
+	} else if node.entry.parent&aliasBit != 0 && d.byID[node.entry.parent] != nil {
+		return d.byID[node.entry.parent].inode
 	}
 	return node.entry.parent &^ movedBit
 }

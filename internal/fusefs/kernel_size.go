@@ -2,8 +2,6 @@ package fusefs
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -63,11 +61,4 @@ func (s *Server) raiseKernelSize(inode, size uint64) {
 	message.NotifyStoreOut = fuse.NotifyStoreOut{Nodeid: inode, Offset: size - 1, Size: 1}
 	vectors := [2]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(unsafe.Sizeof(message))}, {Len: 1}}
 	s.device.NotifyAndWait(vectors[:]...) // The write waits for the lock of the page.
-}
-
-// list returns the open handles in random order.
-func (t *handleTable[Open]) list() []*Open {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.Collect(maps.Values(t.open))
 }

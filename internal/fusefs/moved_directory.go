@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The kernel resolves ".." through a directory's dentry, which stays under the old parent when another node moves
@@ -44,41 +44,36 @@ type dentryMove struct {
 	offered atomic.Pointer[entryName]
 }
 
-// runningChanges has the start time of each request in runChange, by its id.
+// runningChanges has the monotonic start time of each request in runChange. Its mutex is a leaf.
 type runningChanges struct {
 	mutex      sync.Mutex
-	startTimes map[uint64]time.Time
+	startTimes []time.Duration
 }
 
-func (r *runningChanges) add(unique uint64) (remove func()) {
+func (r *runningChanges) add() (startTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.startTimes == nil {
-		r.startTimes = map[uint64]time.Time{}
-	}
-	r.startTimes[unique] = time.Now()
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.startTimes, unique)
-	}
+	startTime = wait.GetMonotonicTime()
+	r.startTimes = append(r.startTimes, startTime)
+	return startTime
 }
 
-func (r *runningChanges) hasOlderThan(limit time.Time) bool {
+func (r *runningChanges) remove(startTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(r.startTimes)), limit.After)
+	index := slices.Index(r.startTimes, startTime)
+	r.startTimes = slices.Delete(r.startTimes, index, index+1)
+}
+
+func (r *runningChanges) hasOlderThan(limit time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.startTimes) > 0 && r.startTimes[0] < limit
 }
 
 // getSubstituteName returns the name that the dentry gets if another node id has the directory's own.
 // Replacing that one would break getcwd inside it, and detach the mounts below it.
 func getSubstituteName(node uint64) string { return fmt.Sprintf(".leasefs-moved-%x", node) }
-
-func (o *operations) getDentryMove(thread uint32) *dentryMove {
-	value, _ := o.dentryMoves.Load(thread)
-	move, _ := value.(*dentryMove)
-	return move
-}
 
 // hasOldParent reports whether the kernel has the dentry of node under another parent than that of attributes.
 func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool {
@@ -94,7 +89,7 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (bool, error) {
 	if !o.hasOldParent(header.NodeId, attributes) {
 		return true, nil
-	} else if o.getDentryMove(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
+	} else if o.dentryMoves.get(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
@@ -102,7 +97,7 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 		attemptCount, failure = removalAttemptCount, nil
 	}
 	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {
-		attemptStart := time.Now()
+		attemptStart := wait.GetMonotonicTime()
 		if isMoved, err := o.tryMoveDentry(ctx, header.NodeId, attributes.Inode, drainTime); errors.Is(err, errUnreachable) {
 			return false, nil
 		} else if isMoved || err != nil {
@@ -156,8 +151,8 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, relativePath string) error {
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
-		o.dentryMoves.Store(thread, move)
-		defer o.dentryMoves.Delete(thread)
+		o.dentryMoves.set(thread, move)
+		defer o.dentryMoves.remove(thread, move)
 		_, err := statPath(path.Join(o.server.mountPoint, relativePath), unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
 		if entry := move.offered.Load(); err == nil && entry != nil {
 			o.server.directories.noteMove(move.node, *entry)
@@ -187,7 +182,7 @@ func (o *operations) findDirectoryPath(ctx context.Context, inode uint64) (relat
 
 // tryOfferMovedNode answers a LOOKUP if it is the last one of moveDentry.
 func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) bool {
-	move := o.getDentryMove(header.Pid)
+	move := o.dentryMoves.get(header.Pid)
 	if move == nil {
 		return false
 	}

@@ -46,20 +46,49 @@ type lastLookups struct {
 	mutex    sync.Mutex
 	byThread recentMap[uint32, fileLookup]
 	hidden   hiddenLookups
+	// recent has the lookup of the last thread that used each slot, in place of byThread.
+	recent [128]threadLookup
 }
 
-func (l *lastLookups) take(thread uint32) fileLookup {
+type threadLookup struct {
+	thread uint32
+	// displacedCount bounds the number of this slot's threads in byThread.
+	displacedCount int
+	fileLookup
+}
+
+// find requires the mutex, and returns the modifiable lookup of thread.
+func (l *lastLookups) find(thread uint32) *fileLookup {
+	slot := &l.recent[thread%uint32(len(l.recent))]
+	if slot.thread == thread {
+		return &slot.fileLookup
+	}
+	if slot.fileLookup != (fileLookup{}) {
+		l.byThread.set(slot.thread, slot.fileLookup)
+		slot.displacedCount++
+	}
+	if slot.thread = thread; slot.displacedCount > 0 {
+		if slot.fileLookup = l.byThread.get(thread); slot.fileLookup != (fileLookup{}) {
+			l.byThread.remove(thread)
+			slot.displacedCount--
+		}
+	}
+	return &slot.fileLookup
+}
+
+func (l *lastLookups) take(thread uint32) (taken fileLookup) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	defer l.byThread.remove(thread)
-	return l.byThread.get(thread)
+	lookup := l.find(thread)
+	taken, *lookup = *lookup, fileLookup{}
+	return taken
 }
 
 // followsOtherFile reports whether the thread's call has found a file before its lookup of entry.
 func (l *lastLookups) followsOtherFile(thread uint32, entry entryName) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.byThread.get(thread).getPrecedingFor(entry) != nil
+	return l.find(thread).getPrecedingFor(entry) != nil
 }
 
 // noteRequest forgets a thread's lookup unless the request can belong to the same rename or unlink.
@@ -68,8 +97,10 @@ func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 	switch header.Opcode {
 	case transport.OpLookup, transport.OpUnlink, transport.OpRename, transport.OpRename2:
 	case transport.OpGetAttributes, transport.OpGetXattr:
-		if lookup := l.take(header.Pid); lookup.inode != 0 && lookup.nodeID != header.NodeId {
-			l.store(header.Pid, lookup)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if lookup := l.find(header.Pid); lookup.inode == 0 || lookup.nodeID == header.NodeId {
+			*lookup = fileLookup{}
 		}
 	default:
 		l.take(header.Pid)
@@ -79,7 +110,7 @@ func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.byThread.set(thread, lookup)
+	*l.find(thread) = lookup
 }
 
 // rememberLookup stores a LOOKUP of entry, and returns the node id for file. file is nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"syscall"
 	"time"
 
@@ -25,43 +24,11 @@ type operations struct {
 	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
 	// conflictedNames has the names for which a deferred create failed a moment ago.
-	conflictedNames sync.Map
-	// pendingRetries maps a thread to its *pendingRetry.
-	pendingRetries sync.Map
+	conflictedNames sparseMap[entryName, *int]
+	// pendingRetries and dentryMoves are keyed by thread.
+	pendingRetries sparseMap[uint32, *pendingRetry]
+	dentryMoves    sparseMap[uint32, *dentryMove]
 	runningChanges runningChanges
-	// dentryMoves maps a thread to its *dentryMove.
-	dentryMoves sync.Map
-}
-
-// handleTable maps FUSE file handles to open files or directories.
-type handleTable[Open openFile | vfs.Listing] struct {
-	mutex  sync.Mutex
-	lastID uint64
-	open   map[uint64]*Open
-}
-
-func (t *handleTable[Open]) add(open *Open) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.open == nil {
-		t.open = map[uint64]*Open{}
-	}
-	t.lastID++
-	t.open[t.lastID] = open
-	return t.lastID
-}
-
-func (t *handleTable[Open]) get(id uint64) *Open {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.open[id]
-}
-
-func (t *handleTable[Open]) remove(id uint64) *Open {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	defer delete(t.open, id)
-	return t.open[id]
 }
 
 // interruption is the context of a request: it ends when the server forwards an interrupt.

@@ -75,7 +75,7 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 
 // findRetriedRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil.
 func (o *operations) findRetriedRemoval(ctx context.Context, thread uint32, entry entryName) *pendingRetry {
-	retry := o.getPendingRetry(thread)
+	retry := o.pendingRetries.get(thread)
 	if retry == nil || retry.victim == nil || retry.scope.Target.Name != entry.name {
 		return nil
 	} else if scope := retry.scope; entry.toName() == scope.Source && scope.Source != scope.Target {

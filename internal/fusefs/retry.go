@@ -54,15 +54,9 @@ type pendingRetry struct {
 	reservation atomic.Pointer[vfs.Reservation]
 }
 
-func (o *operations) getPendingRetry(thread uint32) *pendingRetry {
-	value, _ := o.pendingRetries.Load(thread)
-	retry, _ := value.(*pendingRetry)
-	return retry
-}
-
 // runChange calls apply, whose retry is nil unless the kernel has used up its retry.
 func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx context.Context, retry *pendingRetry) error) error {
-	defer o.runningChanges.add(c.header.Unique)()
+	defer o.runningChanges.remove(o.runningChanges.add())
 	ctx, thread := interruption(cancel), c.header.Pid
 	if thread == 0 { // It stands for any caller outside this process's PID namespace.
 		return apply(ctx, nil)
@@ -74,7 +68,7 @@ func (o *operations) runChange(cancel <-chan struct{}, c change, apply func(ctx 
 		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
 		return isKnown && c.hasRetry(call)
 	}
-	if retry := o.getPendingRetry(thread); retry != nil {
+	if retry := o.pendingRetries.get(thread); retry != nil {
 		retry.expiry.Stop()
 		if retry.finish(); retry.opcode == c.header.Opcode && retry.scope.Target.Name == c.scope.Target.Name {
 			err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: retry.reservation.Load()}), retry)
@@ -119,12 +113,12 @@ func (o *operations) expectRetry(c change, isStalled bool) {
 		allowCaching: forbidCaching(isStalled, entryName{parent: c.directory}),
 	}
 	retry.finish = func() {
-		o.pendingRetries.CompareAndDelete(thread, retry)
+		o.pendingRetries.remove(thread, retry)
 		retry.allowCaching()
 		allowVictim()
 	}
 	retry.expiry = time.AfterFunc(conflictMemory, retry.finish)
-	if o.pendingRetries.Store(thread, retry); isStalled {
+	if o.pendingRetries.set(thread, retry); isStalled {
 		o.server.invalidateAttributes(c.directory)
 	}
 }
@@ -132,7 +126,7 @@ func (o *operations) expectRetry(c change, isStalled bool) {
 // waitForStalledChange blocks the first request of a thread's retry until the change needs no recall.
 // It fails only after an interrupt. After any other failure the change runs without a reservation.
 func (o *operations) waitForStalledChange(ctx context.Context, thread uint32) error {
-	retry := o.getPendingRetry(thread)
+	retry := o.pendingRetries.get(thread)
 	if retry == nil || !retry.isStalled || !retry.isAwaited.CompareAndSwap(false, true) {
 		return nil
 	}

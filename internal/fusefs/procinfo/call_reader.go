@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -88,19 +87,24 @@ func parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	if line = bytes.TrimSpace(line); string(line) == "running" {
 		return Call{}, StillRunning
 	}
-	var values [9]uint64 // The number, six arguments, the stack pointer and the program counter.
-	for index := range values {
-		field, rest, _ := bytes.Cut(line, []byte(" "))
-		value, err := strconv.ParseUint(string(field), 0, 64)
-		if err != nil {
+	var values [9]uint64 // The decimal number, then six arguments, the stack pointer and the program counter in hexadecimal.
+	index, base := 0, uint64(10)
+	for _, character := range line {
+		switch {
+		case character >= '0' && character <= '9':
+			values[index] = values[index]*base + uint64(character-'0')
+		case character >= 'a' && character <= 'f' && base == 16:
+			values[index] = values[index]*base + uint64(character-'a') + 10
+		case character == ' ' && index < len(values)-1:
+			index, base = index+1, 16
+		case character != 'x':
 			return Call{}, Unknown
 		}
-		values[index], line = value, rest
 	}
 	stackPointer, programCounter := values[7], values[8]
 	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
 	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
-	if stackPointer == 0 || max(stackPointer, programCounter) <= math.MaxUint32 {
+	if index < len(values)-1 || stackPointer == 0 || max(stackPointer, programCounter) <= math.MaxUint32 {
 		return Call{}, Unknown
 	}
 	return Call{thread, values[0], [6]uint64(values[1:])}, BlockedInCall

@@ -1,0 +1,47 @@
+package fusefs
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// handleTable maps FUSE file handles to open files or directories. A handle is an index, and is reused after its
+// RELEASE, which is the kernel's last request for it. The mutex is a leaf.
+type handleTable[Open openFile | vfs.Listing] struct {
+	mutex       sync.Mutex
+	open        []*Open
+	freeIndexes []uint64
+}
+
+func (t *handleTable[Open]) add(open *Open) (index uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last := len(t.freeIndexes) - 1; last >= 0 {
+		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
+	} else {
+		index, t.open = uint64(len(t.open)), append(t.open, nil)
+	}
+	t.open[index] = open
+	return index
+}
+
+func (t *handleTable[Open]) get(index uint64) *Open {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.open[index]
+}
+
+func (t *handleTable[Open]) remove(index uint64) (open *Open) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open, t.open[index], t.freeIndexes = t.open[index], nil, append(t.freeIndexes, index)
+	return open
+}
+
+func (t *handleTable[Open]) list() []*Open {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(t.open), func(open *Open) bool { return open == nil })
+}

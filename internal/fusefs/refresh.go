@@ -15,7 +15,9 @@ import (
 
 const (
 	minRefreshInterval = time.Millisecond
-	// coveredMissesBeforeRefresh is about the cost of a refresh in requests. A tree walk visits each directory once.
+	// A refresh costs about three requests, so it needs a miss within maxMissGap of the last one or of the expiry.
+	// A tree walk visits each covered directory once, so that needs several.
+	maxMissGap                 = maxTimeout / 8
 	coveredMissesBeforeRefresh = 4
 	// A walk makes the mount busy, and umount(8) examines the root just before it unmounts.
 	rootRefreshDelay = 10 * time.Millisecond
@@ -28,9 +30,10 @@ const (
 
 // refreshState is guarded by directoryNodes.mutex.
 type refreshState struct {
-	sequence                uint64
-	nextAttemptAt           time.Duration
-	missCount, failureCount int
+	sequence uint64
+	// usedUntil is the time of the last miss, or the latest expiry of the last refresh.
+	nextAttemptAt, usedUntil time.Duration
+	missCount, failureCount  int
 	// wasQuiet means that the attributes have been cacheable since the last refresh began.
 	wasQuiet bool
 }
@@ -49,9 +52,12 @@ func (s *Server) startWalker() {
 func (r *refreshState) planRefresh(now time.Duration, isCovered bool) (isDue bool, drainTime time.Duration) {
 	if now < r.nextAttemptAt {
 		return false, 0
-	} else if r.missCount++; isCovered && r.missCount < coveredMissesBeforeRefresh {
+	}
+	isRare := now > r.usedUntil+maxMissGap
+	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isCovered && r.missCount < coveredMissesBeforeRefresh) {
 		return false, 0
 	}
+	r.usedUntil += maxTimeout
 	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 {
 		r.failureCount = 0
 	}

@@ -90,7 +90,7 @@ type Allocator struct {
 
 // NewAllocator returns an allocator that owns no area yet.
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
-	a := &Allocator{incarnation: incarnation, volume: volume, claiming: wait.NewMutex(), areas: map[uint64]*ownedArea{}}
+	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}}
 	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }

@@ -86,7 +86,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no store endpoints are configured")
 	}
-	backend := &grpcBackend{rerouting: wait.NewMutex(), transports: map[*grpc.ClientConn]*transport{}}
+	backend := &grpcBackend{transports: map[*grpc.ClientConn]*transport{}}
 	for _, endpoint := range config.Endpoints {
 		connection, err := DialEndpoint(config, endpoint)
 		if err != nil {

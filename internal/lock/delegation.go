@@ -74,7 +74,7 @@ func (a Advisory) findOrStartActivity() *activity {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.activities[a.inode] == nil {
-		a.activities[a.inode] = &activity{mutex: wait.NewMutex()}
+		a.activities[a.inode] = &activity{}
 		go a.expireActivity(a.activities[a.inode])
 	}
 	return a.activities[a.inode]

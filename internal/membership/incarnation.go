@@ -125,7 +125,7 @@ func (i *Incarnation) start() {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
 	i.rank.Store(monitorCount)
-	i.heartbeats, i.advancing = make(chan struct{}, 1), wait.NewMutex()
+	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
 	i.Committer.CheckValue = i.volume.CheckRecord

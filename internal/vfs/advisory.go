@@ -77,11 +77,10 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 // commitGrant calls commit, and then moves the range of request to h from the other handles of its owner.
 func (s *session) commitGrant(ctx context.Context, h *Handle, request meta.AdvisoryLock, commit func() error) error {
 	o := &h.inode.open
-	changingLocks := o.getLockChangeMutex()
-	if err := changingLocks.Lock(ctx); err != nil {
+	if err := o.changingLocks.Lock(ctx); err != nil {
 		return err
 	}
-	defer changingLocks.Unlock()
+	defer o.changingLocks.Unlock()
 	if err := commit(); err != nil {
 		return err
 	}
@@ -124,9 +123,8 @@ func (h *Handle) unlockOwnRanges() {
 // unlockRanges calls listRanges while no grant can commit.
 func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
 	o := &h.inode.open
-	changingLocks := o.getLockChangeMutex()
-	changingLocks.MustLock()
-	defer changingLocks.Unlock()
+	o.changingLocks.MustLock()
+	defer o.changingLocks.Unlock()
 	s, ranges := h.fs.session.Load(), listRanges()
 	var syncErr error
 	// The next holder is likely to write, and then needs no recall.
@@ -140,17 +138,6 @@ func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
 	defer o.mutex.Unlock()
 	o.forgetRanges(ranges)
 	return syncErr
-}
-
-// getLockChangeMutex returns the mutex that makes a grant or unlock atomic with the update of lockedRanges.
-// It is taken before any other mutex of the inode.
-func (o *openState) getLockChangeMutex() wait.Mutex {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.changingLocks == nil {
-		o.changingLocks = wait.NewMutex()
-	}
-	return o.changingLocks
 }
 
 // forgetRanges requires mutex.

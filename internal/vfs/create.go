@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Caller is the process that makes a call.
@@ -87,7 +86,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	n.creation.Store(pending)
 	fs.table.setName(n, nameKey{request.Parent, request.Name})
 	handle := s.openNew(n, options)
-	wait.Go(func() {
+	s.tasks.Go(func() {
 		defer fs.table.release(n)
 		defer close(pending.done)
 		defer n.mutex.Unlock()

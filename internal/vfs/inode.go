@@ -58,7 +58,7 @@ type inode struct {
 	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
 	kernelPages atomic.Pointer[kernelPages]
 	// fillMutex is held while a page fill takes the lock, and isLockingForFill is set if that is the exclusive one.
-	fillMutex        atomic.Pointer[wait.Mutex]
+	fillMutex        wait.Mutex
 	isLockingForFill atomic.Bool
 
 	// lastTouch is the time of this node's latest change to the directory's entries.
@@ -92,10 +92,6 @@ type inode struct {
 	coverage coverage
 	open     openState
 	appends  appendBuffer
-}
-
-func newInode(number uint64) *inode {
-	return &inode{number: number, mutex: wait.NewMutex(), releasing: wait.NewMutex(), appends: appendBuffer{publishing: wait.NewMutex()}}
 }
 
 func (n *inode) getMode() lockMode { return lockMode(n.mode.Load()) }

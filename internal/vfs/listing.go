@@ -45,7 +45,7 @@ type Listing struct {
 
 // OpenListing opens a directory. The caller must Close it.
 func (fs *FileSystem) OpenListing(number uint64) *Listing {
-	return &Listing{fs: fs, directory: fs.table.acquire(number), mutex: wait.NewMutex()}
+	return &Listing{fs: fs, directory: fs.table.acquire(number)}
 }
 
 // Close releases the listing.

@@ -80,11 +80,10 @@ func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Ran
 
 // lockForPageFill returns with the inode's mutex and a lock held. Only one of a file's fills queues for the lock.
 func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
-	queuing := n.getFillMutex()
-	if err := queuing.Lock(ctx); err != nil {
+	if err := n.fillMutex.Lock(ctx); err != nil {
 		return err
 	}
-	defer queuing.Unlock()
+	defer n.fillMutex.Unlock()
 	if n.open.countWriters() == 0 {
 		if err := s.lockShared(ctx, n); err != nil || (n.getMode() == shared && n.open.countWriters() == 0) {
 			return err
@@ -92,14 +91,6 @@ func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
 		n.mutex.Unlock()
 	}
 	return s.lockForWritablePages(ctx, n)
-}
-
-func (n *inode) getFillMutex() wait.Mutex {
-	if n.fillMutex.Load() == nil {
-		mutex := wait.NewMutex()
-		n.fillMutex.CompareAndSwap(nil, &mutex)
-	}
-	return *n.fillMutex.Load()
 }
 
 // waitForPageUse delays a recall, so that each node makes progress when several map a file in conflict.

@@ -31,7 +31,7 @@ func (b *writeBuffer) setPatch(chunk *dirtyChunk, offset int, data []byte) {
 // prepareOverwrite loads the chunk at index for a write of the bytes [from, to), unless the write
 // replaces all of it or can become its patch.
 func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, to int) error {
-	chunk := b.chunks[index]
+	chunk := b.findChunk(index)
 	switch {
 	case chunk.patch.data != nil:
 	case !chunk.needsStoredContent(from, to):

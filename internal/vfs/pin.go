@@ -19,19 +19,20 @@ import (
 // short open writes nothing to the store. A hold delays all frees on the volume, so a pin key
 // replaces it if the file stays open. After a fence there is neither until the pin is written again.
 type openState struct {
-	isPinning atomic.Bool
+	// changingLocks makes a grant or unlock atomic with the update of lockedRanges. It is taken before any other mutex of the inode.
+	changingLocks wait.Mutex
+	isPinning     atomic.Bool
 	// isLinkable means that the file was created without a name, and has not had one since.
 	isLinkable atomic.Bool
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 
-	mutex         sync.Mutex
-	handles       []*Handle
-	writerCount   int
-	isMapped      bool
-	hold          alloc.Hold
-	pinRevision   int64
-	changingLocks wait.Mutex
+	mutex       sync.Mutex
+	handles     []*Handle
+	writerCount int
+	isMapped    bool
+	hold        alloc.Hold
+	pinRevision int64
 	// isLongOpen means that an earlier maintenance pass has seen the handles.
 	isLongOpen bool
 	// session owns hold and pinRevision.

@@ -234,7 +234,7 @@ func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 	s, n := r.session, r.inode
 	first, end := getChunkRange(offset, len(destination))
 	for index := first; index < end; index++ {
-		if n.buffer != nil && n.buffer.chunks[index] != nil {
+		if n.buffer != nil && n.buffer.findChunk(index) != nil {
 			if err := n.buffer.readChunk(ctx, index, func(data []byte) { copyChunk(destination, offset, data, index) }); err != nil {
 				return err
 			}

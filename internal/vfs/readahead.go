@@ -57,7 +57,7 @@ func (r *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
 		first = max(first, r.loads[count-1].indexes[len(r.loads[count-1].indexes)-1]+1)
 	}
 	for index := first; index < end; index++ {
-		if (n.buffer != nil && n.buffer.chunks[index] != nil) || s.fs.cache.contains(n, index) {
+		if (n.buffer != nil && n.buffer.findChunk(index) != nil) || s.fs.cache.contains(n, index) {
 			continue
 		}
 		page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)

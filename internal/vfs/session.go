@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -40,6 +41,7 @@ type session struct {
 	horizon   *alloc.Horizon
 	writer    *chunkio.Writer
 	orphans   orphanQueue
+	tasks     wait.Pool
 
 	advisories *lock.AdvisoryTable
 
@@ -68,6 +70,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
 	s := &session{Incarnation: incarnation, fs: fs, replaced: make(chan struct{})}
+	context.AfterFunc(s.Lifetime, s.tasks.Close)
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)

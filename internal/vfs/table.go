@@ -16,11 +16,30 @@ type nameKey struct {
 type table struct {
 	mutex  sync.Mutex
 	inodes map[uint64]*inode
+	// recent has the last result for each slot, also a negative one. It costs one cache miss where the map costs four.
+	recent [1 << recentSlotBits]recentInode
 	// names has the name by which each inode was last reached. It is a hint until the inode's own
 	// record confirms it.
 	names map[nameKey]*inode
 	// evictedRevision is the highest revision of a record that has left the table.
 	evictedRevision int64
+}
+
+const recentSlotBits = 8
+
+type recentInode struct {
+	number uint64
+	inode  *inode
+}
+
+// findSlot requires the mutex, and returns the slot of number with the current result.
+func (t *table) findSlot(number uint64) *recentInode {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	slot := &t.recent[number*fibonacciMultiplier>>(64-recentSlotBits)]
+	if slot.number != number {
+		*slot = recentInode{number, t.inodes[number]}
+	}
+	return slot
 }
 
 func (t *table) initialize() {
@@ -31,10 +50,11 @@ func (t *table) initialize() {
 func (t *table) acquire(number uint64) *inode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	n := t.inodes[number]
+	slot := t.findSlot(number)
+	n := slot.inode
 	if n == nil {
-		n = newInode(number)
-		n.coverage.minRevision, t.inodes[number] = t.evictedRevision, n
+		n = &inode{number: number}
+		n.coverage.minRevision, t.inodes[number], slot.inode = t.evictedRevision, n, n
 	}
 	n.references++
 	n.markUsed()
@@ -45,7 +65,7 @@ func (t *table) acquire(number uint64) *inode {
 func (t *table) find(number uint64) *inode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.inodes[number]
+	return t.findSlot(number).inode
 }
 
 func (t *table) countInodes() int {
@@ -109,6 +129,7 @@ func (t *table) removeName(n *inode) {
 func (t *table) evictAndListBusy() (busy []*inode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	clear(t.recent[:])
 	for number, n := range t.inodes {
 		idleTicks := n.idleTicks.Add(1)
 		if n.references > 0 || n.getMode() != unlocked || n.appends.registeredSession.Load() != nil || n.stalePagePasses.Load() > 0 || n.unstoredOutcome.Load() != nil {

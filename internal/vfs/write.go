@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // lockRelease tells whether a publication also releases the exclusive lock.
@@ -193,7 +192,7 @@ func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRe
 	}
 	done := make(chan error, 1)
 	s.fs.table.retain(n)
-	wait.Go(func() {
+	s.tasks.Go(func() {
 		defer s.fs.table.release(n)
 		done <- s.sync(s.Lifetime, n, release)
 	})
@@ -225,13 +224,15 @@ func (s *session) publishBeforeChange(ctx context.Context, n *inode) error {
 // publish makes the buffer durable, and commits it together with operation. It requires the
 // inode's mutex and the exclusive lock. On failure the buffer is lost, and the writers fail.
 func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation) error {
-	published, b := n.record.Load(), n.buffer
-	record := published.Clone()
+	b := n.buffer
+	var record *meta.Inode
 	var pages map[uint64]meta.Page
 	var err error
 	if b != nil {
 		record, b.keepsWrittenData = b.record, release == keepLock && len(b.chunks) <= maxKeptChunks
 		pages, err = b.prepare(s.Lifetime, operation, nil)
+	} else {
+		record = n.record.Load().Clone()
 	}
 	if err == nil {
 		outcome := n.updateLostWrites(record)

@@ -1,8 +1,8 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
@@ -28,6 +28,7 @@ const (
 // dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored with
 // patch applied.
 type dirtyChunk struct {
+	index  uint64
 	data   []byte
 	stored meta.Chunk
 	patch  patch
@@ -68,8 +69,9 @@ type writeBuffer struct {
 	// hasWrites is false if the buffer holds only attributes, or the change of a call that waits for its publication.
 	hasWrites bool
 
-	chunks     map[uint64]*dirtyChunk
-	dirtyPages map[uint64]struct{}
+	// chunks is ordered by index.
+	chunks         []*dirtyChunk
+	dirtyPageCount int
 	// nextFlight has the chunks that are unlikely to change again: filled ones, and the first patch of a published one.
 	nextFlight []*dirtyChunk
 	flights    []*flight
@@ -82,14 +84,25 @@ type writeBuffer struct {
 }
 
 func (s *session) newWriteBuffer(published *meta.Inode, getPage func(context.Context, uint64) (meta.Page, error)) *writeBuffer {
-	return &writeBuffer{
-		session: s, record: published.Clone(), getPage: getPage,
-		chunks: map[uint64]*dirtyChunk{}, dirtyPages: map[uint64]struct{}{},
+	return &writeBuffer{session: s, record: published.Clone(), getPage: getPage}
+}
+
+// findPosition returns the position in chunks of the first one from index on.
+func (b *writeBuffer) findPosition(index uint64) int {
+	position, _ := slices.BinarySearchFunc(b.chunks, index, func(chunk *dirtyChunk, index uint64) int { return cmp.Compare(chunk.index, index) })
+	return position
+}
+
+// findChunk returns the dirty chunk at index, or nil.
+func (b *writeBuffer) findChunk(index uint64) *dirtyChunk {
+	if position := b.findPosition(index); position < len(b.chunks) && b.chunks[position].index == index {
+		return b.chunks[position]
 	}
+	return nil
 }
 
 func (b *writeBuffer) isFull() bool {
-	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || len(b.dirtyPages) >= maxDirtyPages
+	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || b.dirtyPageCount >= maxDirtyPages
 }
 
 // estimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
@@ -106,7 +119,7 @@ func (b *writeBuffer) setData(chunk *dirtyChunk, data []byte) {
 
 // getChunk returns the dirty chunk at index, with no write in flight. It starts as the published one.
 func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error) {
-	if chunk := b.chunks[index]; chunk != nil {
+	if chunk := b.findChunk(index); chunk != nil {
 		for chunk.flight != nil {
 			b.finishOldestFlight()
 		}
@@ -119,14 +132,17 @@ func (b *writeBuffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, 
 	if err != nil {
 		return nil, err
 	}
-	b.chunks[index] = &dirtyChunk{stored: page.GetChunk(index)}
-	b.dirtyPages[index/meta.ChunksPerPage] = struct{}{}
-	return b.chunks[index], nil
+	if first := index - index%meta.ChunksPerPage; b.findPosition(first) == b.findPosition(first+meta.ChunksPerPage) {
+		b.dirtyPageCount++
+	}
+	chunk := &dirtyChunk{index: index, stored: page.GetChunk(index)}
+	b.chunks = slices.Insert(b.chunks, b.findPosition(index), chunk)
+	return chunk, nil
 }
 
 // readChunk passes the content of a dirty chunk to use.
 func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data []byte)) error {
-	chunk := b.chunks[index]
+	chunk := b.findChunk(index)
 	if chunk.patch.data != nil {
 		if err := b.loadChunk(ctx, chunk); err != nil {
 			return err
@@ -179,7 +195,7 @@ func (b *writeBuffer) applyWrite(offset uint64, data []byte) {
 	first, end := getChunkRange(offset, len(data))
 	endOffset, mayRetain := offset+uint64(len(data)), len(data) >= minRetainedBytes
 	for index := first; index < end; index++ {
-		chunk := b.chunks[index]
+		chunk := b.findChunk(index)
 		from, to := getChunkBounds(index, offset, endOffset)
 		if chunk.needsStoredContent(from, to) {
 			b.setPatch(chunk, from, data[:to-from])
@@ -309,16 +325,17 @@ func (b *writeBuffer) finishOldestFlight() {
 
 // writeOut returns once every chunk is on the disk.
 func (b *writeBuffer) writeOut() error {
-	ordered := make([]*dirtyChunk, 0, len(b.chunks))
-	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
-		ordered = append(ordered, b.chunks[index])
-	}
 	// Patches grow to whole chunks, so flights of a limited size bound their memory.
-	patched := slices.DeleteFunc(slices.Clone(ordered), func(chunk *dirtyChunk) bool { return !chunk.hasWaitingPatch() })
+	var patched []*dirtyChunk
+	for _, chunk := range b.chunks {
+		if chunk.hasWaitingPatch() {
+			patched = append(patched, chunk)
+		}
+	}
 	for ; len(patched) > chunksPerFlight; patched = patched[chunksPerFlight:] {
 		b.startFlight(patched[:chunksPerFlight])
 	}
-	f := newFlight(ordered)
+	f := newFlight(b.chunks)
 	b.flights, b.nextFlight = append(b.flights, f), nil
 	for b.runFlight(f); len(b.flights) > 0; {
 		b.finishOldestFlight()
@@ -326,35 +343,38 @@ func (b *writeBuffer) writeOut() error {
 	return b.writeErr
 }
 
-// prepare makes the data durable, then adds the new extent map and its space accounting to
-// operation, and updates record. It returns the changed pages. The caller writes the record.
-func (b *writeBuffer) prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (map[uint64]meta.Page, error) {
+// prepare makes the data durable, then adds the new extent map and its space accounting to operation,
+// and updates record. It returns the changed pages other than the first. The caller writes the record.
+func (b *writeBuffer) prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (pages map[uint64]meta.Page, err error) {
 	if err := b.writeOut(); err != nil {
 		return nil, err
 	}
-	pages := make(map[uint64]meta.Page, len(b.dirtyPages))
-	var allocated []meta.Chunk
-	freed := alsoFreed
-	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
-		pageIndex, position := index/meta.ChunksPerPage, int(index%meta.ChunksPerPage)
-		page, isCopied := pages[pageIndex]
-		if !isCopied {
-			published, err := b.getPage(ctx, pageIndex)
-			if err != nil {
-				return nil, err
+	allocated, freed := make([]meta.Chunk, 0, len(b.chunks)), alsoFreed
+	for first, end := 0, 0; first < len(b.chunks); first = end {
+		pageIndex := b.chunks[first].index / meta.ChunksPerPage
+		published, err := b.getPage(ctx, pageIndex)
+		if err != nil {
+			return nil, err
+		}
+		end = b.findPosition((pageIndex + 1) * meta.ChunksPerPage)
+		page := make(meta.Page, max(len(published), int(b.chunks[end-1].index%meta.ChunksPerPage)+1))
+		copy(page, published)
+		for _, chunk := range b.chunks[first:end] {
+			replaced := &page[chunk.index%meta.ChunksPerPage]
+			if chunk.isStaged || chunk.stored.IsHole() {
+				if allocated = append(allocated, chunk.stored); !replaced.IsHole() {
+					freed = append(freed, *replaced)
+				}
+				b.record.Blocks += chunk.stored.CountBlocks() - replaced.CountBlocks()
 			}
-			page = slices.Clone(published)
+			*replaced = chunk.stored
 		}
-		page = append(page, make(meta.Page, max(position+1-len(page), 0))...)
-		chunk := b.chunks[index]
-		if chunk.isStaged || chunk.stored.IsHole() {
-			allocated, freed = append(allocated, chunk.stored), append(freed, page[position])
-			b.record.Blocks += chunk.stored.CountBlocks() - page[position].CountBlocks()
+		if page = b.storePage(operation, pageIndex, page); pageIndex > 0 {
+			if pages == nil {
+				pages = map[uint64]meta.Page{}
+			}
+			pages[pageIndex] = page
 		}
-		page[position], pages[pageIndex] = chunk.stored, page
-	}
-	for index, page := range pages {
-		pages[index] = b.storePage(operation, index, page)
 	}
 	b.session.allocator.LogAllocated(operation, allocated)
 	b.session.allocator.LogFreed(operation, freed)
@@ -380,10 +400,9 @@ func (b *writeBuffer) storePage(operation *kv.Operation, index uint64, page meta
 // replaceCachedChunks follows the publication of a buffer with a lockedInode.
 func (b *writeBuffer) replaceCachedChunks() {
 	fs := b.session.fs
-	for _, index := range slices.Sorted(maps.Keys(b.chunks)) {
-		fs.cache.dropChunk(b.lockedInode, index)
-		if chunk := b.chunks[index]; chunk.data != nil {
-			fs.cache.insertLoaded(b.lockedInode, index, chunk.stored, chunkio.CopyToContents(chunk.data))
+	for _, chunk := range b.chunks {
+		if fs.cache.dropChunk(b.lockedInode, chunk.index); chunk.data != nil {
+			fs.cache.insertLoaded(b.lockedInode, chunk.index, chunk.stored, chunkio.CopyToContents(chunk.data))
 		}
 	}
 }

@@ -53,41 +53,6 @@ func Repeat(ctx context.Context, interval time.Duration, task func()) {
 	}
 }
 
-// Mutex is a first-come, first-served mutex that may be held across I/O. Create it with NewMutex.
-type Mutex chan struct{}
-
-// NewMutex returns an unlocked Mutex.
-func NewMutex() Mutex { return make(Mutex, 1) }
-
-// Lock acquires the mutex, or returns the error of ctx when it ends first.
-func (m Mutex) Lock(ctx context.Context) error {
-	if m.TryLock() {
-		return nil
-	}
-	select {
-	case m <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// MustLock acquires the mutex and cannot be cancelled.
-func (m Mutex) MustLock() { m <- struct{}{} }
-
-// TryLock acquires the mutex if it is free.
-func (m Mutex) TryLock() bool {
-	select {
-	case m <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-// Unlock releases the mutex. Any goroutine may call it.
-func (m Mutex) Unlock() { <-m }
-
 // Signal wakes one receiver of a channel with capacity 1, and never blocks.
 func Signal(wakeup chan<- struct{}) {
 	select {

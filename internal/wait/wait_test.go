@@ -2,6 +2,7 @@ package wait
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,7 +65,7 @@ func TestRepeatSleepsBetweenTasks(t *testing.T) {
 
 func TestMutexServesWaitersInOrderAndSkipsCancelledOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mutex := NewMutex()
+		var mutex Mutex
 		mutex.MustLock()
 		require.False(t, mutex.TryLock())
 		var order []int
@@ -91,4 +92,44 @@ func TestSignalsCoalesceWithoutBlocking(t *testing.T) {
 	Signal(wakeup)
 	Signal(wakeup)
 	require.Len(t, wakeup, 1)
+}
+
+// The test fails if a goroutine of the pool remains.
+func TestPoolRunsBlockedTasksConcurrentlyAndEndsItsGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pool Pool
+		for round := range 3 {
+			if round == 2 {
+				pool.Close()
+			}
+			var tasks sync.WaitGroup
+			start := time.Now()
+			for range 2 * maxIdleGoroutines {
+				tasks.Add(1)
+				pool.Go(func() {
+					defer tasks.Done()
+					time.Sleep(time.Second)
+				})
+			}
+			tasks.Wait()
+			require.Equal(t, time.Second, time.Since(start))
+		}
+	})
+}
+
+func TestBootTimeFollowsTheKernelAcrossASuspension(t *testing.T) {
+	readKernelClock := func() time.Duration {
+		var now unix.Timespec
+		require.NoError(t, unix.ClockGettime(unix.CLOCK_BOOTTIME, &now))
+		return time.Duration(now.Nano())
+	}
+	for index := range 1000 {
+		// These are the offsets that a process has after it was suspended for a second.
+		if offsets := calibration.Load(); offsets != nil && index%100 == 0 {
+			calibration.Store(&clockOffsets{offsets.boot - time.Second, offsets.wall - time.Second})
+		}
+		before, actual, after := readKernelClock(), GetBootTime(), readKernelClock()
+		require.GreaterOrEqual(t, actual, before)
+		require.LessOrEqual(t, actual, after+maxCalibrationTime)
+	}
 }

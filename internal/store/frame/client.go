@@ -30,7 +30,7 @@ type Client struct {
 
 // NewClient returns a client that connects when it is used. tlsConfig is nil for plaintext.
 func NewClient(address string, tlsConfig *tls.Config) *Client {
-	return &Client{address: address, tls: rawio.ConfigureClientTLS(tlsConfig, address), mutex: wait.NewMutex()}
+	return &Client{address: address, tls: rawio.ConfigureClientTLS(tlsConfig, address)}
 }
 
 // Call sends request, which it does not keep, and returns the response. A failure that the server reports is a

@@ -19,7 +19,7 @@ const filePageCount = 5 * pagesPerGroup
 // pageCache locks pages as the kernel does.
 type pageCache struct {
 	set     Set
-	locks   [filePageCount]wait.Mutex
+	locks   [filePageCount]*wait.Mutex
 	isValid [filePageCount]atomic.Bool
 	// slots limits the fills that the set can see. Further ones wait with their pages locked.
 	slots chan struct{}
@@ -28,7 +28,7 @@ type pageCache struct {
 func newPageCache(slotCount int) *pageCache {
 	c := &pageCache{slots: make(chan struct{}, slotCount)}
 	for page := range c.locks {
-		c.locks[page] = wait.NewMutex()
+		c.locks[page] = new(wait.Mutex)
 	}
 	return c
 }

@@ -32,7 +32,7 @@ type kernel struct {
 	directories map[uint64]cachedName
 	pages       map[pageKey]cleanPage
 	// A fill, writeback or invalidation of a page holds its lock.
-	pageLocks  map[pageKey]wait.Mutex
+	pageLocks  map[pageKey]*wait.Mutex
 	dirtyPages map[pageKey]*dirtyPage
 	// changeCount counts the starts and ends of local changes.
 	changeCount, runningChangeCount int
@@ -41,7 +41,7 @@ type kernel struct {
 func newKernel(p *process) *kernel {
 	return &kernel{
 		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{}, directories: map[uint64]cachedName{},
-		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{},
+		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]*wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{},
 	}
 }
 

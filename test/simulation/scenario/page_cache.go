@@ -29,10 +29,10 @@ type dirtyPage struct {
 	err  error
 }
 
-func (k *kernel) lockPage(key pageKey) wait.Mutex {
+func (k *kernel) lockPage(key pageKey) *wait.Mutex {
 	k.mutex.Lock()
 	if k.pageLocks[key] == nil {
-		k.pageLocks[key] = wait.NewMutex()
+		k.pageLocks[key] = new(wait.Mutex)
 	}
 	pageLock := k.pageLocks[key]
 	k.mutex.Unlock()

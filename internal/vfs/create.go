@@ -54,8 +54,7 @@ func (fs *FileSystem) Make(ctx context.Context, request NewInode) (Attributes, e
 	return s.commitCreate(ctx, n, request, 0)
 }
 
-// Create creates and opens a regular file, with its exclusive lock. It returns syscall.EEXIST if
-// the name exists.
+// Create creates and opens a regular file. It returns syscall.EEXIST if the name exists.
 func (fs *FileSystem) Create(ctx context.Context, request NewInode, options OpenOptions) (*Handle, Attributes, error) {
 	s, n, err := fs.startCreate(ctx)
 	if err != nil {
@@ -63,7 +62,7 @@ func (fs *FileSystem) Create(ctx context.Context, request NewInode, options Open
 	}
 	defer fs.table.release(n)
 	handle := s.openNew(n, options)
-	attributes, err := s.commitCreate(ctx, n, request, s.ID)
+	attributes, err := s.commitCreate(ctx, n, request, s.getInitialWriter(options))
 	if n.mutex.Unlock(); err != nil {
 		handle.Close()
 		return nil, Attributes{}, err
@@ -91,7 +90,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 		defer close(pending.done)
 		defer n.mutex.Unlock()
 		var errno syscall.Errno
-		if _, pending.err = s.commitCreate(s.Lifetime, n, request, s.ID); pending.err == nil {
+		if _, pending.err = s.commitCreate(s.Lifetime, n, request, s.getInitialWriter(options)); pending.err == nil {
 			n.creation.Store(nil)
 		} else if errors.As(pending.err, &errno) {
 			pending.err = syscall.ESTALE
@@ -99,6 +98,15 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 		}
 	})
 	return handle, Attributes{Inode: n.number, Mode: request.Mode, UID: request.Caller.UID, GID: request.Caller.GID, Links: 1}, nil
+}
+
+// getInitialWriter returns the holder of a new file's exclusive lock, or 0 after a read-only open. If its holder
+// dies, that lock marks the file as having lost writes.
+func (s *session) getInitialWriter(options OpenOptions) uint64 {
+	if options.IsWritable {
+		return s.ID
+	}
+	return 0
 }
 
 // startCreate returns a referenced inode with a new number and its mutex held.

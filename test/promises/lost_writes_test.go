@@ -121,6 +121,7 @@ func TestLostWritesAfterACrash(t *testing.T) {
 	testfs.WriteFile(t, a+name, "")
 	require.NoError(t, os.Link(a+name, a+"/link"))
 	startBufferedWriter(t, a+name)
+	testfs.OpenInProcess(t, a+"/never-writable", unix.O_CREAT|unix.O_RDONLY)
 	require.Empty(t, listLossCauses(t, cluster), "a file with a live writer")
 	cluster.GetNode(0).Kill()
 	cluster.Up()

@@ -1,6 +1,7 @@
 package fieldcases
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -14,6 +15,15 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+// loadPage reads the first page of file into the page cache. The fault occurs in write(2), so it raises no signal.
+func loadPage(t *testing.T, file *os.File) error {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(t.TempDir()+"/sink", mapping, 0o600), unix.Munmap(mapping))
+}
+
 // Dropping a file's pages waits in the kernel for a page that a slow disk read has locked. That must not
 // delay the recall of another file.
 func TestBlockedInvalidationDelaysNoOtherRecall(t *testing.T) {
@@ -24,18 +34,14 @@ func TestBlockedInvalidationDelaysNoOtherRecall(t *testing.T) {
 	testfs.WriteFile(t, a+"/other", "1")
 	slow, other := testfs.OpenFile(t, b+"/slow", unix.O_RDONLY), testfs.OpenFile(t, b+"/other", unix.O_RDONLY)
 	slowWriter, otherWriter := testfs.StartProcess(t), testfs.StartProcess(t)
-	sink := testfs.OpenFile(t, t.TempDir()+"/sink", unix.O_CREAT|unix.O_WRONLY)
-	loadPage := func(file *os.File) error {
-		_, err := unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, 1)
-		return err
-	}
-	require.NoError(t, loadPage(other))
+	slowWriter.Require(testfs.Call{Operation: testfs.Open, Path: a + "/slow", Flags: unix.O_WRONLY})
+	require.NoError(t, loadPage(t, other))
 
 	hookPath := cluster.setHook(node, hook.BeforeDiskRead, "block")
 	loaded := make(chan error, 1)
-	go func() { loaded <- loadPage(slow) }()
+	go func() { loaded <- loadPage(t, slow) }()
 	cluster.waitForPausePoint(node, hook.BeforeDiskRead)
-	slowWriter.Start(testfs.Call{Operation: testfs.Open, Path: a + "/slow", Flags: unix.O_WRONLY | unix.O_TRUNC})
+	slowWriter.Start(testfs.Call{Operation: testfs.Write, Data: []byte("2")})
 	slowWriter.RequireBlocked(time.Second)
 	otherWriter.Require(testfs.Call{Operation: testfs.Open, Path: a + "/other", Flags: unix.O_WRONLY | unix.O_TRUNC})
 	slowWriter.RequireBlocked(100 * time.Millisecond) // The node has not lost its lease for ignoring a recall.
@@ -80,14 +86,10 @@ func TestNodeThatIsKilledDuringAnInvalidationExits(t *testing.T) {
 	a, b, node := cluster.GetMount(0), cluster.GetMount(1), cluster.GetNode(1)
 	testfs.WriteFile(t, a+"/file", "old")
 	file, writer := testfs.OpenFile(t, b+"/file", unix.O_RDONLY), testfs.StartProcess(t)
-	sink := testfs.OpenFile(t, t.TempDir()+"/sink", unix.O_CREAT|unix.O_WRONLY)
 	t.Cleanup(func() { require.NoError(t, mountpoint.DetachUnder(b)) }) // After a failure, closing file would hang.
 	cluster.setHook(node, hook.BeforeDiskRead, "block")
 	loaded := make(chan error, 1)
-	go func() {
-		_, err := unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, 1)
-		loaded <- err
-	}()
+	go func() { loaded <- loadPage(t, file) }()
 	cluster.waitForPausePoint(node, hook.BeforeDiskRead)
 	writer.Start(testfs.Call{Operation: testfs.Open, Path: a + "/file", Flags: unix.O_WRONLY | unix.O_TRUNC})
 	writer.RequireBlocked(time.Second)

@@ -1,0 +1,31 @@
+# Stock kernels
+
+0.3.0 was tested on one build of Linux 7.3. On Debian's 6.1 a node mounted, but could not replace its dead mount after a crash.
+
+## The check at mount
+
+| Option | Outcome |
+|---|---|
+| Compare the kernel's version, or the FUSE minor version | Rejected on paper: distributions backport single features |
+| Read the flags of INIT from a second, detached mount | Rejected on paper: only root can create one |
+| Read INIT before serving, and call `move_mount` with `MOVE_MOUNT_BENEATH` and no descriptors | Chosen. A refusal leaves no mount. `fusermount3` does not need that flag, so only root checks it |
+
+## The guest
+
+The guest mounts the host's root over 9p, under an overlay. An initramfs with copied programs would have needed every tool that
+the suites run, with its libraries.
+
+Measured with QEMU 7.2 on a 32-core virtual machine at a load average of 60 to 220:
+
+| Accelerator | Outcome |
+|---|---|
+| Nested KVM | "KVM internal error" before the kernel's first message, after which QEMU hangs. So it is never selected automatically |
+| Emulation with a thread for each CPU | Boots in 13 s, and creates a small file in 70 ms. Leases expired in at least two tests. One boot ended in an `int3` trap in patched kernel code, so the other CPUs now start after the boot |
+| The same with `-cpu Westmere` and `init_on_alloc=0` | 68 ms for a file: no gain |
+| Emulation with `-icount shift=0` | Chosen for CI. Two short tests took 80 s with the boot, but 2.4 s on the guest's clock, so timeouts no longer depend on the speed of emulation |
+
+## What 6.12 showed
+
+- `sendfile` bypasses the page cache of a direct I/O file. Two tests that used it to lock a page now use a mapping.
+- `TestAsynchronousAppendsStayWhole` failed under plain emulation. It passed with `optionalPieceTimeout` raised from 0.5 to 5 s, and
+  unchanged with `-icount`. So a slow machine suffices to reach the documented limit of appends whose length the node cannot see.

@@ -191,8 +191,7 @@ func (m *reservationMethod) drainWrites(ctx context.Context, path openPath) erro
 	}
 	// A reset can fail while other hosts are busy or resetting too.
 	for attempt := 1; ; attempt++ {
-		// LIO's iSCSI target deadlocks on a reset that aborts commands of the requesting host.
-		err := m.device.RunQuiesced(path.resetLogicalUnit)
+		err := path.resetLogicalUnit()
 		if err == nil || attempt == resetAttemptCount || wait.Sleep(ctx, rand.N(maximumResetRetryDelay)) != nil {
 			return err
 		}

@@ -153,6 +153,22 @@ func TestGuestSecondFenceDrainsStalledWrite(t *testing.T) {
 	t.Logf("first error of the write and the first fence: %v", background.Wait())
 }
 
+// LIO aborts the commands of all hosts when the first registrant is preempted.
+func TestGuestFencerHasWritesInFlight(t *testing.T) {
+	unit := createLogicalUnit(t, 512)
+	methods, writers := unit.attachAll(t, Config{})
+	resume := unit.backend.stallWrites(t)
+	const writeCount = 4
+	var writes errgroup.Group
+	for range writeCount {
+		writes.Go(func() error { return writeText(writers[1], "fencer") })
+	}
+	unit.backend.waitForStalledWrites(t, writeCount)
+	returnsDuringStall(t, resume, func() error { return methods[1].Fence(t.Context(), writers[0].Identity()) })
+	require.NoError(t, writes.Wait())
+	unit.requireAllPathsFenced(t, 0)
+}
+
 func TestGuestSurvivorWritesThroughConcurrentFences(t *testing.T) {
 	unit := createLogicalUnit(t, 512)
 	methods, writers := unit.attachAll(t, Config{})

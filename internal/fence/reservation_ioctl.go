@@ -82,21 +82,24 @@ func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationK
 		if key == 0 || key == ownKey || !isSelected(key) {
 			continue
 		}
-		err := sendRequest(p, "preempt a reservation key", ioctlPreemptAbort,
-			&preemptArgument{ownKey: ownKey, victimKey: key, reservationType: writeExclusiveAllRegistrants})
 		// A conflict means that key is already gone, or that ownKey is.
-		if err != nil && !errors.Is(err, errReservationConflict) {
+		if err := p.preemptKey(ownKey, key); err != nil && !errors.Is(err, errReservationConflict) {
 			return err
 		}
 	}
 	return nil
 }
 
+func (p openPath) preemptKey(ownKey, victimKey reservationKey) error {
+	return sendAbortingRequest(p, "preempt a reservation key", ioctlPreemptAbort,
+		&preemptArgument{ownKey: ownKey, victimKey: victimKey, reservationType: writeExclusiveAllRegistrants})
+}
+
 // resetLogicalUnit returns when every command that a SCSI disk had accepted has ended. The other
 // hosts retry theirs, and reservations persist.
 func (p openPath) resetLogicalUnit() error {
 	operation := int32(resetDeviceWithoutEscalation)
-	return sendRequest(p, "reset the logical unit", ioctlSCSIReset, &operation)
+	return sendAbortingRequest(p, "reset the logical unit", ioctlSCSIReset, &operation)
 }
 
 type ioctlArgument interface {
@@ -109,6 +112,16 @@ func callIoctl[Argument ioctlArgument](descriptor int, request uintptr, argument
 		return 0, errno
 	}
 	return status, nil
+}
+
+// sendAbortingRequest quiesces a SCSI disk first, because LIO's iSCSI target deadlocks on a request that
+// aborts commands of the same connection.
+func sendAbortingRequest[Argument ioctlArgument](path openPath, description string, request uintptr, argument *Argument) error {
+	send := func() error { return sendRequest(path, description, request, argument) }
+	if path.isNVMe {
+		return send()
+	}
+	return path.device.RunQuiesced(send)
 }
 
 func sendRequest[Argument ioctlArgument](path openPath, description string, request uintptr, argument *Argument) (err error) {

@@ -26,7 +26,7 @@ func (p testPath) open(t *testing.T) openPath {
 	require.NoError(t, err)
 	paths, err := listPaths(directory)
 	require.NoError(t, err)
-	return openPath{paths[0], device.Descriptor()}
+	return openPath{paths[0], device, device.Descriptor()}
 }
 
 func TestGuestAttachAndFenceWithFailedPath(t *testing.T) {

@@ -36,6 +36,8 @@ func (p diskPath) getDeviceNode() string { return "/dev/" + filepath.Base(p.dire
 // openPath sends commands through one path.
 type openPath struct {
 	diskPath
+	// device is the whole disk.
+	device     *disk.Device
 	descriptor int
 }
 
@@ -43,7 +45,7 @@ type openPath struct {
 // that a path of a multipath disk is down, because a command would wait for the transport's timeout.
 func (p diskPath) runOpened(device *disk.Device, operation func(openPath) error) error {
 	if p.isWholeDisk {
-		return operation(openPath{p, device.Descriptor()})
+		return operation(openPath{p, device, device.Descriptor()})
 	}
 	if state := readAttribute(p.directory + "/device/state"); state != "" && state != "running" && state != "live" {
 		return fmt.Errorf("path %q of disk %q is in state %q", p.getDeviceNode(), device.Path(), state)
@@ -57,7 +59,7 @@ func (p diskPath) runOpened(device *disk.Device, operation func(openPath) error)
 	if directory, _ := findSysfsDirectory(descriptor); directory != p.directory {
 		return fmt.Errorf("%q is no longer a path of disk %q", p.getDeviceNode(), device.Path())
 	}
-	return operation(openPath{p, descriptor})
+	return operation(openPath{p, device, descriptor})
 }
 
 // readAttribute returns the value of a sysfs attribute, or "" if it cannot be read.

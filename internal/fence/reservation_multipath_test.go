@@ -71,6 +71,8 @@ func TestGuestQueuedWriteUsesAddedPathUnlessFenced(t *testing.T) {
 		for _, path := range unit.paths[host] {
 			path.switchPath(t, false)
 		}
+		// After a failure, a queued write would block the Close of its Writer.
+		t.Cleanup(func() { runCommand(t, "multipathd", "disablequeueing", "map", unit.getMapName(host)) })
 		writes[host].Go(func() error { return writeText(writers[host], []string{"survivor", "victim"}[host]) })
 	}
 	require.NoError(t, methods[2].Fence(t.Context(), writers[1].Identity()))

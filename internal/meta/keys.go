@@ -21,7 +21,8 @@ const (
 	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number.
 	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
 
-	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence agent runs.
+	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence that other nodes wait for runs.
+	ClassFencedHost   Class = "E" // incarnation: Member, from its fence until its host joins again.
 	ClassGeneration   Class = "g" // A counter that members advance, and then record on the disk in a GenerationStamp.
 	ClassCommitToken  Class = "T" // The random token of the last commit of an offline command.
 

@@ -12,6 +12,8 @@ import (
 type submission struct {
 	operation *Operation
 	complete  func(revision int64, err error)
+	// waiter is nil for a deferred operation.
+	waiter *commitWaiter
 }
 
 // batch collects operations for one transaction. The store evaluates every condition of a
@@ -21,7 +23,9 @@ type submission struct {
 type batch struct {
 	submissions []submission
 	// touches has one element per key. Shared touches come after all operations.
-	touches      []batchTouch
+	touches []batchTouch
+	// The other fields cover the first indexedCount submissions, so a batch of one needs no index.
+	indexedCount int
 	writtenKeys  map[string]struct{}
 	deletedSpans []Span
 	widest       int
@@ -31,7 +35,8 @@ type batch struct {
 func (b *batch) reset() {
 	clear(b.writtenKeys)
 	clear(b.submissions)
-	*b = batch{submissions: b.submissions[:0], writtenKeys: b.writtenKeys}
+	clear(b.touches)
+	*b = batch{submissions: b.submissions[:0], touches: b.touches[:0], writtenKeys: b.writtenKeys}
 }
 
 // listWrittenKeys replaces the content of keys.
@@ -68,7 +73,23 @@ func (b *batch) findTouch(span Span) int {
 	return slices.IndexFunc(b.touches, func(touch batchTouch) bool { return span.contains(touch.Key) })
 }
 
+func (b *batch) updateIndex() {
+	for _, s := range b.submissions[b.indexedCount:] {
+		b.widest = max(b.widest, s.operation.GetWidth())
+		b.byteCount += s.operation.countBytes()
+		for _, w := range s.operation.writes {
+			if w.span.End == "" {
+				b.writtenKeys[w.span.Start] = struct{}{}
+			} else {
+				b.deletedSpans = append(b.deletedSpans, w.span)
+			}
+		}
+	}
+	b.indexedCount = len(b.submissions)
+}
+
 func (b *batch) admits(operation *Operation) bool {
+	b.updateIndex()
 	outerWidth := 1 + len(b.submissions) + 1 + len(b.touches) + len(operation.touches)
 	const touchDepth = 2
 	if outerWidth+max(b.widest, operation.GetWidth())+touchDepth > maxTransactionWidth || b.byteCount+operation.countBytes() > maxTransactionBytes {
@@ -93,15 +114,6 @@ func (b *batch) tryAdd(s submission) bool {
 		return false
 	}
 	b.submissions = append(b.submissions, s)
-	b.widest = max(b.widest, s.operation.GetWidth())
-	b.byteCount += s.operation.countBytes()
-	for _, w := range s.operation.writes {
-		if w.span.End == "" {
-			b.writtenKeys[w.span.Start] = struct{}{}
-		} else {
-			b.deletedSpans = append(b.deletedSpans, w.span)
-		}
-	}
 	for _, touch := range s.operation.touches {
 		if index := b.findTouch(Key(touch.Key)); index >= 0 {
 			combined := &b.touches[index]

@@ -162,16 +162,16 @@ func (c *Client) RevokeLease(ctx context.Context, lease int64) error {
 	return c.retryCall(ctx, func(ctx context.Context) error { return c.backend.RevokeLease(ctx, lease) })
 }
 
-// transact retries request, which must be idempotent, until the store answers.
-func (c *Client) transact(ctx context.Context, request *txnEncoder) (response txnResponse, err error) {
+// transact retries request, which must be idempotent, until the store answers. queries is as in readResponse.
+func (c *Client) transact(ctx context.Context, request *txnEncoder, queries ...Query) (response txnResponse, err error) {
 	err = c.retry(ctx, func(ctx context.Context, timeout time.Duration) error {
-		response, err = c.attemptTransaction(ctx, request, timeout)
+		response, err = c.attemptTransaction(ctx, request, timeout, queries...)
 		return err
 	})
 	return response, err
 }
 
-func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, timeout time.Duration) (txnResponse, error) {
+func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, timeout time.Duration, queries ...Query) (txnResponse, error) {
 	knownRevision := c.revision.Load()
 	if c.rolledBack.Load() {
 		return txnResponse{}, ErrStoreRolledBack
@@ -183,7 +183,7 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, ti
 		return txnResponse{}, err
 	}
 	decoder := txnDecoder{prefixLength: len(request.prefix)}
-	response := decoder.readResponse(encoded)
+	response := decoder.readResponse(encoded, queries)
 	if decoder.err != nil {
 		return txnResponse{}, fmt.Errorf("decode the store's response: %w", decoder.err)
 	} else if response.revision < knownRevision {
@@ -206,7 +206,7 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 	if err := errors.Join(ctx.Err(), c.lifetime.Err()); err != nil {
 		return err
 	}
-	start := time.Now()
+	start := wait.GetMonotonicTime()
 	err := attempt(context.Background(), firstAttemptTimeout)
 	if err == nil || isPermanent(err) {
 		return err
@@ -215,7 +215,7 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	for timeout := firstAttemptTimeout; err != nil && !isPermanent(err); err = attempt(attemptContext, timeout) {
-		if time.Since(start) > timeout/2 {
+		if wait.GetMonotonicTime()-start > timeout/2 {
 			timeout = min(timeout*3/2, maxAttemptTimeout)
 		}
 		if stopErr := errors.Join(c.lifetime.Err(), wait.Sleep(ctx, retryDelay)); stopErr != nil {
@@ -223,7 +223,7 @@ func (c *Client) retry(ctx context.Context, attempt func(ctx context.Context, ti
 		}
 		metrics.StoreRetries.Inc()
 		c.backend.Reroute(ctx)
-		start = time.Now()
+		start = wait.GetMonotonicTime()
 	}
 	return err
 }

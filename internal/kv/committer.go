@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type Committer struct {
 	// running counts the lanes in use, and 1 until the committer has stopped.
 	running  sync.WaitGroup
 	deferral *time.Timer
+	// waiters holds idle values of *commitWaiter.
+	waiters sync.Pool
 
 	mutex sync.Mutex
 	queue []submission
@@ -49,6 +52,24 @@ type Committer struct {
 	stopped       bool
 }
 
+// commitWaiter is the state of a call of Commit.
+type commitWaiter struct {
+	// events has a lane to serve, if the caller is to send the batch with its operation, and then nil for the outcome.
+	events   chan *lane
+	complete func(revision int64, err error)
+	revision int64
+	err      error
+}
+
+func newCommitWaiter() *commitWaiter {
+	w := &commitWaiter{events: make(chan *lane, 1)}
+	w.complete = func(revision int64, err error) {
+		w.revision, w.err = revision, err
+		w.events <- nil
+	}
+	return w
+}
+
 // NewCommitter starts a committer that keeps its sequence keys under sequencePrefix, which must be
 // new. It runs until ctx ends, and calls onFenced if it learns that it cannot continue.
 func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix string, onFenced func()) *Committer {
@@ -56,8 +77,9 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 	c.deferral = time.AfterFunc(time.Hour, c.sendDeferred)
 	c.deferral.Stop()
 	for index := range byte(laneCount) {
+		sequenceKey := sequencePrefix + string([]byte{index})
 		c.idleLanes = append(c.idleLanes, &lane{
-			client: client, aliveKey: aliveKey, sequenceKey: sequencePrefix + string([]byte{index}), onFenced: onFenced,
+			client: client, aliveKey: aliveKey, sequenceKey: sequenceKey, outcomeQuery: List(sequenceKey), onFenced: onFenced,
 			batch: batch{writtenKeys: map[string]struct{}{}},
 		})
 	}
@@ -68,21 +90,18 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 
 // Commit runs the operation and returns its revision, or ErrConflict. It cannot be cancelled,
 // because a transaction that was sent may commit at any later time.
-func (c *Committer) Commit(operation *Operation) (revision int64, err error) {
-	var done sync.WaitGroup
-	done.Add(1)
-	// The caller drives an idle lane itself, which saves two switches between goroutines.
-	l := c.enqueue(submission{operation, func(committedRevision int64, outcome error) {
-		revision, err = committedRevision, outcome
-		done.Done()
-	}}, false)
-	if l != nil {
-		if l.commit(c.ctx); c.refillLane(l) {
-			wait.Go(func() { c.serveLane(l) })
-		}
+func (c *Committer) Commit(operation *Operation) (int64, error) {
+	w, isPooled := c.waiters.Get().(*commitWaiter)
+	if !isPooled {
+		w = newCommitWaiter()
 	}
-	done.Wait()
-	return revision, err
+	defer c.waiters.Put(w)
+	c.enqueue(submission{operation, w.complete, w})
+	if l := <-w.events; l != nil {
+		c.serveLane(l)
+		<-w.events
+	}
+	return w.revision, w.err
 }
 
 // Defer queues an operation that is not urgent, to share the next transaction. complete may be nil,
@@ -91,7 +110,7 @@ func (c *Committer) Defer(operation *Operation, complete func(revision int64, er
 	if complete == nil {
 		complete = func(int64, error) {}
 	}
-	c.enqueue(submission{operation, complete}, true)
+	c.enqueue(submission{operation: operation, complete: complete})
 }
 
 // DeferRelease is Defer for an operation that gives up a lock, pin or area. It outlasts a full store,
@@ -107,53 +126,47 @@ func (c *Committer) DeferRelease(operation *Operation) {
 // Wait returns once the context has ended and every operation has completed.
 func (c *Committer) Wait() { c.running.Wait() }
 
-// enqueue returns a lane with a batch that the caller must commit, or nil.
-func (c *Committer) enqueue(s submission, isDeferred bool) *lane {
+func (c *Committer) enqueue(s submission) {
 	if c.CheckValue != nil {
 		if err := s.operation.CheckValues(c.CheckValue); err != nil {
 			s.complete(0, err)
-			return nil
+			return
 		}
 	}
 	c.mutex.Lock()
 	if c.stopped {
 		c.mutex.Unlock()
 		s.complete(0, ErrFenced)
-		return nil
+		return
 	}
 	defer c.mutex.Unlock()
 	if s.operation.isExpedited {
 		c.expeditedCount++
 	}
-	if c.queue = append(c.queue, s); !isDeferred {
-		return c.takeLane()
-	}
-	if !c.deferralArmed {
+	if c.queue = append(c.queue, s); s.waiter != nil {
+		c.sendQueue()
+	} else if !c.deferralArmed {
 		c.deferralArmed = true
 		c.deferral.Reset(deferredDelay)
 	}
-	return nil
 }
 
 func (c *Committer) sendDeferred() {
 	c.mutex.Lock()
-	l := c.takeLane()
-	if c.mutex.Unlock(); l != nil {
-		c.serveLane(l)
-	}
+	defer c.mutex.Unlock()
+	c.sendQueue()
 }
 
-// takeLane makes the queue urgent, and returns an idle lane with a batch from it, or nil. It requires mutex.
-func (c *Committer) takeLane() *lane {
+// sendQueue makes the queue urgent, and starts a batch from it if it may use an idle lane. It requires mutex.
+func (c *Committer) sendQueue() {
 	last := len(c.idleLanes) - 1
 	if c.isUrgent = len(c.queue) > 0; !c.maySend(len(c.idleLanes)) {
-		return nil
+		return
 	}
 	l := c.idleLanes[last]
 	c.idleLanes = c.idleLanes[:last]
 	c.running.Add(1)
-	c.fillBatch(&l.batch)
-	return l
+	c.startBatch(l)
 }
 
 // maySend reports whether the queue may use one of freeLaneCount lanes. It requires mutex.
@@ -161,23 +174,31 @@ func (c *Committer) maySend(freeLaneCount int) bool {
 	return c.isUrgent && (freeLaneCount > laneCount-ordinaryLaneCount || (freeLaneCount > 0 && c.expeditedCount > 0))
 }
 
-func (c *Committer) serveLane(l *lane) {
-	for l.commit(c.ctx); c.refillLane(l); {
-		l.commit(c.ctx)
+// startBatch fills l from the queue, and has it served by a caller that waits for the batch anyway, or else by a new
+// goroutine. It requires mutex.
+func (c *Committer) startBatch(l *lane) {
+	c.fillBatch(&l.batch)
+	defer c.sendQueue()
+	for _, s := range slices.Backward(l.batch.submissions) { // The last caller may still be running.
+		if s.waiter != nil {
+			s.waiter.events <- l
+			return
+		}
 	}
+	wait.Go(func() { c.serveLane(l) })
 }
 
-// refillLane reports whether it gave l another batch. Otherwise l is idle.
-func (c *Committer) refillLane(l *lane) bool {
+// serveLane commits the batch of l, and then starts the next one or makes l idle.
+func (c *Committer) serveLane(l *lane) {
+	l.commit(c.ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.maySend(len(c.idleLanes) + 1) {
-		c.fillBatch(&l.batch)
-		return true
+		c.startBatch(l)
+		return
 	}
 	c.idleLanes = append(c.idleLanes, l)
 	c.running.Done()
-	return false
 }
 
 // fillBatch requires mutex and a queue that is not empty.
@@ -195,9 +216,6 @@ func (c *Committer) fillBatch(next *batch) {
 	if c.deferralArmed {
 		c.deferralArmed = false
 		c.deferral.Stop()
-	}
-	if other := c.takeLane(); other != nil {
-		wait.Go(func() { c.serveLane(other) })
 	}
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -116,6 +117,8 @@ type txnResponse struct {
 type txnDecoder struct {
 	prefixLength int
 	err          error
+	// pairs holds the pairs of all results.
+	pairs []Pair
 }
 
 // readFields calls visit for each field of a message.
@@ -139,7 +142,9 @@ func (d *txnDecoder) readInteger(message string, number uint64, value int64) int
 	return value
 }
 
-func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
+// readResponse takes the request's queries, if the caller has them, to save allocations.
+func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnResponse) {
+	response.results = make([]Result, 0, len(queries))
 	operationIndex := 0
 	d.readFields(wire.ViewAsString(data), func(field wire.FieldReader) {
 		switch field.Number {
@@ -153,7 +158,7 @@ func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
 		case responseOperations:
 			d.readFields(field.Bytes, func(operation wire.FieldReader) {
 				if operation.Number == operationRange {
-					response.results = append(response.results, d.readResult(operation.Bytes))
+					response.results = append(response.results, d.readResult(operation.Bytes, queries[min(operationIndex, len(queries)):]))
 				} else if operation.Number == operationTxn && d.readInteger(operation.Bytes, responseSucceeded, 0) == 0 {
 					if response.failed == nil {
 						response.failed = map[int]bool{}
@@ -167,11 +172,20 @@ func (d *txnDecoder) readResponse(data []byte) (response txnResponse) {
 	return response
 }
 
-func (d *txnDecoder) readResult(message string) (result Result) {
+func (d *txnDecoder) readResult(message string, remainingQueries []Query) (result Result) {
+	firstIndex := len(d.pairs)
 	d.readFields(message, func(field wire.FieldReader) {
 		switch field.Number {
 		case resultPairs:
-			result.Pairs = append(result.Pairs, d.readPair(field.Bytes))
+			pair := d.readPair(field.Bytes)
+			// The key must not refer to the response, because names outlive responses.
+			if len(remainingQueries) > 0 && pair.Key == remainingQueries[0].Span.Start {
+				pair.Key = remainingQueries[0].Span.Start
+			} else {
+				pair.Key = strings.Clone(pair.Key)
+			}
+			d.pairs = appendWithCapacity(d.pairs, len(remainingQueries), pair)
+			result.Pairs = slices.Clip(d.pairs[firstIndex:])
 		case resultMore:
 			result.More = field.Integer != 0
 		case resultCount:
@@ -198,7 +212,6 @@ func (d *txnDecoder) readPair(message string) (pair Pair) {
 		d.err = fmt.Errorf("the store returned key %q, which is outside the volume", pair.Key)
 		return Pair{}
 	}
-	// The key is copied, because names outlive responses.
-	pair.Key = strings.Clone(pair.Key[d.prefixLength:])
+	pair.Key = pair.Key[d.prefixLength:]
 	return pair
 }

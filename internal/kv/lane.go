@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // lane commits one batch at a time, exactly once.
@@ -25,7 +26,9 @@ type lane struct {
 	client      *Client
 	aliveKey    string
 	sequenceKey string
-	onFenced    func()
+	// outcomeQuery lists the sequence key and its markers.
+	outcomeQuery Query
+	onFenced     func()
 
 	sequence         uint64
 	sequenceRevision int64
@@ -38,10 +41,10 @@ func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]
 
 // commit completes every submission of the lane's batch, and empties it.
 func (l *lane) commit(ctx context.Context) {
-	b, start := &l.batch, time.Now()
+	b, start := &l.batch, wait.GetMonotonicTime()
 	defer b.reset()
 	l.sequence++
-	sequenceValue := binary.AppendUvarint(nil, l.sequence)
+	sequenceValue := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), l.sequence)
 	request := l.encodeBatch(b, sequenceValue)
 	b.listWrittenKeys(&l.writtenKeys)
 	hook.Pause(hook.BeforeCommit)
@@ -56,7 +59,7 @@ func (l *lane) commit(ctx context.Context) {
 		slog.Error("the key store rejected a transaction", "error", err)
 	}
 	holder.writes.End(&l.writtenKeys)
-	metrics.StoreCommitDuration.Observe(time.Since(start).Seconds())
+	metrics.StoreCommitDuration.Observe((wait.GetMonotonicTime() - start).Seconds())
 	metrics.StoreOperations.Add(float64(len(b.submissions)))
 	for index, s := range b.submissions {
 		switch {
@@ -88,7 +91,7 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
 	}
 	e.appendSharedTouches(b.touches)
 	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: sequenceValue})
-	e.appendQuery(txnFailure, List(l.sequenceKey))
+	e.appendQuery(txnFailure, l.outcomeQuery)
 	return e
 }
 
@@ -116,7 +119,7 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 	}
 	// etcd applies the transaction that exceeds its quota and still reports an error. A read tells whether
 	// an attempt has committed.
-	snapshot, readErr := l.client.ReadAlone(ctx, List(l.sequenceKey))
+	snapshot, readErr := l.client.ReadAlone(ctx, l.outcomeQuery)
 	if readErr != nil {
 		return nil, fmt.Errorf("%w: %s", ErrFenced, readErr.Error())
 	}

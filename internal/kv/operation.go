@@ -70,39 +70,50 @@ type Operation struct {
 	isExpedited bool
 }
 
+// commonWidth covers the conditions, and the writes, of most operations.
+const commonWidth = 4
+
+// appendWithCapacity is append, whose first allocation has room for capacity elements.
+func appendWithCapacity[T any](elements []T, capacity int, element T) []T {
+	if elements == nil {
+		elements = make([]T, 0, capacity)
+	}
+	return append(elements, element)
+}
+
 // RequireRevision adds the condition that key was last modified at revision; 0 means absent.
 func (o *Operation) RequireRevision(key string, revision int64) {
-	o.conditions = append(o.conditions, newRevisionCondition(key, revision))
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, newRevisionCondition(key, revision))
 }
 
 // RequirePresent adds the condition that key exists.
 func (o *Operation) RequirePresent(key string) {
-	o.conditions = append(o.conditions, newPresenceCondition(key))
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, newPresenceCondition(key))
 }
 
 // RequireEmpty adds the condition that span holds no key.
 func (o *Operation) RequireEmpty(span Span) {
-	o.conditions = append(o.conditions, newEmptyCondition(span))
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, newEmptyCondition(span))
 }
 
 // RequireNoneNewer adds the condition that no key in span was put after revision. Deletions pass.
 func (o *Operation) RequireNoneNewer(span Span, revision int64) {
-	o.conditions = append(o.conditions, condition{span: span, result: pb.Compare_LESS, revision: revision + 1})
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, condition{span: span, result: pb.Compare_LESS, revision: revision + 1})
 }
 
 // RequireValueBelow adds the condition that key exists, with a value that precedes limit in byte order.
 func (o *Operation) RequireValueBelow(key string, limit []byte) {
-	o.conditions = append(o.conditions, newValueCondition(key, limit))
+	o.conditions = appendWithCapacity(o.conditions, commonWidth, newValueCondition(key, limit))
 }
 
 // Put sets key to value.
 func (o *Operation) Put(key string, value []byte) {
-	o.writes = append(o.writes, write{span: Key(key), value: value})
+	o.writes = appendWithCapacity(o.writes, commonWidth, write{span: Key(key), value: value})
 }
 
 // PutWithLease sets key to value until the lease ends.
 func (o *Operation) PutWithLease(key string, value []byte, lease int64) {
-	o.writes = append(o.writes, write{span: Key(key), value: value, lease: lease})
+	o.writes = appendWithCapacity(o.writes, commonWidth, write{span: Key(key), value: value, lease: lease})
 }
 
 // Delete removes key.
@@ -110,7 +121,7 @@ func (o *Operation) Delete(key string) { o.DeleteSpan(Key(key)) }
 
 // DeleteSpan removes every key in span.
 func (o *Operation) DeleteSpan(span Span) {
-	o.writes = append(o.writes, write{span: span, isDelete: true})
+	o.writes = appendWithCapacity(o.writes, commonWidth, write{span: span, isDelete: true})
 }
 
 // Expedite has a Committer send the operation without a wait for the transactions in flight. It costs

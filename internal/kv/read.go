@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/wire"
@@ -14,8 +13,12 @@ import (
 )
 
 const (
-	readConcurrency = 2
-	scanPageSize    = 1024
+	// Reads wait while this many requests are in flight, and then share one. The requests of a multiplexed
+	// connection share system calls without waiting.
+	readConcurrency            = 2
+	multiplexedReadConcurrency = 16
+
+	scanPageSize = 1024
 )
 
 // Query selects keys. A Limit of 0 means all of them.
@@ -79,21 +82,35 @@ type pendingRead struct {
 type readQueue struct {
 	mutex   sync.Mutex
 	pending []*pendingRead
-	// idleBuffers has a buffer for each further request that may be in flight. While it has any,
-	// pending is empty.
+	// senderCount is the number of requests in flight. It is positive while pending is not empty.
+	senderCount int
 	idleBuffers [][]byte
 }
 
-// Read answers up to MaxWidth queries atomically, in a request shared with concurrent callers.
-func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
-	read := &pendingRead{queries: queries}
-	if buffer, isIdle := c.reads.takeBufferOrEnqueue(read); isIdle {
-		buffer = c.sendReads(ctx, []*pendingRead{read}, buffer)
-		if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
-			wait.Go(func() { c.serveReads(batch, buffer) })
-		}
-		return read.snapshot, read.err
+// multiplexer is a Backend that may send concurrent requests on one connection.
+type multiplexer interface{ isMultiplexed() bool }
+
+func (c *Client) getReadConcurrency() int {
+	if backend, isMultiplexer := c.backend.(multiplexer); isMultiplexer && backend.isMultiplexed() {
+		return multiplexedReadConcurrency
 	}
+	return readConcurrency
+}
+
+// Read answers up to MaxWidth queries atomically, in a request that concurrent callers may share.
+func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
+	buffer, read := c.reads.takeBufferOrEnqueue(queries, c.getReadConcurrency())
+	if read != nil {
+		return c.waitForRead(ctx, read)
+	}
+	snapshot, err := c.sendQueries(ctx, queries, &buffer)
+	if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
+		c.startReads(batch, buffer)
+	}
+	return snapshot, err
+}
+
+func (c *Client) waitForRead(ctx context.Context, read *pendingRead) (Snapshot, error) {
 	select {
 	case <-read.done:
 		return read.snapshot, read.err
@@ -118,9 +135,7 @@ func (c *Client) ReadKey(ctx context.Context, key string) (Pair, error) {
 
 // ReadAlone is Read in a request of its own, for large results and for reads that must not queue.
 func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, error) {
-	read := &pendingRead{queries: queries}
-	c.sendReads(ctx, []*pendingRead{read}, nil)
-	return read.snapshot, read.err
+	return c.sendQueries(ctx, queries, new([]byte))
 }
 
 // Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
@@ -146,24 +161,43 @@ func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 	}
 }
 
-func (c *Client) serveReads(batch []*pendingRead, buffer []byte) {
-	for ; len(batch) > 0; batch = c.reads.takeBatchOrReturn(buffer) {
-		buffer = c.sendReads(c.lifetime, batch, buffer)
-		for _, read := range batch {
-			close(read.done)
+// startReads sends batch, and further batches until no read is pending.
+func (c *Client) startReads(batch []*pendingRead, buffer []byte) {
+	wait.Go(func() {
+		for batch, buffer := batch, buffer; len(batch) > 0; batch = c.reads.takeBatchOrReturn(buffer) {
+			c.sendBatch(batch, &buffer)
 		}
+	})
+}
+
+func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
+	var queries []Query
+	for _, read := range batch {
+		queries = append(queries, read.queries...)
+	}
+	snapshot, err := c.sendQueries(c.lifetime, queries, buffer)
+	for _, read := range batch {
+		if read.snapshot, read.err = snapshot, err; err == nil {
+			read.snapshot.Results, snapshot.Results = slices.Clip(snapshot.Results[:len(read.queries)]), snapshot.Results[len(read.queries):]
+		}
+		close(read.done)
 	}
 }
 
-func (q *readQueue) takeBufferOrEnqueue(read *pendingRead) (buffer []byte, isIdle bool) {
+// takeBufferOrEnqueue returns the queued read, or nil if the caller has become a sender.
+func (q *readQueue) takeBufferOrEnqueue(queries []Query, maxSenders int) (buffer []byte, read *pendingRead) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.senderCount >= maxSenders {
+		read = &pendingRead{queries: append([]Query(nil), queries...), done: make(chan struct{})}
+		q.pending = append(q.pending, read)
+		return nil, read
+	}
+	q.senderCount++
 	if last := len(q.idleBuffers) - 1; last >= 0 {
 		buffer, q.idleBuffers = q.idleBuffers[last], q.idleBuffers[:last]
-		return buffer, true
 	}
-	read.done, q.pending = make(chan struct{}), append(q.pending, read)
-	return nil, false
+	return buffer, nil
 }
 
 // takeBatchOrReturn takes buffer back if no read is pending.
@@ -171,6 +205,7 @@ func (q *readQueue) takeBatchOrReturn(buffer []byte) []*pendingRead {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.pending) == 0 {
+		q.senderCount--
 		q.idleBuffers = append(q.idleBuffers, buffer)
 		return nil
 	}
@@ -186,29 +221,22 @@ func (q *readQueue) takeBatchOrReturn(buffer []byte) []*pendingRead {
 	return batch
 }
 
-// sendReads encodes the request in buffer, and returns that for reuse.
-func (c *Client) sendReads(ctx context.Context, batch []*pendingRead, buffer []byte) []byte {
-	request := txnEncoder{wire.Encoder{Buffer: buffer[:0]}, c.prefix}
-	queryCount := 0
-	for _, read := range batch {
-		for _, query := range read.queries {
-			request.appendQuery(txnSuccess, query)
-		}
-		queryCount += len(read.queries)
+// sendQueries encodes the request in buffer, which it may grow.
+func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte) (Snapshot, error) {
+	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix}
+	for _, query := range queries {
+		request.appendQuery(txnSuccess, query)
 	}
-	start, mark := time.Now(), c.holder.writes.GetMark()
+	start, mark := wait.GetMonotonicTime(), c.holder.writes.GetMark()
 	request.AppendInteger(wire.FieldReadLease, int64(c.holder.id.Load()))
-	response, err := c.transact(ctx, &request)
-	metrics.StoreReadDuration.Observe(time.Since(start).Seconds())
-	metrics.StoreQueries.Add(float64(queryCount))
-	if err == nil && len(response.results) != queryCount {
-		err = fmt.Errorf("the store answered %d of %d queries", len(response.results), queryCount)
+	*buffer = request.Buffer
+	response, err := c.transact(ctx, &request, queries...)
+	metrics.StoreReadDuration.Observe((wait.GetMonotonicTime() - start).Seconds())
+	metrics.StoreQueries.Add(float64(len(queries)))
+	if err != nil {
+		return Snapshot{}, err
+	} else if len(response.results) != len(queries) {
+		return Snapshot{}, fmt.Errorf("the store answered %d of %d queries", len(response.results), len(queries))
 	}
-	for _, read := range batch {
-		if read.err = err; err == nil {
-			read.snapshot = Snapshot{Results: response.results[:len(read.queries)], Revision: response.revision, Lease: ReadLease{response.leaseDuration, mark}}
-			response.results = response.results[len(read.queries):]
-		}
-	}
-	return request.Buffer
+	return Snapshot{Results: response.results, Revision: response.revision, Lease: ReadLease{response.leaseDuration, mark}}, nil
 }

@@ -63,3 +63,7 @@ func (t *transport) close() {
 	t.frames.Close()
 	t.grpc.Close()
 }
+
+func (b *grpcBackend) isMultiplexed() bool {
+	return b.transports[b.route.Load().connection].usesFrames()
+}

@@ -41,16 +41,16 @@ func TestReadLeaseDelaysOnlyOtherClientsWritesOfItsKey(t *testing.T) {
 				f := startCommitter(t, nil)
 				measureCommit(t, f, newPut("key", "old"))
 				own := readWithLease(t, f.client, "key")
-				require.Equal(t, readlease.Duration, own.Duration)
+				require.Equal(t, readlease.MinDuration, own.Duration)
 				require.Equal(t, time.Millisecond, measureCommit(t, f, test.operation))
 				require.Equal(t, test.conflicts, f.client.HasWritten("key", own))
 
 				measureCommit(t, f, newPut("key", "old"))
 				require.Positive(t, readWithLease(t, f.observer, "key").Duration)
-				require.Equal(t, test.conflicts, measureCommit(t, f, test.operation) > readlease.Duration)
+				require.Equal(t, test.conflicts, measureCommit(t, f, test.operation) > readlease.MinDuration)
 
 				// A holder that has delayed a write gets no lease for a while.
-				time.Sleep(2 * readlease.Duration)
+				time.Sleep(2 * readlease.MinDuration)
 				measureCommit(t, f, newPut("key", "old"))
 				require.Equal(t, test.conflicts, readWithLease(t, f.observer, "key").Duration == 0)
 				time.Sleep(time.Minute)

@@ -62,6 +62,7 @@ func appendIdentity(response []byte, replicaStatus *replica.Status) []byte {
 type leaseGuardedWrite struct {
 	replica.Proposal
 	keys   readlease.KeySet
+	grant  readlease.WriteGrant
 	server *server
 }
 
@@ -81,6 +82,7 @@ func (current *server) beginWrite(write *leaseGuardedWrite, command state.Comman
 	write.server, write.Command, write.Term = current, command, replicaStatus.Term
 	write.keys.Reset()
 	write.keys.AddWrites(operation)
+	write.grant = current.readLeases.GrantForWrite(operation)
 	return current.readLeases.BeginWrite(write.Term, operation.Holder, &write.keys), true
 }
 
@@ -143,5 +145,5 @@ func (current *server) proposeWrite(ctx context.Context, command state.Command, 
 		return nil, err
 	}
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return write.Response, nil
+	return write.grant.AppendTo(write.Response), nil
 }

@@ -14,7 +14,7 @@ const maxEndedRanges = 16
 
 // KeySet identifies the keys that one request may write. It does not refer to the request's memory.
 type KeySet struct {
-	hashes []uint32
+	hashes []uint64
 	ranges []wire.Span
 }
 
@@ -42,10 +42,10 @@ func (set *KeySet) AddWrites(request *wire.Operation) {
 // Reset empties the set and keeps its memory.
 func (set *KeySet) Reset() { set.hashes, set.ranges = set.hashes[:0], nil }
 
-func hashKey(key string) uint32 {
-	hash := fnv.New32a()
+func hashKey(key string) uint64 {
+	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(key))
-	return hash.Sum32()
+	return hash.Sum64()
 }
 
 func isInRanges(key string, ranges []wire.Span) bool {
@@ -58,9 +58,55 @@ func isInRanges(key string, ranges []wire.Span) bool {
 // Mark is a position in the order in which writes end.
 type Mark uint64
 
-type bucket struct {
-	pendingCount int
+type slot struct {
+	tag          uint32
+	pendingCount int32
 	lastEnd      Mark
+}
+
+func (s *slot) isWrittenSince(mark Mark) bool { return s.pendingCount > 0 || s.lastEnd > mark }
+
+// bucket fills a cache line. Its most recently written keys have a slot each, and shared stands for all others.
+type bucket struct {
+	slots  [3]slot
+	shared slot
+}
+
+func getTag(hash uint64) uint32 { return uint32(hash >> 32) }
+
+func (b *bucket) beginWrite(tag uint32) {
+	oldest := &b.shared
+	for index := range b.slots {
+		if s := &b.slots[index]; s.tag == tag {
+			s.pendingCount++
+			return
+		} else if s.pendingCount == 0 && (oldest == &b.shared || s.lastEnd < oldest.lastEnd) {
+			oldest = s
+		}
+	}
+	if oldest != &b.shared {
+		b.shared.lastEnd, *oldest = max(b.shared.lastEnd, oldest.lastEnd), slot{tag: tag}
+	}
+	oldest.pendingCount++
+}
+
+// endWrite prefers the key's own slot, so a write of the key that is still pending stays counted in shared.
+func (b *bucket) endWrite(tag uint32, end Mark) {
+	counter := b.findSlot(tag)
+	if counter.pendingCount == 0 {
+		counter = &b.shared
+	}
+	counter.pendingCount, counter.lastEnd = counter.pendingCount-1, end
+}
+
+// findSlot returns shared for a key without a slot.
+func (b *bucket) findSlot(tag uint32) *slot {
+	for index := range b.slots {
+		if b.slots[index].tag == tag {
+			return &b.slots[index]
+		}
+	}
+	return &b.shared
 }
 
 type endedRanges struct {
@@ -68,7 +114,7 @@ type endedRanges struct {
 	end    Mark
 }
 
-// WriteTracker tells whether a key may have been written since a Mark. Keys share buckets, so it can
+// WriteTracker tells whether a key may have been written since a Mark. Keys share buckets, so it can rarely
 // report a write that was for another key, but it never misses one. It is safe for concurrent use.
 type WriteTracker struct {
 	mutex         sync.Mutex
@@ -85,8 +131,8 @@ func NewWriteTracker(bucketCount int) *WriteTracker {
 	return &WriteTracker{buckets: make([]bucket, bucketCount)}
 }
 
-func (tracker *WriteTracker) getBucket(hash uint32) *bucket {
-	return &tracker.buckets[hash%uint32(len(tracker.buckets))]
+func (tracker *WriteTracker) getBucket(hash uint64) *bucket {
+	return &tracker.buckets[hash%uint64(len(tracker.buckets))]
 }
 
 // Begin must precede the earliest instant at which the write can take effect.
@@ -94,7 +140,7 @@ func (tracker *WriteTracker) Begin(keys *KeySet) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	for _, hash := range keys.hashes {
-		tracker.getBucket(hash).pendingCount++
+		tracker.getBucket(hash).beginWrite(getTag(hash))
 	}
 	if len(keys.ranges) > 0 {
 		tracker.pendingRanges = append(tracker.pendingRanges, keys)
@@ -107,8 +153,7 @@ func (tracker *WriteTracker) End(keys *KeySet) {
 	defer tracker.mutex.Unlock()
 	tracker.now++
 	for _, hash := range keys.hashes {
-		shared := tracker.getBucket(hash)
-		*shared = bucket{shared.pendingCount - 1, tracker.now}
+		tracker.getBucket(hash).endWrite(getTag(hash), tracker.now)
 	}
 	if len(keys.ranges) == 0 {
 		return
@@ -131,7 +176,7 @@ func (tracker *WriteTracker) IsUnwrittenSince(key string, mark Mark) bool {
 	hash := hashKey(key)
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if shared := tracker.getBucket(hash); shared.pendingCount > 0 || max(shared.lastEnd, tracker.forgottenEnd) > mark {
+	if b := tracker.getBucket(hash); b.findSlot(getTag(hash)).isWrittenSince(mark) || b.shared.isWrittenSince(mark) || tracker.forgottenEnd > mark {
 		return false
 	}
 	for _, ended := range slices.Backward(tracker.endedRanges) {

@@ -1,9 +1,29 @@
 package wire
 
-// FieldReadLease extends three of etcd's messages for package readlease. In a TxnRequest it is the
-// client's holder id, in a RangeRequest it asks for a lease on the key, and in a TxnResponse it is the
-// duration of the granted leases in nanoseconds.
-const FieldReadLease = 15
+import "iter"
+
+// These fields extend etcd's messages for package readlease.
+const (
+	// FieldReadLease is the client's holder id in a TxnRequest, a LeaseScope in a RangeRequest or PutRequest, and
+	// the duration of the granted leases in a TxnResponse, in nanoseconds.
+	FieldReadLease = 15
+	// FieldLeaseDuration is the requested duration in a TxnRequest, in nanoseconds. Without it, either all
+	// existing keys are leased or none.
+	FieldLeaseDuration = 14
+	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
+	// FieldLeaseDuration. Replicas of 0.3.0 do not send it.
+	FieldLeasedQueries = 14
+)
+
+// LeaseScope tells in which case a key is to be leased.
+type LeaseScope uint8
+
+// The values of LeaseScope.
+const (
+	LeaseNever LeaseScope = iota
+	LeaseIfPresent
+	LeaseAlways
+)
 
 // Field numbers of TxnResponse, RangeResponse and KeyValue.
 const (
@@ -12,29 +32,27 @@ const (
 	fieldAttachedTo = 6
 )
 
-// AppendLeasableKeys appends the keys for which a transaction without comparisons asks for a read
-// lease, and which exist in its encoded response. It returns nil if one of them is attached to an
-// etcd lease, whose end deletes it without a request.
-func AppendLeasableKeys(keys []string, request *Operation, response []byte) []string {
-	if len(request.Compares) > 0 {
-		return nil
-	}
-	remaining := request.Success
-	for field := (FieldReader{Remaining: ViewAsString(response)}); len(remaining) > 0 && field.ReadNext(); {
-		if field.Number != fieldResponses {
-			continue
-		}
-		if query := &remaining[0]; query.AsksForLease && query.End == "" {
-			pair := findField(findField(field.Bytes, uint64(KindRange)).Bytes, fieldPairs).Bytes
-			if findField(pair, fieldAttachedTo).Integer != 0 {
-				return nil
-			} else if pair != "" {
-				keys = append(keys, query.Key)
+// ListLeasableQueries yields the index in request.Success of each query whose LeaseScope applies to the encoded
+// response, and whether its key exists. It yields none for a transaction with comparisons, and skips a key that is
+// attached to an etcd lease, whose end deletes it without a request.
+func ListLeasableQueries(request *Operation, response []byte) iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		index := 0
+		for field := (FieldReader{Remaining: ViewAsString(response)}); len(request.Compares) == 0 && index < len(request.Success) && field.ReadNext(); {
+			if field.Number != fieldResponses {
+				continue
 			}
+			if query := &request.Success[index]; query.LeaseScope != LeaseNever && query.End == "" {
+				pair := findField(findField(field.Bytes, uint64(KindRange)).Bytes, fieldPairs).Bytes
+				isAbsent := pair == "" && !query.CountOnly && query.Selection == nil
+				isLeasable := (isAbsent && query.LeaseScope == LeaseAlways) || (pair != "" && findField(pair, fieldAttachedTo).Integer == 0)
+				if isLeasable && !yield(index, !isAbsent) {
+					return
+				}
+			}
+			index++
 		}
-		remaining = remaining[1:]
 	}
-	return keys
 }
 
 // findField returns the first field of message with a number, or the zero value.

@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"time"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -66,9 +67,10 @@ type Operation struct {
 	Success, Failure []Operation
 	// Selection is nil for a range in key order without revision filters.
 	Selection *Selection
-	// Holder and AsksForLease are the values of FieldReadLease in a transaction and in a range.
-	Holder       uint64
-	AsksForLease bool
+	// Holder and LeaseDuration belong to a transaction, and LeaseScope to a range or put. See FieldReadLease.
+	Holder        uint64
+	LeaseDuration time.Duration
+	LeaseScope    LeaseScope
 
 	Kind                                      Kind
 	PrevKV, KeysOnly, CountOnly, Serializable bool
@@ -190,7 +192,7 @@ func parseRange(operation *Operation, message string) error {
 		case 13:
 			selection.MaxCreate = field.Integer
 		case FieldReadLease:
-			operation.AsksForLease = field.Integer != 0
+			operation.LeaseScope = LeaseScope(field.Integer)
 		}
 	}
 	if operation.Key != "" && (uint32(selection.Order) > uint32(pb.RangeRequest_DESCEND) || uint32(selection.Target) > uint32(pb.RangeRequest_VALUE)) {
@@ -212,6 +214,8 @@ func parsePut(operation *Operation, message string) error {
 			operation.Value = field.Bytes
 		case 3:
 			operation.Lease = field.Integer
+		case FieldReadLease:
+			operation.LeaseScope = LeaseScope(field.Integer)
 		case 4:
 			operation.PrevKV = field.Integer != 0
 		case 5, 6:
@@ -291,6 +295,8 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			err, failure = parser.parseRequestOp(&failure[0], field.Bytes, depth), failure[1:]
 		case FieldReadLease:
 			txn.Holder = uint64(field.Integer)
+		case FieldLeaseDuration:
+			txn.LeaseDuration = time.Duration(field.Integer)
 		}
 	}
 	return err

@@ -21,7 +21,9 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	if err := proto.Unmarshal(encoded, request); err != nil {
 		return nil, err
 	}
+	var writeGrant readlease.WriteGrant
 	if parser.HasWrites {
+		writeGrant = s.readLeases.GrantForWrite(operation)
 		var keys readlease.KeySet
 		keys.AddWrites(operation)
 		defer s.readLeases.EndWrite(&keys)
@@ -36,5 +38,5 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	if err == nil && !parser.HasWrites {
 		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
 	}
-	return encodedResponse, err
+	return writeGrant.AppendTo(encodedResponse), err
 }

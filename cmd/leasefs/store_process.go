@@ -17,7 +17,7 @@ import (
 // has their effect. The result is untouched memory that keeps a small heap from being collected often.
 func tuneStoreRuntime(configuredBytes int64) []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 2) // the readers of two peers block in read(2)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 4) // the readers of two peers, the appender and the applier keep theirs while they wait
 	}
 	eventloop.AddDedicated(min(1+runtime.NumCPU()/8, 2))
 	if os.Getenv("GOGC") == "" {

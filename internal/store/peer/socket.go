@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,10 +13,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/rawio"
 )
-
-// yieldInterval is below the 10 ms after which the runtime takes the processor from a goroutine that
-// has not been rescheduled. Each such retake makes its monitor thread poll on a 20 µs timer again.
-const yieldInterval = 6 * time.Millisecond
 
 // senderSocket is a socket whose Write never blocks. What the kernel does not accept at once goes to
 // backlog, which a goroutine writes. Raft's flow control and writeTimeout bound the backlog.
@@ -85,8 +80,7 @@ func (socket *senderSocket) drainBacklog() {
 // message then wakes one thread and not two, with one system call and not three.
 type acceptedSocket struct {
 	net.Conn
-	blocking  atomic.Pointer[os.File]
-	lastYield time.Time
+	blocking atomic.Pointer[os.File]
 }
 
 // switchToBlocking is called by the reader. It ends all use of the socket other than Read and Close.
@@ -109,10 +103,7 @@ func (socket *acceptedSocket) Read(buffer []byte) (int, error) {
 	if file == nil {
 		return socket.Conn.Read(buffer)
 	}
-	if now := time.Now(); now.Sub(socket.lastYield) > yieldInterval {
-		socket.lastYield = now
-		runtime.Gosched()
-	}
+	rawio.RenewTimeSlice()
 	return file.Read(buffer)
 }
 

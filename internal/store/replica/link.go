@@ -9,19 +9,26 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/leasefs/leasefs/internal/store/peer"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// deferredAppendDelay is how long entries wait for a follower that the quorum does not need, so that
-// it writes many at once. It is also what a commit loses when a needed follower stalls.
-const deferredAppendDelay = 4 * time.Millisecond
+// Entries wait for up to maxDeferral for a follower that the quorum does not need, so that it writes many at once, or
+// until a commit has taken slowCommitTime. No timer enforces these: the next event does, which is a tick at the latest.
+const (
+	maxDeferral    = 8 * time.Millisecond
+	slowCommitTime = 4 * time.Millisecond
+)
+
+// deferredAppends has the senders with such entries, and the monotonic time of the oldest.
+type deferredAppends struct {
+	senders []*peer.Sender
+	since   time.Duration
+}
 
 // peerLink is the pair of connections to one peer. Appends and their responses have their own,
 // because their reader may wait for its disk, which must not delay heartbeats and votes.
 type peerLink struct {
 	control, log *peer.Sender
-	// deferredFlush flushes log. isDeferred, which Replica.mutex guards, means that it is armed.
-	deferredFlush *time.Timer
-	isDeferred    bool
 }
 
 func (link *peerLink) stopSenders() {
@@ -44,14 +51,7 @@ func (replica *Replica) connectPeer(id uint64, address string) {
 		replica.workers.Go(run)
 		return sender
 	}
-	link := &peerLink{control: startSender(peer.PurposeControl), log: startSender(peer.PurposeLog)}
-	link.deferredFlush = time.AfterFunc(0, func() {
-		replica.mutex.Lock()
-		link.isDeferred = false
-		replica.mutex.Unlock()
-		link.log.Flush()
-	})
-	replica.links[id] = link
+	replica.links[id] = &peerLink{control: startSender(peer.PurposeControl), log: startSender(peer.PurposeLog)}
 }
 
 // queueMessage queues message for the flush at the end of driveRaft, or for a deferred one. The
@@ -65,12 +65,31 @@ func (replica *Replica) queueMessage(link *peerLink, message *raftpb.Message) {
 	case !sender.TryQueue(message):
 		replica.raw.ReportUnreachable(message.GetTo())
 	case message.GetType() == raftpb.MsgApp && replica.mayDeferAppend(message.GetTo()):
-		if !link.isDeferred {
-			link.isDeferred = true
-			link.deferredFlush.Reset(deferredAppendDelay)
+		if len(replica.deferred.senders) == 0 {
+			replica.deferred.since = wait.GetMonotonicTime()
 		}
-	case !slices.Contains(replica.unflushed, sender):
-		replica.unflushed = append(replica.unflushed, sender)
+		replica.deferred.senders = addSender(replica.deferred.senders, sender)
+	default:
+		replica.unflushed = addSender(replica.unflushed, sender)
+	}
+}
+
+func addSender(senders []*peer.Sender, sender *peer.Sender) []*peer.Sender {
+	if slices.Contains(senders, sender) {
+		return senders
+	}
+	return append(senders, sender)
+}
+
+// releaseDeferredAppends adds the deferred senders to the next flush once they are due. The caller holds mutex.
+func (replica *Replica) releaseDeferredAppends() {
+	if len(replica.deferred.senders) == 0 {
+		return
+	}
+	now, nextCommit := wait.GetMonotonicTime(), replica.hardState.Commit+1
+	isCommitSlow := nextCommit <= replica.stableIndex && now-replica.proposalTimes[nextCommit%maxUncommittedEntries] >= slowCommitTime
+	if isCommitSlow || now-replica.deferred.since >= maxDeferral {
+		replica.unflushed, replica.deferred.senders = append(replica.unflushed, replica.deferred.senders...), replica.deferred.senders[:0]
 	}
 }
 

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -44,6 +46,8 @@ type proposalState struct {
 	batches          map[uint64][]*Proposal
 	outstandingBytes int
 	entryBuffer      []byte
+	// proposalTimes has the monotonic times of the latest batches, by their index.
+	proposalTimes [maxUncommittedEntries]time.Duration
 }
 
 // Propose replicates and applies proposal. Unless the error is ErrNotLeader or
@@ -133,7 +137,7 @@ func (replica *Replica) flushProposals() bool {
 	for _, proposal := range batch {
 		replica.entryBuffer = proposal.AppendTo(replica.entryBuffer)
 	}
-	replica.batches[batchID] = batch
+	replica.batches[batchID], replica.proposalTimes[(replica.lastEntry.Index+1)%maxUncommittedEntries] = batch, wait.GetMonotonicTime()
 	if replica.raw.Propose(replica.entryBuffer) != nil {
 		rejectProposals(replica.takeBatch(batchID), ErrNotLeader)
 	}

@@ -17,8 +17,7 @@ type storageQueue struct {
 	bytes     int
 	isClaimed bool
 	process   func([]*raftpb.Message) error
-	// worker has room for the claimed group, so a send does not block.
-	worker chan []*raftpb.Message
+	worker    *mailbox
 }
 
 // claimedGroup is the result of a claim. It may be empty.
@@ -55,7 +54,7 @@ func (replica *Replica) processGroup(group claimedGroup, mayBlock bool) {
 	switch {
 	case group.queue == nil:
 	case !mayBlock || !group.isSmall:
-		group.queue.worker <- group.messages
+		group.queue.worker.sendGroup(group.messages)
 	default:
 		if err := group.queue.process(group.messages); err != nil {
 			replica.fail(err)
@@ -65,13 +64,11 @@ func (replica *Replica) processGroup(group claimedGroup, mayBlock bool) {
 
 func (replica *Replica) runQueueWorker(queue *storageQueue) error {
 	for {
-		select {
-		case <-replica.ctx.Done():
+		messages := queue.worker.receiveGroup(replica.ctx)
+		if messages == nil {
 			return nil
-		case messages := <-queue.worker:
-			if err := queue.process(messages); err != nil {
-				return err
-			}
+		} else if err := queue.process(messages); err != nil {
+			return err
 		}
 	}
 }

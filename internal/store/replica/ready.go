@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -34,6 +33,7 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	for replica.flushProposals() {
 		replica.dispatchReady(false)
 	}
+	replica.releaseDeferredAppends()
 	senders := append(make([]*peer.Sender, 0, 8), replica.unflushed...)
 	replica.unflushed = replica.unflushed[:0]
 	isLeader, toAppend, toApply := replica.isLeader(), replica.appendQueue.claimGroup(), claimedGroup{}
@@ -46,9 +46,7 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	}
 	if isLeader {
 		replica.processGroup(toAppend, false)
-		if replica.processGroup(toApply, mayBlock); mayBlock && toApply.queue != nil {
-			runtime.Gosched() // sends the responses from this thread, which is awake
-		}
+		replica.processGroup(toApply, mayBlock)
 	} else {
 		replica.processGroup(toApply, false)
 		replica.processGroup(toAppend, mayBlock)

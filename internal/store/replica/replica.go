@@ -128,6 +128,7 @@ type Replica struct {
 	hellos       map[uint64]peer.Hello
 	links        map[uint64]*peerLink
 	unflushed    []*peer.Sender
+	deferred     deferredAppends
 
 	appendQueue, applyQueue storageQueue
 	// isApplyDue makes a follower apply. It does so once per tick, while its caches are warm.
@@ -241,8 +242,8 @@ func (replica *Replica) startRaft() error {
 	replica.setMembers(replica.members)
 	replica.publishStatus()
 	replica.loggedState = hardState
-	replica.appendQueue = storageQueue{process: replica.appendGroup, worker: make(chan []*raftpb.Message, 1)}
-	replica.applyQueue = storageQueue{process: replica.applyGroup, worker: make(chan []*raftpb.Message, 1)}
+	replica.appendQueue = storageQueue{process: replica.appendGroup, worker: newMailbox()}
+	replica.applyQueue = storageQueue{process: replica.applyGroup, worker: newMailbox()}
 	replica.appenderStopped.Add(1)
 	replica.startWorker(func() error {
 		defer replica.appenderStopped.Done()

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ func allocateAddress() string { return fmt.Sprint(testHost, ":", 5000+portCount.
 type testReplica struct {
 	name, directory, clientAddress, listenPeer string
 	runtimeDirectory                           string
+	program                                    string // empty for the build under test
 	proxy                                      *peerProxy
 	process                                    *harness.Process
 	connection                                 *grpc.ClientConn
@@ -103,7 +105,7 @@ func (cluster *testCluster) listEndpoints() (endpoints []string) {
 }
 
 func (cluster *testCluster) startReplica(replica *testReplica, arguments ...string) {
-	replica.process = harness.StartProcess(cluster.t, cluster.environment, append([]string{
+	replica.process = harness.StartProgram(cluster.t, cluster.environment, cmp.Or(replica.program, harness.GetBinary(cluster.t)), append([]string{
 		"store", "serve", "--name", replica.name, "--data-dir", replica.directory, "--listen-client", replica.clientAddress,
 		"--listen-peer", replica.listenPeer, "--initial-cluster", cluster.formatInitialCluster(), "--runtime-dir", replica.runtimeDirectory,
 	}, arguments...)...)

@@ -32,8 +32,14 @@ type Process struct {
 // StartProcess runs leasefs with arguments in the background, until the end of the test at the latest.
 func StartProcess(t testing.TB, env []string, arguments ...string) *Process {
 	t.Helper()
+	return StartProgram(t, env, GetBinary(t), arguments...)
+}
+
+// StartProgram is StartProcess for another build of leasefs.
+func StartProgram(t testing.TB, env []string, program string, arguments ...string) *Process {
+	t.Helper()
 	process := &Process{t: t, Process: localcluster.Process{Name: arguments[0], Log: filepath.Join(t.TempDir(), arguments[0]+".log")}}
-	command := exec.Command(GetBinary(t), arguments...)
+	command := exec.Command(program, arguments...)
 	command.Env = buildEnvironment(env)
 	require.NoError(t, process.Start(command))
 	runBeforeDeadline(t, func() { _ = process.Signal(syscall.SIGKILL) })

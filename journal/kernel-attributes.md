@@ -71,6 +71,8 @@ forget the thread's lookup. It also found no check of a sticky directory for a n
 
 ## Splices
 
+[subscriptions.md](subscriptions.md) has since replaced `O_DIRECT`, the polling of sizes and the raising of a size in a READ.
+
 On 7.3 `sendfile` and `splice` use the page cache despite FOPEN_DIRECT_IO, although `fuse_splice_read` does not in 6.12.124
 or in the FUSE maintainer's tree. So they stopped at the old size, and returned old pages on a stopped node.
 

@@ -26,15 +26,17 @@ var (
 )
 
 func reportResults(t *testing.T, results *seedResults) {
-	operationCount, incarnationCount, inconclusiveCount := 0, 0, 0
+	operationCount, incarnationCount := 0, 0
 	for _, result := range results.passed {
 		operationCount, incarnationCount = operationCount+result.OperationCount, incarnationCount+result.IncarnationCount
-		inconclusiveCount += min(result.InconclusiveCount, 1)
 	}
-	t.Logf("%d seeds passed, with %d checked operations and %d incarnations; %d had an inconclusive history",
-		len(results.passed), operationCount, incarnationCount, inconclusiveCount)
-	if inconclusiveCount > 10+len(results.passed)/50 {
-		t.Errorf("%d inconclusive seeds exceed 2%%", inconclusiveCount)
+	t.Logf("%d seeds passed, with %d checked operations and %d incarnations", len(results.passed), operationCount, incarnationCount)
+	for _, seed := range results.undecided {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { t.Skip("a history is too concurrent to decide") })
+	}
+	// A violation can also exhaust the search, so more than the usual share is a failure.
+	if limit := 3 + len(results.passed)/500; len(results.undecided) > limit {
+		t.Errorf("%d undecided seeds exceed the limit of %d: %v", len(results.undecided), limit, results.undecided)
 	}
 	for _, seed := range slices.Sorted(maps.Keys(results.failures)) {
 		t.Errorf("seed %d failed: %.6000s", seed, results.failures[seed])

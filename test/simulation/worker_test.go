@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/test/simulation/model"
 	"github.com/leasefs/leasefs/test/simulation/scenario"
 )
 
@@ -73,9 +74,10 @@ func getDeterministicWorker(t *testing.T, arguments ...string) worker {
 
 // seedResults has the result of each seed that passed, and the output of each that failed.
 type seedResults struct {
-	mutex    sync.Mutex
-	passed   map[uint64]scenario.Result
-	failures map[uint64]string
+	mutex     sync.Mutex
+	passed    map[uint64]scenario.Result
+	failures  map[uint64]string
+	undecided []uint64
 }
 
 func (r *seedResults) countFailures() int {
@@ -116,8 +118,8 @@ func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
 	for line := range strings.Lines(string(output)) {
 		var seed uint64
 		var result scenario.Result
-		if _, err := fmt.Sscanf(line, "passed %d %x %d %d %d",
-			&seed, &result.Digest, &result.OperationCount, &result.IncarnationCount, &result.InconclusiveCount); err == nil {
+		if _, err := fmt.Sscanf(line, "passed %d %x %d %d",
+			&seed, &result.Digest, &result.OperationCount, &result.IncarnationCount); err == nil {
 			results.passed[seed], next = result, seed+1
 		} else if *printsTrace {
 			fmt.Print(line)
@@ -125,7 +127,9 @@ func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
 			otherOutput.WriteString(line)
 		}
 	}
-	if err != nil || next < end {
+	if strings.Contains(otherOutput.String(), model.ErrInconclusive.Error()) {
+		results.undecided = append(results.undecided, next)
+	} else if err != nil || next < end {
 		results.failures[next] = fmt.Sprintf("%s%v", otherOutput.String(), err)
 	}
 	return next + 1

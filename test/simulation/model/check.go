@@ -10,24 +10,21 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
-	"strings"
-
-	"github.com/anishathalye/porcupine"
 )
 
-// maxStepCount bounds the search, which is exponential in the number of concurrent operations.
-const maxStepCount = 500_000
+// These bound the first and the last search, which is exponential in the number of concurrent operations.
+const minStepCount, maxStepCount = 20_000, 2_000_000
 
 // ErrInconclusive means that the search reached maxStepCount before it found a valid order.
 var ErrInconclusive = errors.New("the linearizability check is inconclusive")
 
+// budget has the remaining steps of a search.
 type budget struct{ stepCount int }
 
 // spend reports whether the search may continue.
 func (b *budget) spend(stepCount int) bool {
-	b.stepCount += stepCount
-	return b.stepCount <= maxStepCount
+	b.stepCount -= stepCount
+	return b.stepCount >= 0
 }
 
 func mixHash(hash uint64, values ...uint64) uint64 {
@@ -46,6 +43,13 @@ type Interval struct {
 
 func (i *Interval) getInterval() *Interval { return i }
 
+func (i *Interval) getExpectedOrder() (time int64, process string) {
+	if i.IsUnknown {
+		return i.Call, ""
+	}
+	return i.Return, ""
+}
+
 type state[State any] interface {
 	isEqual(State) bool
 	computeHash() uint64
@@ -54,62 +58,11 @@ type state[State any] interface {
 
 type operation[State any] interface {
 	getInterval() *Interval
-	// step returns the states that can follow, or none if the recorded result is impossible.
-	step(State) []State
+	// step returns the state after the operation has taken effect, and whether its result is possible.
+	step(State) (State, bool)
+	// getExpectedOrder returns the time by which changes are most likely ordered, above all those of one process.
+	getExpectedOrder() (time int64, process string)
+	// isQuery means that step changes no state.
+	isQuery() bool
 	fmt.Stringer
-}
-
-// checkLinearizable describes the end of the longest valid order if there is no complete one.
-func checkLinearizable[State state[State], Operation operation[State]](initial State, operations []Operation, budget *budget) error {
-	history := make([]porcupine.Operation, len(operations))
-	for index, o := range operations {
-		history[index] = porcupine.Operation{Input: o, Call: o.getInterval().Call, Return: o.getInterval().Return}
-	}
-	specification := (&porcupine.NondeterministicModel{
-		Init:  func() []any { return []any{initial} },
-		Equal: func(x, y any) bool { return budget.spend(1) && x.(State).isEqual(y.(State)) },
-		Hash:  func(current any) uint64 { return current.(State).computeHash() },
-		Step: func(current, input, _ any) (successors []any) {
-			if !budget.spend(1) {
-				return nil
-			}
-			for _, next := range input.(Operation).step(current.(State)) {
-				successors = append(successors, next)
-			}
-			// Porcupine compares each pair of possible states.
-			if len(successors) > 1 {
-				budget.spend(50)
-			}
-			return successors
-		},
-	}).ToModel()
-	if porcupine.CheckOperations(specification, history) {
-		return nil
-	} else if !budget.spend(0) {
-		return ErrInconclusive
-	}
-	budget.stepCount = -maxStepCount
-	_, info := porcupine.CheckOperationsVerbose(specification, history, 0)
-	var longest []int
-	for _, order := range info.PartialLinearizations()[0] {
-		if len(order) > len(longest) {
-			longest = order
-		}
-	}
-	var report strings.Builder
-	states := specification.Init()
-	for position, index := range longest {
-		if _, states = specification.Step(states, operations[index], nil); position >= len(longest)-8 {
-			fmt.Fprintf(&report, "\n  ordered:   %s", operations[index])
-		}
-	}
-	fmt.Fprintf(&report, "\n  states:    %v", states)
-	remainingCount := 0
-	for index, o := range operations {
-		if !slices.Contains(longest, index) && remainingCount < 6 {
-			remainingCount++
-			fmt.Fprintf(&report, "\n  remaining: %s", o)
-		}
-	}
-	return fmt.Errorf("the history is not linearizable:%s", report.String())
 }

@@ -1,7 +1,9 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -44,7 +46,7 @@ type FileOperation struct {
 
 	index  int
 	budget *budget
-	// localWrites may be in the buffer of the node during this read.
+	// localWrites may be in the buffer of the node during this call.
 	localWrites []*FileOperation
 }
 
@@ -68,7 +70,7 @@ func CheckFile(operations []*FileOperation) error {
 	for index, o := range operations {
 		o.index, o.budget, o.localWrites = index, shared, nil
 		for _, other := range operations {
-			if !o.IsMutation() && other.isBuffered() && other.Process == o.Process && other.Call < o.Return && o.Call < other.Return {
+			if other != o && other.isBuffered() && other.Process == o.Process && other.Call < o.Return && o.Call < other.Return {
 				o.localWrites = append(o.localWrites, other)
 			}
 		}
@@ -87,35 +89,39 @@ func (f file) isEqual(other file) bool {
 }
 
 func (f file) computeHash() uint64 {
-	hash := f.size
-	for index, isApplied := range f.applied {
-		if isApplied {
-			hash = mixHash(hash, uint64(index))
-		}
-	}
+	hash := mixFlags(mixHash(1, f.size), f.applied)
 	for _, e := range f.extents {
 		hash = mixHash(hash, e.start, e.end, e.source)
 	}
 	return hash
 }
 
-func (o *FileOperation) step(f file) (successors []file) {
-	if !o.IsMutation() {
-		if o.isExplainedBy(f) {
-			return []file{f}
-		}
-		return nil
-	}
-	if o.IsUnknown {
-		successors = append(successors, f)
-	}
-	if o.isReady(f) {
-		successors = append(successors, o.apply(f))
-	}
-	return successors
+func (o *FileOperation) isQuery() bool { return !o.IsMutation() }
+
+func (o *FileOperation) getExpectedOrder() (time int64, process string) {
+	time, _ = o.Interval.getExpectedOrder()
+	return cmp.Or(o.BufferedAt, time), o.Process
 }
 
-func (o *FileOperation) isReady(f file) bool { return o.Previous == nil || f.applied[o.Previous.index] }
+func (o *FileOperation) step(f file) (file, bool) {
+	if !o.IsMutation() {
+		return f, o.isExplainedBy(f, map[uint64]bool{})
+	} else if !o.isReady(f) {
+		return f, false
+	}
+	return o.apply(f), true
+}
+
+func (o *FileOperation) isReady(f file) bool {
+	return (o.Previous == nil || f.applied[o.Previous.index]) && !o.missesLocalWrite(f)
+}
+
+// missesLocalWrite reports whether f lacks a write of the node that returned before the call began, and was not lost.
+func (o *FileOperation) missesLocalWrite(f file) bool {
+	return slices.ContainsFunc(o.localWrites, func(write *FileOperation) bool {
+		return !f.applied[write.index] && !write.IsUnknown && write.BufferedAt != 0 && write.BufferedAt < o.Call
+	})
+}
 
 func (o *FileOperation) apply(f file) file {
 	next := file{f.content, slices.Clone(f.applied)}
@@ -139,16 +145,22 @@ func (o *FileOperation) apply(f file) file {
 }
 
 // isExplainedBy reports whether the result matches f after some sequence of the node's own writes.
-// It must include those that returned before the read began, unless they were lost.
-func (o *FileOperation) isExplainedBy(f file) bool {
-	missesWrite := slices.ContainsFunc(o.localWrites, func(write *FileOperation) bool {
-		return !f.applied[write.index] && !write.IsUnknown && write.BufferedAt != 0 && write.BufferedAt < o.Call
-	})
-	if !missesWrite && o.matches(f.content) {
+func (o *FileOperation) isExplainedBy(f file, visitedHashes map[uint64]bool) bool {
+	if !o.missesLocalWrite(f) && o.matches(f.content) {
 		return true
 	}
 	return slices.ContainsFunc(o.localWrites, func(write *FileOperation) bool {
-		return !f.applied[write.index] && write.isReady(f) && o.budget.spend(1) && o.isExplainedBy(write.apply(f))
+		if f.applied[write.index] || !write.isReady(f) || !o.budget.spend(1) {
+			return false
+		}
+		next := write.apply(f)
+		if o.Kind == Read || o.Kind == GetSize { // Orders that differ only outside the range are equivalent.
+			next.content = next.zeroRange(0, o.Offset).zeroRange(o.Offset+o.Length, math.MaxUint64)
+		}
+		hash := next.computeHash()
+		wasVisited := visitedHashes[hash]
+		visitedHashes[hash] = true
+		return !wasVisited && o.isExplainedBy(next, visitedHashes)
 	})
 }
 

@@ -189,19 +189,16 @@ func (s *errnoSet) addIf(condition bool, errno syscall.Errno) {
 	}
 }
 
-func (o *NameOperation) step(n namespace) []namespace {
+func (o *NameOperation) isQuery() bool { return !o.IsMutation() || o.Errno != 0 && !o.IsUnknown }
+
+func (o *NameOperation) step(n namespace) (namespace, bool) {
 	next, errnos, isMatch := o.apply(n)
 	// An inode without names can be reclaimed at any time.
 	isReclaimable := o.Inode != 0 && n.getInode(o.Inode).number != 0 && n.countLinks(o.Inode) == 0
-	switch isPossible := len(errnos) == 0 && isMatch; {
-	case o.IsUnknown && isPossible:
-		return []namespace{n, next}
-	case o.IsUnknown, slices.Contains(errnos, o.Errno), o.Errno == ErrAnyErrno && len(errnos) > 0, o.Errno == syscall.ESTALE && isReclaimable:
-		return []namespace{n}
-	case o.Errno == 0 && isPossible:
-		return []namespace{next}
+	if o.IsUnknown || o.Errno == 0 {
+		return next, len(errnos) == 0 && isMatch
 	}
-	return nil
+	return n, slices.Contains(errnos, o.Errno) || o.Errno == ErrAnyErrno && len(errnos) > 0 || o.Errno == syscall.ESTALE && isReclaimable
 }
 
 // apply returns the state after a success, the applicable errors, and whether the results match.

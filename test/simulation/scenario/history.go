@@ -61,11 +61,12 @@ func (h *history) addFileOperation(inode uint64, operation *model.FileOperation)
 	h.fileOperations[inode] = append(h.fileOperations[inode], operation)
 }
 
-// checkHistory returns the number of objects whose history is too concurrent to decide.
-func (s *simulation) checkHistory() (inconclusiveCount int) {
+// checkHistory reports an undecided history only if no other object has a violation.
+func (s *simulation) checkHistory() {
+	var inconclusiveErr error
 	evaluate := func(err error, object string) {
 		if errors.Is(err, model.ErrInconclusive) {
-			inconclusiveCount++
+			inconclusiveErr = fmt.Errorf("%s: %w", object, err)
 		} else {
 			s.requireNoError(err, object)
 		}
@@ -74,7 +75,7 @@ func (s *simulation) checkHistory() (inconclusiveCount int) {
 	for _, inode := range slices.Sorted(maps.Keys(s.fileOperations)) {
 		evaluate(model.CheckFile(s.fileOperations[inode]), fmt.Sprintf("file %x", inode))
 	}
-	return inconclusiveCount
+	s.requireNoError(inconclusiveErr, "history")
 }
 
 // origin is the state of a process when a call began or a handle was opened.

@@ -34,8 +34,6 @@ type Result struct {
 	// Digest is equal for two runs with the same events at the same simulated times.
 	Digest                           uint64
 	OperationCount, IncarnationCount int
-	// InconclusiveCount counts the files and namespaces whose history the model could not decide.
-	InconclusiveCount int
 }
 
 // Run simulates one seed, and writes its events to traceOutput unless that is nil. A violation ends
@@ -59,9 +57,9 @@ func Run(t *testing.T, seed uint64, traceOutput io.Writer) Result {
 	running.Store(s)
 	synctest.Test(t, func(*testing.T) { s.run() })
 	running.Store(nil)
-	inconclusiveCount := s.checkHistory()
+	s.checkHistory()
 	printTrace()
-	result := Result{Digest: s.computeDigest(), OperationCount: len(s.nameOperations), IncarnationCount: len(s.isMember), InconclusiveCount: inconclusiveCount}
+	result := Result{Digest: s.computeDigest(), OperationCount: len(s.nameOperations), IncarnationCount: len(s.isMember)}
 	for _, operations := range s.fileOperations {
 		result.OperationCount += len(operations)
 	}

@@ -53,6 +53,6 @@ func TestWorker(t *testing.T) {
 		runtime.GC()
 		runtime.GC()
 		result := scenario.Run(t, seed, traceOutput)
-		fmt.Printf("passed %d %x %d %d %d\n", seed, result.Digest, result.OperationCount, result.IncarnationCount, result.InconclusiveCount)
+		fmt.Printf("passed %d %x %d %d\n", seed, result.Digest, result.OperationCount, result.IncarnationCount)
 	}
 }

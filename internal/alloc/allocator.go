@@ -1,7 +1,7 @@
 // Package alloc manages the space of a volume.
 //
 // A node claims areas and allocates in them without the store. The transaction that publishes data
-// also logs the runs that became referenced and unreferenced. MergeLogs folds both logs into the
+// also logs the runs that became referenced and unreferenced. MergeLogs merges both logs into the
 // areas' bitmaps, frees only once every read Horizon has passed them, and makes an area claimable
 // again only after its owner's allocations are merged. Space that was allocated but never published
 // is in no log, so it is free again when its area is next claimed, also after a crash.
@@ -68,7 +68,6 @@ func (m *demandMeter) add(now time.Duration, blockCount uint64) uint64 {
 type Allocator struct {
 	incarnation *membership.Incarnation
 	volume      meta.Volume
-	logSequence atomic.Uint64
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit        atomic.Uint64
 	isShort, isStalled atomic.Bool
@@ -175,32 +174,6 @@ func (a *Allocator) settleRun(run meta.Run) {
 	a.releaseIfFinished(area)
 }
 
-// LogAllocated adds a log record for chunks that the operation makes referenced.
-func (a *Allocator) LogAllocated(operation *kv.Operation, chunks []meta.Chunk) {
-	a.putLogRecord(operation, meta.ClassAllocationLog, chunks)
-}
-
-// LogFreed adds a log record for chunks that the operation makes unreferenced.
-func (a *Allocator) LogFreed(operation *kv.Operation, chunks []meta.Chunk) {
-	a.putLogRecord(operation, meta.ClassFreeLog, chunks)
-}
-
-func (a *Allocator) putLogRecord(operation *kv.Operation, class meta.Class, chunks []meta.Chunk) {
-	var runs []meta.Run
-	for _, chunk := range chunks {
-		for _, run := range chunk.Runs {
-			if last := len(runs) - 1; last >= 0 && runs[last].GetEnd() == run.Block && a.volume.GetArea(runs[last].Block) == a.volume.GetArea(run.Block) {
-				runs[last].Count += run.Count
-			} else {
-				runs = append(runs, run)
-			}
-		}
-	}
-	if len(runs) > 0 {
-		operation.Put(class.Key(a.incarnation.ID, a.logSequence.Add(1)), meta.EncodeRuns(runs))
-	}
-}
-
 // getSupply returns the free blocks of the active areas, and how many were allocated lately.
 func (a *Allocator) getSupply() (freeBlocks, demandBlocks uint64) {
 	a.mutex.Lock()
@@ -260,7 +233,17 @@ func (a *Allocator) releaseIfFinished(area *ownedArea) {
 		return
 	}
 	delete(a.areas, area.index)
+	go a.releaseArea(area.index)
+}
+
+// releaseArea writes the release after the spill of the allocations in the area.
+func (a *Allocator) releaseArea(index uint64) {
+	for revision := a.incarnation.Client.GetRevision(); a.incarnation.Committer.SpillInlineLogs(revision) != nil; {
+		if wait.Sleep(a.incarnation.Lifetime, kv.StoreFullRetryDelay) != nil {
+			return
+		}
+	}
 	var operation kv.Operation
-	operation.Put(meta.ClassAreaOwner.Key(area.index), meta.AreaOwner{Incarnation: a.incarnation.ID, Released: true}.Encode())
+	operation.Put(meta.ClassAreaOwner.Key(index), meta.AreaOwner{Incarnation: a.incarnation.ID, Released: true}.Encode())
 	a.incarnation.Committer.DeferRelease(&operation)
 }

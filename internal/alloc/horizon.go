@@ -24,7 +24,8 @@ type Hold int64
 // at that revision or later. Blocks and orphans that became unreferenced after it are not reused.
 //
 // The published revision never exceeds floor or any hold, and no hold is taken below floor. floor
-// lags by one interval, so that a record read a moment ago can still be held.
+// lags by one interval, so that a record read a moment ago can still be held. The inline logs are spilled
+// up to floor first, so the allocation of a block is merged before its free.
 type Horizon struct {
 	incarnation *membership.Incarnation
 
@@ -81,13 +82,16 @@ func (h *Horizon) Release(hold Hold) {
 func (h *Horizon) publish(context.Context) error {
 	h.mutex.Lock()
 	h.floor, h.nextFloor = h.nextFloor, Hold(h.incarnation.Client.GetRevision())
-	horizon := h.floor
+	floor, horizon := h.floor, h.floor
 	for hold := range h.holdCounts {
 		if !hook.IsSet(hook.SkipReadHorizon) {
 			horizon = min(horizon, hold)
 		}
 	}
 	h.mutex.Unlock()
+	if err := h.incarnation.Committer.SpillInlineLogs(int64(floor)); err != nil {
+		return err
+	}
 	var operation kv.Operation
 	operation.Put(meta.ClassHorizon.Key(h.incarnation.ID), meta.EncodeNumber(uint64(horizon)))
 	_, err := h.incarnation.Committer.Commit(&operation)

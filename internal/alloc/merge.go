@@ -9,7 +9,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -17,10 +16,11 @@ const (
 	MergeInterval = 250 * time.Millisecond
 
 	areasPerOperation = 48
-	maxRunsPerStep    = 1 << 18
-	// commitSlack lets log records in flight arrive, so that they seldom land inside a span that
-	// is about to be deleted.
-	commitSlack = 50 * time.Millisecond
+	maxRunsPerStep    = 1 << 20
+	// Deletions of old files change a few bits in each of many bitmaps. The next frees wait for freeDelayPerBitmap
+	// for each bitmap that the last ones wrote, up to maxFreeDelay, so that more of them share each write.
+	freeDelayPerBitmap = time.Millisecond
+	maxFreeDelay       = 5 * time.Second
 )
 
 // merge is one pass over the space logs.
@@ -31,14 +31,29 @@ const (
 // allocations, and only then raises the bound. Every transaction requires and rewrites the merge
 // state, so a pass that overlaps another fails with kv.ErrConflict.
 type merge struct {
-	incarnation   *membership.Incarnation
-	volume        meta.Volume
-	state         meta.MergeState
-	stateRevision int64
+	incarnation      *membership.Incarnation
+	volume           meta.Volume
+	state            meta.MergeState
+	stateRevision    int64
+	bitmapWriteCount int
+}
+
+// Merger merges the space logs of a volume. It is not safe for concurrent use.
+type Merger struct {
+	incarnation *membership.Incarnation
+	volume      meta.Volume
+	// nextFreeAt is the boot time before which no further frees are merged.
+	nextFreeAt time.Duration
+}
+
+// NewMerger returns a Merger that commits as incarnation.
+func NewMerger(incarnation *membership.Incarnation, volume meta.Volume) *Merger {
+	return &Merger{incarnation: incarnation, volume: volume}
 }
 
 // MergeLogs applies the space logs to the bitmaps, and makes released and void areas claimable.
-func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume meta.Volume) error {
+func (merger *Merger) MergeLogs(ctx context.Context) error {
+	incarnation, start := merger.incarnation, merger.incarnation.Now()
 	safeRevision, _, err := ReadSafeRevision(ctx, incarnation.Client)
 	if err != nil {
 		return err
@@ -49,7 +64,7 @@ func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume 
 		return err
 	}
 	statePair := snapshot.Results[0].GetFirst()
-	m := &merge{incarnation: incarnation, volume: volume, stateRevision: statePair.ModRevision}
+	m := &merge{incarnation: incarnation, volume: merger.volume, stateRevision: statePair.ModRevision}
 	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
 		return err
 	}
@@ -61,9 +76,7 @@ func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume 
 	if err != nil {
 		return err
 	}
-	if err := wait.Sleep(ctx, commitSlack); err != nil {
-		return err
-	}
+	merger.nextFreeAt = max(merger.nextFreeAt, start+min(time.Duration(m.bitmapWriteCount)*freeDelayPerBitmap, maxFreeDelay))
 	if _, err := m.drainLog(ctx, meta.ClassAllocationLog, snapshot.Revision); err != nil {
 		return err
 	}
@@ -76,7 +89,7 @@ func MergeLogs(ctx context.Context, incarnation *membership.Incarnation, volume 
 			return err
 		}
 	}
-	if !hasLaterFrees || safeRevision <= m.state.FreeBound {
+	if !hasLaterFrees || safeRevision <= m.state.FreeBound || incarnation.Now()+MergeInterval < merger.nextFreeAt {
 		return nil
 	}
 	m.state.FreeBound = safeRevision
@@ -111,21 +124,19 @@ func (m *merge) commit(operation *kv.Operation) (err error) {
 type logStep struct {
 	runsByArea map[uint64][]meta.Run
 	runCount   int
-	// spans cover exactly the records.
-	spans []kv.Span
+	keys       meta.LogSpans
 }
 
 // drainLog applies and deletes the records whose revision is at most bound, and reports whether it
 // saw later ones.
 func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (hasLater bool, err error) {
 	step := logStep{runsByArea: map[uint64][]meta.Run{}}
-	var spanOwner uint64 // The incarnation whose next record extends the last span, or 0.
 	for pair, err := range m.incarnation.Client.Scan(ctx, kv.Prefix(class.Key())) {
 		if err != nil {
 			return false, err
 		}
 		if pair.ModRevision > bound {
-			hasLater, spanOwner = true, 0
+			hasLater = true
 			continue
 		}
 		runs, err := m.volume.DecodeRuns(pair)
@@ -136,33 +147,25 @@ func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (ha
 			area := m.volume.GetArea(run.Block)
 			step.runsByArea[area] = append(step.runsByArea[area], run)
 		}
-		if owner := meta.GetKeyNumber(pair.Key, 0); owner != spanOwner {
-			step.spans, spanOwner = append(step.spans, kv.Span{Start: pair.Key}), owner
-		}
-		step.spans[len(step.spans)-1].End = pair.Key + "\x00"
+		step.keys.Add(pair.Key)
 		if step.runCount += len(runs); step.runCount >= maxRunsPerStep {
-			if err := m.applyStep(ctx, class, bound, step); err != nil {
+			if err := m.applyStep(ctx, class, step); err != nil {
 				return false, err
 			}
-			step, spanOwner = logStep{runsByArea: map[uint64][]meta.Run{}}, 0
+			step = logStep{runsByArea: map[uint64][]meta.Run{}}
 		}
 	}
-	return hasLater, m.applyStep(ctx, class, bound, step)
+	return hasLater, m.applyStep(ctx, class, step)
 }
 
-func (m *merge) applyStep(ctx context.Context, class meta.Class, bound int64, step logStep) error {
+func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) error {
 	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), areasPerOperation) {
 		if err := m.updateBitmaps(ctx, areas, step.runsByArea, class == meta.ClassAllocationLog); err != nil {
 			return err
 		}
 	}
-	for spans := range slices.Chunk(step.spans, areasPerOperation) {
-		var operation kv.Operation
-		for _, span := range spans {
-			operation.RequireNoneNewer(span, bound)
-			operation.DeleteSpan(span)
-		}
-		if err := m.commit(&operation); err != nil {
+	for operation := range step.keys.PlanDeletions() {
+		if err := m.commit(operation); err != nil {
 			return err
 		}
 	}
@@ -170,6 +173,7 @@ func (m *merge) applyStep(ctx context.Context, class meta.Class, bound int64, st
 }
 
 func (m *merge) updateBitmaps(ctx context.Context, areas []uint64, runsByArea map[uint64][]meta.Run, isUsed bool) error {
+	m.bitmapWriteCount += len(areas)
 	var queries []kv.Query
 	for _, area := range areas {
 		queries = append(queries, kv.Get(meta.ClassAreaBitmap.Key(area)))

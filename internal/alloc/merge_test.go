@@ -51,7 +51,7 @@ func (m member) publishBlocks(blockCount uint64) []meta.Chunk {
 func (m member) mergeAndCountUsed() uint64 {
 	time.Sleep(5 * time.Second)
 	for range 2 {
-		require.NoError(m.t, alloc.MergeLogs(m.t.Context(), m.Incarnation, m.volume.Volume))
+		require.NoError(m.t, alloc.NewMerger(m.Incarnation, m.volume.Volume).MergeLogs(m.t.Context()))
 	}
 	usage, err := alloc.ReadUsage(m.t.Context(), m.Client)
 	require.NoError(m.t, err)
@@ -131,7 +131,7 @@ func TestMergeSurvivesACrashAtEveryRequest(t *testing.T) {
 				return memstore.Delivery{RequestDelay: time.Millisecond}
 			}, nil)))
 			for range 2 {
-				isFinished = alloc.MergeLogs(merger.Load().Lifetime, merger.Load(), v.Volume) == nil
+				isFinished = alloc.NewMerger(merger.Load(), v.Volume).MergeLogs(merger.Load().Lifetime) == nil
 			}
 			require.NoError(t, merger.Load().Close(t.Context()))
 

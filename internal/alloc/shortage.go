@@ -84,8 +84,10 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error
 	defer a.isShort.Store(false)
 	defer a.isStalled.Store(false)
 	for _, stage := range []reclaimStage{
+		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasUnmergedFree, (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasOwner, (*reclaimState).getOwnerHorizon, releaseRounds},
 		{hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
@@ -174,13 +176,28 @@ func hasFinishedOwner(_ context.Context, state *reclaimState, bound int64) (bool
 	return false, nil
 }
 
-func (a *Allocator) hasUnmergedFree(ctx context.Context, _ *reclaimState, bound int64) (bool, error) {
-	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassFreeLog.Key())) {
-		if err != nil || pair.ModRevision <= bound {
-			return true, err
+func (a *Allocator) hasLogRecord(class meta.Class) func(context.Context, *reclaimState, int64) (bool, error) {
+	return func(ctx context.Context, _ *reclaimState, bound int64) (bool, error) {
+		for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(class.Key())) {
+			if err != nil || pair.ModRevision <= bound {
+				return true, err
+			}
 		}
+		return false, nil
 	}
-	return false, nil
+}
+
+// hasInlineOrphan relies on the spill of all entries up to the read horizons.
+func (a *Allocator) hasInlineOrphan(ctx context.Context, state *reclaimState, bound int64) (bool, error) {
+	if state.getSafeRevision() >= bound {
+		return false, nil
+	}
+	snapshot, err := a.incarnation.Client.ReadAlone(ctx, kv.List(meta.ClassSequence.Key()))
+	if err != nil {
+		return false, err
+	}
+	log, _ := meta.DecodeInlineLogs(snapshot.Results[0].Pairs)
+	return len(log.Orphans) > 0, nil
 }
 
 // hasUnpinnedOrphan ignores files that a member has open, because their space is in use.

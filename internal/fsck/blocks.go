@@ -78,7 +78,7 @@ func (c *checker) readAllocationState(ctx context.Context, volume meta.Volume, p
 	snapshot, err := c.client.ReadAlone(ctx,
 		kv.Query{Span: kv.Span{Start: meta.ClassAreaBitmap.Key(firstArea), End: meta.ClassAreaBitmap.Key(endArea)}},
 		kv.Get(meta.ClassAreaUsage.Key(pageIndex)), kv.Get(meta.ClassMergeState.Key()),
-		kv.List(meta.ClassFreeLog.Key()), kv.List(meta.ClassAllocationLog.Key()))
+		kv.List(meta.ClassFreeLog.Key()), kv.List(meta.ClassAllocationLog.Key()), kv.List(meta.ClassSequence.Key()))
 	if err != nil {
 		return allocationState{}, err
 	}
@@ -114,7 +114,8 @@ func (c *checker) readAllocationState(ctx context.Context, volume meta.Volume, p
 		}
 	}
 	applyLog(earlyFrees, false)
-	applyLog(snapshot.Results[4].Pairs, true)
+	inline, _ := meta.DecodeInlineLogs(snapshot.Results[5].Pairs) // checkControlKeys reports corrupt values.
+	applyLog(append(snapshot.Results[4].Pairs, kv.Pair{Key: meta.ClassSequence.Key(), Value: meta.EncodeRuns(inline.Allocations)}), true)
 	applyLog(lateFrees, false)
 	return state, nil
 }

@@ -21,11 +21,14 @@ type PendingWork struct {
 // CountPendingWork returns the PendingWork at one revision.
 func CountPendingWork(ctx context.Context, client *kv.Client) (PendingWork, error) {
 	countKeys := func(class meta.Class) kv.Query { return kv.Query{Span: kv.Prefix(class.Key()), CountOnly: true} }
-	snapshot, err := client.ReadAlone(ctx, countKeys(meta.ClassOrphan), countKeys(meta.ClassFreeLog), countKeys(meta.ClassAllocationLog))
+	snapshot, err := client.ReadAlone(ctx, countKeys(meta.ClassOrphan), countKeys(meta.ClassFreeLog), countKeys(meta.ClassAllocationLog),
+		kv.List(meta.ClassSequence.Key()), kv.List(meta.ClassOrphanLog.Key()))
 	if err != nil {
 		return PendingWork{}, err
 	}
-	return PendingWork{snapshot.Results[0].Count, snapshot.Results[1].Count, snapshot.Results[2].Count}, nil
+	results := snapshot.Results
+	log := decodeLogs(results[3].Pairs, results[4].Pairs)
+	return PendingWork{results[0].Count + int64(len(log.Orphans)), results[1].Count, results[2].Count + int64(len(log.Allocations))}, nil
 }
 
 func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.Value) }
@@ -33,7 +36,7 @@ func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.
 // controlClasses are the classes whose values no other part of the check decodes.
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
-	meta.ClassOrphan, meta.ClassFolder, meta.ClassFencedHost,
+	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassFolder, meta.ClassFencedHost,
 }
 
 // checkControlKeys checks the records of members and their locks.
@@ -49,9 +52,13 @@ func (c *checker) checkControlKeys(ctx context.Context) error {
 			return err
 		}
 	}
-	snapshot, err := c.client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassHorizon.Key()))
+	snapshot, err := c.client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassHorizon.Key()), kv.List(meta.ClassSequence.Key()))
 	if err != nil {
 		return err
+	}
+	_, corruptKeys := meta.DecodeInlineLogs(snapshot.Results[2].Pairs)
+	for _, key := range corruptKeys {
+		c.findings.add(KindCorruptRecord, key, 0, fmt.Sprintf("key %q: the inline log does not decode", key))
 	}
 	isMember := map[uint64]bool{}
 	for _, pair := range snapshot.Results[0].Pairs {

@@ -21,6 +21,8 @@ var fileTypes = []uint32{
 // concurrent use.
 type fileChecker struct {
 	*checker
+	orphans loggedOrphans
+
 	mutex sync.Mutex
 	// isRead has the inodes whose keys were read together. Small files need no such read.
 	isRead map[uint64]bool
@@ -109,7 +111,12 @@ func (f *fileChecker) checkFile(ctx context.Context, number uint64) error {
 		err = f.reportStrayKeys(ctx, file)
 	default:
 		f.checkMarkers(inode, file)
-		err = f.checkPages(ctx, inode, file)
+		if !file.Orphan.Exists() {
+			err = f.checkReclaimable(ctx, inode)
+		}
+		if err == nil {
+			err = f.checkPages(ctx, inode, file)
+		}
 	}
 	if errors.Is(err, records.ErrChanged) {
 		return nil
@@ -142,10 +149,6 @@ func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
 		f.findings.addForKey(KindDirectoryTime, timeKey, "the directory has no record of its times")
 	case inode.IsDirectory() && err != nil:
 		f.findings.addForKey(KindDirectoryTime, timeKey, err.Error())
-	}
-	if (inode.Links == 0 || inode.HasExcessPages()) && !file.Orphan.Exists() {
-		f.findings.addForKey(KindMissingOrphanKey, meta.ClassOrphan.Key(inode.Number),
-			fmt.Sprintf("with %d links, size %d and page limit %d the inode has space to reclaim, but no orphan key", inode.Links, inode.Size, inode.PageLimit))
 	}
 	if excessCount := len(file.Appends) - countAppendsWithinLimit(inode.Size, file.Appends); excessCount > 0 {
 		f.addForInode(KindAppendState, inode, fmt.Sprintf("%d append records end past the size limit of %d bytes", excessCount, meta.MaxFileSize))

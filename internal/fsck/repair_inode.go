@@ -93,7 +93,14 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 	if err != nil || inode == nil {
 		return err
 	}
-	isOrphan := len(entryKeys) == 0 && inode.Links == 0 && !inode.IsDirectory() && (file.Orphan.Exists() || inode.IsReclaimed())
+	isOrphan := len(entryKeys) == 0 && inode.Links == 0 && !inode.IsDirectory()
+	if isOrphan && !inode.IsReclaimed() {
+		isUnlisted, err := new(loggedOrphans).isUnlisted(ctx, r.client, inode)
+		if err != nil {
+			return err
+		}
+		isOrphan = !isUnlisted
+	}
 	if !slices.Contains(fileTypes, inode.GetType()) && (!inode.IsReclaimed() || !isOrphan) {
 		inode.Mode = syscall.S_IFREG | inode.Mode&0o777
 	}

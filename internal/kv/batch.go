@@ -90,7 +90,7 @@ func (b *batch) updateIndex() {
 
 func (b *batch) admits(operation *Operation) bool {
 	b.updateIndex()
-	outerWidth := 1 + len(b.submissions) + 1 + len(b.touches) + len(operation.touches)
+	outerWidth := 1 + maxSpillWrites + len(b.submissions) + 1 + len(b.touches) + len(operation.touches)
 	const touchDepth = 2
 	if outerWidth+max(b.widest, operation.GetWidth())+touchDepth > maxTransactionWidth || b.byteCount+operation.countBytes() > maxTransactionBytes {
 		return false

@@ -24,3 +24,15 @@ func (o *Operation) CheckValues(check func(Pair) error) error {
 	}
 	return nil
 }
+
+func (c *Committer) checkOperation(operation *Operation) error {
+	if len(operation.inlineLog) > 0 {
+		if err := c.CheckInlineLog(operation.inlineLog); err != nil {
+			return fmt.Errorf("refused to commit the invalid inline log %x: %w", operation.inlineLog, err)
+		}
+	}
+	if c.CheckValue == nil {
+		return nil
+	}
+	return operation.CheckValues(c.CheckValue)
+}

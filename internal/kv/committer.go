@@ -33,8 +33,13 @@ const (
 type Committer struct {
 	// CheckValue, if set before the first operation, fails each operation that stores a pair which it refuses.
 	CheckValue func(Pair) error
+	// These two must be set before the first operation with an inline log. CheckInlineLog is like CheckValue.
+	// PlanSpill adds up to maxSpillWrites writes of new keys that store entries.
+	CheckInlineLog func(entries []byte) error
+	PlanSpill      func(spill *Operation, entries []byte)
 
-	ctx context.Context
+	ctx   context.Context
+	lanes []*lane
 	// running counts the lanes in use, and 1 until the committer has stopped.
 	running  sync.WaitGroup
 	deferral *time.Timer
@@ -83,6 +88,7 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 			batch: batch{writtenKeys: map[string]struct{}{}},
 		})
 	}
+	c.lanes = slices.Clone(c.idleLanes)
 	c.running.Add(1)
 	context.AfterFunc(ctx, c.failQueue)
 	return c
@@ -127,11 +133,9 @@ func (c *Committer) DeferRelease(operation *Operation) {
 func (c *Committer) Wait() { c.running.Wait() }
 
 func (c *Committer) enqueue(s submission) {
-	if c.CheckValue != nil {
-		if err := s.operation.CheckValues(c.CheckValue); err != nil {
-			s.complete(0, err)
-			return
-		}
+	if err := c.checkOperation(s.operation); err != nil {
+		s.complete(0, err)
+		return
 	}
 	c.mutex.Lock()
 	if c.stopped {
@@ -177,6 +181,7 @@ func (c *Committer) maySend(freeLaneCount int) bool {
 // startBatch fills l from the queue, and has it served by a caller that waits for the batch anyway, or else by a new
 // goroutine. It requires mutex.
 func (c *Committer) startBatch(l *lane) {
+	l.takeSpillRequests()
 	c.fillBatch(&l.batch)
 	defer c.sendQueue()
 	for _, s := range slices.Backward(l.batch.submissions) { // The last caller may still be running.
@@ -190,10 +195,10 @@ func (c *Committer) startBatch(l *lane) {
 
 // serveLane commits the batch of l, and then starts the next one or makes l idle.
 func (c *Committer) serveLane(l *lane) {
-	l.commit(c.ctx)
+	l.commit(c.ctx, c.PlanSpill)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.maySend(len(c.idleLanes) + 1) {
+	if c.maySend(len(c.idleLanes)+1) || len(l.inlineLog.spillRequests) > 0 {
 		c.startBatch(l)
 		return
 	}
@@ -201,7 +206,7 @@ func (c *Committer) serveLane(l *lane) {
 	c.running.Done()
 }
 
-// fillBatch requires mutex and a queue that is not empty.
+// fillBatch requires mutex.
 func (c *Committer) fillBatch(next *batch) {
 	remaining := c.queue[:0]
 	for _, s := range c.queue {

@@ -34,24 +34,26 @@ type lane struct {
 	sequenceRevision int64
 	encoder          txnEncoder
 	batch            batch
+	inlineLog        inlineLog
 	writtenKeys      readlease.KeySet
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
 
 // commit completes every submission of the lane's batch, and empties it.
-func (l *lane) commit(ctx context.Context) {
+func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	b, start := &l.batch, wait.GetMonotonicTime()
 	defer b.reset()
 	l.sequence++
 	sequenceValue := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), l.sequence)
-	request := l.encodeBatch(b, sequenceValue)
+	request := l.encodeBatch(b, sequenceValue, planSpill)
 	b.listWrittenKeys(&l.writtenKeys)
 	hook.Pause(hook.BeforeCommit)
 	holder := &l.client.holder
 	holder.writes.Begin(&l.writtenKeys)
 	request.AppendInteger(wire.FieldReadLease, int64(holder.id.Load()))
 	conflicts, err := l.settle(ctx, request, sequenceValue)
+	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
 		holder.replaceID() // An attempt may still commit.
 		l.onFenced()
@@ -74,7 +76,7 @@ func (l *lane) commit(ctx context.Context) {
 	}
 }
 
-func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
+func (l *lane) encodeBatch(b *batch, sequenceValue []byte, planSpill func(*Operation, []byte)) *txnEncoder {
 	e := &l.encoder
 	e.Buffer, e.prefix = e.Buffer[:0], l.client.prefix
 	e.appendCondition(newRevisionCondition(l.sequenceKey, l.sequenceRevision))
@@ -90,7 +92,8 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte) *txnEncoder {
 		})
 	}
 	e.appendSharedTouches(b.touches)
-	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: sequenceValue})
+	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: l.encodeSequenceValue(sequenceValue)})
+	l.appendSpill(planSpill)
 	e.appendQuery(txnFailure, l.outcomeQuery)
 	return e
 }
@@ -130,7 +133,7 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 // attempt of the batch committed.
 func (l *lane) recoverOutcome(stored Result, sequenceValue []byte, notCommitted error) (map[int]bool, error) {
 	sequence := stored.GetFirst()
-	if sequence.Key != l.sequenceKey || !bytes.Equal(sequence.Value, sequenceValue) {
+	if sequence.Key != l.sequenceKey || !bytes.HasPrefix(sequence.Value, sequenceValue) {
 		return nil, notCommitted
 	}
 	l.sequenceRevision = sequence.ModRevision

@@ -67,6 +67,7 @@ type Operation struct {
 	conditions  []condition
 	writes      []write
 	touches     []Touch
+	inlineLog   []byte
 	isExpedited bool
 }
 
@@ -130,15 +131,27 @@ func (o *Operation) Expedite() { o.isExpedited = true }
 
 // Clone returns a copy that can be extended without changing o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), o.isExpedited}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited}
 }
+
+// Reset empties the operation, and keeps its memory for reuse.
+func (o *Operation) Reset() {
+	clear(o.writes)
+	*o = Operation{conditions: o.conditions[:0], writes: o.writes[:0], touches: o.touches[:0], inlineLog: o.inlineLog[:0]}
+}
+
+// CountConditions returns the argument with which TruncateConditions removes all later conditions.
+func (o *Operation) CountConditions() int { return len(o.conditions) }
+
+// TruncateConditions keeps the first count conditions.
+func (o *Operation) TruncateConditions(count int) { o.conditions = o.conditions[:count] }
 
 // GetWidth returns the size of the operation as the store counts it against MaxWidth.
 func (o *Operation) GetWidth() int { return max(len(o.conditions), len(o.writes), 1) }
 
 func (o *Operation) countBytes() int {
 	const overheadPerKey = 64
-	byteCount := 0
+	byteCount := len(o.inlineLog)
 	for _, c := range o.conditions {
 		byteCount += overheadPerKey + len(c.span.Start) + len(c.span.End)
 	}

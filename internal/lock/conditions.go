@@ -35,16 +35,15 @@ func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 // RequireUncontended adds the condition that the inode has no waiter, and no shared lock except
 // that of sharedHolder, which may be 0.
 func RequireUncontended(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, meta.ClassLock.Key(inode), inode, sharedHolder, GetSharedKey)
+	requireNoOtherKey(operation, meta.ClassLock.GetSpan(inode), inode, sharedHolder, GetSharedKey)
 }
 
 // RequireNoSharedHolder is RequireUncontended, except that it allows waiters.
 func RequireNoSharedHolder(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, meta.ClassLock.Key(inode, meta.LockShared), inode, sharedHolder, GetSharedKey)
+	requireNoOtherKey(operation, meta.ClassLock.GetSpan(inode, meta.LockShared), inode, sharedHolder, GetSharedKey)
 }
 
-func requireNoOtherKey(operation *kv.Operation, prefix string, inode, holder uint64, getKey func(inode, holder uint64) string) {
-	all := kv.Prefix(prefix)
+func requireNoOtherKey(operation *kv.Operation, all kv.Span, inode, holder uint64, getKey func(inode, holder uint64) string) {
 	if holder == 0 {
 		operation.RequireEmpty(all)
 		return

@@ -12,7 +12,7 @@ import (
 
 // RequireNoOtherSubscriber adds the condition that no incarnation but subscriber, which may be 0, subscribes to inode.
 func RequireNoOtherSubscriber(operation *kv.Operation, inode, subscriber uint64) {
-	requireNoOtherKey(operation, meta.ClassSubscription.Key(inode), inode, subscriber, GetSubscriptionKey)
+	requireNoOtherKey(operation, meta.ClassSubscription.GetSpan(inode), inode, subscriber, GetSubscriptionKey)
 }
 
 // GetSubscriptionKey returns the key by which an incarnation asks to be notified of changes to inode.

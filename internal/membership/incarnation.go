@@ -64,6 +64,8 @@ type Incarnation struct {
 	advancing wait.Mutex
 	// voided has the ids of members that are known to be gone.
 	voided idSet
+
+	logSequences logSequences
 }
 
 // GetValidUntil returns the boot time until which caches under this incarnation's locks are valid.
@@ -129,6 +131,7 @@ func (i *Incarnation) start() {
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
 	i.Committer.CheckValue = i.volume.CheckRecord
+	i.startLogs()
 	i.Repeat("renew lease", HeartbeatInterval, func(ctx context.Context) error { return renewLeases(ctx, i.Client, i.leases.list()...) })
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)

@@ -90,9 +90,20 @@ func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*
 // recordDeparture voids the locks, pins, horizon and areas of an incarnation that can no
 // longer write to the disk or answer from a cache. member has a fence identity if its process may still run.
 func recordDeparture(ctx context.Context, client *kv.Client, member meta.Member) error {
+	hook.Trace(hook.FenceRecording, member.Incarnation)
+	for {
+		if err := tryRecordDeparture(ctx, client, member); !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func tryRecordDeparture(ctx context.Context, client *kv.Client, member meta.Member) error {
 	id := member.Incarnation
-	hook.Trace(hook.FenceRecording, id)
 	var operation kv.Operation
+	if isMember, err := planFinalSpill(ctx, client, &operation, id); !isMember {
+		return err
+	}
 	operation.RequirePresent(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassAlive.Key(id))
 	operation.Delete(meta.ClassMember.Key(id))
@@ -102,7 +113,7 @@ func recordDeparture(ctx context.Context, client *kv.Client, member meta.Member)
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
 	}
 	_, err := client.Apply(ctx, &operation)
-	return ignoreConflict(err)
+	return err
 }
 
 func ignoreConflict(err error) error {

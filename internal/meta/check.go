@@ -16,6 +16,8 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = d.readPage(pair.Key)
 	case ClassAppend:
 		_, err = DecodeAppend(pair)
+	case ClassOrphanLog:
+		_, err = DecodeOrphanLog(pair)
 	case ClassDirectoryTime:
 		_, err = DecodeDirectoryTime(pair, kv.Pair{})
 	case ClassAdvisory, ClassAdvisoryWait:

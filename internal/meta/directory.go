@@ -6,7 +6,10 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 )
 
-const maxEmbeddedBytes = 1024
+const (
+	entryHeaderBytes = 10
+	maxEmbeddedBytes = 1024
+)
 
 // Entry is a name in a directory.
 type Entry struct {
@@ -20,16 +23,15 @@ type Entry struct {
 	Inode *Inode
 }
 
-func encodeEntry(inode *Inode, embedded []byte) []byte {
-	e := make(encoder, 0, 12+len(embedded))
+func appendEntryHeader(e encoder, inode *Inode) []byte {
 	e.writeUint(inode.Number)
 	e.writeUint32(inode.GetType() >> 12)
-	return append(e, embedded...)
+	return e
 }
 
 // PutLink adds the write of an entry for an inode that has no Name.
 func PutLink(operation *kv.Operation, parent uint64, name string, inode *Inode) {
-	operation.Put(EntryKey(parent, name), encodeEntry(inode, nil))
+	operation.Put(EntryKey(parent, name), appendEntryHeader(make(encoder, 0, entryHeaderBytes), inode))
 }
 
 // DecodeEntry decodes a pair of ClassEntry that exists.

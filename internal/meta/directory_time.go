@@ -44,12 +44,16 @@ func encodeTimeBase(base int64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), timeBaseTag), uint64(max(base, 0)))
 }
 
+// NewDirectoryTouch returns the keys for TouchDirectory. guard is that of kv.Touch.
+func NewDirectoryTouch(directory uint64, guard kv.Span) kv.Touch {
+	return kv.Touch{Key: ClassDirectoryTime.Key(directory), MarkerKey: ClassLateChange.Key(directory), Guard: guard}
+}
+
 // TouchDirectory adds the write that increases a directory's times, to more than now. revision is a recent
-// one of the store, and guard is that of kv.Touch.
-func TouchDirectory(operation *kv.Operation, directory uint64, now, revision int64, guard kv.Span) {
-	operation.Touch(kv.Touch{
-		Key: ClassDirectoryTime.Key(directory), MarkerKey: ClassLateChange.Key(directory), Value: encodeTimeBase(now - revision), Guard: guard,
-	})
+// one of the store.
+func TouchDirectory(operation *kv.Operation, touch kv.Touch, now, revision int64) {
+	touch.Value = encodeTimeBase(now - revision)
+	operation.Touch(touch)
 }
 
 // RequireUntouched adds the condition that a directory's times were not written after revision.

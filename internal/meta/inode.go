@@ -134,8 +134,11 @@ func (i *Inode) getFlags() (flags uint64) {
 }
 
 // Encode returns the stored form of the record.
-func (i *Inode) Encode() []byte {
-	e := make(encoder, 0, 96+len(i.Name)+12*len(i.FirstPage))
+func (i *Inode) Encode() []byte { return i.appendTo(make(encoder, 0, i.estimateBytes())) }
+
+func (i *Inode) estimateBytes() int { return 80 + len(i.Name) + 16*len(i.FirstPage) }
+
+func (i *Inode) appendTo(e encoder) []byte {
 	for _, field := range [...]uint32{i.Mode, i.UID, i.GID, i.Links, i.Device} {
 		e.writeUint32(field)
 	}
@@ -215,13 +218,15 @@ func (d *decoder) readInode(i *Inode) error {
 // PutInode adds the writes of an inode and, if it has a Name, of its entry, so that the copy in the
 // entry is never stale.
 func PutInode(operation *kv.Operation, inode *Inode) {
-	value := inode.Encode()
+	header := appendEntryHeader(make(encoder, 0, entryHeaderBytes+inode.estimateBytes()), inode)
+	entry := inode.appendTo(header)
+	value := entry[len(header):]
 	operation.Put(ClassInode.Key(inode.Number), value)
 	if inode.Name != "" {
 		if len(value) > maxEmbeddedBytes {
-			value = nil
+			entry = header
 		}
-		operation.Put(EntryKey(inode.Parent, inode.Name), encodeEntry(inode, value))
+		operation.Put(EntryKey(inode.Parent, inode.Name), entry)
 	}
 }
 

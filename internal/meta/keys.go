@@ -6,6 +6,8 @@ package meta
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/leasefs/leasefs/internal/kv"
 )
 
 // Class is the first byte of a key. Numbers in keys are 8 bytes, big-endian.
@@ -18,7 +20,7 @@ const (
 	ClassAlive       Class = "A" // incarnation: empty, with the incarnation's lease.
 	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
 	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.
-	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number.
+	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number, and an InlineLog.
 	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
 
 	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence that other nodes wait for runs.
@@ -35,6 +37,7 @@ const (
 	ClassAppendGate    Class = "G" // inode: empty. Appends commit while it exists.
 	ClassFolder        Class = "f" // inode: the incarnation that folds its appends, while Inode.SharedAppend.
 	ClassOrphan        Class = "O" // inode: the incarnation that is to reclaim its space.
+	ClassOrphanLog     Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
 	ClassTopology      Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
 
 	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
@@ -61,11 +64,28 @@ const (
 // Key returns the key, or key prefix, with the given numbers.
 func (c Class) Key(numbers ...uint64) string {
 	var buffer [32]byte
-	key := append(buffer[:0], c...)
+	return string(c.appendKey(buffer[:0], numbers))
+}
+
+func (c Class) appendKey(key []byte, numbers []uint64) []byte {
+	key = append(key, c...)
 	for _, number := range numbers {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
-	return string(key)
+	return key
+}
+
+// GetSpan returns the span of the keys that start with the given numbers. Both bounds share one allocation.
+func (c Class) GetSpan(numbers ...uint64) kv.Span {
+	var buffer [64]byte
+	start := c.appendKey(buffer[:0], numbers)
+	bounds := c.appendKey(start, numbers)
+	for bounds[len(bounds)-1] == 0xff {
+		bounds = bounds[:len(bounds)-1]
+	}
+	bounds[len(bounds)-1]++
+	text := string(bounds)
+	return kv.Span{Start: text[:len(start)], End: text[len(start):]}
 }
 
 // GetKeyNumber returns the number at index in key, or 0 if the key is too short.
@@ -78,7 +98,10 @@ func GetKeyNumber(key string, index int) uint64 {
 }
 
 // EntryKey returns the key of a name in a directory.
-func EntryKey(parent uint64, name string) string { return ClassEntry.Key(parent) + name }
+func EntryKey(parent uint64, name string) string {
+	var buffer [9]byte
+	return string(ClassEntry.appendKey(buffer[:0], []uint64{parent})) + name
+}
 
 // GetEntryName returns the name in an entry key.
 func GetEntryName(key string) string { return key[min(len(key), 9):] }

@@ -33,13 +33,12 @@ func checkName(name string) error {
 // resolve binds names, in one snapshot if the attempt is fresh. Otherwise it takes the result of the
 // lookups that precede every change, and assumes that a name without one is absent.
 func (t *transaction) resolve(keys ...nameKey) ([]binding, error) {
-	bindings := make([]binding, len(keys))
-	queries := make([]kv.Query, len(keys))
+	bindings := t.bindingBuffer[:len(keys)]
 	for index, key := range keys {
 		if err := checkName(key.name); err != nil {
 			return nil, err
 		}
-		bindings[index].nameKey, queries[index] = key, kv.Get(key.getEntryKey())
+		bindings[index] = binding{nameKey: key}
 	}
 	if !t.isFresh {
 		for index, key := range keys {
@@ -56,6 +55,10 @@ func (t *transaction) resolve(keys ...nameKey) ([]binding, error) {
 			}
 		}
 		return bindings, nil
+	}
+	queries := make([]kv.Query, len(keys))
+	for index, key := range keys {
+		queries[index] = kv.Get(key.getEntryKey())
 	}
 	snapshot, err := t.session.Client.Read(t.ctx, queries...)
 	if err != nil {
@@ -101,7 +104,7 @@ func (t *transaction) confirmErrno(planErr error) error {
 // editBound is edit for the inodes of bindings, with the condition that all bindings still hold.
 // The record of an absent name is nil.
 func (t *transaction) editBound(bindings ...binding) ([]*meta.Inode, error) {
-	var inodes []*inode
+	inodes := make([]*inode, 0, maxEdits)
 	for _, b := range bindings {
 		if b.inode != nil {
 			inodes = append(inodes, b.inode)
@@ -113,7 +116,8 @@ func (t *transaction) editBound(bindings ...binding) ([]*meta.Inode, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	records := make([]*meta.Inode, len(bindings))
+	records := t.boundBuffer[:len(bindings)]
+	clear(records)
 	for index, b := range bindings {
 		if b.inode != nil {
 			records[index], edited = edited[0], edited[1:]
@@ -173,7 +177,6 @@ func (t *transaction) bind(key nameKey, record *meta.Inode) {
 func (t *transaction) dropLink(record *meta.Inode) {
 	record.ChangeTime, record.Parent, record.Name = t.now, 0, ""
 	if record.Links--; record.Links == 0 && !record.IsDirectory() {
-		t.Put(meta.ClassOrphan.Key(record.Number), meta.EncodeNumber(t.session.ID))
 		t.orphaned = record
 	}
 }

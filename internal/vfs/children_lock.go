@@ -149,6 +149,6 @@ func (t *transaction) endUncovering() []*inode {
 		n.coverage.editCount.Add(-1)
 	}
 	locks := slices.Compact(sortInodes(t.recordlessLocks...))
-	t.uncovered, t.recordlessLocks = nil, nil
+	t.uncovered, t.recordlessLocks = clearSlice(t.uncovered), nil
 	return locks
 }

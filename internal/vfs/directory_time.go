@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -29,6 +30,23 @@ type directoryTimes struct {
 	detector    quietDetector
 	// lease is set in the inode that stands for the lease, before its mode.
 	lease atomic.Pointer[timeLease]
+	keys  atomic.Pointer[directoryKeys]
+}
+
+// directoryKeys caches the keys that each change of a directory's entries uses.
+type directoryKeys struct {
+	inode string
+	// touch has no Value. Its Guard is the keys of the time lease.
+	touch kv.Touch
+}
+
+func (n *inode) getDirectoryKeys() *directoryKeys {
+	keys := n.times.keys.Load()
+	if keys == nil {
+		keys = &directoryKeys{meta.ClassInode.Key(n.number), meta.NewDirectoryTouch(n.number, getTimeLeaseKeys(n.number).Span)}
+		n.times.keys.Store(keys)
+	}
+	return keys
 }
 
 func (fs *FileSystem) observeDirectoryTime(directory *inode, version meta.DirectoryTimeVersion) {
@@ -107,7 +125,7 @@ func (t *transaction) touch(directory uint64) {
 	}
 	// t.now can predate the read of the directory's record.
 	now := max(t.now, n.record.Load().ChangeTime)
-	meta.TouchDirectory(&t.Operation, directory, now, t.session.Client.GetRevision(), getTimeLeaseKeys(directory).Span)
+	meta.TouchDirectory(&t.Operation, n.getDirectoryKeys().touch, now, t.session.Client.GetRevision())
 	if t.touched = append(t.touched, n); !t.isDeferred && t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) {
 		t.Expedite()
 	}

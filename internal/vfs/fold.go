@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/reclaim"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -22,9 +23,6 @@ const (
 	busyFoldInterval    = 2 * time.Millisecond
 	foldRetryInterval   = time.Second
 	sharedAppendTimeout = 2 * time.Second
-	maxFoldedChunks     = 768
-	// maxFoldedNodes bounds the spans that one fold deletes.
-	maxFoldedNodes = 96
 	// foldReadBlocks bounds the memory of one disk read.
 	foldReadBlocks = 2048
 )
@@ -57,10 +55,11 @@ func (s *session) startFolding(n *inode) {
 
 // adoptSharedAppends takes over the folding of files whose folder has departed.
 func (s *session) adoptSharedAppends(ctx context.Context) error {
-	return s.adoptFromVoid(ctx, meta.ClassFolder, func(pair kv.Pair) {
+	return reclaim.ScanAbandoned(ctx, s.Incarnation, meta.ClassFolder, func(pair kv.Pair) error {
 		n := s.fs.table.acquire(meta.GetKeyNumber(pair.Key, 0))
 		defer s.fs.table.release(n)
 		s.startFolding(n)
+		return nil
 	})
 }
 
@@ -106,7 +105,7 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	})
 	defer b.close()
 	var operation kv.Operation
-	folded, chunks := planAppendRemoval(&operation, v.appends)
+	folded, chunks := reclaim.PlanAppendRemoval(&operation, v.appends)
 	if len(chunks) > 0 {
 		err = b.prepareWrite(ctx, b.record.Size, 1) // It reads the last chunk.
 	}
@@ -131,24 +130,6 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 		operation.Delete(meta.ClassFolder.Key(n.number))
 	}
 	return v, s.commitRecord(n, b.record, &operation)
-}
-
-// planAppendRemoval adds the deletion of the oldest appends, and returns them and their chunks. The
-// keys of an incarnation are in commit order, so one span covers exactly its share.
-func planAppendRemoval(operation *kv.Operation, appends []meta.Append) (removed []meta.Append, chunks []meta.Chunk) {
-	spans := map[uint64]kv.Span{}
-	for _, appended := range appends {
-		if len(chunks) >= maxFoldedChunks || len(spans) >= maxFoldedNodes {
-			break
-		}
-		appender := meta.GetKeyNumber(appended.Key, 1)
-		spans[appender] = kv.Span{Start: meta.ClassAppend.Key(meta.GetKeyNumber(appended.Key, 0), appender), End: appended.Key + "\x00"}
-		removed, chunks = append(removed, appended), append(chunks, appended.Chunks...)
-	}
-	for _, span := range spans {
-		operation.DeleteSpan(span)
-	}
-	return removed, chunks
 }
 
 // countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.

@@ -52,20 +52,20 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 			subscribed = append(subscribed, n)
 		}
 	}
-	conditional, hasCondition := *operation, false
+	conditionCount := operation.CountConditions()
 	for _, change := range changes {
 		if n := change.inode; change.affectsKernels {
 			var ownID uint64
 			if hasReader, _ := n.kernel.subscription.getState(s); hasReader {
 				ownID = s.ID
 			}
-			lock.RequireNoOtherSubscriber(&conditional, n.number, ownID)
-			hasCondition = true
+			lock.RequireNoOtherSubscriber(operation, n.number, ownID)
 		}
 	}
-	revision, err = s.Committer.Commit(&conditional)
-	mayHaveSubscribers := hasCondition && errors.Is(err, kv.ErrConflict)
+	revision, err = s.Committer.Commit(operation)
+	mayHaveSubscribers := operation.CountConditions() > conditionCount && errors.Is(err, kv.ErrConflict)
 	if mayHaveSubscribers {
+		operation.TruncateConditions(conditionCount)
 		revision, err = s.Committer.Commit(operation)
 	}
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/vfs/reclaim"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -40,7 +41,7 @@ type session struct {
 	allocator *alloc.Allocator
 	horizon   *alloc.Horizon
 	writer    *chunkio.Writer
-	orphans   orphanQueue
+	reclaimer *reclaim.Reclaimer
 	tasks     wait.Pool
 
 	advisories *lock.AdvisoryTable
@@ -75,18 +76,16 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
 	s.advisories = lock.NewAdvisoryTable(incarnation, fs.config.Kernel.WaitForCloses)
+	s.reclaimer = reclaim.Start(incarnation, s.allocator, s.trimLinkedFile)
 	lock.FollowRecalls(incarnation, s.serveRecall, s.isReleaseDelayed)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
-	s.Repeat("reclaim orphans", alloc.HorizonInterval/2, s.reclaimOrphans)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
-	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, func(ctx context.Context) error {
-		return alloc.MergeLogs(ctx, incarnation, fs.config.Volume)
-	})
+	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, alloc.NewMerger(incarnation, fs.config.Volume).MergeLogs)
 	s.repeatAsJanitor("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
 	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
 		return s.SweepDepartures(ctx, func(ctx context.Context) error {
-			return errors.Join(s.adoptOrphans(ctx), s.adoptSharedAppends(ctx), s.sweepAppenders(ctx))
+			return errors.Join(s.reclaimer.AdoptOrphans(ctx), s.adoptSharedAppends(ctx), s.sweepAppenders(ctx))
 		})
 	})
 	return s, nil

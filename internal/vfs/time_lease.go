@@ -139,7 +139,7 @@ func getTimeLeaseKeys(directory uint64) kv.Query {
 // requireUnleasedTimes adds the condition that no node holds a directory's time lease. It releases this node's own,
 // and keeps a running probe from taking it.
 func (t *transaction) requireUnleasedTimes(directory *inode) error {
-	s, number, keys := t.session, meta.GetTimeLease(directory.number), getTimeLeaseKeys(directory.number)
+	s, number := t.session, meta.GetTimeLease(directory.number)
 	isProbing, l := directory.times.detector.isProbing.Load(), s.fs.table.find(number)
 	if isProbing || (l != nil && l.getMode() == shared) {
 		l = t.acquire(number)
@@ -155,10 +155,10 @@ func (t *transaction) requireUnleasedTimes(directory *inode) error {
 	if turn != nil {
 		t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
 	}
-	if t.RequireEmpty(keys.Span); !t.isFresh {
+	if t.RequireEmpty(directory.getDirectoryKeys().touch.Guard); !t.isFresh {
 		return nil
 	}
-	snapshot, err := s.Client.Read(t.ctx, keys)
+	snapshot, err := s.Client.Read(t.ctx, getTimeLeaseKeys(directory.number))
 	ownKey := lock.GetSharedKey(number, s.ID)
 	if err != nil || !slices.ContainsFunc(snapshot.Results[0].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey }) {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -66,19 +67,44 @@ type transaction struct {
 	awaitedAppends []uint64
 	// foldTarget must leave shared append mode before the next attempt.
 	foldTarget *inode
+
+	// These back the results of resolve, edit and editBound, which are valid until the next call.
+	bindingBuffer             [maxEdits]binding
+	editedBuffer, boundBuffer [maxEdits]*meta.Inode
+}
+
+// maxEdits is the number of names, and of inodes, that one transaction can change.
+const maxEdits = 2
+
+var idleTransactions = sync.Pool{New: func() any { return new(transaction) }}
+
+// clearSlice returns elements with length 0, and without references to its former content.
+func clearSlice[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+// recycle releases the turns, and keeps the memory of the empty slices for another transaction.
+func (t *transaction) recycle() {
+	t.releaseTurns()
+	t.Reset()
+	*t = transaction{Operation: t.Operation, edits: t.edits, touched: t.touched, locked: t.locked, referenced: t.referenced, uncovered: t.uncovered}
+	idleTransactions.Put(t)
 }
 
 // transact commits the change that plan builds. An errno from plan is returned only if it rests on
 // fresh reads, during which the names that plan has resolved stayed bound.
 func (s *session) transact(ctx context.Context, plan func(*transaction) error) error {
-	t := &transaction{session: s, ctx: ctx}
+	t := idleTransactions.Get().(*transaction)
+	t.session, t.ctx = s, ctx
 	t.applyStallPolicy()
-	defer t.releaseTurns()
+	defer t.recycle()
 	for ; ; t.attempt++ {
 		if err := s.WaitUntilValid(ctx); err != nil {
 			return err
 		}
-		t.Operation, t.now, t.isFresh, t.keepsMutex = kv.Operation{}, s.fs.clock.getNext(), t.attempt > 0, false
+		t.Reset()
+		t.now, t.isFresh, t.keepsMutex = s.fs.clock.getNext(), t.attempt > 0, false
 		err := plan(t)
 		if err == nil {
 			err = t.commit()
@@ -87,13 +113,13 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		}
 		recordlessLocks := t.endUncovering()
 		contended := append(t.unlockInodes(err == nil), recordlessLocks...)
-		var errno syscall.Errno
+		_, isErrno := errors.AsType[syscall.Errno](err)
 		switch {
 		case errors.Is(err, errNeedsTurn):
 			endWait := s.countTurnWait(contended)
 			err = t.waitForTurns(contended)
 			endWait()
-		case !errors.Is(err, errLostWrites) && (errors.Is(err, kv.ErrConflict) || (!t.isFresh && errors.As(err, &errno))):
+		case !errors.Is(err, errLostWrites) && (errors.Is(err, kv.ErrConflict) || (!t.isFresh && isErrno)):
 			err = wait.Backoff(ctx, t.attempt)
 		default:
 			t.releaseReferences()
@@ -107,6 +133,11 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 
 // acquire returns an inode that stays referenced until the attempt ends.
 func (t *transaction) acquire(number uint64) *inode {
+	for _, n := range t.referenced {
+		if n.number == number {
+			return n
+		}
+	}
 	n := t.session.fs.table.acquire(number)
 	t.referenced = append(t.referenced, n)
 	return n
@@ -128,25 +159,33 @@ func (t *transaction) requireDirectory(number uint64) (*meta.Inode, error) {
 	if !record.IsDirectory() {
 		return nil, syscall.ENOTDIR
 	}
-	meta.RequireUnchanged(&t.Operation, record)
+	t.RequireRevision(n.getDirectoryKeys().inode, record.Revision)
 	return record, nil
 }
 
 // sortInodes returns inodes in the order in which their mutexes and turns are taken.
 func sortInodes(inodes ...*inode) []*inode {
-	return slices.SortedFunc(slices.Values(inodes), func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
+	return appendSorted(nil, inodes)
+}
+
+func appendSorted(empty, inodes []*inode) []*inode {
+	sorted := append(empty, inodes...) //nolint:gocritic // The result uses the memory of empty.
+	if len(sorted) > 1 {
+		slices.SortFunc(sorted, func(x, y *inode) int { return cmp.Compare(x.number, y.number) })
+	}
+	return sorted
 }
 
 // edit returns copies of the records of distinct inodes, which are written at commit. It publishes
 // their buffered writes first. An attempt calls it at most once.
 func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
-	for _, n := range sortInodes(inodes...) {
+	for _, n := range appendSorted(make([]*inode, 0, maxEdits), inodes) {
 		if err := t.session.lockInode(t.ctx, n); err != nil {
 			return nil, err
 		}
 		t.locked = append(t.locked, n)
 	}
-	records := make([]*meta.Inode, len(inodes))
+	records := t.editedBuffer[:len(inodes)]
 	for index, n := range inodes {
 		if n.buffer != nil {
 			_ = t.session.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
@@ -229,7 +268,7 @@ func (t *transaction) commit() error {
 	if err := t.requireTouchable(); err != nil {
 		return err
 	}
-	changes := make([]inodeChange, 0, 2)
+	changes := make([]inodeChange, 0, maxEdits)
 	for _, edit := range t.edits {
 		if changes = append(changes, edit.inode.describeChange(edit.record)); edit.record.IsDirectory() && edit.record.Links == 0 {
 			t.Delete(meta.ClassInode.Key(edit.inode.number))
@@ -237,6 +276,10 @@ func (t *transaction) commit() error {
 		} else {
 			meta.PutInode(&t.Operation, edit.record)
 		}
+	}
+	if t.orphaned != nil {
+		s.reclaimer.PlanUnlink(&t.Operation, t.orphaned)
+		defer s.horizon.Release(s.horizon.Acquire())
 	}
 	revision, err := s.commitChanges(&t.Operation, changes...)
 	if err != nil {
@@ -262,12 +305,12 @@ func (t *transaction) commit() error {
 		raiseTo(&directory.times.ownRevision, revision)
 	}
 	if t.orphaned != nil {
-		s.orphans.add(orphan{number: t.orphaned.Number, revision: revision, record: t.orphaned})
+		s.reclaimer.AddUnlinked(t.orphaned)
 	}
 	return nil
 }
 
-// unlockInodes ends an attempt, and returns the inodes that it tried to edit.
+// unlockInodes ends an attempt, and returns the inodes that it tried to edit. The next attempt overwrites them.
 func (t *transaction) unlockInodes(isCommitted bool) []*inode {
 	locked := t.locked
 	for _, n := range locked {
@@ -275,7 +318,7 @@ func (t *transaction) unlockInodes(isCommitted bool) []*inode {
 			n.mutex.Unlock()
 		}
 	}
-	t.locked, t.resolved, t.edits, t.touched, t.orphaned = nil, nil, nil, nil, nil
+	t.locked, t.resolved, t.edits, t.touched, t.orphaned = locked[:0], nil, clearSlice(t.edits), clearSlice(t.touched), nil
 	return locked
 }
 
@@ -283,7 +326,7 @@ func (t *transaction) releaseReferences() {
 	for _, n := range t.referenced {
 		t.session.fs.table.release(n)
 	}
-	t.referenced = nil
+	t.referenced = clearSlice(t.referenced)
 }
 
 // waitForTurns queues for inodes, which are in order of number.

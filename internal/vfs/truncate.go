@@ -9,11 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
-)
-
-const (
-	pagesPerTrim = 256
-	runsPerTrim  = 1 << 15
+	"github.com/leasefs/leasefs/internal/vfs/reclaim"
 )
 
 // modify runs change on a file that is locked exclusively and has no unpublished writes, then
@@ -46,7 +42,7 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 		return err
 	}
 	if s.freeExcessPages(s.Lifetime, n) != nil {
-		s.orphans.add(orphan{number: n.number}) // The change has taken effect.
+		s.reclaimer.AddKeyed(n.number, 0) // The change has taken effect.
 	}
 	return nil
 }
@@ -128,7 +124,7 @@ func (s *session) emptySharedAppend(ctx context.Context, n *inode, change Attrib
 		return t.planEmptying(n, records[0], change)
 	})
 	if err == nil && n.record.Load().HasExcessPages() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
-		s.orphans.add(orphan{number: n.number})
+		s.reclaimer.AddKeyed(n.number, 0)
 	}
 	return err
 }
@@ -163,7 +159,7 @@ func (t *transaction) planEmptying(n *inode, record *meta.Inode, change Attribut
 // markExcessPages adds the orphan key by which another node frees the excess pages after a crash.
 func (s *session) markExcessPages(operation *kv.Operation, record *meta.Inode) {
 	if record.HasExcessPages() && record.Links > 0 {
-		operation.Put(meta.ClassOrphan.Key(record.Number), meta.EncodeNumber(s.ID))
+		reclaim.PutOrphanKey(operation, record.Number, s.ID)
 	}
 }
 
@@ -174,7 +170,7 @@ func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 		s.fs.cache.dropInode(n)
 		record := n.record.Load().Clone()
 		var operation kv.Operation
-		if err := s.planTrim(ctx, &operation, record); err != nil {
+		if err := s.reclaimer.PlanTrim(ctx, &operation, record); err != nil {
 			return err
 		}
 		if !record.HasExcessPages() && record.Links > 0 {
@@ -187,33 +183,15 @@ func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 	return nil
 }
 
-// planTrim adds the deletion of some excess pages to operation, and updates record.
-func (s *session) planTrim(ctx context.Context, operation *kv.Operation, record *meta.Inode) error {
-	query := listPages(record.Number, record.GetFirstExcessPage(), record.PageLimit)
-	query.Limit = pagesPerTrim
-	snapshot, err := s.Client.ReadAlone(ctx, query)
-	if err != nil {
-		return err
+// trimLinkedFile frees the excess pages of a file whose truncation was interrupted.
+func (s *session) trimLinkedFile(ctx context.Context, number uint64) error {
+	n := s.fs.table.acquire(number)
+	defer s.fs.table.release(n)
+	err := s.lockExclusive(ctx, n, false)
+	if err == nil {
+		n.mutex.Unlock()
 	}
-	var freed []meta.Chunk
-	remaining, runCount := snapshot.Results[0].Pairs, 0
-	for ; len(remaining) > 0 && runCount < runsPerTrim; remaining = remaining[1:] {
-		page, err := meta.DecodePage(remaining[0])
-		if err != nil {
-			return err
-		}
-		for _, chunk := range page {
-			record.Blocks -= chunk.CountBlocks()
-			runCount += len(chunk.Runs)
-		}
-		freed, query.Span.End = append(freed, page...), remaining[0].Key+"\x00"
-	}
-	if len(remaining) == 0 && !snapshot.Results[0].More {
-		record.PageLimit = record.GetFirstExcessPage()
-	}
-	operation.DeleteSpan(query.Span)
-	s.allocator.LogFreed(operation, freed)
-	return nil
+	return err
 }
 
 // AllocateOptions modify Allocate.

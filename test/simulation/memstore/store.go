@@ -27,6 +27,8 @@ type Change struct {
 type Store struct {
 	// OnCommit, if set, receives the changes of each revision. It must not call the Store.
 	OnCommit func(revision int64, changes []Change)
+	// OnCompare, if set, receives each comparison that is evaluated. It must not call the Store.
+	OnCompare func(*pb.Compare)
 	// OnInvalidRequest, if set, receives the error for a request that breaks one of etcd's rules.
 	OnInvalidRequest func(error)
 
@@ -141,6 +143,9 @@ func (s *Store) chooseBranches(request *pb.TxnRequest) (*pb.TxnResponse, error) 
 }
 
 func (s *Store) isViolated(compare *pb.Compare) bool {
+	if s.OnCompare != nil {
+		s.OnCompare(compare)
+	}
 	first, end := s.findRange(compare.Key, compare.RangeEnd)
 	pairs := s.pairs[first:end]
 	if compare.Target == pb.Compare_VALUE && compare.Result == pb.Compare_LESS {

@@ -1,0 +1,151 @@
+// Package reclaim frees the space of orphans: inodes without a link, and files whose truncation was interrupted.
+//
+// An orphan is deleted once every read horizon has passed its unlink and it has no pin. A node that has it open has
+// either a hold from before the unlink, or a pin. Until then the store lists the orphan, so that another incarnation
+// can adopt it. A logged orphan is in an inline log or an orphan log, and one write deletes it. Any other orphan
+// has an orphan key. A logged orphan gets one if it is pinned or has changed.
+//
+// Lock order: Reclaimer.mutex is the only lock, and nothing is called under it.
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	concurrency = 8
+	// intervalPerMember spaces a node's passes, each of which lists all horizons, so that all nodes
+	// together make at most 200 a second.
+	intervalPerMember = 5 * time.Millisecond
+)
+
+// keyedOrphan is an inode whose orphan key was written at revision or later.
+type keyedOrphan struct {
+	number   uint64
+	revision int64
+}
+
+// Reclaimer reclaims the orphans of one incarnation in the background.
+type Reclaimer struct {
+	incarnation *membership.Incarnation
+	allocator   *alloc.Allocator
+	// trimLinkedFile frees the excess pages of a file under its exclusive lock.
+	trimLinkedFile func(ctx context.Context, number uint64) error
+
+	// Only runPass uses these two. nextPassAt is a boot time.
+	nextPassAt  time.Duration
+	mayHaveLogs bool
+
+	mutex sync.Mutex
+	// logged has the version of each logged orphan that its unlink wrote.
+	logged []*meta.Inode
+	keyed  []keyedOrphan
+}
+
+// Start returns a Reclaimer that runs until the incarnation ends.
+func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, trimLinkedFile func(ctx context.Context, number uint64) error) *Reclaimer {
+	r := &Reclaimer{incarnation: incarnation, allocator: allocator, trimLinkedFile: trimLinkedFile}
+	incarnation.Repeat("reclaim orphans", alloc.HorizonInterval/2, r.runPass)
+	return r
+}
+
+// isLoggable reports whether one write deletes the orphan, and no writer is about to change or link it.
+func isLoggable(record *meta.Inode) bool {
+	return record.PageLimit <= 1 && !record.SharedAppend && record.Writer == 0
+}
+
+// PlanUnlink lists an orphan in the operation that writes record without links. The caller must hold the read
+// horizon from before the commit until it has called AddUnlinked.
+func (r *Reclaimer) PlanUnlink(operation *kv.Operation, record *meta.Inode) {
+	if isLoggable(record) {
+		meta.LogOrphanInline(operation, record.Number)
+	} else {
+		PutOrphanKey(operation, record.Number, r.incarnation.ID)
+	}
+}
+
+// PutOrphanKey adds the write of the key that makes owner responsible for an inode's unreferenced space.
+func PutOrphanKey(operation *kv.Operation, number, owner uint64) {
+	operation.Put(meta.ClassOrphan.Key(number), meta.EncodeNumber(owner))
+}
+
+// AddUnlinked queues the record of PlanUnlink, which has the revision of the commit.
+func (r *Reclaimer) AddUnlinked(record *meta.Inode) {
+	if isLoggable(record) {
+		r.addLogged(record)
+	} else {
+		r.AddKeyed(record.Number, record.Revision)
+	}
+}
+
+// AddKeyed queues an inode whose orphan key was written at revision or later.
+func (r *Reclaimer) AddKeyed(number uint64, revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.keyed = append(r.keyed, keyedOrphan{number, revision})
+}
+
+func (r *Reclaimer) addLogged(records ...*meta.Inode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.logged = append(r.logged, records...)
+}
+
+func (r *Reclaimer) hasOrphans() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.logged)+len(r.keyed) > 0
+}
+
+// takeOrphans dequeues the orphans up to safeRevision.
+func (r *Reclaimer) takeOrphans(safeRevision int64) (logged []*meta.Inode, keyed []keyedOrphan) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return extractMatches(&r.logged, func(record *meta.Inode) bool { return record.Revision <= safeRevision }),
+		extractMatches(&r.keyed, func(orphan keyedOrphan) bool { return orphan.revision <= safeRevision })
+}
+
+// extractMatches removes the elements for which isMatch reports true, and returns them.
+func extractMatches[T any](elements *[]T, isMatch func(T) bool) (matches []T) {
+	*elements = slices.DeleteFunc(*elements, func(element T) bool {
+		if !isMatch(element) {
+			return false
+		}
+		matches = append(matches, element)
+		return true
+	})
+	return matches
+}
+
+func (r *Reclaimer) runPass(ctx context.Context) error {
+	if r.incarnation.Now() < r.nextPassAt || (!r.mayHaveLogs && !r.hasOrphans()) {
+		return nil
+	}
+	safeRevision, memberCount, err := alloc.ReadSafeRevision(ctx, r.incarnation.Client)
+	if err != nil {
+		return err
+	}
+	r.nextPassAt = r.incarnation.Now() + time.Duration(memberCount)*intervalPerMember
+	logged, keyed := r.takeOrphans(safeRevision)
+	r.mayHaveLogs = r.mayHaveLogs || len(logged) > 0
+	if err = r.reclaimLogged(ctx, logged); err == nil && r.mayHaveLogs {
+		err = r.deleteLogs(ctx, safeRevision)
+	}
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, orphan := range keyed {
+		group.Go(func() error { return r.reclaimOrRequeue(ctx, orphan, safeRevision) })
+	}
+	return errors.Join(err, group.Wait())
+}

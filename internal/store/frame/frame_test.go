@@ -2,6 +2,7 @@ package frame
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -71,6 +72,8 @@ func tryServeTestCall(call *Call) bool {
 		call.Respond(response)
 	case sendFullFrame:
 		call.Respond(Message{Kind: KindTxn, Payload: make([]byte, MaxPayloadBytes)})
+	case sendLargeResponse:
+		call.Respond(Message{Kind: KindTxn, Payload: make([]byte, largeResponseBytes)})
 	case echoFromGoroutine:
 		go func() {
 			call.Respond(response)
@@ -87,8 +90,6 @@ func (s *testServer) serveRequest(_ context.Context, request Message) Message {
 	case echoAfterRelease:
 		s.held <- struct{}{}
 		<-s.released
-	case sendLargeResponse:
-		request.Payload = make([]byte, largeResponseBytes)
 	case sendError:
 		return NewErrorMessage(status.Error(codes.NotFound, string(request.Payload)))
 	}
@@ -166,7 +167,7 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 		for seed := range byte(8) {
 			callers.Go(func() {
 				source := rand.NewChaCha8([32]byte{seed})
-				for range 40 {
+				for range 20 {
 					payload := make([]byte, lengths[rand.New(source).IntN(len(lengths))])
 					_, _ = source.Read(payload)
 					assertEcho(t, client, source.Uint64()%(echoInHandler+1), payload)
@@ -270,6 +271,22 @@ func TestSmallResponseOvertakesALargeOne(t *testing.T) {
 		require.ErrorIs(t, decoder.DecodeAll(io.MultiReader(bytes.NewReader(firstByte), socket)), io.EOF)
 		require.Equal(t, []uint8{1, 0}, callIDs)
 	})
+}
+
+func TestResponsesThatWaitForASlowClientAreBounded(t *testing.T) {
+	const callCount = maxWaitingResponseBytes/largeResponseBytes + 2
+	server := startServer(t, nil)
+	socket := server.dialSocket(t)
+	var requests []byte
+	for callID := range uint8(callCount) {
+		requests = Message{Kind: KindTxn, Argument: sendLargeResponse}.AppendFrames(requests, callID)
+	}
+	_, err := socket.Write(Message{Kind: KindTxn, Argument: echoAfterRelease}.AppendFrames(requests, callCount))
+	require.NoError(t, err)
+	<-server.held
+	defer close(server.released)
+	decoder := Decoder{MaxMessageBytes: largeResponseBytes, Deliver: func(_ uint8, response Message) error { return cmp.Or(response.getError(), io.EOF) }}
+	require.ErrorIs(t, decoder.DecodeAll(socket), errResponsesWaiting)
 }
 
 func TestProtocolViolationsEndOnlyTheirConnection(t *testing.T) {

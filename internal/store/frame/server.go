@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
@@ -18,9 +20,14 @@ import (
 const (
 	// maxActiveRequestBytes bounds the unanswered requests of a connection that exceed one frame.
 	maxActiveRequestBytes = 64 << 20
+	// maxWaitingResponseBytes bounds the fragmented responses of a connection that another one may wait behind.
+	maxWaitingResponseBytes = 64 << 20
 	// maxRetainedBytes is the largest request buffer that an idle call id keeps.
 	maxRetainedBytes = MaxPayloadBytes
 )
+
+var errResponsesWaiting = status.Errorf(codes.Unavailable,
+	"leasefs store: the response was discarded, because over %d bytes of earlier responses wait for this client", maxWaitingResponseBytes)
 
 // Server answers the calls of connections.
 type Server struct {
@@ -44,11 +51,12 @@ type Call struct {
 
 type serverConnection struct {
 	sender
-	server             *Server
-	loop               eventloop.ID
-	ctx                context.Context
-	cancel             context.CancelCauseFunc
-	activeRequestBytes atomic.Int64
+	server *Server
+	loop   eventloop.ID
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	activeRequestBytes, waitingResponseBytes atomic.Int64
 
 	// receiveMutex guards decoder and calls. It precedes handlerMutex.
 	receiveMutex sync.Mutex
@@ -142,13 +150,33 @@ func (call *Call) release() {
 // Respond queues the response. It does not block, and does not keep the payload, which must not be that of the
 // request. Outside TryServe, Flush must follow.
 func (call *Call) Respond(response Message) {
-	if len(response.Payload) <= MaxPayloadBytes {
-		call.release()
-		call.connection.queueFrame(call.id, &response)
-		return
+	if len(response.Payload) > MaxPayloadBytes {
+		response.Payload = slices.Clone(response.Payload)
 	}
-	copied := Message{response.Kind, response.Argument, slices.Clone(response.Payload)}
-	call.connection.startHandler(func() { call.connection.sendFragments(call.id, copied, call.release) })
+	call.queueResponse(response)
+}
+
+// queueResponse keeps a payload that exceeds one frame.
+func (call *Call) queueResponse(response Message) {
+	c := call.connection
+	if length := int64(len(response.Payload)); length > MaxPayloadBytes {
+		if c.waitingResponseBytes.Add(length)-length <= maxWaitingResponseBytes {
+			call.startFragments(response)
+			return
+		}
+		c.waitingResponseBytes.Add(-length)
+		response = NewErrorMessage(errResponsesWaiting)
+	}
+	call.release()
+	c.queueFrame(call.id, &response)
+}
+
+func (call *Call) startFragments(response Message) {
+	c := call.connection
+	c.startHandler(func() {
+		c.sendFragments(call.id, response, call.release)
+		c.waitingResponseBytes.Add(-int64(len(response.Payload)))
+	})
 }
 
 // Flush writes the queued responses of the call's connection. It does not block, and is valid after Respond.
@@ -161,11 +189,7 @@ func (call *Call) GetLoop() eventloop.ID { return call.connection.loop }
 func (call *Call) RunHandler() {
 	c := call.connection
 	c.startHandler(func() {
-		if response := c.server.Serve(c.ctx, call.Request); len(response.Payload) > MaxPayloadBytes {
-			c.sendFragments(call.id, response, call.release)
-		} else {
-			call.Respond(response)
-			call.Flush()
-		}
+		call.queueResponse(c.server.Serve(c.ctx, call.Request))
+		call.Flush()
 	})
 }

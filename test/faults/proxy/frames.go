@@ -87,6 +87,7 @@ func (p *StoreProxy) forwardFrames(ctx context.Context, downstream net.Conn, ups
 }
 
 func (p *StoreProxy) forwardFrameCall(ctx context.Context, message frame.Message, request *pb.TxnRequest, upstream *frame.Client) frame.Message {
+	p.FrameCallCount.Add(1)
 	var argument atomic.Uint64 // An interceptor may send after it has returned.
 	response, err := p.runTransaction(ctx, request, func(ctx context.Context) (*pb.TxnResponse, error) {
 		payload, err := proto.Marshal(request)

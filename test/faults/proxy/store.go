@@ -39,6 +39,8 @@ type StoreProxy struct {
 	Requests, Replies, Events Gate
 	// CommitReplies acts on the responses to transactions that write.
 	CommitReplies Gate
+	// FrameCallCount and GRPCCallCount count the transactions of each protocol.
+	FrameCallCount, GRPCCallCount atomic.Int64
 
 	interceptor atomic.Pointer[Interceptor]
 	lease       atomic.Int64
@@ -157,6 +159,7 @@ func (p *StoreProxy) forwardTransaction(downstream grpc.ServerStream, replica *g
 	if err := downstream.RecvMsg(request); err != nil {
 		return err
 	}
+	p.GRPCCallCount.Add(1)
 	response, err := p.runTransaction(downstream.Context(), request, func(ctx context.Context) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(replica).Txn(ctx, request)
 	})

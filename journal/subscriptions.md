@@ -46,6 +46,10 @@ A `stat` through `/proc` needs a thread and a descriptor that the node can find,
 limits, but needs at least one byte, which would enter the page cache without a lock. `fuse_notify_store` raises the size before it copies, so the node passes a null
 address and takes EFAULT. The directed tests pass with the `stat` removed. It remains for truncations and permissions, and if the size did not rise.
 
+A run on 6.12 in a slow guest showed that a node's own append leaves its kernel short if another node's lands during the call. So its
+`fsync` or `close` raises its own size too. And 6.12.124 follows `/proc/PID/fd` links under `exec_update_lock`, which `execve` holds while it
+closes files. A refresh therefore gives up on the opener's descriptors after a second, and uses a file handle.
+
 ## Splices without O_DIRECT
 
 `fuse_splice_read` bypasses the page cache for FOPEN_DIRECT_IO in 6.12.124, by a patch marked for the stable kernels. The 7.3 of these runs lacks it. There

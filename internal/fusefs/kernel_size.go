@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,21 +22,40 @@ func (s *Server) readKernelSize(ctx context.Context, header *fuse.InHeader) (siz
 	return current.size, current.inode == header.NodeId
 }
 
+// openerTimeout ends a refresh through the opener's descriptors. Those block during its execve, whose close of
+// a file can be waiting for this refresh.
+const openerTimeout = time.Second
+
 // RefreshAttributes implements vfs.Kernel.
 func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs.Attributes) (isApplied bool) {
+	attempt, cancel := context.WithTimeout(ctx, openerTimeout)
+	defer cancel()
+	result := make(chan bool, 1)
+	go func() { result <- s.refreshThroughThread(attempt, opener, file) }()
+	select {
+	case isApplied = <-result:
+		return isApplied
+	case <-attempt.Done():
+		return s.refreshThroughThread(ctx, 0, file)
+	}
+}
+
+func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *vfs.Attributes) (isApplied bool) {
 	defer s.device.SuspendMemoryLimit()()
 	// The kernel drops its ACLs, and ignores the replies to all earlier requests.
 	if !s.invalidateInode(file.Inode) {
 		return true
 	}
-	path, release := s.findInodePath(ctx, opener, file.Inode)
+	path, release := s.findInodePath(ctx, thread, file.Inode)
 	defer release()
 	current := readKernelCopy(path)
-	if current.inode != file.Inode || current.size < file.Size {
+	if ctx.Err() != nil { // file can be out of date by now.
+		return false
+	} else if current.inode != file.Inode || current.size < file.Size {
 		s.raiseKernelSize(file.Inode, file.Size)
 	}
 	if path == "" || readKernelCopy(path) == s.describeKernelCopy(file) {
-		return ctx.Err() == nil
+		return true
 	}
 	reply, err := refreshKernelCopy(ctx, path)
 	// The file can have changed again, and the kernel can have applied another reply in place of this one.

@@ -139,7 +139,7 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 		err = s.syncInBackground(ctx, h.inode, release)
 	}
 	if err == nil {
-		err = s.notifySubscribers(ctx, h.inode)
+		err = cmp.Or(s.notifySubscribers(ctx, h.inode), s.raiseSizeAfterAppend(ctx, h.inode))
 	}
 	if s != nil && h.getFailure() != nil {
 		s.storeOutcome(ctx, h.inode)

@@ -17,6 +17,8 @@ type kernelAttributes struct {
 	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
 	mayBeStale atomic.Bool
 	refreshes  sharedTask
+	// appendEnd is the size that the kernel has assumed after the last append, or 0.
+	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
@@ -62,13 +64,15 @@ func (s *session) refreshKernelCopy(ctx context.Context, n *inode, minRevision i
 	return k.refreshes.runUntil(ctx, minRevision, func() (int64, error) {
 		for attempt := 0; ; attempt++ {
 			revision := s.Client.GetRevision()
-			isApplied, err := s.tryRefreshKernelCopy(ctx, n, attempt > 0)
+			k.mayBeStale.Store(false)
+			isApplied, err := s.tryRefreshKernelCopy(ctx, n, k.subscription.getOpener(), attempt > 0)
 			if isGone(err) || (err == nil && isApplied) {
 				return revision, nil
 			} else if err == nil {
 				err = wait.Backoff(ctx, attempt)
 			}
 			if err != nil {
+				k.mayBeStale.Store(true)
 				return 0, err
 			}
 		}
@@ -76,7 +80,7 @@ func (s *session) refreshKernelCopy(ctx context.Context, n *inode, minRevision i
 }
 
 // tryRefreshKernelCopy can delay this node's writes, because the kernel ignores the replies that overlap their ends.
-func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, delaysWrites bool) (isApplied bool, err error) {
+func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uint32, delaysWrites bool) (isApplied bool, err error) {
 	k := &n.kernel
 	if delaysWrites && k.updating.TryLock() {
 		defer k.updating.Unlock()
@@ -86,12 +90,27 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, delaysWrit
 	if err != nil {
 		return false, err
 	}
-	k.mayBeStale.Store(false)
-	isApplied = s.fs.config.Kernel.RefreshAttributes(ctx, k.subscription.getOpener(), &attributes)
+	isApplied = s.fs.config.Kernel.RefreshAttributes(ctx, opener, &attributes)
 	// The kernel ignores replies during a truncation, which may be waiting for the node that waits for
 	// this refresh. It applies that call's own reply, which will be at least as new as attributes.
 	isTruncating := k.startedTruncations.Load() != finishedTruncations
 	return (isApplied || isTruncating) && k.finishedTruncations.Load() == finishedTruncations, nil
+}
+
+// raiseSizeAfterAppend follows a publication. An append can have landed beyond the offset that the kernel sent.
+func (s *session) raiseSizeAfterAppend(ctx context.Context, n *inode) error {
+	appendEnd, record := n.kernel.appendEnd.Load(), n.record.Load()
+	if appendEnd == 0 || (record.Size <= appendEnd && !record.SharedAppend) {
+		return nil
+	} else if hasReader, _ := n.kernel.subscription.getState(s); !hasReader {
+		return nil
+	}
+	// One attempt raises the size. It avoids the opener, which can be the caller in its execve.
+	isApplied, err := s.tryRefreshKernelCopy(ctx, n, 0, false)
+	if !isApplied {
+		n.kernel.mayBeStale.Store(true)
+	}
+	return err
 }
 
 func (n *inode) startTruncation() (finish func()) {

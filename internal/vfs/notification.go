@@ -38,7 +38,7 @@ type inodeChange struct {
 func (n *inode) describeChange(next *meta.Inode) inodeChange {
 	current := n.record.Load()
 	if current == nil || next.IsDirectory() {
-		return inodeChange{inode: n}
+		return inodeChange{inode: n, endsUnlocked: next.Writer == 0}
 	}
 	return inodeChange{n, current.Size != next.Size || !hasSamePermissions(current, next), next.Writer == 0 && n.getMode() != shared}
 }

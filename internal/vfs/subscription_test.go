@@ -121,6 +121,16 @@ func TestFlushWaitsForTheKernelOfEachReader(t *testing.T) {
 	})
 }
 
+// The kernel raises its size to the end of a write by the offset that it sent, which can predate another node's append.
+func TestFlushRaisesTheSizeAfterAnAppendWithAnOldOffset(t *testing.T) {
+	runWithSubscriptionFixture(t, "offset 0", func(f *subscriptionFixture) {
+		handle := f.openFile(f.reader, writable)
+		f.requireAppendReachesKernel()
+		f.appendAndFlush(handle)
+		require.EqualValues(f.t, 2, f.kernel.size.Load())
+	})
+}
+
 func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
 	runWithSubscriptionFixture(t, "open within a read lease", func(f *subscriptionFixture) {
 		f.lookUpFile()

@@ -61,6 +61,9 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	} else {
 		err = s.writeWhole(ctx, h, offset, data, options)
 	}
+	if err == nil && options.IsAppend {
+		h.inode.kernel.appendEnd.Store(offset + uint64(len(data)))
+	}
 	if err != nil || !options.IsSynchronous {
 		return err
 	}

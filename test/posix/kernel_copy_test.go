@@ -98,12 +98,18 @@ func TestKernelSizeFollowsOtherNodes(t *testing.T) {
 					return err
 				}
 				minSize := savedBytes.Add(1)
-				if size, err := getKernelSize(observer); err != nil || (index > 0 && int64(size) < minSize) {
-					return fmt.Errorf("FIONREAD is %d after %d saved bytes: %w", size, minSize, err)
+				if size, err := getKernelSize(observer); int64(size) < minSize {
+					return errors.Join(err, fmt.Errorf("FIONREAD is %d after %d saved bytes", size, minSize))
 				}
 			}
 			return nil
 		})
+	})
+
+	suite.Run("the opener's execve closes an appender", func(t *testing.T, a, b string) {
+		// Perl sets close-on-exec above descriptor $^F.
+		testfs.RunScript(t, a, `perl -e '$^F = 3; open(R, "+>", $ARGV[0]) and open(W, ">>f") and syswrite(W, "abc") and exec "true"; die' "$1"`, b+"/f")
+		testfs.RequireContent(t, b+"/f", "abc")
 	})
 
 	suite.Run("two readers that resize the file do not deadlock", func(t *testing.T, a, b string) {

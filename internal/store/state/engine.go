@@ -54,8 +54,6 @@ type Engine struct {
 	revision   atomic.Int64
 	admissions *rate.Limiter
 	loads      loadQueue
-	// isFullyCached means that the cache has no unknown gap, which saves the search for cold keys.
-	isFullyCached atomic.Bool
 
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
@@ -121,7 +119,7 @@ func (engine *Engine) switchDatabase(directory string) error {
 	engine.cache.resetTo(&record{})
 	engine.cache.frozenRevision = metadata.Revision
 	engine.cache.loadRange("\x00", "\x00")
-	engine.isFullyCached.Store(engine.cache.isKnownEmpty("\x00", ""))
+	engine.cache.setRecord(&record{gapKnown: true}) // no key lies between "" and "\x00"
 	engine.revision.Store(metadata.Revision)
 	engine.History.resetTo(metadata.Revision)
 	return engine.cache.disk.err

@@ -24,7 +24,6 @@ const (
 func (engine *Engine) shrinkCache(saved checkpoint, hasTime func() bool) {
 	minimumEpoch, keys := uint32(0), saved.tombstoneKeys
 	if budget := engine.options.RecordCacheBytes; saved.cachedBytes-saved.deletedBytes > budget {
-		engine.isFullyCached.Store(false)
 		minimumEpoch, keys = selectMinimumEpoch(saved.root, saved.epoch, budget-budget/8), keys[:0]
 		saved.root.visitGenerations(0, func(item *record) {
 			if item.getKey() != "" && (!item.exists() || item.epoch < minimumEpoch) {

@@ -145,7 +145,7 @@ func (finder *missFinder) visitSpan(span wire.Span, maxCount int) {
 }
 
 func (finder *missFinder) visitKey(key string) {
-	if finder.root.findFloor(key).coversKey(key) {
+	if finder.root.isCached(key) {
 		return
 	}
 	if _, isRepeated := finder.missedKeys[key]; !isRepeated {
@@ -182,7 +182,7 @@ func (queue *loadQueue) takeRanges() (ranges []storedRange) {
 // HasColdKeys reports, without blocking, whether Apply may have to read the disk for command.
 // result is the one that Apply will get.
 func (engine *Engine) HasColdKeys(command Command, result *Result) bool {
-	if engine.isFullyCached.Load() || command.Kind >= kindGrantLease {
+	if command.Kind >= kindGrantLease {
 		return false
 	}
 	current, err := engine.acquireView(false)
@@ -190,7 +190,7 @@ func (engine *Engine) HasColdKeys(command Command, result *Result) bool {
 		return true
 	}
 	defer current.release()
-	return len(findMisses(current.root, []pendingCommand{{command, result}}, false)) > 0
+	return current.root.unknownGaps != 0 && len(findMisses(current.root, []pendingCommand{{command, result}}, false)) > 0
 }
 
 // LoadKeys reads the cold keys of command for the next call of Apply. It delays neither Apply nor readers, and
@@ -214,7 +214,7 @@ func (engine *Engine) LoadKeys(command Command, result *Result) {
 // loadForeignKeys caches the cold keys of the commands that another replica has proposed. Its disk
 // reads overlap, while those of execution would follow each other. The caller holds mutex.
 func (engine *Engine) loadForeignKeys(commands []pendingCommand) {
-	if engine.isFullyCached.Load() || len(commands) == 0 || commands[0].result != nil {
+	if engine.cache.root.unknownGaps == 0 || len(commands) == 0 || commands[0].result != nil {
 		return
 	}
 	var misses [maxWorkerCount][]storedRange

@@ -27,6 +27,7 @@ func (current *tree) detachBelow(link **node, path []int) *node {
 	target, index := current.makeWritable(link), path[0]
 	if !isLeftmostPath(path[1:]) {
 		detached := current.detachBelow(&target.children[index], path[1:])
+		target.updateGapBit(index)
 		index++
 		target.insertSlot(index, detached.records[0], detached)
 	}
@@ -52,9 +53,11 @@ func (current *tree) appendBelow(link **node, right *node) *node {
 	if current.makeWritable(&right); !left.isLeaf() {
 		if child := current.appendBelow(&left.children[left.width-1], right.children[0]); child != nil {
 			right.children[0], right.records[0] = child, child.records[0]
+			right.updateGapBit(0)
 		} else {
 			right.removeSlots(0, 1)
 		}
+		left.updateGapBit(left.width - 1)
 	}
 	if left.width+right.width >= maxNodeWidth {
 		return right

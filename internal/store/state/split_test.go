@@ -3,6 +3,7 @@ package state
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,13 +12,17 @@ import (
 // checkSubtree checks the invariants of a node and its descendants, and returns the size of their records.
 func checkSubtree(t *testing.T, root *node) (recordBytes int) {
 	require.True(t, root.width > 0 && root.width < maxNodeWidth, "width %d", root.width)
+	require.Zero(t, root.unknownGaps>>root.width)
 	for index, item := range root.records[:root.width] {
 		require.Equal(t, index, root.findFloorIndex(item.getKey()))
+		hasUnknownGap := root.unknownGaps>>index&1 == 1
 		if root.isLeaf() {
+			require.Equal(t, !item.gapKnown, hasUnknownGap)
 			recordBytes += item.estimateSize()
 			continue
 		}
 		child := root.children[index]
+		require.Equal(t, child.unknownGaps != 0, hasUnknownGap)
 		require.Equal(t, item.getKey(), child.records[0].getKey())
 		require.Equal(t, root.getHeight()-1, child.getHeight())
 		require.LessOrEqual(t, child.generation, root.generation)
@@ -45,7 +50,9 @@ func TestRepeatedSplitsKeepTheTreeCompactAndSnapshotsUnchanged(t *testing.T) {
 	var partitions partitionSet
 	whole.resetTo(&record{})
 	for range 5000 {
-		whole.setRecord(newRecord(generateSpan(random, false).Key, ""))
+		item := newRecord(generateSpan(random, false).Key, "")
+		item.gapKnown = !strings.HasSuffix(item.getKey(), "77")
+		whole.setRecord(item)
 	}
 	snapshot := whole.takeSnapshot()
 	expected := listRecords(snapshot)

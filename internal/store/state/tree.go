@@ -14,7 +14,7 @@ const (
 	maxNodeWidth = 16
 	mergeWidth   = maxNodeWidth / 2
 	// maxPrefixLength makes a leaf fill the allocator's 320-byte size class.
-	maxPrefixLength = 39
+	maxPrefixLength = 37
 )
 
 // tree is a copy-on-write B+ tree of records. It always holds the empty key, so every key has a
@@ -42,9 +42,11 @@ type tree struct {
 // A search never compares slot 0, because the parent has done so. prefix is common to the keys of all
 // other slots, and abbreviations[i] is the next 8 bytes of key i.
 type node struct {
-	*innerSlots   // nil in a leaf
-	generation    uint64
-	width         int
+	*innerSlots // nil in a leaf
+	generation  uint64
+	width       int
+	// unknownGaps has bit i set if a record in or under slot i lacks gapKnown.
+	unknownGaps   uint16
 	prefixLength  uint8
 	prefix        [maxPrefixLength]byte
 	abbreviations [maxNodeWidth]uint64
@@ -77,8 +79,8 @@ func (current *node) getPrefix() string {
 
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {
-	current.root = &node{generation: current.generation, width: 1}
-	current.root.records[0], current.recordBytes = sentinel, sentinel.estimateSize()
+	current.root, current.recordBytes = newNode(true, current.generation), sentinel.estimateSize()
+	current.root.insertSlot(0, sentinel, nil)
 }
 
 // takeSnapshot returns a root that later writes do not modify.
@@ -156,6 +158,19 @@ func (current *node) findFloor(key string) *record {
 		current = current.children[current.findFloorIndex(key)]
 	}
 	return current.records[current.findFloorIndex(key)]
+}
+
+// isCached reports whether the tree tells the state of key. It stops above any subtree without an unknown gap.
+func (current *node) isCached(key string) bool {
+	for {
+		index := current.findFloorIndex(key)
+		if current.unknownGaps>>index&1 == 0 {
+			return true
+		} else if current.isLeaf() {
+			return current.records[index].getKey() == key
+		}
+		current = current.children[index]
+	}
 }
 
 // findPredecessor returns the record before key, which must be in the tree and not empty.
@@ -256,6 +271,14 @@ func (current *node) setSlot(index int, item *record) {
 	}
 }
 
+// updateGapBit follows a change of the record or of the child in slot index.
+func (current *node) updateGapBit(index int) {
+	current.unknownGaps &^= 1 << index
+	if current.isLeaf() && !current.records[index].gapKnown || !current.isLeaf() && current.children[index].unknownGaps != 0 {
+		current.unknownGaps |= 1 << index
+	}
+}
+
 func (current *node) insertSlot(index int, item *record, child *node) {
 	copy(current.records[index+1:], current.records[index:current.width])
 	copy(current.abbreviations[index+1:], current.abbreviations[index:current.width])
@@ -264,7 +287,9 @@ func (current *node) insertSlot(index int, item *record, child *node) {
 		_ = slices.Insert(current.children[:current.width], index, child)
 	}
 	current.width++
+	current.unknownGaps = current.unknownGaps&(1<<index-1) | current.unknownGaps>>index<<(index+1)
 	current.setSlot(index, item)
+	current.updateGapBit(index)
 }
 
 func (current *node) removeSlots(start, end int) {
@@ -275,11 +300,13 @@ func (current *node) removeSlots(start, end int) {
 		_ = slices.Delete(current.children[:current.width], start, end)
 	}
 	current.width -= end - start
+	current.unknownGaps = current.unknownGaps&(1<<start-1) | current.unknownGaps>>end<<start
 }
 
 // appendSlots appends the slots of source.
 func (current *node) appendSlots(source *node) {
 	start := current.width
+	current.unknownGaps |= source.unknownGaps << start
 	if !source.isLeaf() {
 		copy(current.children[start:], source.children[:source.width])
 		copy(current.tails[start:], source.tails[:source.width])
@@ -339,13 +366,14 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 	index := path[0]
 	if !target.isLeaf() {
 		sibling := current.setBelow(&target.children[index], path[1:], item)
-		if sibling == nil {
+		if target.updateGapBit(index); sibling == nil {
 			return nil
 		}
 		target.insertSlot(index+1, sibling.records[0], sibling)
 	} else if target.records[index].getKey() == item.getKey() {
 		current.recordBytes -= target.records[index].estimateSize()
 		target.records[index] = item
+		target.updateGapBit(index)
 	} else {
 		target.insertSlot(index+1, item, nil)
 	}
@@ -396,7 +424,7 @@ func (current *tree) removeBelow(link **node, path []int) {
 		target.removeSlots(index, index+1)
 		return
 	}
-	if isLeftmostPath(path[1:]) {
+	if target.updateGapBit(index); isLeftmostPath(path[1:]) {
 		target.setSlot(index, child.records[0])
 	}
 	if child.width >= mergeWidth/2 {

@@ -161,9 +161,6 @@ func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (
 				return err
 			}
 		}
-		if engine.cache.hints.isEnabled = len(command.Payload) >= minHintedBytes; engine.cache.hints.isEnabled {
-			engine.prefetcher.prefetchRequest(&engine.cache.tree, operation)
-		}
 		eventStart := len(engine.events)
 		err = engine.executor.executeRequest(operation)
 		engine.updateLeaseKeys(engine.events[eventStart:])

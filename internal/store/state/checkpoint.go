@@ -124,7 +124,7 @@ func (frozen *checkpoint) writeRecords(db *database, metadata []byte) error {
 	err := batch.Set([]byte(metadataKey), metadata, nil)
 	var key, value []byte
 	for index, item := range frozen.modified {
-		prefetchRecord(frozen.modified[min(index+prefetchWidth, len(frozen.modified)-1)])
+		prefetchRecord(frozen.modified[min(index+prefetchDistance, len(frozen.modified)-1)])
 		if key = appendDiskKey(key[:0], item.getKey()); item.exists() {
 			value = appendDiskValue(value[:0], item)
 			err = errors.Join(err, batch.Set(key, value, nil))

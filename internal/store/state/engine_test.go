@@ -111,7 +111,6 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 	}
 }
 
-// Requests of this size use hints and prefetching, and those of the other tests do not.
 func TestLargeTransactionsMatchModel(t *testing.T) {
 	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 100 << 10, BlockCacheBytes: 1 << 20})
 	require.NoError(t, err)
@@ -136,7 +135,6 @@ func TestLargeTransactionsMatchModel(t *testing.T) {
 			}
 		}
 		commands := encodeCommand(t, wire.KindTxn, request)
-		require.Greater(t, len(commands), 2*minHintedBytes)
 		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Commands: commands}}))
 		if index%20 == 0 {
 			_, err := engine.WriteCheckpoint(CheckpointHooks{})

@@ -60,7 +60,6 @@ func (engine *Engine) evictKeys(keys []string, cleanRevision int64, minimumEpoch
 			hold = min(time.Since(start), maxEvictionHold)
 		}
 		deadline := time.Now().Add(hold)
-		engine.cache.hints.isEnabled = true // the keys are in order
 		for isDue := false; len(keys) > 0 && !isDue; isDue = time.Now().After(deadline) {
 			count := min(len(keys), evictionGroupSize)
 			if isPaced || len(keys) < parallelGroupSize || engine.options.WorkerBytes <= 0 {

@@ -162,8 +162,8 @@ func (history *History) appendEvents(events []event, revision int64) {
 	}
 	size := 0
 	for index, current := range events {
-		if index+prefetchWidth < len(events) { // another core may have written the record
-			prefetchRecord(events[index+prefetchWidth].subject)
+		if index+prefetchDistance < len(events) { // another core may have written the record
+			prefetchRecord(events[index+prefetchDistance].subject)
 		}
 		size += current.estimateSize()
 		for _, watch := range history.matching[history.findInterval(current.subject.getKey())] {

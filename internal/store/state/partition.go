@@ -67,7 +67,7 @@ func (set *partitionSet) splitCache(whole *cache, splitKeys *[partitionCount]str
 		part := &set.writers[index].cache
 		part.root, part.startKey, part.endKey = root, root.records[0].getKey(), endKey
 		part.generation, part.epoch, part.frozenRevision = whole.generation, whole.epoch, whole.frozenRevision
-		part.disk.snapshot, part.hints.isEnabled = whole.disk.snapshot, true
+		part.disk.snapshot = whole.disk.snapshot
 		part.collapseRoot()
 		set.active, set.startKeys, endKey = append(set.active, &set.writers[index]), append(set.startKeys, part.startKey), part.startKey
 	}

@@ -32,25 +32,22 @@ func (list *stepList) executeSteps(partition *writer, limit *revisionLimit) {
 	partition.events = list.events
 	current := executor{Encoder: wire.Encoder{Buffer: list.responses}, writer: partition, disk: &partition.cache.disk}
 	outputs := append(list.outputs[:0], writeOutput{})
-	for steps := range slices.Chunk(list.steps, 4*prefetchWidth) {
-		if steps[0].revision >= limit.Load() {
+	for _, next := range list.steps {
+		if next.revision >= limit.Load() {
 			break
 		}
-		partition.prefetcher.prefetchSteps(&partition.cache.tree, steps)
-		for _, next := range steps {
-			if next.compare != nil {
-				if !current.evaluateCompare(next.compare) {
-					limit.lowerTo(next.revision)
-				}
-				continue
-			}
-			eventStart := len(partition.events)
-			current.writeRevision = next.revision
-			if current.executeWrite(next.write); slices.ContainsFunc(partition.events[eventStart:], event.detachesLease) {
+		if next.compare != nil {
+			if !current.evaluateCompare(next.compare) {
 				limit.lowerTo(next.revision)
 			}
-			outputs = append(outputs, writeOutput{len(partition.events), len(current.Buffer)})
+			continue
 		}
+		eventStart := len(partition.events)
+		current.writeRevision = next.revision
+		if current.executeWrite(next.write); slices.ContainsFunc(partition.events[eventStart:], event.detachesLease) {
+			limit.lowerTo(next.revision)
+		}
+		outputs = append(outputs, writeOutput{len(partition.events), len(current.Buffer)})
 	}
 	list.events, list.responses, list.outputs, partition.events = partition.events, current.Buffer, outputs, nil
 }

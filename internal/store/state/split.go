@@ -17,7 +17,7 @@ func (current *node) getHeight() (height int) {
 // detachFromFloor removes the floor of key and all later records, and returns their root. It returns nil
 // if the floor is the first record. recordBytes does not change. The cost is one path of nodes.
 func (current *tree) detachFromFloor(key string) *node {
-	if current.searchFromRoot(key); isLeftmostPath(current.path) {
+	if current.seekFloor(key); isLeftmostPath(current.path) {
 		return nil
 	}
 	return current.detachBelow(&current.root, current.path)

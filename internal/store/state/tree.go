@@ -32,7 +32,6 @@ type tree struct {
 	path      []int
 	leaf      *node
 	leafBound *record
-	hints     pathHints
 	recycler  recycler
 }
 

@@ -8,9 +8,8 @@ import (
 
 // writer modifies a cache and records an event for each change. One goroutine at a time uses it.
 type writer struct {
-	cache      cache
-	prefetcher prefetcher
-	events     []event
+	cache  cache
+	events []event
 }
 
 // putKey applies put at revision and returns the previous record, or nil if the key did not exist.

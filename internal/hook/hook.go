@@ -50,6 +50,7 @@ const (
 	SkipTimeLeaseRecall        Name = "skip-time-lease-recall"
 	SkipTimeLeaseExpiry        Name = "skip-time-lease-expiry"
 	SkipReadHorizon            Name = "skip-read-horizon"
+	SkipFinalSpill             Name = "skip-final-spill"
 	SkipWatchResync            Name = "skip-watch-resync"
 	SkipOutcomeResolution      Name = "skip-outcome-resolution"
 	SkipReplyDeadline          Name = "skip-reply-deadline"

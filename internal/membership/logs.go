@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -50,7 +51,9 @@ func planFinalSpill(ctx context.Context, client *kv.Client, operation *kv.Operat
 		// Allocations may be missing. This record does not decode, so no area is reused until a repair.
 		operation.Put(meta.ClassAllocationLog.Key(id, departureSequence-1), fmt.Appendf([]byte{0, 0}, "%q", corruptKeys))
 	}
-	log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, departureSequence) })
+	if !hook.IsSet(hook.SkipFinalSpill) {
+		log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, departureSequence) })
+	}
 	operation.RequireNoneNewer(sequenceKeys, snapshot.Revision)
 	operation.DeleteSpan(sequenceKeys)
 	return true, nil

@@ -3,6 +3,7 @@ package vfs_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,30 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 			assert.Less(t, rangeCompares.logMean(t, "range compares", fileCount), 5.5)
 		})
 	}
+}
+
+func TestRemovalOfAnOldFileOfAnotherNodeTakesTwoStoreRequests(t *testing.T) {
+	const fileCount = 200
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		writer := startNode(t, v, nil)
+		for index := range fileCount {
+			publishSmallFile(t, writer, fmt.Sprint(index))
+		}
+		time.Sleep(time.Minute)
+		var requestCount atomic.Int64
+		remover := startNode(t, v, func() memstore.Delivery {
+			requestCount.Add(1)
+			return memstore.Delivery{}
+		})
+		requestCount.Store(0)
+		for index := range fileCount {
+			name := fmt.Sprint(index * 77 % fileCount)
+			_, err := remover.Lookup(t.Context(), meta.RootInode, name)
+			require.NoError(t, err)
+			require.NoError(t, remover.Remove(t.Context(), meta.RootInode, name, false))
+		}
+		t.Logf("%d requests for %d files", requestCount.Load(), fileCount)
+		require.Less(t, float64(requestCount.Load()), 2.2*fileCount)
+	})
 }

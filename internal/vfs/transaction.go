@@ -78,6 +78,13 @@ const maxEdits = 2
 
 var idleTransactions = sync.Pool{New: func() any { return new(transaction) }}
 
+// newTransaction returns an empty transaction, which the caller must recycle.
+func (s *session) newTransaction(ctx context.Context) *transaction {
+	t := idleTransactions.Get().(*transaction)
+	t.session, t.ctx = s, ctx
+	return t
+}
+
 // clearSlice returns elements with length 0, and without references to its former content.
 func clearSlice[T any](elements []T) []T {
 	clear(elements)
@@ -95,8 +102,7 @@ func (t *transaction) recycle() {
 // transact commits the change that plan builds. An errno from plan is returned only if it rests on
 // fresh reads, during which the names that plan has resolved stayed bound.
 func (s *session) transact(ctx context.Context, plan func(*transaction) error) error {
-	t := idleTransactions.Get().(*transaction)
-	t.session, t.ctx = s, ctx
+	t := s.newTransaction(ctx)
 	t.applyStallPolicy()
 	defer t.recycle()
 	for ; ; t.attempt++ {

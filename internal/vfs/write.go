@@ -210,7 +210,9 @@ func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRe
 // publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold
 // pages, or the rest of an append.
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
-	return s.publish(n, release && lockRelease(!n.hasKernelPages() && n.released.Load() == nil && !s.isAwaitingPiece(n)), &kv.Operation{})
+	t := s.newTransaction(s.Lifetime)
+	defer t.recycle()
+	return s.publish(n, release && lockRelease(!n.hasKernelPages() && n.released.Load() == nil && !s.isAwaitingPiece(n)), &t.Operation)
 }
 
 // errLostWrites fails a call that builds on buffered writes which could not be published.

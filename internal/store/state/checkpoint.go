@@ -92,8 +92,8 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	metadata, err := engine.metadata.encode()
 	engine.cache.frozenRevision, engine.checkpointGeneration = frozen.revision, engine.cache.generation
 	engine.cache.epoch++
-	engine.cache.recycler = recycler{} // a free node that is never reused would keep its old subtree alive
-	engine.parallel.releaseMemory()
+	engine.dropFreeNodes()
+	clear(engine.parallel.segments[:]) // they refer to old requests and records
 	engine.mutex.Unlock()
 
 	frozen.collectChanges(cleanRevision)

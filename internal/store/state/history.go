@@ -79,6 +79,7 @@ type History struct {
 
 	mutex         sync.Mutex
 	chunks        []eventChunk
+	spareEvents   []event // the memory of a discarded chunk
 	bytes         int
 	firstRevision int64 // all events from this revision on are in chunks
 	revision      int64
@@ -171,7 +172,8 @@ func (history *History) appendEvents(events []event, revision int64) {
 		}
 	}
 	if count := len(history.chunks); count == 0 || len(history.chunks[count-1].events)+len(events) > chunkEventCount {
-		history.chunks = append(history.chunks, eventChunk{events: make([]event, 0, max(chunkEventCount, len(events)))})
+		history.chunks = append(history.chunks, eventChunk{events: slices.Grow(history.spareEvents, max(chunkEventCount, len(events)))})
+		history.spareEvents = nil
 	}
 	last := &history.chunks[len(history.chunks)-1]
 	last.events, last.bytes = append(last.events, events...), last.bytes+size
@@ -179,7 +181,10 @@ func (history *History) appendEvents(events []event, revision int64) {
 		oldest := history.chunks[0]
 		history.bytes -= oldest.bytes
 		history.firstRevision = oldest.events[len(oldest.events)-1].revision + 1
-		history.chunks[0] = eventChunk{}
+		if history.chunks[0] = (eventChunk{}); len(oldest.events) > cap(oldest.events)/2 {
+			clear(oldest.events)
+			history.spareEvents = oldest.events[:0]
+		}
 	}
 }
 

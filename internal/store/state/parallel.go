@@ -32,12 +32,6 @@ type parallelApplier struct {
 	appliedCount, fallbackCount uint64
 }
 
-// releaseMemory drops the buffers and free nodes, which refer to old requests and records.
-func (applier *parallelApplier) releaseMemory() {
-	clear(applier.segments[:])
-	clear(applier.partitions.writers[:])
-}
-
 // revisionLimit is the expected revision of the first command that a window does not apply.
 type revisionLimit struct{ atomic.Int64 }
 

@@ -5,6 +5,10 @@ import "unsafe"
 // maxFreeNodes bounds each free list, and the retired nodes that are remembered.
 const maxFreeNodes = 4096
 
+// recyclerLifetime is the number of generations after which the recyclers are emptied. A node that waits in one keeps
+// an old version of its subtree alive, which the garbage collector has to mark.
+const recyclerLifetime = 256
+
 // recycler reuses the nodes that copy-on-write has replaced. They are most of the leader's
 // allocations, and fresh memory is cold.
 //

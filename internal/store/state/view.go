@@ -62,6 +62,9 @@ func (engine *Engine) publishView() {
 	for _, replaced := range engine.replacedViews {
 		firstFreeGeneration = max(firstFreeGeneration, replaced.generation+1)
 	}
+	if engine.cache.generation%recyclerLifetime == 0 {
+		engine.dropFreeNodes()
+	}
 	engine.cache.recycler.advanceView(firstFreeGeneration)
 	engine.parallel.partitions.advanceView(firstFreeGeneration)
 	next := &view{generation: engine.cache.generation, disk: engine.cache.disk.snapshot, revision: engine.metadata.Revision}
@@ -69,6 +72,12 @@ func (engine *Engine) publishView() {
 	next.disk.Add(1)
 	next.Store(1)
 	engine.replaceView(next)
+}
+
+// dropFreeNodes empties all recyclers. The caller holds mutex.
+func (engine *Engine) dropFreeNodes() {
+	engine.cache.recycler = recycler{}
+	clear(engine.parallel.partitions.writers[:])
 }
 
 // acquireView fails with errWouldBlock if it would have to wait for mutex, unless mayBlock is set.

@@ -136,8 +136,11 @@ func (d *Device) readRequest(uint32) {
 	default:
 		d.buffer = chunkio.GetBuffer(len(d.buffer))
 	}
-	byteCount := countDataBytes(r)
-	isOverLimit := byteCount > 0 && d.memory.add(byteCount)
+	isOverLimit := false
+	if byteCount := countDataBytes(r); byteCount > 0 {
+		d.detector.noteLargeTransfer()
+		isOverLimit = d.memory.add(byteCount)
+	}
 	if w.requests <- r; isOverLimit {
 		d.pauseUntilRoom()
 	}

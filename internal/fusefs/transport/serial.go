@@ -12,6 +12,8 @@ import (
 const (
 	// pollWindow exceeds the time in which a caller wakes up and makes its next request.
 	pollWindow = 250 * time.Microsecond
+	// maxCopyTime exceeds the time in which another thread answers a large transfer from memory.
+	maxCopyTime = time.Millisecond
 	// maxIdleYield exceeds the time of a sched_yield(2) that finds no other thread to run.
 	maxIdleYield = 50 * time.Microsecond
 	// Polling ends when it is in vain for more than one request in missPenalty.
@@ -46,6 +48,9 @@ func (d *serialDetector) noteRequest(thread uint32, readStart time.Duration) {
 		d.pollScore = 0
 	}
 }
+
+// noteLargeTransfer keeps the loop polling until the reply to the latest request.
+func (d *serialDetector) noteLargeTransfer() { d.lastEventAt.Add(int64(maxCopyTime)) }
 
 func (d *serialDetector) noteReply() { d.lastEventAt.Store(int64(wait.GetMonotonicTime())) }
 

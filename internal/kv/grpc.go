@@ -6,18 +6,20 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -25,25 +27,9 @@ import (
 
 const (
 	connectTimeout   = 10 * time.Second
-	statusTimeout    = 300 * time.Millisecond
-	electionPoll     = 50 * time.Millisecond
 	flowWindowBytes  = 4 << 20
 	maxResponseBytes = 256 << 20
 )
-
-// Earlier etcd versions can answer a linearizable read with stale data after a pause.
-var minimumVersion = semver.Version{Major: 3, Minor: 6, Patch: 9}
-
-var errUnsupportedVersion = errors.New("unsupported store version")
-
-// route is the endpoint that requests go to, chosen in a Raft term.
-type route struct {
-	connection *grpc.ClientConn
-	term       uint64
-	// superseded ends when the route is replaced, and with it the watches on the route.
-	superseded context.Context
-	supersede  context.CancelFunc
-}
 
 // grpcBackend sends every request to the leader. The stock balancer is not used because it keeps
 // sending to a paused replica.
@@ -52,7 +38,13 @@ type grpcBackend struct {
 	// transports has the transport to the endpoint of each connection.
 	transports map[*grpc.ClientConn]*transport
 	route      atomic.Pointer[route]
-	rerouting  wait.Mutex
+	lifetime   context.Context
+	stop       context.CancelFunc
+
+	// searchMutex is a leaf.
+	searchMutex sync.Mutex
+	search      leaderSearch
+	isSearching bool
 }
 
 // DialEndpoint returns a connection, established on first use, to one endpoint of config.
@@ -87,6 +79,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 		return nil, errors.New("no store endpoints are configured")
 	}
 	backend := &grpcBackend{transports: map[*grpc.ClientConn]*transport{}}
+	backend.lifetime, backend.stop = context.WithCancel(context.Background())
 	for _, endpoint := range config.Endpoints {
 		connection, err := DialEndpoint(config, endpoint)
 		if err != nil {
@@ -110,90 +103,13 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	}
 }
 
-type probe struct {
-	connection *grpc.ClientConn
-	status     *pb.StatusResponse
-	err        error
-}
-
-func probeEndpoint(ctx context.Context, connection *grpc.ClientConn) probe {
-	status, err := pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{})
-	if err == nil {
-		if version, parseErr := semver.NewVersion(status.GetVersion()); parseErr != nil || version.LessThan(minimumVersion) {
-			err = fmt.Errorf("%w: the store has version %q, but %s or later is required", errUnsupportedVersion, status.GetVersion(), minimumVersion)
-		} else if status.GetLeader() == 0 {
-			err = errors.New("the replica knows no leader, so the store has no quorum")
-		}
-	}
-	return probe{connection, status, err}
-}
-
-// chooseRoute routes to the leader of the highest term that a majority of endpoints reports, or
-// else to a follower in that term, which forwards requests.
-func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	probes := make(chan probe, len(b.connections))
-	for _, connection := range b.connections {
-		go func() { probes <- probeEndpoint(ctx, connection) }()
-	}
-	var best probe
-	var failures []error
-	for index := range b.connections {
-		answer := <-probes
-		if answer.err != nil {
-			failures = append(failures, answer.err)
-			continue
-		}
-		b.transports[answer.connection].chooseProtocol(answer.status.GetVersion())
-		term, bestTerm := answer.status.GetRaftTerm(), best.status.GetRaftTerm()
-		if best.status == nil || term > bestTerm || (term == bestTerm && isLeader(answer.status)) {
-			best = answer
-		}
-		if answerCount := index + 1 - len(failures); isLeader(best.status) && 2*answerCount > len(b.connections) {
-			break
-		}
-	}
-	if err := errors.Join(failures...); best.status == nil || errors.Is(err, errUnsupportedVersion) {
-		return err
-	}
-	if previous := b.route.Load(); previous == nil || previous.connection != best.connection || previous.term != best.status.GetRaftTerm() {
-		next := &route{connection: best.connection, term: best.status.GetRaftTerm()}
-		next.superseded, next.supersede = context.WithCancel(context.Background())
-		b.route.Store(next)
-		if previous != nil {
-			previous.supersede()
-		}
-	}
-	return nil
-}
-
-func isLeader(status *pb.StatusResponse) bool {
-	return status.GetLeader() == status.GetHeader().GetMemberId()
-}
-
-func (b *grpcBackend) Reroute(ctx context.Context) {
-	failed := b.route.Load()
-	if b.rerouting.Lock(ctx) != nil {
-		return
-	}
-	defer b.rerouting.Unlock()
-	if b.route.Load() == failed && b.chooseRoute(ctx, statusTimeout) != nil {
-		_ = wait.Sleep(ctx, electionPoll)
-	}
-}
-
 func (b *grpcBackend) Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
-	return b.transports[b.route.Load().connection].callTxn(ctx, request, timeout)
-}
-
-func (b *grpcBackend) NoteTerm(term uint64) {
-	if current := b.route.Load(); term > current.term && b.rerouting.TryLock() {
-		go func() {
-			defer b.rerouting.Unlock()
-			_ = b.chooseRoute(current.superseded, statusTimeout)
-		}()
+	current := b.route.Load()
+	response, leaderID, err := b.transports[current.connection].callTxn(ctx, request, timeout)
+	if leaderID != 0 && leaderID != current.memberID {
+		b.startSearch(hintSearchInterval)
 	}
+	return response, err
 }
 
 func (b *grpcBackend) GrantLease(ctx context.Context, ttl time.Duration) (int64, error) {
@@ -220,8 +136,24 @@ func (b *grpcBackend) RevokeLease(ctx context.Context, lease int64) error {
 	return err
 }
 
+// WatchPuts continues on each new route, and may then repeat the events of the last revision.
 func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error {
-	current := b.route.Load()
+	for {
+		current := b.route.Load()
+		err := current.watchPuts(ctx, start, end, revision, func(pair *mvccpb.KeyValue) {
+			revision = pair.GetModRevision()
+			report(pair)
+		})
+		if status.Code(err) == codes.Unavailable {
+			b.Reroute(ctx)
+		}
+		if ctx.Err() != nil || b.route.Load() == current {
+			return err
+		}
+	}
+}
+
+func (current *route) watchPuts(ctx context.Context, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.superseded, cancel)()
@@ -251,6 +183,7 @@ func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision
 }
 
 func (b *grpcBackend) Close() {
+	b.stop()
 	for _, connection := range b.connections {
 		_ = connection.Close()
 		b.transports[connection].close()

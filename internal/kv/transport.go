@@ -48,15 +48,17 @@ func (t *transport) usesFrames() bool {
 	return from == 0 || from <= wait.GetMonotonicTime()
 }
 
-func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
+// callTxn also returns the member id of the leader, or 0 if the response has none.
+func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, uint64, error) {
 	if t.usesFrames() {
 		response, err := t.frames.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: request}, timeout)
 		if !errors.Is(err, frame.ErrUnsupported) {
-			return response.Payload, err
+			return response.Payload, response.Argument, err
 		}
 		t.framesFrom.Store(int64(wait.GetMonotonicTime() + frameRetryInterval))
 	}
-	return t.grpc.Call(ctx, request, timeout)
+	response, err := t.grpc.Call(ctx, request, timeout)
+	return response, 0, err
 }
 
 func (t *transport) close() {

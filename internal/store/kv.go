@@ -83,7 +83,7 @@ func (current *server) beginWrite(write *leaseGuardedWrite, command state.Comman
 	write.keys.Reset()
 	write.keys.AddWrites(operation)
 	write.grant = current.readLeases.GrantForWrite(operation)
-	return current.readLeases.BeginWrite(write.Term, operation.Holder, &write.keys), true
+	return current.readLeases.BeginWrite(replicaStatus.InheritingTerm, operation.Holder, &write.keys), true
 }
 
 func (current *server) serveKV(ctx context.Context, method string, command state.Command) (*rawMessage, error) {

@@ -55,7 +55,7 @@ type server struct {
 	proposals  proposalQueue
 }
 
-// Serve runs a replica until ctx ends or a fatal error occurs.
+// Serve runs a replica until ctx ends or a fatal error occurs. When ctx ends, a leader first transfers its role.
 func Serve(ctx context.Context, config Config) error {
 	if _, found := config.InitialCluster[config.Name]; !found {
 		return fmt.Errorf("--initial-cluster has no entry for --name %q", config.Name)
@@ -128,7 +128,8 @@ func serveReplica(ctx context.Context, config Config) error {
 		clientTLS.NextProtos = []string{"h2"}
 		clientListener = tls.NewListener(clientListener, clientTLS)
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	stopRequested := ctx.Done()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	member, err := replica.Open(ctx, config.Config)
 	if err != nil {
@@ -149,6 +150,14 @@ func serveReplica(ctx context.Context, config Config) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { rpcServer.Serve(ctx, clientListener) })
 	workers.Go(func() { current.expireLeases(ctx) })
+	workers.Go(func() {
+		select {
+		case <-stopRequested:
+			current.transferLeadership(ctx)
+			cancel()
+		case <-ctx.Done():
+		}
+	})
 	err = member.Run(peerListener)
 	cancel()
 	workers.Wait()

@@ -18,6 +18,8 @@ import (
 // ErrUnsupported means that the server refused the preface. No request has been sent.
 var ErrUnsupported = errors.New("the server does not accept the frame protocol")
 
+var errAborted = errors.New("the client has stopped waiting for this server")
+
 // Client calls one server. It is safe for concurrent use.
 type Client struct {
 	address string
@@ -26,6 +28,9 @@ type Client struct {
 	mutex      wait.Mutex
 	connection atomic.Pointer[clientConnection]
 	isClosed   atomic.Bool
+	// cancelDial ends the latest attempt to connect.
+	cancelDial atomic.Pointer[context.CancelFunc]
+	abortCount atomic.Uint64
 }
 
 // NewClient returns a client that connects when it is used. tlsConfig is nil for plaintext.
@@ -53,6 +58,7 @@ func (c *Client) Call(ctx context.Context, request Message, timeout time.Duratio
 func (c *Client) replaceConnection(ctx context.Context, retired *clientConnection, deadline time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, deadline-wait.GetMonotonicTime())
 	defer cancel()
+	abortCount := c.abortCount.Load()
 	if err := c.mutex.Lock(ctx); err != nil {
 		return err
 	}
@@ -61,6 +67,9 @@ func (c *Client) replaceConnection(ctx context.Context, retired *clientConnectio
 		return net.ErrClosed
 	} else if c.connection.Load() != retired {
 		return nil
+	}
+	if c.cancelDial.Store(&cancel); c.abortCount.Load() != abortCount {
+		return errAborted
 	}
 	stream, err := c.dialStream(ctx)
 	if err != nil {
@@ -104,6 +113,17 @@ func exchangePrefaces(socket net.Conn) error {
 		}
 	}
 	return err
+}
+
+// AbortCalls fails the calls on the current connection and those that wait for a new one. Later calls connect again.
+func (c *Client) AbortCalls() {
+	c.abortCount.Add(1)
+	if cancel := c.cancelDial.Load(); cancel != nil {
+		(*cancel)()
+	}
+	if connection := c.connection.Load(); connection != nil {
+		connection.stream.Close(errAborted)
+	}
 }
 
 // Close closes the connection once its calls have ended, and fails later calls.

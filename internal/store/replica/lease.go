@@ -31,7 +31,7 @@ type leaseState struct {
 }
 
 func (replica *Replica) mayVoteFor(request *raftpb.Message) bool {
-	return readBootTime() >= replica.voteEmbargo && !(entryID{request.GetLogTerm(), request.GetIndex()}).isBefore(replica.floor)
+	return (readBootTime() >= replica.voteEmbargo || isTransferVote(request)) && !(entryID{request.GetLogTerm(), request.GetIndex()}).isBefore(replica.floor)
 }
 
 func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
@@ -46,7 +46,7 @@ func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
 }
 
 func (replica *Replica) updateLease() {
-	if !replica.status.Load().Serving {
+	if !replica.status.Load().Serving || replica.abdicatedTerm == replica.hardState.Term {
 		return
 	}
 	sendTimes := make([]int64, 0, 8)

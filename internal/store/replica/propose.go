@@ -118,7 +118,7 @@ func (replica *Replica) hasPipelineRoom() bool {
 
 // flushProposals proposes one batch if the pipeline has room. The caller holds mutex.
 func (replica *Replica) flushProposals() bool {
-	if len(replica.queued) == 0 {
+	if len(replica.queued) == 0 || replica.drainingTerm == replica.hardState.Term {
 		return false
 	}
 	count, size := 0, batchIDSize

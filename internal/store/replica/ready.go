@@ -112,6 +112,8 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !replica.mayVoteFor(message) {
 			return
+		} else if isTransferVote(message) {
+			replica.successorTerm = message.GetTerm()
 		}
 	case raftpb.MsgSnap:
 		replica.startSnapshotTransfer(message, link.control.Address)
@@ -133,6 +135,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 
 // stepPeerMessage processes a message from a peer. The caller holds mutex.
 func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
+	replica.noteLeaderMessage(message)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !replica.mayVoteFor(message) {

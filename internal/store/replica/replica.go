@@ -27,7 +27,7 @@ import (
 
 const (
 	tickInterval = 20 * time.Millisecond
-	// electionTicks makes a follower campaign 300 to 600 ms after the last heartbeat.
+	// electionTicks makes a follower give up its leader 300 ms after the last message. See electionState.
 	electionTicks   = 15
 	maxMessageBytes = 1 << 20
 	// A leader applies only what it has stored. If its log write takes maxStalledTicks longer than a
@@ -74,6 +74,8 @@ type Status struct {
 	LeaderAddress string
 	// Serving means that this replica leads and has applied all entries of earlier terms.
 	Serving bool
+	// InheritingTerm is Term, or 0 if the previous leader has let its read leases expire and transferred its role.
+	InheritingTerm uint64
 	// Recovery says why the replica does not answer yet. It is empty once it does.
 	Recovery string
 	// Changed is closed when this Status is replaced.
@@ -135,6 +137,8 @@ type Replica struct {
 	isApplyDue bool
 
 	recoveryState
+	electionState
+	transferState
 	leaseState
 	proposalState
 	snapshotState
@@ -260,7 +264,7 @@ func (replica *Replica) startRaft() error {
 					replica.stalledTicks++
 				}
 				replica.isApplyDue = true
-				replica.raw.Tick()
+				replica.tickRaft()
 				replica.updateLease()
 				replica.reconcileMembers()
 				replica.finishRecovery()
@@ -297,6 +301,9 @@ func (replica *Replica) publishStatus() {
 		ClusterID: replica.clusterID, ID: replica.id, Term: replica.hardState.Term, Leader: replica.leader,
 		LeaderAddress: replica.hellos[replica.leader].ClientAddress, Recovery: replica.recovery, Changed: previous.Changed,
 		Serving: replica.isLeader() && replica.applied.Term == replica.hardState.Term,
+	}
+	if next.Term != replica.successorTerm {
+		next.InheritingTerm = next.Term
 	}
 	if next == *previous {
 		return

@@ -42,7 +42,7 @@ func TestMergeKeepsUpWithALargeCluster(t *testing.T) {
 		putKey(meta.ClassMergeState.Key(), meta.MergeState{UsedBlocks: coldAreaCount * areaBlocks}.Encode())
 		v.Store.OnCommit = func(_ int64, changes []memstore.Change) {
 			for _, change := range changes {
-				if len(change.KeyValue.Value) == len(fullBitmap) {
+				if len(change.Value) == len(fullBitmap) {
 					bitmapWriteCount.Add(1)
 				}
 			}
@@ -59,7 +59,7 @@ func TestMergeKeepsUpWithALargeCluster(t *testing.T) {
 			for node := range uint64(nodeCount) {
 				var allocated, freed []meta.Run
 				for index := range uint64(filesPerRecord) {
-					allocated = append(allocated, meta.Run{Block: v.Volume.GetFirstBlock(coldAreaCount+node) + sequence*filesPerRecord + index, Count: 1})
+					allocated = append(allocated, meta.Run{Block: v.GetFirstBlock(coldAreaCount+node) + sequence*filesPerRecord + index, Count: 1})
 					freed = append(freed, meta.Run{Block: meta.FirstDataBlock + random.Uint64N(coldAreaCount*areaBlocks), Count: 1})
 				}
 				putKey(meta.ClassFreeLog.Key(1000+node, sequence), meta.EncodeRuns(freed))

@@ -55,6 +55,8 @@ func planFinalSpill(ctx context.Context, client *kv.Client, operation *kv.Operat
 		log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, departureSequence) })
 	}
 	operation.RequireNoneNewer(sequenceKeys, snapshot.Revision)
-	operation.DeleteSpan(sequenceKeys)
+	if len(log.Allocations)+len(log.Orphans)+len(corruptKeys) > 0 {
+		operation.DeleteSpan(sequenceKeys)
+	}
 	return true, nil
 }

@@ -65,7 +65,7 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 			var writes, compares, rangeCompares classCounter
 			v.Store.OnCommit = func(_ int64, changes []memstore.Change) {
 				for _, change := range changes {
-					writes.addKey(change.KeyValue.Key)
+					writes.addKey(change.Key)
 				}
 			}
 			v.Store.OnCompare = func(compare *pb.Compare) {

@@ -86,10 +86,14 @@ func (s *Server) grantTimeout(header *fuse.InHeader, attributes *vfs.Attributes,
 	if header.Opcode == transport.OpGetAttributes {
 		s.directories.noteQuiet(node)
 	}
-	if s.grants.walker.FindTarget(header.Pid) == node {
+	switch {
+	case s.grants.walker.FindTarget(header.Pid) != node:
+		s.noteMiss(node, attributes.Inode, isCovered)
+	case len(s.directories.listInodes(entryName{header.NodeId, entry.name})) > 1:
+		// If the dentry has another node id, the walk goes on to wait for the parent's lock.
+	default:
 		return s.grants.start(header, attributes, node, entry)
 	}
-	s.noteMiss(node, attributes.Inode, isCovered)
 	return 0
 }
 

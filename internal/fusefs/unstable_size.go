@@ -37,13 +37,14 @@ func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
 	ctx := context.Background()
 	path, release := s.findInodePath(ctx, thread, inode)
 	defer release()
-	if path == "" {
-		_, state := procinfo.Host.PollCall(ctx, thread, returnRunTime)
-		return state != procinfo.BlockedInCall
+	if path != "" {
+		exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(path, "system.leasefs", nil, 0) })
+		if exit(); errors.Is(err, unix.EOPNOTSUPP) { // Other errors, such as EROFS, can precede the lock.
+			return s.isPathOf(path, inode)
+		}
 	}
-	exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(path, "system.leasefs", nil, 0) })
-	exit()
-	return !errors.Is(err, unix.ENOENT) && s.isPathOf(path, inode)
+	_, state := procinfo.Host.PollCall(ctx, thread, returnRunTime)
+	return state != procinfo.BlockedInCall
 }
 
 // waitForStableSize precedes the reply to a GETATTR of thread. It returns once the kernel will report a size from after

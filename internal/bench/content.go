@@ -126,8 +126,13 @@ func (c *content) createFile(path cPath, key uint64, size int64, fsync bool) err
 
 // writeSequence writes the first size bytes of sequence key at the file position.
 func (c *content) writeSequence(output file, key uint64, size int64, fsync bool) error {
-	for offset := int64(0); offset < size; offset += blockSize {
-		if err := output.write(c.getBytes(key, offset, size-offset)); err != nil {
+	return c.writeInCalls(output, key, size, blockSize, fsync)
+}
+
+// writeInCalls is writeSequence in calls of callBytes, which divides blockSize.
+func (c *content) writeInCalls(output file, key uint64, size, callBytes int64, fsync bool) error {
+	for offset := int64(0); offset < size; offset += callBytes {
+		if err := output.write(c.getBytes(key, offset, min(size-offset, callBytes))); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,13 @@ type Publish struct {
 	RenameShare float64
 	// Retention is the age at which a file is deleted. 0 disables deletion.
 	Retention time.Duration
+	// DeletesRemotely deletes a file on a mount that has neither written nor read it, if there is one.
+	DeletesRemotely bool
+	// ReadDelay is the least age at which a file is read.
+	ReadDelay time.Duration
+	// UsesSmallWrites opens with O_TRUNC in place of O_EXCL, and writes in calls of 4 to 64 KiB.
+	UsesSmallWrites bool
+	Cold            ColdFiles
 	// ListerCount threads each list a shared directory, then sleep for ListInterval.
 	ListerCount  int
 	ListInterval time.Duration
@@ -56,7 +63,7 @@ func DefaultPublish() Publish {
 func (Publish) getName() string { return "publish" }
 
 func (p Publish) validate() error {
-	return errors.Join(p.Sizes.validate(), checkRequirements(
+	return errors.Join(p.Sizes.validate(), p.Cold.validate(), checkRequirements(
 		requireRange("rate", p.Rate, 0, 1e8),
 		requireRange("workers", p.WorkerCount, 0, maxThreadCount),
 		requireAtLeast("directories", p.DirectoryCount, 1),
@@ -65,6 +72,7 @@ func (p Publish) validate() error {
 		requireAtLeast("task files", p.TaskFileCount, 1),
 		requireRange("rename share", p.RenameShare, 0, 1),
 		requireAtLeast("retention", p.Retention, 0),
+		requireAtLeast("read delay", p.ReadDelay, 0),
 		requireRange("listers", p.ListerCount, 0, 1024),
 		requireAtLeast("list interval", p.ListInterval, 0),
 	))
@@ -79,7 +87,7 @@ type publishRun struct {
 	directories zipf
 	measured    window
 
-	writes, reads, startDelays, deletes, lists *operationRecorder
+	writes, reads, startDelays, deletes, lists, coldReads, coldDeletes *operationRecorder
 }
 
 func (p Publish) execute(ctx context.Context, current *run) error {
@@ -91,6 +99,9 @@ func (p Publish) execute(ctx context.Context, current *run) error {
 	}
 	if err := current.checkThreadCount(p.WorkerCount); err != nil {
 		return err
+	}
+	if p.DeletesRemotely && current.Group != nil {
+		return errors.New("remote deletes need all mounts in one process, and cannot be combined with peers")
 	}
 	state := &publishRun{Publish: p, run: current, directories: newZipf(p.DirectoryCount, p.Skew)}
 	if err := state.createDirectories(); err != nil {
@@ -167,6 +178,8 @@ func (p *publishRun) generateLoad(ctx context.Context, measured window, workers 
 	p.startDelays = p.addOperation("start-delay", measured)
 	p.deletes = p.addOperation("delete", measured)
 	p.lists = p.addOperation("list", measured)
+	p.coldReads = p.addOperation("cold-read", measured)
+	p.coldDeletes = p.addOperation("cold-delete", measured)
 	for _, worker := range workers {
 		worker.node.lastArrival = measured.start - p.Warmup
 	}
@@ -205,12 +218,15 @@ func verifyUniqueNames(path string, entries []os.DirEntry) error {
 	return nil
 }
 
-// deleteRemainingFiles removes the files within their retention time, using all workers.
+// deleteRemainingFiles verifies the unread files and removes those within their retention time, using all workers.
 func (p *publishRun) deleteRemainingFiles(workers []*publishWorker) {
 	cleanup := p.addOperation("cleanup", window{unbounded, unbounded}) // Records only failures.
 	var group sync.WaitGroup
 	for _, worker := range workers {
-		group.Go(func() { worker.deleteFiles(cleanup, unbounded, math.MaxInt) })
+		group.Go(func() {
+			worker.readFiles(cleanup, unbounded, math.MaxInt)
+			worker.deleteFiles(cleanup, unbounded, math.MaxInt)
+		})
 	}
 	group.Wait()
 }

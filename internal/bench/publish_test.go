@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/admin/populate/layout"
 )
 
 // newTestOptions returns options for mountCount symbolic links to one directory. No arrival counts as missed, so
@@ -266,4 +269,26 @@ func TestListingWithADuplicateNameIsAWrongAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, verifyUniqueNames("d0", entries))
 	require.ErrorIs(t, verifyUniqueNames("d0", append(entries, entries...)), errWrongAnswer)
+}
+
+func TestPublishReadsLaterAndUsesColdFiles(t *testing.T) {
+	const coldCount = 40
+	options, workload := newTestOptions(t, 3), DefaultPublish()
+	getColdPath := func(index int64) string { return filepath.Join(options.Mounts[0], "cold", layout.GetPath(index)) }
+	require.NoError(t, os.MkdirAll(filepath.Dir(getColdPath(0)), 0o755))
+	for index := range int64(coldCount) {
+		require.NoError(t, os.WriteFile(getColdPath(index), layout.GetContent(index, index), 0o644))
+	}
+	workload.Rate, workload.ReadDelay, workload.Retention = 1000, time.Millisecond, time.Millisecond
+	workload.DeletesRemotely, workload.UsesSmallWrites, options.Keep = true, true, true
+	workload.Cold = ColdFiles{Directory: "cold", FileCount: coldCount, ReadShare: 1, DeleteShare: 1}
+	requireCleanRun(t, options, workload)
+	for index := range int64(coldCount) {
+		_, err := os.Stat(getColdPath(index))
+		require.Equal(t, index%2 == 0, err == nil, "cold file %d", index)
+		require.NoError(t, os.WriteFile(getColdPath(index), []byte("other"), 0o644))
+	}
+	options.Seed++
+	result, _ := Run(t.Context(), options, workload)
+	require.Contains(t, fmt.Sprint(result.Failures), "do not repeat its name")
 }

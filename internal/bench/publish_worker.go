@@ -58,21 +58,24 @@ type task struct {
 
 type retainedFile struct {
 	publishedFile
-	task   *task
-	expiry time.Duration
+	task *task
+	// expiry is the time of the read, and then of the deletion.
+	expiry      time.Duration
+	readerIndex int
 }
 
 // publishNode holds one node's arrival process and retained files. There is no dispatcher and no
 // arrival queue: each idle worker draws the next arrival under mutex and sleeps until it is due.
 // When all workers are busy, the next arrival drawn is already late, and the delay is counted.
 type publishNode struct {
-	index int
+	index           int
+	coldDeleteCount atomic.Int64
 
-	mutex       sync.Mutex
-	random      *rand.Rand
-	sequence    uint64
-	lastArrival time.Duration
-	retained    []retainedFile // In order of expiry.
+	mutex            sync.Mutex
+	random           *rand.Rand
+	sequence         uint64
+	lastArrival      time.Duration
+	unread, retained []retainedFile // In order of expiry.
 }
 
 // verifier reads a published file on another node and returns the latency observed there.
@@ -154,12 +157,10 @@ func (w *publishWorker) publishFiles(ctx context.Context) {
 		if !w.writes.record(w.node.index, next.scheduled, next.Size, w.writeFile(&next)) {
 			continue
 		}
-		latency, err := w.verifier.verify(next.publishedFile)
-		w.reads.recordLatency(w.readerIndex, readClock(), latency, next.Size, err)
-		if errors.Is(err, errPeerUnreachable) {
+		if !w.scheduleRead(retainedFile{publishedFile: next.publishedFile, task: w.task}) {
 			return
 		}
-		w.retainFile(next.publishedFile)
+		w.accessColdFiles(next.getKey())
 		if w.Retention > 0 {
 			// Two per file, so that deletion catches up after a burst.
 			w.deleteFiles(w.deletes, readClock(), 2)
@@ -175,14 +176,24 @@ func (w *publishWorker) writeFile(next *arrival) error {
 	}
 	w.path = next.formatPath(w.path, w.root, finalSuffix)
 	if !next.byRename {
-		return requireExistence(w.content.createFile(w.path, next.getKey(), next.Size, w.Fsync))
+		return requireExistence(w.createFile(w.path, next))
 	}
 	w.temporaryPath = next.formatPath(w.temporaryPath, w.root, temporarySuffix)
-	err := w.content.createFile(w.temporaryPath, next.getKey(), next.Size, w.Fsync)
+	err := w.createFile(w.temporaryPath, next)
 	if err == nil {
 		err = renamePath(w.temporaryPath, w.path)
 	}
 	return requireExistence(err)
+}
+
+func (w *publishWorker) createFile(path cPath, next *arrival) error {
+	key := next.getKey()
+	if !w.UsesSmallWrites {
+		return w.content.createFile(path, key, next.Size, w.Fsync)
+	}
+	return withFile(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, func(output file) error {
+		return w.content.writeInCalls(output, key, next.Size, 4<<10<<(key%5), w.Fsync)
+	})
 }
 
 // assignTask places next in the worker's task directory, which it creates when necessary.
@@ -199,38 +210,72 @@ func (w *publishWorker) assignTask(next *publishedFile) error {
 	return nil
 }
 
-func (w *publishWorker) retainFile(published publishedFile) {
-	if w.Keep && w.Retention == 0 {
-		return
+// scheduleRead reads a new file, or with a ReadDelay the files that are due. It reports false if the reader is unreachable.
+func (w *publishWorker) scheduleRead(published retainedFile) bool {
+	if w.ReadDelay == 0 {
+		return w.readFile(w.reads, published)
 	}
-	w.node.mutex.Lock()
-	defer w.node.mutex.Unlock()
-	w.node.retained = append(w.node.retained, retainedFile{published, w.task, readClock() + w.Retention})
+	w.node.addFile(&w.node.unread, published, w.ReadDelay)
+	return w.readFiles(w.reads, readClock(), 2)
 }
 
-func (n *publishNode) takeExpiredFile(now time.Duration) (retainedFile, bool) {
+func (w *publishWorker) readFiles(operation *operationRecorder, now time.Duration, limit int) (isReachable bool) {
+	for range limit {
+		if due, found := w.node.takeExpiredFile(&w.node.unread, now); !found || !w.readFile(operation, due) {
+			return !found
+		}
+	}
+	return true
+}
+
+func (w *publishWorker) readFile(operation *operationRecorder, published retainedFile) (isReachable bool) {
+	latency, err := w.verifier.verify(published.publishedFile)
+	operation.recordLatency(w.readerIndex, readClock(), latency, published.Size, err)
+	if published.readerIndex = w.readerIndex; !w.Keep || w.Retention > 0 {
+		w.node.addFile(&w.node.retained, published, w.Retention)
+	}
+	return !errors.Is(err, errPeerUnreachable)
+}
+
+func (n *publishNode) addFile(queue *[]retainedFile, added retainedFile, delay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if len(n.retained) == 0 || n.retained[0].expiry > now {
-		return retainedFile{}, false
+	added.expiry = readClock() + delay
+	*queue = append(*queue, added)
+}
+
+func (n *publishNode) takeExpiredFile(queue *[]retainedFile, now time.Duration) (expired retainedFile, found bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if found = len(*queue) > 0 && (*queue)[0].expiry <= now; found {
+		expired, *queue = (*queue)[0], (*queue)[1:]
 	}
-	expired := n.retained[0]
-	n.retained = n.retained[1:]
-	return expired, true
+	return expired, found
+}
+
+func (w *publishWorker) getDeletingRoot(expired retainedFile) string {
+	if !w.DeletesRemotely {
+		return w.root
+	}
+	mountIndex := w.getNextMount(expired.readerIndex)
+	if mountIndex == w.node.index {
+		mountIndex = w.getNextMount(mountIndex)
+	}
+	return w.roots[mountIndex]
 }
 
 // deleteFiles deletes up to limit files that have expired at now, and their emptied task directories.
 func (w *publishWorker) deleteFiles(operation *operationRecorder, now time.Duration, limit int) {
 	for range limit {
-		expired, found := w.node.takeExpiredFile(now)
+		expired, found := w.node.takeExpiredFile(&w.node.retained, now)
 		if !found {
 			return
 		}
-		w.path = expired.formatPath(w.path, w.root, finalSuffix)
+		w.path = expired.formatPath(w.path, w.getDeletingRoot(expired), finalSuffix)
 		start := readClock()
 		err := unlinkPath(w.path)
 		if err == nil && expired.InTask && expired.task.deletedCount.Add(1) == int64(w.TaskFileCount) {
-			w.path = append(expired.appendDirectory(w.path[:0], w.root), 0)
+			w.path = append(expired.appendDirectory(w.path[:0], w.getDeletingRoot(expired)), 0)
 			err = wrapError("rmdir", w.path, unix.Rmdir(w.path.String()))
 		}
 		operation.record(w.node.index, start, 0, requireExistence(err))

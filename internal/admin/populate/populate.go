@@ -3,7 +3,6 @@
 package populate
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -11,14 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/admin/headless"
+	"github.com/leasefs/leasefs/internal/admin/populate/layout"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// fanOut is the number of files in a directory, and of directories in a group.
-const fanOut = 1000
-
-// Options describe the files. File number i is at /Name/i÷1,000,000/i÷1,000/i, with each component
-// padded with zeros: /Name/0001/0001234/0001234567.
+// Options describe the files, which are below /Name as package layout defines.
 type Options struct {
 	Name      string
 	FileCount int64
@@ -49,8 +45,8 @@ func Run(ctx context.Context, nodes []*headless.Node, options Options) error {
 	if err != nil {
 		return fmt.Errorf("create directory %q: %w", options.Name, err)
 	}
-	for index := int64(0); index*fanOut*fanOut < options.FileCount; index++ {
-		number, err := nodes[0].MakeDirectory(ctx, root, fmt.Sprintf("%04d", index))
+	for index := int64(0); index*layout.FanOut*layout.FanOut < options.FileCount; index++ {
+		number, err := nodes[0].MakeDirectory(ctx, root, layout.GetGroupName(index))
 		if err != nil {
 			return err
 		}
@@ -58,7 +54,7 @@ func Run(ctx context.Context, nodes []*headless.Node, options Options) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
-		jobs := make(chan job, fanOut)
+		jobs := make(chan job, layout.FanOut)
 		group.Go(func() error { return r.produceJobs(ctx, node, jobs) })
 		for range options.WorkersPerNode {
 			group.Go(func() error { return r.createFiles(ctx, node, jobs) })
@@ -71,11 +67,11 @@ func (r *run) produceJobs(ctx context.Context, node *headless.Node, jobs chan<- 
 	defer close(jobs)
 	for {
 		directoryIndex := r.nextDirectory.Add(1) - 1
-		first, end := directoryIndex*fanOut, min((directoryIndex+1)*fanOut, r.FileCount)
+		first, end := directoryIndex*layout.FanOut, min((directoryIndex+1)*layout.FanOut, r.FileCount)
 		if first >= end {
 			return nil
 		}
-		parent, err := node.MakeDirectory(ctx, r.groups[directoryIndex/fanOut], fmt.Sprintf("%07d", directoryIndex))
+		parent, err := node.MakeDirectory(ctx, r.groups[directoryIndex/layout.FanOut], layout.GetDirectoryName(directoryIndex))
 		if err != nil {
 			return err
 		}
@@ -92,10 +88,10 @@ func (r *run) produceJobs(ctx context.Context, node *headless.Node, jobs chan<- 
 
 func (r *run) createFiles(ctx context.Context, node *headless.Node, jobs <-chan job) error {
 	for next := range jobs {
-		name := fmt.Sprintf("%010d", next.index)
+		name := layout.GetFileName(next.index)
 		var content []byte
 		if r.DataInterval > 0 && next.index%r.DataInterval == 0 {
-			content = bytes.Repeat([]byte(name), int(r.FileSize)/len(name)+1)[:r.FileSize]
+			content = layout.GetContent(next.index, r.FileSize)
 		}
 		if _, err := node.CreateFile(ctx, next.parent, name, content); err != nil {
 			return fmt.Errorf("create file %s: %w", name, err)

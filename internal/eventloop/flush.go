@@ -1,10 +1,17 @@
 package eventloop
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
+
+// maxFlushDelay is how long output waits for that of other events; see journal/store-protocol.md.
+const maxFlushDelay = 200 * time.Microsecond
 
 // Flusher has output that several goroutines add to.
 type Flusher interface {
@@ -37,6 +44,23 @@ func (id ID) ScheduleFlush(f Flusher) {
 	}
 	if flushes.mutex.Unlock(); !isDeferring {
 		f.Flush()
+	}
+}
+
+// collectOutput handles the events that are already waiting, for up to maxFlushDelay, if a flush is due. Their output
+// then shares that flush, which costs more than a request.
+func (l *loop) collectOutput(q *flushQueue) {
+	q.mutex.Lock()
+	isFlushDue := len(q.deferred) > 0
+	if q.mutex.Unlock(); !isFlushDue {
+		return
+	}
+	for deadline := wait.GetMonotonicTime() + maxFlushDelay; wait.GetMonotonicTime() < deadline; runtime.Gosched() {
+		eventCount := l.poll(0)
+		if eventCount == 0 {
+			return
+		}
+		l.dispatchEvents(eventCount)
 	}
 }
 

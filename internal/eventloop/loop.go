@@ -148,6 +148,7 @@ func (l *loop) run() {
 		l.dispatchEvents(eventCount)
 		if isSerial {
 			runtime.Gosched()
+			l.collectOutput(flushes)
 			flushes.runDeferred()
 			runtime.Gosched() // The scheduler now and then resumes a yielding goroutine before the others.
 		}

@@ -80,3 +80,23 @@ func TestTheOutputOfOneIterationIsFlushedOnce(t *testing.T) {
 	addOutput()
 	require.EqualValues(t, 1, <-f.flushed, "output without an event")
 }
+
+func TestWaitingEventsShareAFlushButDoNotStarveIt(t *testing.T) {
+	AdaptProcessors()
+	waitForProcessors(t, true)
+	f, shared := &countingFlusher{flushed: make(chan int32, 2)}, make(chan struct{})
+	watchReadyDescriptor(t, func(source *Source) {
+		if len(f.flushed) > 0 && <-f.flushed > 1 {
+			source.Remove()
+			close(shared)
+			return
+		}
+		f.pendingCount.Add(1)
+		ScheduleFlush(f)
+	})
+	select {
+	case <-shared:
+	case <-time.After(waitTimeout):
+		require.Fail(t, "no flush had the output of several events")
+	}
+}

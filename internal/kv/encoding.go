@@ -77,7 +77,9 @@ func (e *txnEncoder) appendWrite(branch byte, w write) {
 		e.appendKey(spanStart, w.span.Start)
 		e.appendKey(spanEnd, w.span.End)
 		e.AppendBytes(putValue, wire.ViewAsString(w.value))
-		e.AppendInteger(putLease, w.lease)
+		if e.AppendInteger(putLease, w.lease); w.readLease != nil {
+			e.AppendInteger(wire.FieldReadLease, int64(LeaseAlways))
+		}
 	})
 }
 
@@ -88,7 +90,7 @@ func (e *txnEncoder) appendQuery(branch byte, query Query) {
 		e.AppendInteger(rangeLimit, int64(query.Limit))
 		e.AppendInteger(rangeKeysOnly, int64(protowire.EncodeBool(query.KeysOnly)))
 		e.AppendInteger(rangeCountOnly, int64(protowire.EncodeBool(query.CountOnly)))
-		e.AppendInteger(wire.FieldReadLease, int64(protowire.EncodeBool(query.AsksForLease)))
+		e.AppendInteger(wire.FieldReadLease, int64(query.LeaseScope))
 	})
 }
 
@@ -107,6 +109,7 @@ type txnResponse struct {
 	term          uint64
 	succeeded     bool
 	leaseDuration time.Duration
+	leasedQueries string
 	// results has the result of each query, and failed the index of each nested transaction whose
 	// conditions did not hold.
 	results []Result
@@ -153,6 +156,8 @@ func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnRes
 			response.term = uint64(d.readInteger(field.Bytes, headerTerm, int64(response.term)))
 		case wire.FieldReadLease:
 			response.leaseDuration = time.Duration(field.Integer)
+		case wire.FieldLeasedQueries:
+			response.leasedQueries = field.Bytes
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

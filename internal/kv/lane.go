@@ -12,7 +12,6 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -36,6 +35,8 @@ type lane struct {
 	batch            batch
 	inlineLog        inlineLog
 	writtenKeys      readlease.KeySet
+	// leaseDuration is that of the read leases which the last batch has got, or 0.
+	leaseDuration time.Duration
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
@@ -51,7 +52,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	hook.Pause(hook.BeforeCommit)
 	holder := &l.client.holder
 	holder.writes.Begin(&l.writtenKeys)
-	request.AppendInteger(wire.FieldReadLease, int64(holder.id.Load()))
+	l.client.appendLeaseHolder(request)
 	conflicts, err := l.settle(ctx, request, sequenceValue)
 	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
@@ -61,7 +62,9 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 		slog.Error("the key store rejected a transaction", "error", err)
 	}
 	holder.writes.End(&l.writtenKeys)
-	metrics.StoreCommitDuration.Observe((wait.GetMonotonicTime() - start).Seconds())
+	latency := wait.GetMonotonicTime() - start
+	holder.commitLatency.addSample(latency)
+	metrics.StoreCommitDuration.Observe(latency.Seconds())
 	metrics.StoreOperations.Add(float64(len(b.submissions)))
 	for index, s := range b.submissions {
 		switch {
@@ -71,6 +74,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 			metrics.StoreConflicts.Inc()
 			s.complete(0, ErrConflict)
 		default:
+			s.operation.setLeases(l.leaseDuration, holder)
 			s.complete(l.sequenceRevision, nil)
 		}
 	}
@@ -107,9 +111,9 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 		hasUnansweredAttempt = hasUnansweredAttempt || (err != nil && !isPermanent(err))
 		return err
 	})
-	switch {
+	switch l.leaseDuration = 0; {
 	case err == nil && response.succeeded:
-		l.sequenceRevision = response.revision
+		l.sequenceRevision, l.leaseDuration = response.revision, response.leaseDuration
 		return response.failed, nil
 	case err == nil && len(response.results) == 1:
 		return l.recoverOutcome(response.results[0], sequenceValue, ErrFenced)

@@ -59,6 +59,8 @@ type write struct {
 	value    []byte
 	lease    int64
 	isDelete bool
+	// readLease is set by AskForLease.
+	readLease *ReadLease
 }
 
 // Operation is a set of writes that take effect atomically if all its conditions hold. It must not

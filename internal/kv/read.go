@@ -23,12 +23,11 @@ const (
 
 // Query selects keys. A Limit of 0 means all of them.
 type Query struct {
-	Span      Span
-	Limit     int
-	KeysOnly  bool
-	CountOnly bool
-	// AsksForLease asks for a ReadLease on a single key.
-	AsksForLease bool
+	Span       Span
+	Limit      int
+	KeysOnly   bool
+	CountOnly  bool
+	LeaseScope LeaseScope
 }
 
 // Get returns the query for one key.
@@ -53,6 +52,7 @@ type Result struct {
 	Pairs []Pair
 	Count int64
 	More  bool
+	Lease ReadLease
 }
 
 // GetFirst returns the first pair, or the zero Pair.
@@ -67,7 +67,6 @@ func (r Result) GetFirst() Pair {
 type Snapshot struct {
 	Results  []Result
 	Revision int64
-	Lease    ReadLease
 }
 
 type pendingRead struct {
@@ -228,15 +227,18 @@ func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byt
 		request.appendQuery(txnSuccess, query)
 	}
 	start, mark := wait.GetMonotonicTime(), c.holder.writes.GetMark()
-	request.AppendInteger(wire.FieldReadLease, int64(c.holder.id.Load()))
+	c.appendLeaseHolder(&request)
 	*buffer = request.Buffer
 	response, err := c.transact(ctx, &request, queries...)
-	metrics.StoreReadDuration.Observe((wait.GetMonotonicTime() - start).Seconds())
+	latency := wait.GetMonotonicTime() - start
+	c.holder.readLatency.addSample(latency)
+	metrics.StoreReadDuration.Observe(latency.Seconds())
 	metrics.StoreQueries.Add(float64(len(queries)))
 	if err != nil {
 		return Snapshot{}, err
 	} else if len(response.results) != len(queries) {
 		return Snapshot{}, fmt.Errorf("the store answered %d of %d queries", len(response.results), len(queries))
 	}
-	return Snapshot{Results: response.results, Revision: response.revision, Lease: ReadLease{response.leaseDuration, mark}}, nil
+	response.setLeases(queries, mark)
+	return Snapshot{Results: response.results, Revision: response.revision}, nil
 }

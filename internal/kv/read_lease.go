@@ -2,32 +2,100 @@ package kv
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
-const writeBucketCount = 1024
+const (
+	writeBucketCount = 1024
+	// leasedRoundTrips is how many round trips a lease covers beyond readlease.MinDuration: its own request,
+	// and a commit or a read of the disk.
+	leasedRoundTrips = 3
+	// latencySmoothing is the inverse of a sample's weight in a latencyAverage.
+	latencySmoothing = 8
+)
 
-// ReadLease is the store's promise that no other client changes the existing keys of the queries
-// with AsksForLease, until Duration after the call of Read. The zero value promises nothing.
+// LeaseScope tells in which case a Query asks for a ReadLease on its single key.
+type LeaseScope = wire.LeaseScope
+
+// The values of LeaseScope other than 0.
+const (
+	LeaseIfPresent = wire.LeaseIfPresent
+	LeaseAlways    = wire.LeaseAlways
+)
+
+// ReadLease is the store's promise that no other client writes a key until Duration after the call of Read or
+// Commit. The zero value promises nothing.
 type ReadLease struct {
 	Duration time.Duration
 	mark     readlease.Mark
 }
 
+// latencyAverage is a moving average that may lose concurrent samples.
+type latencyAverage struct{ nanoseconds atomic.Int64 }
+
+func (a *latencyAverage) addSample(latency time.Duration) {
+	average := a.nanoseconds.Load()
+	a.nanoseconds.Store(average + (int64(min(latency, readlease.MaxDuration))-average)/latencySmoothing)
+}
+
 // leaseHolder is the client as a holder of read leases. The store does not delay a commit that
 // carries id, so each one is in writes from before it is sent until it can no longer take effect.
 type leaseHolder struct {
-	id     atomic.Uint64
-	writes *readlease.WriteTracker
+	id                         atomic.Uint64
+	writes                     *readlease.WriteTracker
+	readLatency, commitLatency latencyAverage
 }
 
 // replaceID makes commits that were sent earlier wait for the leases that are granted from now on.
 func (h *leaseHolder) replaceID() { h.id.Store(rand.Uint64() | 1) }
 
-// HasWritten reports whether this client may have changed key since the read that returned lease.
+// Timing has the recent latencies of a client's requests, and the duration of the leases that it asks for.
+type Timing struct{ ReadLatency, CommitLatency, LeaseDuration time.Duration }
+
+// GetTiming returns estimates, on which no answer may depend.
+func (c *Client) GetTiming() Timing {
+	readLatency, commitLatency := time.Duration(c.holder.readLatency.nanoseconds.Load()), time.Duration(c.holder.commitLatency.nanoseconds.Load())
+	return Timing{readLatency, commitLatency, min(readlease.MinDuration+leasedRoundTrips*readLatency, readlease.MaxDuration)}
+}
+
+func (c *Client) appendLeaseHolder(request *txnEncoder) {
+	request.AppendInteger(wire.FieldReadLease, int64(c.holder.id.Load()))
+	request.AppendInteger(wire.FieldLeaseDuration, int64(c.GetTiming().LeaseDuration))
+}
+
+// setLeases sets the Lease of each result. A replica of 0.3.0 sends no bitmap, and leases only the existing keys.
+func (r *txnResponse) setLeases(queries []Query, mark readlease.Mark) {
+	for index := 0; r.leaseDuration > 0 && index < len(queries); index++ {
+		isLeased := index/8 < len(r.leasedQueries) && r.leasedQueries[index/8]>>(index%8)&1 != 0
+		if isLeased || (r.leasedQueries == "" && queries[index].LeaseScope != wire.LeaseNever && len(r.results[index].Pairs) > 0) {
+			r.results[index].Lease = ReadLease{r.leaseDuration, mark}
+		}
+	}
+}
+
+// AskForLease follows a Put of key. If the operation commits and the store grants a lease, it is stored in result.
+// The caller must not let another operation write key at the same time.
+func (o *Operation) AskForLease(key string, result *ReadLease) {
+	if index := slices.IndexFunc(o.writes, func(w write) bool { return !w.isDelete && w.span.Start == key }); index >= 0 {
+		o.writes[index].readLease = result
+	}
+}
+
+// setLeases follows the end of the operation's commit in the holder's writes.
+func (o *Operation) setLeases(duration time.Duration, holder *leaseHolder) {
+	for index := 0; duration > 0 && index < len(o.writes); index++ {
+		if result := o.writes[index].readLease; result != nil {
+			*result = ReadLease{duration, holder.writes.GetMark()}
+		}
+	}
+}
+
+// HasWritten reports whether this client may have changed key since the request that returned lease.
 func (c *Client) HasWritten(key string, lease ReadLease) bool {
 	return !c.holder.writes.IsUnwrittenSince(key, lease.mark)
 }

@@ -1,6 +1,8 @@
 package kv_test
 
 import (
+	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,13 +11,14 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
 
 func readWithLease(t *testing.T, client *kv.Client, key string) kv.ReadLease {
-	snapshot, err := client.Read(t.Context(), kv.Query{Span: kv.Key(key), AsksForLease: true})
+	snapshot, err := client.Read(t.Context(), kv.Query{Span: kv.Key(key), LeaseScope: kv.LeaseIfPresent})
 	require.NoError(t, err)
-	return snapshot.Lease
+	return snapshot.Results[0].Lease
 }
 
 func measureCommit(t *testing.T, f *committerFixture, operation *kv.Operation) time.Duration {
@@ -41,7 +44,7 @@ func TestReadLeaseDelaysOnlyOtherClientsWritesOfItsKey(t *testing.T) {
 				f := startCommitter(t, nil)
 				measureCommit(t, f, newPut("key", "old"))
 				own := readWithLease(t, f.client, "key")
-				require.Equal(t, readlease.MinDuration, own.Duration)
+				require.GreaterOrEqual(t, own.Duration, readlease.MinDuration)
 				require.Equal(t, time.Millisecond, measureCommit(t, f, test.operation))
 				require.Equal(t, test.conflicts, f.client.HasWritten("key", own))
 
@@ -83,6 +86,74 @@ func TestReadThatOvertakesAnOwnWriteYieldsNoUsableLease(t *testing.T) {
 		require.Positive(t, lease.Duration)
 		require.True(t, f.client.HasWritten("key", lease))
 		time.Sleep(10 * time.Millisecond)
+		require.True(t, f.client.HasWritten("key", lease))
+	})
+}
+
+func listLeasedKeys(t *testing.T, client *kv.Client, keys ...string) (leasedKeys []string) {
+	var queries []kv.Query
+	for _, key := range keys {
+		queries = append(queries, kv.Query{Span: kv.Key(key), LeaseScope: kv.LeaseAlways})
+	}
+	snapshot, err := client.Read(t.Context(), queries...)
+	require.NoError(t, err)
+	for index, result := range snapshot.Results {
+		if result.Lease.Duration > 0 {
+			leasedKeys = append(leasedKeys, keys[index])
+		}
+	}
+	return leasedKeys
+}
+
+func TestLeaseOnAnAbsentKeyDelaysItsCreation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startCommitter(t, nil)
+		require.Equal(t, []string{"key"}, listLeasedKeys(t, f.observer, "key"))
+		require.Greater(t, measureCommit(t, f, newPut("key", "")), readlease.MinDuration)
+		require.Equal(t, []string{"key"}, listLeasedKeys(t, f.observer, "absent", "key", "also absent"), "only leases on absent keys are suspended")
+	})
+}
+
+// bitmaplessBackend answers like a replica of 0.3.0.
+type bitmaplessBackend struct{ kv.Backend }
+
+func (b bitmaplessBackend) Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
+	response, err := b.Backend.Txn(ctx, request, timeout)
+	var bitmap wire.Encoder
+	bitmap.AppendBytes(wire.FieldLeasedQueries, "\x03")
+	return bytes.TrimSuffix(response, bitmap.Buffer), err
+}
+
+func TestGrantWithoutABitmapCoversOnlyExistingKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := kv.NewClient(bitmaplessBackend{&memstore.Connection{Store: memstore.New()}}, "")
+		defer client.Close()
+		_, err := client.Apply(t.Context(), newPut("key", ""))
+		require.NoError(t, err)
+		require.Equal(t, []string{"key"}, listLeasedKeys(t, client, "absent", "key"))
+	})
+}
+
+func TestOnlyASuccessfulCommitYieldsALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startCommitter(t, nil)
+		var lease kv.ReadLease
+		conflicting, operation := newPut("key", ""), newPut("key", "")
+		conflicting.RequirePresent("key")
+		conflicting.AskForLease("key", &lease)
+		_, err := f.Commit(conflicting)
+		require.ErrorIs(t, err, kv.ErrConflict)
+		require.Zero(t, lease.Duration)
+
+		start := time.Now()
+		operation.AskForLease("key", &lease)
+		measureCommit(t, f, operation)
+		require.Positive(t, lease.Duration)
+		require.False(t, f.client.HasWritten("key", lease))
+		_, err = f.observer.Apply(t.Context(), newPut("key", "other"))
+		require.NoError(t, err)
+		require.Greater(t, time.Since(start), lease.Duration)
+		measureCommit(t, f, newPut("key", ""))
 		require.True(t, f.client.HasWritten("key", lease))
 	})
 }

@@ -84,7 +84,7 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 
 func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, error) {
 	start, entryKey := s.Now(), key.getEntryKey()
-	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(entryKey), AsksForLease: true})
+	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(entryKey), LeaseScope: kv.LeaseIfPresent})
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -105,8 +105,8 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.
 		if record := s.fs.observe(n, entry.Inode, snapshot.Revision); !record.IsDirectory() && !record.SharedAppend {
-			if snapshot.Lease.Duration > 0 && record.Revision == entry.Inode.Revision {
-				n.leased.Store(&leasedEntry{view{revision: snapshot.Revision, record: record}, entryKey, snapshot.Lease, start + snapshot.Lease.Duration})
+			if lease := snapshot.Results[0].Lease; lease.Duration > 0 && record.Revision == entry.Inode.Revision {
+				n.leased.Store(&leasedEntry{view{revision: snapshot.Revision, record: record}, entryKey, lease, start + lease.Duration})
 			}
 			s.countFreshRead(n, record)
 			return getAttributesOf(record), nil

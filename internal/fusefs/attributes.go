@@ -32,10 +32,18 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	// The kernel sends the same request for a stat and for the permission check of a path walk.
+	var call procinfo.Call
+	isPathWalk := false
 	attributes, err := o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool {
-		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
-		return !isKnown || !call.WalksPathWithoutTimes()
+		var isKnown bool
+		call, isKnown = procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		isPathWalk = isKnown && call.WalksPathWithoutTimes()
+		return !isPathWalk
 	})
+	if err == nil && isPathWalk && o.prefetchNames(interruption(cancel), call, &attributes) {
+		// This reply can make the kernel ignore a concurrent one, so its mode and owner must not be a round trip old.
+		attributes, err = o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool { return false })
+	}
 	if err != nil {
 		return toStatus(err)
 	}

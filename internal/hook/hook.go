@@ -55,6 +55,7 @@ const (
 	SkipOutcomeResolution      Name = "skip-outcome-resolution"
 	SkipReplyDeadline          Name = "skip-reply-deadline"
 	SkipReadLeaseExpiry        Name = "skip-read-lease-expiry"
+	SkipPrefetchLease          Name = "skip-prefetch-lease"
 	SkipLostWritesCheck        Name = "skip-lost-writes-check"
 	SkipSubscriberNotification Name = "skip-subscriber-notification"
 	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.

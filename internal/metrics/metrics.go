@@ -21,6 +21,8 @@ var (
 	StoreOperations     = newCounter("leasefs_store_operations_total", "Operations in store transactions.")
 	StoreConflicts      = newCounter("leasefs_store_conflicts_total", "Operations whose conditions failed.")
 	StoreRetries        = newCounter("leasefs_store_retries_total", "Store requests that were sent again.")
+	PrefetchedNames     = newCounter("leasefs_prefetched_names_total", "Names that were read ahead of their lookups.")
+	PrefetchMisses      = newCounter("leasefs_prefetch_misses_total", "Predicted lookups that still waited for the store.")
 	WatchEvents         = newCounter("leasefs_watch_events_total", "Events received from the store.")
 
 	DiskReadDuration  = newHistogram("leasefs_disk_read_duration_seconds", "Duration of disk reads.")

@@ -66,6 +66,8 @@ type inode struct {
 	times     directoryTimes
 	// scan is set once the directory has been listed or searched.
 	scan atomic.Pointer[directoryScan]
+	// lookups is set once a path has been resolved through the directory while it was changing.
+	lookups atomic.Pointer[lookupQueue]
 	// cachedChunks is guarded by dataCache.mutex.
 	cachedChunks map[uint64]cachedChunk
 
@@ -87,6 +89,8 @@ type inode struct {
 	creation atomic.Pointer[creation]
 	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
 	isBeingOpened atomic.Bool
+	// hasCreationLock is set from a create until the commit that releases its exclusive lock.
+	hasCreationLock atomic.Bool
 
 	kernel   kernelAttributes
 	coverage coverage

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -56,6 +55,7 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 		return Attributes{}, err
 	}
 	key := nameKey{parent, name}
+	prefetched := s.advanceLookupQueue(key)
 	if n := fs.table.acquireByName(key); n != nil {
 		defer fs.table.release(n)
 		// The kernel already has the name of a deferred create, and would drop it if it were absent.
@@ -75,20 +75,19 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 			}
 		}
 	}
-	for {
-		if attributes, err := s.lookupFresh(ctx, key); !isGone(err) {
+	for ; ; prefetched = (prefetchedName{}) {
+		if attributes, err := s.lookupFresh(ctx, key, prefetched); !isGone(err) {
 			return attributes, err
 		}
 	}
 }
 
-func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, error) {
-	start, entryKey := s.Now(), key.getEntryKey()
-	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(entryKey), LeaseScope: kv.LeaseIfPresent})
+func (s *session) lookupFresh(ctx context.Context, key nameKey, prefetched prefetchedName) (Attributes, error) {
+	read, err := s.getEntry(ctx, key, prefetched)
 	if err != nil {
 		return Attributes{}, err
 	}
-	pair := snapshot.Results[0].GetFirst()
+	pair := read.pair
 	if !pair.Exists() {
 		s.fs.table.forgetName(key)
 		return Attributes{}, syscall.ENOENT
@@ -101,12 +100,12 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey) (Attributes, err
 	defer s.fs.table.release(n)
 	s.fs.table.setName(n, key)
 	s.lockAheadOfScan(key, &entry)
-	raiseTo(&n.linkedRevision, snapshot.Revision)
+	raiseTo(&n.linkedRevision, read.revision)
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.
-		if record := s.fs.observe(n, entry.Inode, snapshot.Revision); !record.IsDirectory() && !record.SharedAppend {
-			if lease := snapshot.Results[0].Lease; lease.Duration > 0 && record.Revision == entry.Inode.Revision {
-				n.leased.Store(&leasedEntry{view{revision: snapshot.Revision, record: record}, entryKey, lease, start + lease.Duration})
+		if record := s.fs.observe(n, entry.Inode, read.revision); !record.IsDirectory() && !record.SharedAppend {
+			if read.Duration > 0 && record.Revision == entry.Inode.Revision {
+				n.leased.Store(&leasedEntry{view: view{revision: read.revision, record: record}, entryLease: read.entryLease})
 			}
 			s.countFreshRead(n, record)
 			return getAttributesOf(record), nil

@@ -9,38 +9,125 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// leasedEntry is an entry that embeds a file's record, under a read lease. Every change of that
-// record rewrites or deletes the entry, so the lease is a shared lock on the file that the store
-// ends by itself. It serves the requests that follow a lookup.
-type leasedEntry struct {
-	view
+// maxRenewalCount bounds the reads that extend the lease of one lookup.
+const maxRenewalCount = 6
+
+// entryLease is a read lease on the key of an entry. Its Duration is 0 if the store has granted none.
+type entryLease struct {
+	kv.ReadLease
 	key       string
-	lease     kv.ReadLease
 	expiresAt time.Duration
 }
 
-// getLeasedView returns the state of a file if a read lease makes it current at this instant, or nil.
+// isLeaseValid reports whether the key is unchanged at this instant.
+func (s *session) isLeaseValid(lease *entryLease) bool {
+	return lease.Duration > 0 && (s.Now() < lease.expiresAt || hook.IsSet(hook.SkipReadLeaseExpiry)) && !s.Client.HasWritten(lease.key, lease.ReadLease)
+}
+
+// entryRead is an entry, or its absence, at revision.
+type entryRead struct {
+	entryLease
+	pair     kv.Pair
+	revision int64
+}
+
+// newEntryRead takes the result at index of a read that was called after start.
+func newEntryRead(key string, snapshot *kv.Snapshot, index int, start time.Duration) entryRead {
+	lease := snapshot.Results[index].Lease
+	return entryRead{entryLease{lease, key, start + lease.Duration}, snapshot.Results[index].GetFirst(), snapshot.Revision}
+}
+
+func (s *session) readEntry(ctx context.Context, key string) (entryRead, error) {
+	start := s.Now()
+	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(key), LeaseScope: kv.LeaseIfPresent})
+	if err != nil {
+		return entryRead{}, err
+	}
+	return newEntryRead(key, &snapshot, 0, start), nil
+}
+
+// leasedEntry is a file's record under a read lease on its entry. Every change of that record rewrites
+// or deletes the entry, so the lease is a shared lock on the file that the store ends by itself. It
+// serves the requests that follow a lookup or a close.
+type leasedEntry struct {
+	view
+	entryLease
+	renewalCount int
+}
+
+// getLeasedEntry returns the state of a file if a read lease makes it current at this instant, or nil.
 // The view has only the first page.
-func (s *session) getLeasedView(n *inode) *view {
-	leased := n.leased.Load()
-	if leased == nil || (s.Now() >= leased.expiresAt && !hook.IsSet(hook.SkipReadLeaseExpiry)) || s.Client.HasWritten(leased.key, leased.lease) {
+func (s *session) getLeasedEntry(n *inode) *leasedEntry {
+	if leased := n.leased.Load(); leased != nil && s.isLeaseValid(&leased.entryLease) {
+		return leased
+	}
+	return nil
+}
+
+// isRenewable reports whether the call that took a lease may still be running, and the file is likely to be unchanged.
+func (s *session) isRenewable(leased *leasedEntry) bool {
+	return leased.renewalCount < maxRenewalCount && leased.record.Writer == 0 && s.Now() < leased.expiresAt+leased.Duration &&
+		!s.Client.HasWritten(leased.key, leased.ReadLease)
+}
+
+// renewLease reads the entry again. It returns a view that was current during the call, or nil if the file has changed.
+func (s *session) renewLease(ctx context.Context, n *inode, leased *leasedEntry) (*view, error) {
+	read, err := s.readEntry(ctx, leased.key)
+	if err != nil {
+		return nil, err
+	}
+	var current *view
+	var renewed *leasedEntry
+	if read.pair.ModRevision == leased.record.Revision {
+		s.fs.observe(n, leased.record, read.revision)
+		if current = (&view{revision: read.revision, record: leased.record}); read.Duration > 0 {
+			renewed = &leasedEntry{*current, read.entryLease, leased.renewalCount + 1}
+		}
+	}
+	n.leased.CompareAndSwap(leased, renewed)
+	return current, nil
+}
+
+// askForClosingLease follows meta.PutInode. If the operation ends the lock with which this node created the file, it asks
+// for a lease, because a rename or stat often follows. The result, unless it is nil, is for keepClosingLease. Both
+// require the inode's mutex, which excludes this node's other writes of the entry.
+func (s *session) askForClosingLease(operation *kv.Operation, n *inode, record *meta.Inode) *leasedEntry {
+	if record.Writer != 0 || !n.hasCreationLock.Swap(false) || record.Name == "" || record.SharedAppend || n.recallCount.Load() > 0 {
 		return nil
 	}
-	return &leased.view
+	leased := &leasedEntry{view: view{record: record}, entryLease: entryLease{key: meta.EntryKey(record.Parent, record.Name), expiresAt: s.Now()}}
+	operation.AskForLease(leased.key, &leased.ReadLease)
+	return leased
+}
+
+func (n *inode) keepClosingLease(leased *leasedEntry) {
+	if leased != nil && leased.Duration > 0 {
+		leased.revision, leased.expiresAt = leased.record.Revision, leased.expiresAt+leased.Duration
+		n.leased.Store(leased)
+	}
 }
 
 // getRememberedView returns the state of an inode under a children lock or a read lease, or nil.
 func (s *session) getRememberedView(ctx context.Context, n *inode) *view {
 	if v := s.getCoveredView(ctx, n); v != nil {
 		return v
+	} else if leased := s.getLeasedEntry(n); leased != nil {
+		return &leased.view
 	}
-	return s.getLeasedView(n)
+	return nil
 }
 
 // getView is readView, without a request to the store if getRememberedView suffices.
 func (s *session) getView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
-	if v := s.getRememberedView(ctx, n); v != nil && min(endPage, meta.CountPages(v.record.Size)) <= 1 {
+	hasPages := func(v *view) bool { return min(endPage, meta.CountPages(v.record.Size)) <= 1 }
+	if v := s.getRememberedView(ctx, n); v != nil && hasPages(v) {
 		return v, nil
+	}
+	// A renewal costs the same read, and also serves the next requests.
+	if leased := n.leased.Load(); leased != nil && hasPages(&leased.view) && s.isRenewable(leased) {
+		if v, err := s.renewLease(ctx, n, leased); v != nil || err != nil {
+			return v, err
+		}
 	}
 	return s.fs.readView(ctx, n, firstPage, endPage)
 }

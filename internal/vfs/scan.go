@@ -101,6 +101,15 @@ func (s *session) isOld(changeTime int64) bool {
 	return s.getAge(changeTime) >= quietAge || hook.IsSet(hook.LockChildrenEagerly)
 }
 
+// hasJustChanged reports whether this node knows without a read that a directory is not quiet.
+func (s *session) hasJustChanged(directory *inode) bool {
+	changeTime := directory.lastTouch.Load()
+	if times := directory.times.latest.Load(); times != nil {
+		changeTime = max(changeTime, times.ChangeTime)
+	}
+	return !s.isOld(changeTime) && s.getAge(changeTime) > -quietAge
+}
+
 // lockAheadOfScan is called for each entry that a lookup has found in the store.
 func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 	if entry.Inode == nil || !s.isOld(entry.Inode.ChangeTime) {
@@ -112,7 +121,7 @@ func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 	}
 	scan, isLocked := directory.getScan(), s.fs.table.findHeldChildrenLock(key.parent) != nil
 	firstName, entryCount := scan.advance(key.name, s.Now(), isLocked)
-	if entryCount == 0 {
+	if entryCount == 0 || (!isLocked && !scan.wasQuiet && s.hasJustChanged(directory)) {
 		return
 	}
 	s.runInBackground(directory, &scan.isReading, func() {

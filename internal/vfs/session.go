@@ -46,7 +46,9 @@ type session struct {
 
 	advisories *lock.AdvisoryTable
 
-	timeLeases timeLeaseRenewal
+	timeLeases       timeLeaseRenewal
+	leasedReaders    subscriptionTimer
+	prefetchRefusals [kv.LeaseAlways + 1]refusalCounter
 
 	inodeSequence   atomic.Uint64
 	appendSequence  atomic.Uint64

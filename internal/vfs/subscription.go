@@ -6,15 +6,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 )
-
-// subscriptionLeadTime is how long before the expiry of a read lease the commit of a subscription starts.
-const subscriptionLeadTime = 10 * time.Millisecond
 
 // subscription makes other nodes notify this one of changes to a file that it has open for reading, because
 // the kernel answers some calls on a descriptor from its own copy of the attributes. notification.go has both ends.
@@ -31,8 +28,9 @@ type subscription struct {
 	session  *session
 	revision int64
 	// The key is due when timer fires, or when childrenLock is released. Both can be nil.
-	timer        *time.Timer
+	timer        *subscriptionTimer
 	childrenLock *inode
+	isRenewing   atomic.Bool
 }
 
 // getState reports whether the file has a readable handle, and whether s has written its key.
@@ -89,7 +87,7 @@ func (s *session) deferDeletion(key string, revision int64) {
 // cancelDeferral requires mutex.
 func (u *subscription) cancelDeferral(n *inode) {
 	if u.timer != nil {
-		u.timer.Stop()
+		u.timer.removeReader(n)
 	}
 	if u.childrenLock != nil {
 		u.childrenLock.kernel.coveredReaders.remove(n)
@@ -102,10 +100,8 @@ func (s *session) subscribeForOpen(ctx context.Context, n *inode) error {
 	if !s.needsSubscription(n) {
 		return nil
 	}
-	// A writer that has the lock already could commit at the instant at which the lease expires.
-	if v := s.getLeasedView(n); v != nil && v.record.Writer == 0 {
-		s.subscribeAfter(n, n.leased.Load().expiresAt-s.Now()-subscriptionLeadTime)
-		return nil
+	if isDeferred, err := s.deferSubscriptionForOpen(ctx, n); isDeferred || err != nil {
+		return err
 	}
 	if v := s.getCoveredView(ctx, n); v != nil {
 		// A release that began before the addition may have missed it.
@@ -114,15 +110,6 @@ func (s *session) subscribeForOpen(ctx context.Context, n *inode) error {
 		}
 	}
 	return s.subscribeAndRefresh(ctx, n)
-}
-
-func (s *session) subscribeAfter(n *inode, delay time.Duration) {
-	u := &n.kernel.subscription
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.timer == nil {
-		u.timer = time.AfterFunc(delay, func() { s.subscribeInBackground(n) })
-	}
 }
 
 // subscribeInBackground also runs in each maintenance pass, which covers a fence and a full store.
@@ -195,7 +182,9 @@ func (s *session) subscribe(ctx context.Context, n *inode) error {
 		return nil
 	}
 	var operation kv.Operation
-	meta.RequireUnchanged(&operation, record)
+	if meta.RequireUnchanged(&operation, record); s.getLeasedEntry(n) != nil {
+		operation.Expedite() // It must reach the store before the lease ends.
+	}
 	err := kv.ErrConflict
 	if !record.SharedAppend { // An append does not change the record.
 		_, err = s.commitAndSubscribe(&operation, n)

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -162,4 +163,20 @@ func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
 		require.EqualValues(f.t, 1, f.kernel.size.Load(), "the size after the rejoin")
 		f.requireAppendReachesKernel()
 	})
+}
+
+func TestSubscriptionPrecedesTheEndOfEveryReadLease(t *testing.T) {
+	for _, openDelay := range []time.Duration{0, 12, 19, 25} {
+		for changeDelay := time.Duration(0); changeDelay < 90; changeDelay += 7 {
+			runWithSubscriptionFixture(t, fmt.Sprintf("open after %d ms, change after %d ms", openDelay, changeDelay), func(f *subscriptionFixture) {
+				f.lookUpFile()
+				time.Sleep(openDelay * time.Millisecond)
+				f.openFile(f.reader, vfs.OpenOptions{})
+				time.Sleep(changeDelay * time.Millisecond)
+				_, err := f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{Size: new(uint64(7))})
+				require.NoError(f.t, err)
+				require.EqualValues(f.t, 7, f.kernel.size.Load())
+			})
+		}
+	}
 }

@@ -269,10 +269,12 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Operation) error {
 	meta.RequireUnchanged(operation, record)
 	meta.PutInode(operation, record)
+	leased := s.askForClosingLease(operation, n, record)
 	revision, err := s.commitPublication(operation, n, record)
 	if err == nil {
 		record.Revision = revision
 		s.fs.observe(n, record, revision)
+		n.keepClosingLease(leased)
 	}
 	return err
 }

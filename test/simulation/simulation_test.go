@@ -80,6 +80,7 @@ func TestRemovedMechanismIsDetected(t *testing.T) {
 		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync, hook.SkipReadLeaseExpiry,
 		hook.SkipOutcomeResolution, hook.SkipSync, hook.SkipChildrenLockRecall, hook.SkipTimeLeaseRecall, hook.SkipLostWritesCheck,
 		hook.SkipFinalSpill,
+		hook.SkipPrefetchLease,
 	} {
 		t.Run(string(name), func(t *testing.T) {
 			results := getDeterministicWorker(t, "-remove="+string(name)).runSeeds(1, maxSeedCount, 1)

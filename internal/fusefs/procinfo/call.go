@@ -52,6 +52,12 @@ func (c Call) IsRename() bool { return c.getPathEffect() == renamesEntry }
 // IsRemoval reports whether the call is a rename, an rmdir or an unlink.
 func (c Call) IsRemoval() bool { return c.IsRename() || c.getPathEffect() == removesEntry }
 
+// MayCreate reports whether the call creates an inode if its path is absent. It does not read the flags of openat2.
+func (c Call) MayCreate() bool {
+	effect := c.getPathEffect()
+	return effect == createsEntry || (effect == opensFile && c.Arguments[pathCalls[c.Number].paths[0].index+1]&unix.O_CREAT != 0)
+}
+
 // IsLink reports whether the call creates a hard link.
 func (c Call) IsLink() bool { return c.getPathEffect() == linksEntry }
 

@@ -7,6 +7,9 @@ type pathEffect int
 
 const (
 	otherEffect pathEffect = iota + 1
+	// opensFile has the flags of open(2) after its path.
+	opensFile
+	createsEntry
 	removesEntry
 	renamesEntry
 	linksEntry
@@ -36,14 +39,14 @@ var (
 
 // pathCalls has the calls that resolve a path and return no timestamp. The stat family must never be listed.
 var pathCalls = addLegacyPathCalls(map[uint64]pathCall{
-	unix.SYS_OPENAT:       {otherEffect, onePathAt, 0},
+	unix.SYS_OPENAT:       {opensFile, onePathAt, 0},
 	unix.SYS_OPENAT2:      {otherEffect, onePathAt, 0},
-	unix.SYS_MKDIRAT:      {otherEffect, onePathAt, 0},
-	unix.SYS_MKNODAT:      {otherEffect, onePathAt, 0},
+	unix.SYS_MKDIRAT:      {createsEntry, onePathAt, 0},
+	unix.SYS_MKNODAT:      {createsEntry, onePathAt, 0},
 	unix.SYS_READLINKAT:   {otherEffect, onePathAt, 0},
 	unix.SYS_FACCESSAT:    {otherEffect, onePathAt, 0},
 	unix.SYS_FACCESSAT2:   {otherEffect, onePathAt, 3},
-	unix.SYS_SYMLINKAT:    {otherEffect, []pathPosition{{2, true}}, 0},
+	unix.SYS_SYMLINKAT:    {createsEntry, []pathPosition{{2, true}}, 0},
 	unix.SYS_CHDIR:        {otherEffect, onePath, 0},
 	unix.SYS_EXECVE:       {otherEffect, onePath, 0},
 	unix.SYS_STATFS:       {otherEffect, onePath, 0},

@@ -10,13 +10,13 @@ import (
 func addLegacyPathCalls(calls map[uint64]pathCall) map[uint64]pathCall {
 	twoPaths := []pathPosition{{0, false}, {1, false}}
 	maps.Copy(calls, map[uint64]pathCall{
-		unix.SYS_OPEN:     {otherEffect, onePath, 0},
-		unix.SYS_CREAT:    {otherEffect, onePath, 0},
-		unix.SYS_MKDIR:    {otherEffect, onePath, 0},
-		unix.SYS_MKNOD:    {otherEffect, onePath, 0},
+		unix.SYS_OPEN:     {opensFile, onePath, 0},
+		unix.SYS_CREAT:    {createsEntry, onePath, 0},
+		unix.SYS_MKDIR:    {createsEntry, onePath, 0},
+		unix.SYS_MKNOD:    {createsEntry, onePath, 0},
 		unix.SYS_READLINK: {otherEffect, onePath, 0},
 		unix.SYS_ACCESS:   {otherEffect, onePath, 0},
-		unix.SYS_SYMLINK:  {otherEffect, []pathPosition{{1, false}}, 0},
+		unix.SYS_SYMLINK:  {createsEntry, []pathPosition{{1, false}}, 0},
 		unix.SYS_UNLINK:   {removesEntry, onePath, 0},
 		unix.SYS_RMDIR:    {removesEntry, onePath, 0},
 		unix.SYS_RENAME:   {renamesEntry, twoPaths, 0},

@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/simulation/model"
+	"github.com/leasefs/leasefs/test/simulation/random"
 )
 
 type cachedName struct {
@@ -63,6 +64,14 @@ func (k *kernel) isUnchangedSince(changeCount int) bool {
 	return k.changeCount == changeCount && k.runningChangeCount == 0
 }
 
+func (k *kernel) prefetchSometimes(ctx context.Context, path model.Path) {
+	if source := k.process.random; source.DrawBool(0.3) {
+		thread, use := uint32(source.IntN(8)), random.Choose(source, vfs.NameRead, vfs.NameCreate, vfs.NameRenameTarget, vfs.NameRemove)
+		k.process.fs.NotePathCall(path.Parent, thread)
+		k.process.fs.PrefetchNames(ctx, path.Parent, thread, vfs.NameHint{Name: path.Name, Use: use})
+	}
+}
+
 func (k *kernel) lookUp(ctx context.Context, path model.Path) (vfs.Attributes, error) {
 	k.mutex.Lock()
 	cached, changeCount := k.names[path], k.changeCount
@@ -70,6 +79,8 @@ func (k *kernel) lookUp(ctx context.Context, path model.Path) (vfs.Attributes, e
 	if k.process.getBootTime() < cached.validUntil {
 		return cached.attributes, nil
 	}
+	k.prefetchSometimes(ctx, path)
+	defer k.prefetchSometimes(ctx, path) // This one is left to a later call, like that of a call that has failed.
 	attributes, err := k.process.fs.Lookup(ctx, path.Parent, path.Name)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -1,0 +1,375 @@
+package vfs
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	// contentionTimeout is how long names are prefetched after calls of two threads have overlapped in a directory.
+	contentionTimeout = time.Second
+	// leaseMargin allows for the error in the predicted time of a lookup.
+	leaseMargin = 4 * time.Millisecond
+	// maxOvertakeCount is how many later lookups under the exclusive lock show that a name's own will not come.
+	maxOvertakeCount = 16
+	maxQueuedNames   = 512
+	// holdTimeSmoothing is the inverse of a sample's weight in an average.
+	holdTimeSmoothing = 8
+	// After maxRefusalCount consecutive reads without a lease, as on etcd, prefetching pauses for refusalTimeout.
+	maxRefusalCount = 8
+	refusalTimeout  = time.Second
+)
+
+// NameUse is what a call does with a name, which determines how the kernel locks the directory.
+type NameUse uint8
+
+// The values of NameUse.
+const (
+	// NameRead takes the lock in shared mode, and all others take it exclusively.
+	NameRead NameUse = iota
+	NameCreate
+	NameRenameSource
+	// NameRenameTarget and NameRemove are followed by a commit under the lock.
+	NameRenameTarget
+	NameRemove
+)
+
+func (u NameUse) precedesCommit() bool { return u == NameRenameTarget || u == NameRemove }
+
+// getLeaseScope does not lease the absent name that a program polls, because that would delay its creator.
+func (u NameUse) getLeaseScope() kv.LeaseScope {
+	if u == NameCreate || u == NameRenameTarget {
+		return kv.LeaseAlways
+	}
+	return kv.LeaseIfPresent
+}
+
+// NameHint predicts a Lookup. A wrong one costs a read.
+type NameHint struct {
+	Name string
+	Use  NameUse
+}
+
+type queuedName struct {
+	NameHint
+	thread        uint32
+	queuedAt      time.Duration
+	overtakeCount int
+	// lookedUpAt is 0 until the Lookup. The name then stays for the call's later permission checks and lookups.
+	lookedUpAt time.Duration
+	// requestedAt is the start of the latest read, and reading is closed and cleared at its end.
+	requestedAt time.Duration
+	reading     chan struct{}
+	isRefused   bool
+	entry       entryRead
+}
+
+// lookupQueue mirrors the calls that wait for the kernel's lock of one directory, in order of arrival. Their names
+// are read before their turn, so that no read happens under that lock.
+//
+// A prefetched entry answers only within its read lease, so the hints and their order affect only speed. A long
+// queue outlasts a lease. So a name is read when its turn is near, together with the others that one lease can cover.
+type lookupQueue struct {
+	directory uint64
+	// mutex is taken before that of the table.
+	mutex                      sync.Mutex
+	lastThread                 uint32
+	lastCallAt, contendedUntil time.Duration
+	names                      []*queuedName
+	// holder is the name that was last looked up under the exclusive lock.
+	holder *queuedName
+	// holdTimes has, for each use, the average time from its lookup to that of the next waiter for the exclusive lock.
+	holdTimes [NameRemove + 1]time.Duration
+}
+
+func (q *lookupQueue) predictHoldTime(use NameUse, timing kv.Timing) time.Duration {
+	if use.precedesCommit() {
+		return max(q.holdTimes[use], timing.CommitLatency)
+	}
+	return q.holdTimes[use]
+}
+
+// noteHolder requires mutex. It drops the names whose lookups have not come although they were ahead.
+func (q *lookupQueue) noteHolder(index int, timing kv.Timing) {
+	current := q.names[index]
+	if previous := q.holder; previous != nil && current.queuedAt < previous.lookedUpAt {
+		average := &q.holdTimes[previous.Use]
+		*average += (min(current.lookedUpAt-previous.lookedUpAt, timing.LeaseDuration) - *average) / holdTimeSmoothing
+	}
+	for _, earlier := range q.names[:index] {
+		if earlier.reading == nil {
+			earlier.overtakeCount++
+		}
+	}
+	q.holder, q.names = current, slices.DeleteFunc(q.names, func(name *queuedName) bool { return name.overtakeCount > maxOvertakeCount })
+}
+
+// refusalCounter pauses the prefetches of one kv.LeaseScope while the store grants no lease for them.
+type refusalCounter struct {
+	count       atomic.Int32
+	pausedUntil atomic.Int64
+}
+
+func (r *refusalCounter) noteOutcome(isLeased bool, now time.Duration) {
+	if isLeased {
+		r.count.Store(0)
+	} else if r.count.Add(1) >= maxRefusalCount {
+		r.pausedUntil.Store(int64(now + refusalTimeout))
+	}
+}
+
+func (t *table) findLookupQueue(directory uint64) *lookupQueue {
+	if n := t.find(directory); n != nil {
+		return n.lookups.Load()
+	}
+	return nil
+}
+
+// NotePathCall records that thread resolves a path through a directory. It reports whether calls contend for the
+// kernel's lock of that directory, so that PrefetchNames is worth its cost.
+func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (isContended bool) {
+	n := fs.table.find(directory)
+	if n == nil {
+		return false
+	} else if n.lookups.Load() == nil {
+		n.lookups.CompareAndSwap(nil, &lookupQueue{directory: directory, lastThread: thread})
+	}
+	q, now, timing := n.lookups.Load(), fs.session.Load().Now(), fs.client.GetTiming()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if thread != q.lastThread && now-q.lastCallAt < timing.ReadLatency+timing.CommitLatency {
+		q.contendedUntil = now + contentionTimeout
+	}
+	q.lastThread, q.lastCallAt = thread, now
+	return now < q.contendedUntil
+}
+
+// hasWaiters accepts a nil queue.
+func (q *lookupQueue) hasWaiters() bool {
+	if q == nil {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 })
+}
+
+// PrefetchNames follows NotePathCall with the names that the call will look up in the directory. Unless many calls
+// are ahead, it waits until it has read them. It ignores a repetition of the thread's last hints.
+func (fs *FileSystem) PrefetchNames(ctx context.Context, directory uint64, thread uint32, hints ...NameHint) (hasWaited bool) {
+	if s, q := fs.session.Load(), fs.table.findLookupQueue(directory); q != nil {
+		if due := q.addNames(s, thread, hints); len(due) > 0 {
+			s.readQueuedNames(ctx, q, due)
+			q.moveToTail(thread, s.Now())
+			return true
+		}
+	}
+	return false
+}
+
+// moveToTail follows a read, during which other calls can overtake that of thread.
+func (q *lookupQueue) moveToTail(thread uint32, now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	moved := make([]*queuedName, 0, 2)
+	q.names = slices.DeleteFunc(q.names, func(name *queuedName) bool {
+		if name.thread == thread {
+			moved, name.queuedAt = append(moved, name), now
+		}
+		return name.thread == thread
+	})
+	q.names = append(q.names, moved...)
+}
+
+// addNames returns the names that the caller must read.
+func (q *lookupQueue) addNames(s *session, thread uint32, hints []NameHint) (due []*queuedName) {
+	now, timing := s.Now(), s.Client.GetTiming()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var delay time.Duration
+	isRepeated := false
+	q.names = slices.DeleteFunc(q.names, func(name *queuedName) bool {
+		if name.lookedUpAt != 0 && now-name.lookedUpAt > timing.LeaseDuration {
+			return true
+		} else if name.thread == thread && !slices.Contains(hints, name.NameHint) {
+			return true
+		}
+		if isRepeated = isRepeated || name.thread == thread; name.lookedUpAt == 0 {
+			delay += q.predictHoldTime(name.Use, timing)
+		}
+		return false
+	})
+	if isRepeated || len(q.names) >= maxQueuedNames {
+		return nil
+	} else if q.holder != nil && q.holder.thread == thread {
+		delay = 0 // The thread can take the lock again before the next waiter has woken up.
+	}
+	for _, hint := range hints {
+		isPaused := now < time.Duration(s.prefetchRefusals[hint.Use.getLeaseScope()].pausedUntil.Load())
+		name := &queuedName{NameHint: hint, thread: thread, queuedAt: now, isRefused: isPaused || checkName(hint.Name) != nil}
+		if q.names = append(q.names, name); canCover(timing, delay) && s.needsRead(q, name, now+delay) {
+			due = append(due, name)
+		}
+	}
+	return startReading(due, now)
+}
+
+// needsRead reports whether a read could give name a lease at lookupAt that it lacks. It requires the queue's mutex.
+func (s *session) needsRead(q *lookupQueue, name *queuedName, lookupAt time.Duration) bool {
+	if name.isRefused || name.reading != nil || name.entry.expiresAt > lookupAt+leaseMargin {
+		return false
+	}
+	n := s.fs.table.acquireByName(nameKey{q.directory, name.Name})
+	if n == nil {
+		return true
+	}
+	defer s.fs.table.release(n)
+	leased := s.getLeasedEntry(n)
+	return n.getMode() == unlocked && (leased == nil || leased.expiresAt <= lookupAt+leaseMargin)
+}
+
+// startReading requires the queue's mutex. The result, unless it is empty, must be passed to readQueuedNames.
+func startReading(names []*queuedName, now time.Duration) []*queuedName {
+	if len(names) > 0 {
+		reading := make(chan struct{})
+		for _, name := range names {
+			name.requestedAt, name.reading = now, reading
+		}
+	}
+	return names
+}
+
+func (s *session) readQueuedNames(ctx context.Context, q *lookupQueue, names []*queuedName) {
+	queries := make([]kv.Query, len(names))
+	for index, name := range names {
+		queries[index] = kv.Query{Span: kv.Key(nameKey{q.directory, name.Name}.getEntryKey()), LeaseScope: name.Use.getLeaseScope()}
+	}
+	start := s.Now()
+	snapshot, err := s.Client.ReadAlone(ctx, queries...) // A wait for other reads would use up the lease.
+	metrics.PrefetchedNames.Add(float64(len(names)))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	close(names[0].reading)
+	for index, name := range names {
+		if name.reading = nil; err == nil { // After an error, the Lookup reads and reports.
+			name.entry = newEntryRead(queries[index].Span.Start, &snapshot, index, start)
+			name.isRefused = name.entry.Duration == 0
+			if scope := queries[index].LeaseScope; name.entry.pair.Exists() || scope == kv.LeaseAlways {
+				s.prefetchRefusals[scope].noteOutcome(!name.isRefused, start)
+			}
+		}
+	}
+}
+
+// advanceLookupQueue precedes each Lookup. It returns the name's element in its directory's queue.
+func (s *session) advanceLookupQueue(key nameKey) prefetchedName {
+	q := s.fs.table.findLookupQueue(key.parent)
+	if q == nil {
+		return prefetchedName{}
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.IndexFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 && name.Name == key.name })
+	if index < 0 { // A failed revalidation is followed by a second lookup.
+		if index = slices.IndexFunc(q.names, func(name *queuedName) bool { return name.Name == key.name }); index < 0 {
+			return prefetchedName{}
+		}
+		return prefetchedName{q, q.names[index]}
+	}
+	current, now := q.names[index], s.Now()
+	if current.lookedUpAt = now; current.Use != NameRead {
+		q.noteHolder(index, s.Client.GetTiming())
+	}
+	if due := startReading(s.listDueNames(q, current, now), now); len(due) > 0 {
+		wait.Go(func() { s.readQueuedNames(s.Lifetime, q, due) })
+	}
+	return prefetchedName{q, current}
+}
+
+// listDueNames returns the names to read now that current has the lock. That is none unless one is urgent: a
+// read at the next advance of the queue would be too late for it. It requires the queue's mutex.
+func (s *session) listDueNames(q *lookupQueue, current *queuedName, now time.Duration) (due []*queuedName) {
+	timing := s.Client.GetTiming()
+	var delay time.Duration
+	if s.needsRead(q, current, now-leaseMargin) {
+		due, delay = append(due, current), timing.ReadLatency
+	} else if current.Use == NameRead { // Its position says little, because the kernel admits all waiting readers together.
+		return nil
+	}
+	delay += q.predictHoldTime(current.Use, timing)
+	urgentDelay, readerDelay := delay+timing.ReadLatency, time.Duration(math.MaxInt64)
+	var optional []*queuedName
+	for _, name := range q.names {
+		if name.lookedUpAt != 0 {
+			continue
+		}
+		nameDelay := delay
+		if name.Use == NameRead {
+			readerDelay = min(readerDelay, delay)
+			nameDelay = readerDelay
+		} else if name.overtakeCount == 0 { // Otherwise its position is unknown, and it may not delay the next ones.
+			if delay += q.predictHoldTime(name.Use, timing); name.Use.precedesCommit() {
+				urgentDelay = min(urgentDelay, nameDelay)
+			}
+		}
+		isUrgent, isRecent := nameDelay <= urgentDelay, name.requestedAt != 0 && now-name.requestedAt < timing.LeaseDuration/4
+		switch {
+		case isRecent || (!isUrgent && !canCover(timing, nameDelay)) || !s.needsRead(q, name, now+max(nameDelay, timing.ReadLatency)):
+		case isUrgent:
+			due = append(due, name)
+		default:
+			optional = append(optional, name)
+		}
+	}
+	if len(due) > 0 {
+		due = append(due, optional...)
+	}
+	return due[:min(len(due), kv.MaxWidth)]
+}
+
+// canCover reports whether a lease that is requested now is likely to outlast a predicted delay.
+func canCover(timing kv.Timing, delay time.Duration) bool {
+	return delay+leaseMargin < timing.LeaseDuration*3/4
+}
+
+// prefetchedName is an element of a queue. The zero value stands for a name without a hint.
+type prefetchedName struct {
+	queue *lookupQueue
+	name  *queuedName
+}
+
+// getEntry returns the entry of key as it is at an instant of the call. It reads the store unless prefetched has a lease.
+func (s *session) getEntry(ctx context.Context, key nameKey, prefetched prefetchedName) (entryRead, error) {
+	if prefetched.name != nil {
+		entry, reading := prefetched.getState()
+		if reading != nil && !s.isLeaseValid(&entry.entryLease) {
+			metrics.PrefetchMisses.Inc()
+			select {
+			case <-reading:
+				entry, _ = prefetched.getState()
+			case <-ctx.Done():
+			}
+		}
+		if s.isLeaseValid(&entry.entryLease) || (entry.key != "" && hook.IsSet(hook.SkipPrefetchLease)) {
+			return entry, nil
+		} else if reading == nil {
+			metrics.PrefetchMisses.Inc()
+		}
+	}
+	return s.readEntry(ctx, key.getEntryKey())
+}
+
+func (p prefetchedName) getState() (entry entryRead, reading <-chan struct{}) {
+	p.queue.mutex.Lock()
+	defer p.queue.mutex.Unlock()
+	return p.name.entry, p.name.reading
+}

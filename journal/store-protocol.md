@@ -44,7 +44,7 @@ One loop is the cheapest and the slowest, as it was with HTTP/2: it saves CPU ti
 
 ## Sharing a flush
 
-I had expected multiplexing alone to batch a node's writes. It made 5.6 for 6.4 calls, because the node's loop reads one FUSE
+I had expected multiplexing alone to batch a node's writes. A saturated node still made 5.4 for each file, because the node's loop reads one FUSE
 request in each iteration and then flushed. Now it first handles the events that are already waiting, for a limited time. It never sleeps
 with output queued. Twelve saturated mounts on a loaded machine, all variants in one cluster, two runs:
 

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +35,7 @@ func newTransport(address string, tlsConfig *tls.Config) *transport {
 
 // chooseProtocol takes the version that the endpoint reports.
 func (t *transport) chooseProtocol(version string) {
-	if strings.HasSuffix(version, "+"+frame.VersionMetadata) {
+	if frame.IsAnnounced(version) {
 		t.framesFrom.Store(0)
 	} else {
 		t.framesFrom.Store(math.MaxInt64)

@@ -99,7 +99,8 @@ func (s *Stream) handleEvents(events uint32) {
 func (s *Stream) deliverInput() (err error) {
 	// TLS returns one record at a time. It resumes a partial one after EAGAIN, which is a temporary net.Error.
 	for err == nil && (s.isReadable || s.session != nil) {
-		length, free := 0, s.input[len(s.input):cap(s.input)]
+		var length int
+		free := s.input[len(s.input):cap(s.input)]
 		switch {
 		case len(free) == 0:
 			return io.ErrShortBuffer

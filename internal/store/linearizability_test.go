@@ -98,17 +98,12 @@ func (load *registerLoad) stopAndCheck() {
 
 // sendFrameTxn waits for a replica that is down, as grpc.WaitForReady does.
 func sendFrameTxn(ctx context.Context, client *frame.Client, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	payload, err := proto.Marshal(request)
-	for err == nil {
-		var answer frame.Message
-		if answer, err = client.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: payload}, time.Minute); err == nil {
-			response := &pb.TxnResponse{}
-			return response, proto.Unmarshal(answer.Payload, response)
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			err = wait.Sleep(ctx, 20*time.Millisecond)
+	for {
+		response, err := client.CallTxn(ctx, request, time.Minute)
+		if !errors.Is(err, syscall.ECONNREFUSED) || wait.Sleep(ctx, 20*time.Millisecond) != nil {
+			return response, err
 		}
 	}
-	return nil, err
 }
 
 func (load *registerLoad) runClient(ctx context.Context, replica *testReplica, clientID int, start time.Time) {

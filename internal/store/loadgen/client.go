@@ -12,6 +12,8 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"github.com/leasefs/leasefs/internal/store/frame"
 )
 
 const (
@@ -26,7 +28,8 @@ type client struct {
 	index      uint64
 	random     *rand.Rand
 	connection *grpc.ClientConn
-	kv         pb.KVClient
+	// frames is nil for a server without the frame protocol.
+	frames *frame.Client
 
 	sequence       uint64
 	created        []file // by the last write
@@ -82,13 +85,20 @@ func (current *client) runLoad(ctx context.Context, start time.Time) error {
 	return ctx.Err()
 }
 
+// attemptTxn uses the protocol that a node would.
+func (current *client) attemptTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if current.frames != nil {
+		return current.frames.CallTxn(ctx, request, current.options.Timeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, current.options.Timeout)
+	defer cancel()
+	return pb.NewKVClient(current.connection).Txn(ctx, request)
+}
+
 // sendTxn retries request on the current leader.
 func (current *client) sendTxn(ctx context.Context, request *pb.TxnRequest) (response *pb.TxnResponse, retried bool, err error) {
 	for attempt := range maxAttempts {
-		attemptContext, cancel := context.WithTimeout(ctx, current.options.Timeout)
-		response, err = current.kv.Txn(attemptContext, request)
-		cancel()
-		if err == nil {
+		if response, err = current.attemptTxn(ctx, request); err == nil {
 			return response, attempt > 0, nil
 		}
 		current.retryCount++

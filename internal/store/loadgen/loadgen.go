@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/store"
+	"github.com/leasefs/leasefs/internal/store/frame"
 )
 
 // Options describes one run.
@@ -119,13 +120,23 @@ func (current *client) connect(ctx context.Context) error {
 		return err
 	}
 	current.disconnect()
-	if current.connection, err = store.Dial(address, current.options.TLS); err == nil {
-		current.kv = pb.NewKVClient(current.connection)
+	if current.connection, err = store.Dial(address, current.options.TLS); err != nil {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, current.options.Timeout)
+	defer cancel()
+	// After an error the next transaction fails too, and connects again.
+	if status, _ := pb.NewMaintenanceClient(current.connection).Status(ctx, &pb.StatusRequest{}); frame.IsAnnounced(status.GetVersion()) {
+		current.frames = frame.NewClient(address, current.options.TLS)
+	}
+	return nil
 }
 
 func (current *client) disconnect() {
+	if current.frames != nil {
+		current.frames.Close()
+		current.frames = nil
+	}
 	if current.connection != nil {
 		_ = current.connection.Close() // fails only if it is closed already
 	}

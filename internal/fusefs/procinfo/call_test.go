@@ -13,7 +13,7 @@ func TestCallClassification(t *testing.T) {
 		arguments [6]uint64
 		expected  pathEffect
 	}{
-		"openat":                 {unix.SYS_OPENAT, [6]uint64{3, 8}, otherEffect},
+		"openat":                 {unix.SYS_OPENAT, [6]uint64{3, 8}, opensFile},
 		"unlinkat":               {unix.SYS_UNLINKAT, [6]uint64{3, 8}, removesEntry},
 		"renameat2":              {unix.SYS_RENAMEAT2, [6]uint64{3, 8, 4, 16}, renamesEntry},
 		"linkat of a descriptor": {unix.SYS_LINKAT, [6]uint64{3, 8, 4, 16, unix.AT_EMPTY_PATH}, linksEntry},

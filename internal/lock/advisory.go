@@ -31,7 +31,9 @@ type Advisory struct {
 	*AdvisoryTable
 	inode uint64
 	// WrapGrant, if not nil, runs each attempt to commit a grant. That attempt waits for no other holder.
-	WrapGrant func(commit func() error) error
+	WrapGrant func(ctx context.Context, commit func() error) error
+	// IsHolder means that the owner of the request holds a lock, so what blocks equal requests may not block this one.
+	IsHolder bool
 }
 
 // advisoryState is the locks and the queue of an inode at a revision. It is immutable.
@@ -40,13 +42,29 @@ type advisoryState struct {
 	ownRevision int64
 	own         meta.AdvisoryLocks
 	foreign     []HeldLock
-	queue       []kv.Pair
+	queue       []queuedRequest
 	// isInMemory means that the state comes from this node's delegation, and has no revision or queue.
 	isInMemory bool
 	// isSharedOnly means that this delegation is shared, so foreign may lack shared locks.
 	isSharedOnly bool
-	// foreignDelegations has the keys of other incarnations that are delegations.
-	foreignDelegations []kv.Pair
+	// delegates has the other incarnations that hold a delegation.
+	delegates []uint64
+}
+
+// covers reports whether the state has every lock that can conflict with request.
+func (s *advisoryState) covers(request meta.AdvisoryLock) bool {
+	return !s.isSharedOnly || !request.IsExclusive
+}
+
+// lockChange describes a replacement of this node's locks on an inode.
+type lockChange struct {
+	locks meta.AdvisoryLocks
+	// isGrant requires that no other node was granted a lock meanwhile.
+	isGrant bool
+	// queueKey, if not empty, is deleted unless the change stays in memory.
+	queueKey string
+	// startsTimeSlice takes the delegation for the requests that wait on this node.
+	startsTimeSlice bool
 }
 
 func (a Advisory) getOwnKey() string { return meta.ClassAdvisory.Key(a.inode, a.incarnation.ID) }
@@ -61,18 +79,25 @@ func (a Advisory) getState(ctx context.Context) (*advisoryState, error) {
 // readState reads the store, after it has returned any delegation of this node.
 func (a Advisory) readState(ctx context.Context) (*advisoryState, error) {
 	for {
-		snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassAdvisory.Key(a.inode)), kv.List(meta.ClassAdvisoryWait.Key(a.inode)))
-		if err != nil {
-			return nil, err
-		}
-		state := &advisoryState{revision: snapshot.Revision, queue: snapshot.Results[1].Pairs}
-		if err := a.decodeHolders(state, snapshot.Results[0].Pairs); err != nil || !state.own.IsDelegation() {
+		if state, err := a.readStoredState(ctx); err != nil || !state.own.IsDelegation() {
 			return state, err
 		}
 		if err := a.returnDelegation(ctx); err != nil {
 			return nil, err
 		}
 	}
+}
+
+func (a Advisory) readStoredState(ctx context.Context) (*advisoryState, error) {
+	snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassAdvisory.Key(a.inode)), kv.List(meta.ClassAdvisoryWait.Key(a.inode)))
+	if err != nil {
+		return nil, err
+	}
+	state := &advisoryState{revision: snapshot.Revision}
+	if state.queue, err = a.decodeQueue(snapshot.Results[1].Pairs); err != nil {
+		return nil, err
+	}
+	return state, a.decodeHolders(state, snapshot.Results[0].Pairs)
 }
 
 func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
@@ -85,7 +110,7 @@ func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
 			state.own, state.ownRevision = locks, pair.ModRevision
 		} else if !a.incarnation.IsKnownVoid(holder) {
 			if locks.IsDelegation() {
-				state.foreignDelegations = append(state.foreignDelegations, pair)
+				state.delegates = append(state.delegates, holder)
 			}
 			for _, lock := range locks {
 				state.foreign = append(state.foreign, HeldLock{lock, holder})
@@ -109,30 +134,25 @@ func (a Advisory) findConflict(state *advisoryState, request HeldLock) *HeldLock
 	return nil
 }
 
-// readConflict is getState and findConflict. It ignores the locks of fenced members, and waits until
-// no other node holds a delegation that conflicts with request.
-func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock) (*advisoryState, *HeldLock, error) {
-	var recalledRevision int64
-	for poller := (queuePoller{incarnation: a.incarnation}); ; {
+// readConflict is getState and findConflict. It waits until no other node holds a delegation that conflicts
+// with request, and appends the incarnations that it recalls to recalled.
+func (a Advisory) readConflict(ctx context.Context, request meta.AdvisoryLock, recalled *[]uint64) (*advisoryState, *HeldLock, error) {
+	for {
 		state, err := a.getState(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
 		switch conflict := a.findConflict(state, HeldLock{request, a.incarnation.ID}); {
-		case state.isSharedOnly && request.IsExclusive:
+		case !state.covers(request):
 			err = a.returnDelegation(ctx)
 		case conflict == nil || conflict.Incarnation == a.incarnation.ID:
 			return state, conflict, nil
 		case state.isInMemory: // The other node may have released that lock.
 			err = a.returnDelegation(ctx)
 		case conflict.IsDelegation():
-			if err = a.recallDelegations(state, &recalledRevision); err == nil {
-				err = poller.sleep(ctx, 0, []uint64{conflict.Incarnation})
-			}
+			err, *recalled = a.recallHolders(ctx, state.delegates...), append(*recalled, state.delegates...)
 		default:
-			if isVoid, err := a.incarnation.IsVoid(ctx, conflict.Incarnation); !isVoid {
-				return state, conflict, err
-			}
+			return state, conflict, nil
 		}
 		if err != nil {
 			return nil, nil, err
@@ -155,7 +175,7 @@ func (a Advisory) TryLock(ctx context.Context, request meta.AdvisoryLock) error 
 		} else if conflict != nil {
 			return syscall.EAGAIN
 		}
-		if err := a.grant(state, request, &kv.Operation{}); !errors.Is(err, kv.ErrConflict) {
+		if err := a.grantLock(ctx, state, request, lockChange{}); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 		if err := wait.Backoff(ctx, attempt); err != nil {
@@ -164,82 +184,13 @@ func (a Advisory) TryLock(ctx context.Context, request meta.AdvisoryLock) error 
 	}
 }
 
-// Lock waits for a lock. A request lets earlier ones go first only if no held lock blocks them, so
-// the queue adds no deadlock to those that the callers can cause themselves.
-func (a Advisory) Lock(ctx context.Context, request meta.AdvisoryLock) error {
-	state, conflict, err := a.readConflict(ctx, request)
-	if err != nil {
-		return err
-	}
-	if conflict == nil && len(state.queue) == 0 {
-		if err := a.grant(state, request, &kv.Operation{}); !errors.Is(err, kv.ErrConflict) {
-			return err
-		}
-	}
-	key := meta.ClassAdvisoryWait.Key(a.inode, a.incarnation.ID, waiterSequence.Add(1))
-	var enqueue, dequeue kv.Operation
-	enqueue.Put(key, meta.AdvisoryLocks{request}.Encode())
-	dequeue.Delete(key)
-	revision, err := a.incarnation.Committer.Commit(&enqueue)
-	if err != nil {
-		return err
-	}
-	if err := a.waitInQueue(ctx, request, key, revision, &dequeue); err != nil {
-		a.incarnation.Committer.DeferRelease(&dequeue)
-		return err
-	}
-	return nil
-}
-
-func (a Advisory) waitInQueue(ctx context.Context, request meta.AdvisoryLock, key string, revision int64, dequeue *kv.Operation) error {
-	own := HeldLock{request, a.incarnation.ID}
-	var recalledRevision int64
-	for poller := (queuePoller{incarnation: a.incarnation}); ; {
-		state, err := a.readState(ctx)
-		if err != nil {
-			return err
-		}
-		var blockers []uint64
-		if conflict := a.findConflict(state, own); conflict != nil {
-			blockers = append(blockers, conflict.Incarnation)
-			if err := a.recallDelegations(state, &recalledRevision); err != nil {
-				return err
-			}
-		}
-		position := 0
-		for _, pair := range state.queue {
-			requests, err := meta.DecodeAdvisoryLocks(pair)
-			if err != nil || len(requests) != 1 {
-				return errors.Join(meta.ErrCorrupt, err)
-			}
-			earlier := HeldLock{requests[0], meta.GetKeyNumber(pair.Key, 1)}
-			if isQueuedAhead(pair, key, revision) && earlier.conflictsWith(own) && !a.incarnation.IsKnownVoid(earlier.Incarnation) {
-				position++
-				if a.findConflict(state, earlier) == nil {
-					blockers = append(blockers, earlier.Incarnation)
-				}
-			}
-		}
-		if len(blockers) == 0 {
-			if err := a.grant(state, request, dequeue.Clone()); !errors.Is(err, kv.ErrConflict) {
-				return err
-			}
-		}
-		if err := poller.sleep(ctx, position, blockers); err != nil {
-			return err
-		}
-	}
-}
-
-func (a Advisory) grant(state *advisoryState, request meta.AdvisoryLock, operation *kv.Operation) error {
-	locks := AddRange(state.own, request)
-	if len(locks) > maxAdvisoryLocks {
+func (a Advisory) grantLock(ctx context.Context, state *advisoryState, request meta.AdvisoryLock, change lockChange) error {
+	if change.locks, change.isGrant = AddRange(state.own, request), true; len(change.locks) > maxAdvisoryLocks {
 		return syscall.ENOLCK
 	}
-	operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
-	commit := func() error { return a.replaceOwnLocks(state, locks, operation, len(state.queue) == 0) }
+	commit := func() error { return a.replaceOwnLocks(state, change) }
 	if a.WrapGrant != nil {
-		return a.WrapGrant(commit)
+		return a.WrapGrant(ctx, commit)
 	}
 	return commit()
 }
@@ -248,7 +199,7 @@ func (a Advisory) grant(state *advisoryState, request meta.AdvisoryLock, operati
 // once, with whether another incarnation is waiting for a lock on the inode.
 func (a Advisory) Unlock(ctx context.Context, ranges meta.AdvisoryLocks, prepare func(hasRemoteWaiter bool)) error {
 	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
-		prepare(slices.ContainsFunc(state.queue, func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != a.incarnation.ID }))
+		prepare(a.hasRemoteWaiter(state))
 		return RemoveRanges(state.own, ranges)
 	})
 }
@@ -272,7 +223,7 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState
 		if slices.Equal(locks, state.own) {
 			return nil
 		}
-		if err := a.replaceOwnLocks(state, locks, &kv.Operation{}, false); errors.Is(err, kv.ErrStoreFull) {
+		if err := a.replaceOwnLocks(state, lockChange{locks: locks}); errors.Is(err, kv.ErrStoreFull) {
 			_ = wait.Sleep(ctx, kv.StoreFullRetryDelay) // A close cannot be repeated. The next read reports ctx.
 		} else if !errors.Is(err, kv.ErrConflict) {
 			return err
@@ -280,12 +231,26 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState
 	}
 }
 
-func (a Advisory) storeOwnLocks(state *advisoryState, locks meta.AdvisoryLocks, operation *kv.Operation) (revision int64, err error) {
-	operation.RequireRevision(a.getOwnKey(), state.ownRevision)
-	if len(locks) == 0 {
+// storeOwnLocks commits change together with operation, and wakes the other nodes that can then proceed.
+func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operation *kv.Operation) (revision int64, err error) {
+	if operation.RequireRevision(a.getOwnKey(), state.ownRevision); change.isGrant {
+		operation.RequireNoneNewer(kv.Prefix(meta.ClassAdvisory.Key(a.inode)), state.revision)
+	}
+	if len(change.locks) == 0 {
 		operation.Delete(a.getOwnKey())
 	} else {
-		operation.Put(a.getOwnKey(), locks.Encode())
+		operation.Put(a.getOwnKey(), change.locks.Encode())
 	}
-	return a.incarnation.Committer.Commit(operation)
+	next := *state
+	if next.own = change.locks; change.queueKey != "" {
+		operation.Delete(change.queueKey)
+		next.queue = slices.DeleteFunc(slices.Clone(state.queue), func(r queuedRequest) bool { return r.key == change.queueKey })
+	}
+	successors := a.listSuccessors(&next)
+	successors = successors[:min(len(successors), maxInlineWakeUps)]
+	addWakeUps(operation, a.getQueueTopic(), successors...)
+	if revision, err = a.incarnation.Committer.Commit(operation); err == nil && (!change.isGrant || len(state.queue) > 0 || len(state.own) > 0) {
+		go a.wakeSuccessors(successors)
+	}
+	return revision, err
 }

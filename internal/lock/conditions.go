@@ -2,9 +2,12 @@
 //
 // The exclusive lock of an inode is the Writer field of its record, and a shared lock is a key. A
 // change to an inode requires that no other incarnation holds either, and that nobody is waiting.
-// Whoever finds a conflict waits for a Turn, which recalls the holders. A holder answers a recall
-// by releasing its lock; that never needs a turn, so recalls cannot deadlock. Turns on several
+// Whoever finds a conflict waits for a Ticket, which recalls the holders. A holder answers a recall
+// by releasing its lock; that never needs a ticket, so recalls cannot deadlock. Tickets on several
 // inodes are taken in order of inode number.
+//
+// Lock order: lockCall.granting, what Advisory.WrapGrant takes, activity.mutex, then AdvisoryTable.mutex or
+// Manager.mutex, then Manager.listenerMutex.
 package lock
 
 import (
@@ -27,7 +30,7 @@ func ListSharedKeys(inode uint64) kv.Query {
 	return kv.Query{Span: kv.Prefix(meta.ClassLock.Key(inode, meta.LockShared)), KeysOnly: true}
 }
 
-// RequireNoWaiter adds the condition under which a shared lock may be granted without a turn.
+// RequireNoWaiter adds the condition under which a shared lock may be granted without a ticket.
 func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 	operation.RequireEmpty(kv.Prefix(meta.ClassLock.Key(inode, meta.LockWaiting)))
 }

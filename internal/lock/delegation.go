@@ -2,13 +2,10 @@ package lock
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
@@ -21,6 +18,10 @@ const (
 	// within one activityPeriod, and returns it when that period ends.
 	grantsBeforeDelegation = 3
 	activityPeriod         = time.Second
+	// A node with minWaitersForTimeSlice equal requests takes the delegation with the first grant, and serves no recall
+	// until its queue is empty or timeSlice has passed. Their hand-overs then need no commit.
+	minWaitersForTimeSlice = 3
+	timeSlice              = 5 * time.Millisecond
 )
 
 // AdvisoryTable tracks the inodes on which an incarnation has recently granted advisory locks.
@@ -30,6 +31,7 @@ const (
 // which other nodes recall when it conflicts with a request. So the holder's copy of their locks has every
 // one that can conflict with its grants. The commit that returns the delegation stores the holder's locks.
 type AdvisoryTable struct {
+	manager       *Manager
 	incarnation   *membership.Incarnation
 	waitForCloses func(ctx context.Context, inode uint64) error
 	// noSharingUntil follows the recall of a shared delegation by activityPeriod. If readers took theirs
@@ -38,6 +40,9 @@ type AdvisoryTable struct {
 
 	mutex      sync.Mutex
 	activities map[uint64]*activity
+	queues     map[uint64]*advisoryQueue
+	// nextRecalls has an entry while a goroutine runs the recalls of a target. It is nil if no caller waits for another.
+	nextRecalls map[recallTarget]*recallRound
 }
 
 // activity is the state of an inode for one activityPeriod. It stays in the table until its delegation is returned.
@@ -49,14 +54,19 @@ type activity struct {
 	grantCount       int
 	hadExclusiveLock bool
 	hasEnded         bool
+	// timeSliceEnd is a boot time.
+	timeSliceEnd time.Duration
 	// delegated is nil without the delegation. Each change replaces it.
 	delegated *advisoryState
 }
 
 // NewAdvisoryTable returns an empty table. waitForCloses returns once the locks of an inode are released whose
 // files were closed before its call.
-func NewAdvisoryTable(incarnation *membership.Incarnation, waitForCloses func(ctx context.Context, inode uint64) error) *AdvisoryTable {
-	return &AdvisoryTable{incarnation: incarnation, waitForCloses: waitForCloses, activities: map[uint64]*activity{}}
+func NewAdvisoryTable(manager *Manager, waitForCloses func(ctx context.Context, inode uint64) error) *AdvisoryTable {
+	return &AdvisoryTable{
+		manager: manager, incarnation: manager.incarnation, waitForCloses: waitForCloses,
+		activities: map[uint64]*activity{}, queues: map[uint64]*advisoryQueue{}, nextRecalls: map[recallTarget]*recallRound{},
+	}
 }
 
 // GetAdvisory returns the advisory locks of an inode.
@@ -116,9 +126,9 @@ func (a Advisory) getDelegatedState(ctx context.Context) (*advisoryState, error)
 	return state, a.incarnation.WaitUntilValid(ctx)
 }
 
-// replaceOwnLocks returns kv.ErrConflict if this node's locks have changed since state. Under the delegation it
-// ignores operation. If mayDelegate, operation must require that no lock was granted since state.
-func (a Advisory) replaceOwnLocks(state *advisoryState, locks meta.AdvisoryLocks, operation *kv.Operation, mayDelegate bool) error {
+// replaceOwnLocks returns kv.ErrConflict if this node's locks have changed since state.
+func (a Advisory) replaceOwnLocks(state *advisoryState, change lockChange) error {
+	locks, mayDelegate := change.locks, change.isGrant && len(state.queue) == 0
 	current := a.findOrStartActivity()
 	current.mutex.MustLock()
 	unlock := sync.OnceFunc(current.mutex.Unlock)
@@ -135,30 +145,33 @@ func (a Advisory) replaceOwnLocks(state *advisoryState, locks meta.AdvisoryLocks
 		current.delegated = next
 	case state.isInMemory || current.delegated != nil:
 		return kv.ErrConflict
-	case mayDelegate && a.shouldDelegate(current, state):
-		next.isSharedOnly = !current.hadExclusiveLock
-		if next.ownRevision, err = a.storeOwnLocks(state, meta.NewDelegation(!next.isSharedOnly), operation); err == nil {
-			current.delegated = next
+	case (mayDelegate || change.startsTimeSlice) && a.shouldDelegate(current, state, change.startsTimeSlice):
+		next.isSharedOnly, change.locks = !current.hadExclusiveLock, meta.NewDelegation(current.hadExclusiveLock)
+		if next.ownRevision, err = a.storeOwnLocks(state, change, &kv.Operation{}); err == nil {
+			if current.delegated = next; change.startsTimeSlice {
+				current.timeSliceEnd = a.incarnation.Now() + timeSlice
+			}
 		}
 	default:
 		unlock()
-		_, err = a.storeOwnLocks(state, locks, operation)
+		_, err = a.storeOwnLocks(state, change, &kv.Operation{})
 	}
 	if err == nil {
 		current.hasExclusiveLock.Store(hasExclusiveLock)
+		a.manager.wakeListeners(a.getQueueTopic())
 	}
 	return err
 }
 
 // shouldDelegate requires current.mutex.
-func (a Advisory) shouldDelegate(current *activity, state *advisoryState) bool {
+func (a Advisory) shouldDelegate(current *activity, state *advisoryState, startsTimeSlice bool) bool {
 	switch {
-	case current.grantCount <= grantsBeforeDelegation || current.hasEnded:
+	case (current.grantCount <= grantsBeforeDelegation && !startsTimeSlice) || current.hasEnded:
 		return false
 	case current.hadExclusiveLock:
-		return len(state.foreignDelegations) == 0
+		return len(state.delegates) == 0
 	}
-	return a.incarnation.Now() >= time.Duration(a.noSharingUntil.Load())
+	return startsTimeSlice || a.incarnation.Now() >= time.Duration(a.noSharingUntil.Load())
 }
 
 func (a Advisory) returnDelegation(ctx context.Context) error {
@@ -179,50 +192,40 @@ func (a Advisory) returnDelegationWith(ctx context.Context, operation *kv.Operat
 	if returned = current.delegated; returned == nil {
 		return nil, nil
 	}
-	if _, err = a.storeOwnLocks(returned, returned.own, operation); err == nil {
+	if _, err = a.storeOwnLocks(returned, lockChange{locks: returned.own}, operation); err == nil {
+		defer a.manager.wakeListeners(a.getQueueTopic())
 		current.delegated, current.grantCount = nil, 0
 	}
 	return returned, err
 }
 
-func (a Advisory) getRecallKey(holder uint64) string {
-	return meta.ClassRecall.Key(holder, meta.GetDelegationNumber(a.inode))
+func (a Advisory) waitForTimeSlice() {
+	current, q := a.findActivity(), a.findQueue()
+	if current == nil || q == nil {
+		return
+	}
+	current.mutex.MustLock()
+	remaining := current.timeSliceEnd - a.incarnation.Now()
+	if current.mutex.Unlock(); remaining > 0 {
+		select {
+		case <-q.drained:
+		case <-time.After(remaining):
+		}
+	}
 }
 
-// ServeRecall completes pending closes, returns the delegation, and deletes the recall key that was read at
-// revision. After a failure the key is reported again.
-func (a Advisory) ServeRecall(revision int64) {
+// ServeRecall completes pending closes, returns the delegation, and acknowledges recall. After a failure
+// the key is reported again.
+func (a Advisory) ServeRecall(recall kv.Pair) {
 	if a.waitForCloses(a.incarnation.Lifetime, a.inode) != nil {
 		return
 	}
+	a.waitForTimeSlice()
 	var operation kv.Operation
-	operation.RequireRevision(a.getRecallKey(a.incarnation.ID), revision)
-	operation.Delete(a.getRecallKey(a.incarnation.ID))
+	PlanAcknowledgement(&operation, recall)
 	if returned, err := a.returnDelegationWith(a.incarnation.Lifetime, &operation); returned == nil && err == nil {
 		_, _ = a.incarnation.Committer.Commit(&operation)
 	} else if returned != nil && returned.isSharedOnly {
 		a.noSharingUntil.Store(int64(a.incarnation.Now() + activityPeriod))
 	}
-}
-
-// recallDelegations asks for the delegations in state that are newer than recalledRevision, and advances that.
-// A recall that is lost only makes the caller wait for the end of the holder's activityPeriod.
-func (a Advisory) recallDelegations(state *advisoryState, recalledRevision *int64) error {
-	var recalls errgroup.Group
-	for _, pair := range state.foreignDelegations {
-		if pair.ModRevision > *recalledRevision {
-			recalls.Go(func() error { return a.recallDelegation(pair) })
-		}
-	}
-	*recalledRevision = state.revision
-	return recalls.Wait()
-}
-
-func (a Advisory) recallDelegation(delegation kv.Pair) error {
-	var operation kv.Operation
-	operation.RequireRevision(delegation.Key, delegation.ModRevision)
-	if _, err := a.createRecall(meta.GetKeyNumber(delegation.Key, 1), &operation); !errors.Is(err, kv.ErrConflict) {
-		return err
-	}
-	return nil
 }

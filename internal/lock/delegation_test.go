@@ -26,8 +26,9 @@ type advisoryNode struct {
 
 func joinAdvisoryNode(v *memvolume.Volume, planDelivery func() memstore.Delivery) advisoryNode {
 	member := v.Join(v.NewConfig(planDelivery, nil))
-	node := advisoryNode{lock.NewAdvisoryTable(member, func(context.Context, uint64) error { return nil }).GetAdvisory(meta.RootInode), member}
-	go member.Client.Follow(member.Lifetime, meta.ClassRecall.Key(member.ID), time.Second, func(recall kv.Pair) { go node.ServeRecall(recall.ModRevision) })
+	manager := lock.NewManager(member)
+	node := advisoryNode{lock.NewAdvisoryTable(manager, func(context.Context, uint64) error { return nil }).GetAdvisory(meta.RootInode), member}
+	manager.FollowRecalls(func(recall kv.Pair) { go node.ServeRecall(recall) }, func() bool { return false })
 	return node
 }
 

@@ -3,25 +3,41 @@ package lock
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
 const (
-	// recallDeadline is how long a live member may ignore a recall. Only the time slept between
-	// answered polls counts, so an outage of the store or a pause of the waiter evicts nobody.
-	recallDeadline    = 30 * time.Second
-	extensionInterval = 2 * time.Second
+	// recallDeadline is how long a live member may ignore a recall. Only the time waited between
+	// answered reads counts, so an outage of the store or a pause of the waiter evicts nobody.
+	recallDeadline      = 30 * time.Second
+	extensionInterval   = 2 * time.Second
+	wakeUpSweepInterval = 5 * time.Second
 )
 
 // FollowRecalls calls release for every recall or notification, at least once, until the incarnation
 // ends. release must not block, and must lead to the deletion of the recall key. While isDelayed
 // reports that other nodes delay the releases, the deadlines of the recalls are extended.
-func FollowRecalls(incarnation *membership.Incarnation, release func(recall kv.Pair), isDelayed func() bool) {
-	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval, release)
+func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() bool) {
+	incarnation := m.incarnation
+	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval, func(pair kv.Pair) {
+		if isWakeUp(pair.Key) {
+			m.receiveWakeUp(pair.Key)
+		} else {
+			release(pair)
+		}
+	})
+	incarnation.Repeat("sweep wake-ups", wakeUpSweepInterval, func(ctx context.Context) error {
+		if !incarnation.IsJanitor() {
+			return nil
+		}
+		return m.sweepWakeUps(ctx)
+	})
 	incarnation.Repeat("extend recalls", extensionInterval, func(ctx context.Context) error {
 		if !isDelayed() {
 			return nil
@@ -38,7 +54,7 @@ func extendRecalls(ctx context.Context, incarnation *membership.Incarnation) err
 		}
 		var operation kv.Operation
 		operation.RequirePresent(pair.Key)
-		operation.Put(pair.Key, nil)
+		operation.Put(pair.Key, pair.Value)
 		if _, err := incarnation.Committer.Commit(&operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
@@ -46,16 +62,74 @@ func extendRecalls(ctx context.Context, incarnation *membership.Incarnation) err
 	return nil
 }
 
+// GetRecallSender returns the incarnation that last wrote the recall of an inode lock, or 0. It is a hint.
+func GetRecallSender(recall kv.Pair) uint64 {
+	sender, _ := meta.DecodeNumber(recall.Value)
+	return sender
+}
+
+func (p *position) listUnrecalled(holders []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return p.isRecalled[id] })
+}
+
+// recallHolders asks each holder once, or returns kv.ErrConflict if one is no member. A holder deletes the
+// recall only together with its lock.
+func (p *position) recallHolders(holders []uint64) error {
+	incarnation := p.queue.incarnation
+	for ids := range slices.Chunk(p.listUnrecalled(holders), kv.MaxWidth) {
+		var operation kv.Operation
+		for _, id := range ids {
+			operation.RequirePresent(meta.ClassMember.Key(id))
+			operation.Put(meta.ClassRecall.Key(id, p.queue.inode), meta.EncodeNumber(incarnation.ID))
+		}
+		revision, err := incarnation.Committer.Commit(&operation)
+		if err != nil {
+			return err
+		}
+		p.recallRevision, p.recalledAt = revision, incarnation.Now()
+		for _, id := range ids {
+			p.isRecalled[id] = true
+		}
+	}
+	return nil
+}
+
+// waitForHolders recalls holders from the head of the queue, and returns when they may have changed.
+func (p *position) waitForHolders(ctx context.Context, holders []uint64) error {
+	q := p.queue
+	if err := p.recallHolders(holders); errors.Is(err, kv.ErrConflict) {
+		return checkLiveness(ctx, q.incarnation, holders)
+	} else if err != nil || hook.IsSet(hook.SkipRecallWait) {
+		return err
+	}
+	if !slices.Equal(holders, p.recalledHolders) {
+		p.recalledHolders, p.stalledFor = holders, 0
+	} else if p.stalledFor > recallDeadline {
+		p.stalledFor = 0
+		if err := p.evictUnlessExtended(ctx, holders[0]); err != nil {
+			return err
+		}
+	}
+	timeout, start := membership.HeartbeatInterval, q.incarnation.Now()
+	if isTimeLease(q.inode) {
+		timeout = min(timeout, p.getTimeUntilExpiry())
+	}
+	err := q.listener.waitForWakeUp(ctx, timeout, holders)
+	p.stalledFor += min(timeout, q.incarnation.Now()-start)
+	return err
+}
+
 // evictUnlessExtended evicts holder unless it has extended its recall since the last call.
-func (t *Turn) evictUnlessExtended(ctx context.Context, holder uint64) error {
-	recall, err := t.incarnation.Client.ReadKey(ctx, meta.ClassRecall.Key(holder, t.inode))
+func (p *position) evictUnlessExtended(ctx context.Context, holder uint64) error {
+	q := p.queue
+	recall, err := q.incarnation.Client.ReadKey(ctx, meta.ClassRecall.Key(holder, q.inode))
 	if err != nil {
 		return err
 	}
 	// Every waiter for a children lock writes the recall key, and its release needs no space.
-	if recall.ModRevision > t.recallRevision && !t.isConcurrent() {
-		t.recallRevision = recall.ModRevision
+	if recall.ModRevision > p.recallRevision && !isConcurrent(q.inode) {
+		p.recallRevision = recall.ModRevision
 		return nil
 	}
-	return t.incarnation.Evict(ctx, holder)
+	return q.incarnation.Evict(ctx, holder)
 }

@@ -20,32 +20,55 @@ func GetSubscriptionKey(inode, incarnation uint64) string {
 	return meta.ClassSubscription.Key(inode, incarnation)
 }
 
-// IsNotification reports whether a ClassRecall key comes from NotifySubscribers. Its deletion is the acknowledgement.
+// IsNotification reports whether the sender of a ClassRecall key waits for PlanAcknowledgement.
 func IsNotification(recallKey string) bool { return meta.GetKeyNumber(recallKey, 2) != 0 }
+
+// PlanAcknowledgement has operation delete a notification unless it was written again, and wake its sender.
+func PlanAcknowledgement(operation *kv.Operation, notification kv.Pair) {
+	key := notification.Key
+	operation.RequireRevision(key, notification.ModRevision)
+	operation.Delete(key)
+	addWakeUps(operation, getAcknowledgementTopic(meta.GetKeyNumber(key, 1), meta.GetKeyNumber(key, 0)), meta.GetKeyNumber(key, 2))
+}
+
+// getAcknowledgementTopic returns one topic for all subscribers of an inode, and one for each holder of advisory locks.
+func getAcknowledgementTopic(lockNumber, recipient uint64) topic {
+	if _, isDelegation := meta.ParseDelegationNumber(lockNumber); isDelegation {
+		return topic{lockNumber, recipient}
+	}
+	return topic{lockNumber, 1}
+}
 
 // NotifySubscribers returns once each other subscriber of inode has acknowledged a notification that was
 // written during the call, or is void. An incarnation must make one call at a time for each inode.
-func NotifySubscribers(ctx context.Context, incarnation *membership.Incarnation, inode uint64) error {
-	snapshot, err := incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
+func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64) error {
+	snapshot, err := m.incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
 	if err != nil {
 		return err
 	}
 	var subscribers []uint64
 	for _, pair := range snapshot.Results[0].Pairs {
-		if id := meta.GetKeyNumber(pair.Key, 1); id != incarnation.ID {
+		if id := meta.GetKeyNumber(pair.Key, 1); id != m.incarnation.ID {
 			subscribers = append(subscribers, id)
 		}
 	}
 	for pending := range slices.Chunk(subscribers, kv.MaxWidth) {
-		n := notification{incarnation, inode, pending}
-		if err := n.send(ctx); err != nil {
-			return err
-		}
-		if err := n.waitForAcknowledgements(ctx); err != nil {
+		if err := m.notifyMembers(ctx, inode, pending); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// notifyMembers returns once each of recipients, which must share their acknowledgement topic, has acknowledged or is void.
+func (m *Manager) notifyMembers(ctx context.Context, lockNumber uint64, recipients []uint64) error {
+	acknowledgements := m.addListener(getAcknowledgementTopic(lockNumber, recipients[0]))
+	defer acknowledgements.close()
+	n := notification{m.incarnation, lockNumber, recipients}
+	if err := n.send(ctx); err != nil {
+		return err
+	}
+	return n.waitForAcknowledgements(ctx, acknowledgements)
 }
 
 type notification struct {
@@ -82,9 +105,9 @@ func (n *notification) send(ctx context.Context) error {
 	return nil
 }
 
-func (n *notification) waitForAcknowledgements(ctx context.Context) error {
-	for poller := (queuePoller{incarnation: n.sender}); n.dropVoidSubscribers(); {
-		if err := poller.sleep(ctx, 0, n.pending); err != nil {
+func (n *notification) waitForAcknowledgements(ctx context.Context, acknowledgements *listener) error {
+	for n.dropVoidSubscribers() {
+		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, n.pending); err != nil {
 			return err
 		}
 		var queries []kv.Query

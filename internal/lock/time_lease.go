@@ -31,28 +31,28 @@ func RenewTimeLeases(ctx context.Context, incarnation *membership.Incarnation) (
 	return start + TimeLeaseDuration, nil
 }
 
-func (t *Turn) isForTimeLease() bool {
-	_, isTimeLease := meta.ParseTimeLease(t.inode)
+func isTimeLease(lockNumber uint64) bool {
+	_, isTimeLease := meta.ParseTimeLease(lockNumber)
 	return isTimeLease
 }
 
-// haveLeasesExpired reports whether holders have time leases that were all recalled timeLeaseTimeout ago.
-func (t *Turn) haveLeasesExpired(holders []uint64, isRecalled map[uint64]bool) bool {
-	for _, holder := range holders {
-		if !isRecalled[holder] {
-			return false
-		}
-	}
-	return t.isForTimeLease() && t.incarnation.Now()-t.recalledAt > timeLeaseTimeout
+// getTimeUntilExpiry applies to the time leases that p has recalled.
+func (p *position) getTimeUntilExpiry() time.Duration {
+	return p.recalledAt + timeLeaseTimeout - p.queue.incarnation.Now()
 }
 
-// DeleteExpiredLeases deletes the keys that other incarnations have left of a time lease. During the turn,
-// all of them have expired or are void.
-func (t *Turn) DeleteExpiredLeases() error {
-	all, ownKey := ListSharedKeys(t.inode).Span, GetSharedKey(t.inode, t.incarnation.ID)
+// haveLeasesExpired reports whether holders have time leases that were all recalled timeLeaseTimeout ago.
+func (p *position) haveLeasesExpired(holders []uint64) bool {
+	return isTimeLease(p.queue.inode) && len(p.listUnrecalled(holders)) == 0 && p.getTimeUntilExpiry() < 0
+}
+
+// DeleteExpiredLeases deletes the keys that other incarnations have left of a time lease. While the ticket
+// lasts, all of them have expired or are void.
+func (t *Ticket) DeleteExpiredLeases() error {
 	var operation kv.Operation
-	operation.DeleteSpan(kv.Span{Start: all.Start, End: ownKey})
-	operation.DeleteSpan(all.After(ownKey))
-	_, err := t.incarnation.Committer.Commit(&operation)
+	for _, span := range t.queue.getForeignSharedSpans() {
+		operation.DeleteSpan(span)
+	}
+	_, err := t.queue.incarnation.Committer.Commit(&operation)
 	return err
 }

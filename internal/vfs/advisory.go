@@ -58,8 +58,8 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 		return err
 	}
 	advisory := s.getAdvisory(h.inode)
-	advisory.WrapGrant = func(commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
-	if h.inode.open.isLockOwner(request) {
+	advisory.WrapGrant = func(ctx context.Context, commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
+	if advisory.IsHolder = h.inode.open.isLockOwner(request); advisory.IsHolder {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
 		if err = h.publishWrites(s.Lifetime); err == nil && request.IsFlock {
 			err = advisory.UnlockOtherType(s.Lifetime, request)

@@ -120,8 +120,9 @@ func (t *transaction) requireNoBufferedAppends(n *inode) error {
 		return nil
 	}
 	err := t.session.waitForAppenders(t.ctx, n.number, func() bool {
-		t.releaseTurns() // Appends may queue behind a turn.
-		return t.hasStalled()
+		t.releaseTickets() // Appends may queue behind a ticket.
+		_, err := t.checkStall()
+		return err != nil
 	})
 	if err == nil {
 		t.awaitedAppends = append(t.awaitedAppends, n.number)

@@ -119,9 +119,9 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 	if hook.IsSet(hook.SkipChildrenLockRecall) {
 		return nil
 	}
-	if turn := t.turns[l]; turn != nil {
+	if ticket := t.tickets[l]; ticket != nil {
 		t.recordlessLocks = append(t.recordlessLocks, l)
-		turn.RequireNoLaterHolder(&t.Operation)
+		ticket.RequireNoLaterHolder(&t.Operation)
 		return nil
 	}
 	if t.isFresh {
@@ -132,7 +132,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 		ownKey := lock.GetSharedKey(number, s.ID)
 		if slices.ContainsFunc(snapshot.Results[0].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey }) {
 			t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
-			return errNeedsTurn
+			return errNeedsTicket
 		}
 	}
 	var holder uint64
@@ -143,7 +143,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 	return nil
 }
 
-// endUncovering ends an attempt, and returns the recordlessLocks whose turns the next one needs.
+// endUncovering ends an attempt, and returns the recordlessLocks whose tickets the next one needs.
 func (t *transaction) endUncovering() []*inode {
 	for _, n := range t.uncovered {
 		n.coverage.editCount.Add(-1)

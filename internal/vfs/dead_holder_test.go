@@ -86,7 +86,7 @@ func TestRenameOverADeadNodesFileDoesNotBlockItsSource(t *testing.T) {
 		source, err := renamer.Make(ctx, describeFile("source"))
 		require.NoError(t, err)
 		_, target := createFile(t, holder, "target")
-		require.Less(t, source.Inode, target, "turns are taken in order of inode number")
+		require.Less(t, source.Inode, target, "tickets are taken in order of inode number")
 		partition()
 		renamed := make(chan error, 1)
 		go func() { renamed <- renamer.Rename(ctx, root, "source", root, "target", vfs.RenameReplace) }()

@@ -138,10 +138,10 @@ func (t *transaction) setDirectoryTime(directory *inode, record *meta.Inode) {
 }
 
 // requireTouchable adds the conditions for a write of the times of all touched directories. It finds all the
-// leases that need a turn, or the wait for one would end the turn of another.
+// leases that need a ticket, or the wait for one would end the ticket of another.
 func (t *transaction) requireTouchable() (result error) {
 	for _, directory := range t.touched {
-		if err := t.requireUnleasedTimes(directory); errors.Is(err, errNeedsTurn) {
+		if err := t.requireUnleasedTimes(directory); errors.Is(err, errNeedsTicket) {
 			result = err
 		} else if err != nil {
 			return err

@@ -158,7 +158,7 @@ func (h *Handle) Close() {
 	}
 	h.unlockOwnRanges()
 	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
-		_ = s.releaseLock(n, false)
+		_ = s.releaseLock(n)
 	}
 	h.setStreaming(false)
 	h.countReader(-1)

@@ -42,7 +42,7 @@ type inode struct {
 
 	// isContested means that the latest exclusive lock was taken after a wait for another node.
 	isContested atomic.Bool
-	turnWaits   turnWaits
+	ticketWaits ticketWaits
 
 	mutex wait.Mutex
 	// These four are written under mutex.

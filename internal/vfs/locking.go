@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,7 +25,10 @@ const (
 	memoryPerLock = 16 << 10
 )
 
-var errLockBusy = errors.New("the inode has a writer or a waiter")
+var (
+	errLockBusy = errors.New("the inode has a writer or a waiter")
+	errLockHeld = errors.New("this node already holds the exclusive lock")
+)
 
 // setMode requires the inode's mutex. A change to unlocked drops everything cached.
 func (s *session) setMode(n *inode, mode lockMode) {
@@ -87,7 +91,7 @@ func (s *session) tryLockShared(ctx context.Context, n *inode) {
 }
 
 // commitSharedLock requires the inode's mutex. It fails if the remembered record is out of date.
-func (s *session) commitSharedLock(ctx context.Context, n *inode, turn *lock.Turn) error {
+func (s *session) commitSharedLock(ctx context.Context, n *inode, ticket *lock.Ticket) error {
 	record := n.record.Load()
 	if record.SharedAppend {
 		return errLockBusy
@@ -99,10 +103,10 @@ func (s *session) commitSharedLock(ctx context.Context, n *inode, turn *lock.Tur
 	}
 	var operation kv.Operation
 	meta.RequireUnchanged(&operation, record)
-	if turn == nil {
+	if ticket == nil {
 		lock.RequireNoWaiter(&operation, n.number)
 	} else {
-		turn.Consume(&operation)
+		ticket.Consume(&operation)
 	}
 	operation.Put(lock.GetSharedKey(n.number, s.ID), nil)
 	_, err := s.Committer.Commit(&operation)
@@ -120,18 +124,14 @@ func (s *session) lockShared(ctx context.Context, n *inode) error {
 		}
 		if isFirst && n.record.Load() != nil {
 			s.tryLockShared(ctx, n)
-		} else if err := s.lockSharedInTurn(ctx, n); !errors.Is(err, kv.ErrConflict) && !errors.Is(err, errLockBusy) {
+		} else if err := s.lockSharedWithTicket(ctx, n); !errors.Is(err, kv.ErrConflict) && !errors.Is(err, errLockBusy) {
 			return err
 		}
 	}
 }
 
-// isMappedUnder reports whether a mapped file has gained a lock of at least mode. A request for that
-// lock then stops queuing, and uses it before the next recall.
-func (n *inode) isMappedUnder(mode lockMode) bool { return n.getMode() >= mode && n.open.hasMapping() }
-
-func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
-	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func(*meta.Inode) bool { return n.isMappedUnder(shared) })
+func (s *session) lockSharedWithTicket(ctx context.Context, n *inode) error {
+	ticket, err := s.locks.WaitForTicket(ctx, n.number, lock.TicketRequest{IsSatisfied: func() bool { return n.getMode() != unlocked }})
 	if err != nil {
 		return err
 	}
@@ -140,14 +140,16 @@ func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
 	}
 	if err == nil {
 		if err = errLockBusy; n.getMode() == unlocked {
-			err = s.commitSharedLock(ctx, n, turn)
+			err = s.commitSharedLock(ctx, n, ticket)
 		}
 		if err != nil {
 			n.mutex.Unlock()
 		}
 	}
 	if err != nil {
-		turn.Release()
+		ticket.Release()
+	} else {
+		ticket.MarkConsumed()
 	}
 	return err
 }
@@ -155,11 +157,9 @@ func (s *session) lockSharedInTurn(ctx context.Context, n *inode) error {
 // lockExclusive returns with the inode's mutex and the exclusive lock held, and no excess pages.
 // If isForAppend and other nodes write to the file too, it returns errSharedAppend instead.
 func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool) error {
-	if err := s.lockInode(ctx, n); err != nil {
+	if isHeld, err := s.lockIfExclusive(ctx, n); err != nil {
 		return err
-	}
-	if n.getMode() != exclusive {
-		n.mutex.Unlock()
+	} else if !isHeld {
 		if err := s.acquireExclusive(ctx, n, isForAppend); err != nil {
 			return err
 		}
@@ -171,13 +171,30 @@ func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool)
 	return nil
 }
 
+// lockIfExclusive acquires the inode's mutex only if this node holds the exclusive lock.
+func (s *session) lockIfExclusive(ctx context.Context, n *inode) (isHeld bool, _ error) {
+	if err := s.lockInode(ctx, n); err != nil {
+		return false, err
+	}
+	if isHeld = n.getMode() == exclusive; !isHeld {
+		n.mutex.Unlock()
+	}
+	return isHeld, nil
+}
+
 func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bool) error {
 	startsSharedAppend := false
 	err := s.transact(ctx, func(t *transaction) error {
 		awaitsSharedAppend := isForAppend
-		t.isTurnObsolete = func(latest *meta.Inode) bool {
-			// All appenders in the queue leave it together when the first has started shared append mode.
-			return n.isMappedUnder(exclusive) || (awaitsSharedAppend && latest != nil && latest.SharedAppend)
+		if t.isFresh && t.tickets[n] == nil {
+			if isHeld, err := s.lockIfExclusive(ctx, n); isHeld || err != nil {
+				return cmp.Or(err, errLockHeld)
+			}
+		}
+		// The writers of a node share one lock. All appenders leave the queue when the first has started shared append mode.
+		t.ticketRequest = lock.TicketRequest{
+			IsSatisfied: func() bool { return n.getMode() == exclusive },
+			IsObsolete:  func(latest *meta.Inode) bool { return awaitsSharedAppend && latest != nil && latest.SharedAppend },
 		}
 		if isForAppend && t.isFresh {
 			v, err := s.fs.readView(ctx, n, 0, 0)
@@ -212,7 +229,10 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		record.Writer, t.keepsMutex = s.ID, true
 		return nil
 	})
-	if err == nil && startsSharedAppend {
+	if errors.Is(err, errLockHeld) {
+		return nil
+	} else if err == nil && startsSharedAppend {
+		go s.locks.WakeAll(n.number)
 		s.startFolding(n)
 		return errSharedAppend
 	}
@@ -220,13 +240,12 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 }
 
 func (s *session) serveRecall(recall kv.Pair) {
-	if lock.IsNotification(recall.Key) {
-		go s.serveNotification(recall)
-		return
-	}
-	number, revision := meta.GetKeyNumber(recall.Key, 1), recall.ModRevision
+	number := meta.GetKeyNumber(recall.Key, 1)
 	if inode, isDelegation := meta.ParseDelegationNumber(number); isDelegation {
-		go s.advisories.GetAdvisory(inode).ServeRecall(revision)
+		go s.advisories.GetAdvisory(inode).ServeRecall(recall)
+		return
+	} else if lock.IsNotification(recall.Key) {
+		go s.serveNotification(recall)
 		return
 	}
 	n := s.fs.table.acquire(number)
@@ -244,13 +263,21 @@ func (s *session) serveRecall(recall kv.Pair) {
 			s.waitForPageUse(n)
 			s.waitForCriticalSection(n)
 			n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
-			_ = s.releaseLock(n, true) // A failure leaves the recall key, which is reported again.
+			var acknowledgement kv.Operation
+			acknowledgement.Delete(recall.Key)
+			lock.PlanWakeUp(&acknowledgement, number, lock.GetRecallSender(recall))
+			if s.releaseLockWith(n, &acknowledgement) == nil { // A failure leaves the recall key, which is reported again.
+				go s.locks.WakeSuccessors(number, lock.GetRecallSender(recall))
+			}
 		}
 	}()
 }
 
 // releaseLock drops what the kernel and this node cache, publishes, and releases the lock.
-func (s *session) releaseLock(n *inode, isRecall bool) error {
+func (s *session) releaseLock(n *inode) error { return s.releaseLockWith(n, nil) }
+
+// releaseLockWith commits acknowledgement, which may be nil, even if there is no lock to release.
+func (s *session) releaseLockWith(n *inode, acknowledgement *kv.Operation) error {
 	if err := n.releasing.Lock(s.Lifetime); err != nil {
 		return err
 	}
@@ -268,8 +295,8 @@ func (s *session) releaseLock(n *inode, isRecall bool) error {
 	}
 	defer n.mutex.Unlock()
 	var operation kv.Operation
-	if isRecall {
-		operation.Delete(meta.ClassRecall.Key(s.ID, n.number))
+	if acknowledgement != nil {
+		operation = *acknowledgement
 	}
 	switch n.getMode() {
 	case exclusive:
@@ -280,7 +307,7 @@ func (s *session) releaseLock(n *inode, isRecall bool) error {
 	case shared:
 		operation.Delete(lock.GetSharedKey(n.number, s.ID))
 	case unlocked:
-		if !isRecall {
+		if acknowledgement == nil {
 			return nil
 		}
 	}

@@ -67,11 +67,11 @@ func (s *session) isOtherMember(id uint64) bool { return id != 0 && id != s.ID &
 
 // recallMappedWriter returns once the exclusive lock that writer had before the call has ended.
 func (s *session) recallMappedWriter(ctx context.Context, n *inode, writer uint64) error {
-	turn, err := lock.WaitForTurn(ctx, s.Incarnation, n.number, false, func(latest *meta.Inode) bool {
+	ticket, err := s.locks.WaitForTicket(ctx, n.number, lock.TicketRequest{IsObsolete: func(latest *meta.Inode) bool {
 		return latest == nil || latest.GetMappedWriter() != writer
-	})
+	}})
 	if err == nil {
-		turn.Release()
+		ticket.Release()
 	} else if !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *session) publishOwnStores(n *inode) error {
 	if !n.hasKernelPages() || n.getMode() != exclusive {
 		return nil
 	}
-	return s.releaseLock(n, false)
+	return s.releaseLock(n)
 }
 
 // addWritablePages counts the pages that may be dirty in attributes.Blocks, or archivers would take them for holes.

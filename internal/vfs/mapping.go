@@ -201,5 +201,5 @@ func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
 	if !hasReadOnlyPages {
 		return nil
 	}
-	return s.releaseLock(n, false)
+	return s.releaseLock(n)
 }

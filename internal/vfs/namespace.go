@@ -234,9 +234,9 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 				return err
 			}
 		}
-		// Appends may queue behind a turn. The attempt that led to a turn has published the earlier ones.
-		if t.turns[source.inode] == nil {
-			t.releaseTurns()
+		// Appends may queue behind a ticket. The attempt that led to a ticket has published the earlier ones.
+		if t.tickets[source.inode] == nil {
+			t.releaseTickets()
 			if err := s.publishBeforeChange(ctx, source.inode); err != nil {
 				return err
 			}

@@ -104,7 +104,7 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 	}
 	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
 		revision := o.changedRevision.Load()
-		return revision, lock.NotifySubscribers(ctx, s.Incarnation, n.number)
+		return revision, s.locks.NotifySubscribers(ctx, n.number)
 	})
 }
 
@@ -137,7 +137,6 @@ func (s *session) serveNotification(notification kv.Pair) {
 		return
 	}
 	var operation kv.Operation
-	operation.RequireRevision(notification.Key, notification.ModRevision)
-	operation.Delete(notification.Key)
+	lock.PlanAcknowledgement(&operation, notification)
 	_, _ = s.Committer.Commit(&operation)
 }

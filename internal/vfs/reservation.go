@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,9 +13,9 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// turnHoldTimeout is how long a transaction keeps its turns while it waits for another. It doubles each
+// ticketHoldTimeout is how long a transaction keeps its tickets while it waits for another. It doubles each
 // time it expires, so that a change of several contended inodes is not starved.
-const turnHoldTimeout = 250 * time.Millisecond
+const ticketHoldTimeout = 250 * time.Millisecond
 
 // ErrStalled reports that a change has had no effect, because a lock stayed with another node for
 // StallPolicy.Timeout.
@@ -44,60 +45,63 @@ func (t *transaction) applyStallPolicy() {
 	}
 	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
 		t.awaitedAppends = r.awaitedAppends
-		if turns := r.turns.Swap(nil); turns != nil {
-			t.turns = *turns
+		if tickets := r.tickets.Swap(nil); tickets != nil {
+			t.tickets = *tickets
 		}
 	}
 }
 
-// waitForTurn returns kv.ErrConflict once isTurnObsolete reports true, or ErrStalled. A long wait
-// releases the transaction's other turns, so that a dead holder of n blocks no call on their inodes.
-func (t *transaction) waitForTurn(n *inode) (*lock.Turn, error) {
-	isStalled, yieldsAt := false, t.session.Now()+turnHoldTimeout<<t.yieldCount
-	turn, err := lock.WaitForTurn(t.ctx, t.session.Incarnation, n.number, true, func(record *meta.Inode) bool {
-		if len(t.turns) > 0 && t.session.Now() >= yieldsAt {
-			t.releaseTurns()
+// waitForTicket returns kv.ErrConflict once ticketRequest is satisfied or obsolete, or ErrStalled. A long wait
+// releases the transaction's other tickets, so that a dead holder of n blocks no call on their inodes.
+func (t *transaction) waitForTicket(n *inode) (*lock.Ticket, error) {
+	request, yieldsAt := t.ticketRequest, t.session.Now()+ticketHoldTimeout<<t.yieldCount
+	request.IsExclusive = true
+	request.CheckTimeouts = func() (time.Duration, error) {
+		delay, err := t.checkStall()
+		switch yieldDelay := yieldsAt - t.session.Now(); {
+		case len(t.tickets) == 0:
+		case yieldDelay <= 0:
+			t.releaseTickets()
 			t.yieldCount++
+		case delay == 0 || yieldDelay < delay:
+			delay = yieldDelay
 		}
-		isStalled = t.hasStalled()
-		return isStalled || (t.isTurnObsolete != nil && t.isTurnObsolete(record))
-	})
-	if isStalled {
-		return nil, ErrStalled
+		return delay, err
 	}
-	return turn, err
+	return t.session.locks.WaitForTicket(t.ctx, n.number, request)
 }
 
-// hasStalled measures the timeout from its first call.
-func (t *transaction) hasStalled() bool {
-	switch policy := t.stallPolicy; {
-	case policy == nil || policy.Timeout == 0:
-	case t.stallsAt == 0:
-		t.stallsAt = t.session.Now() + policy.Timeout
-	case t.session.Now() >= t.stallsAt:
-		t.stallPolicy = nil
-		return policy.IsRetriable == nil || policy.IsRetriable()
+// checkStall returns the rest of the stall timeout, which starts with its first call, or 0 if none applies.
+func (t *transaction) checkStall() (remaining time.Duration, _ error) {
+	policy, now := t.stallPolicy, t.session.Now()
+	if policy == nil || policy.Timeout == 0 {
+		return 0, nil
+	} else if t.stallsAt = cmp.Or(t.stallsAt, now+policy.Timeout); now < t.stallsAt {
+		return t.stallsAt - now, nil
 	}
-	return false
+	if t.stallPolicy = nil; policy.IsRetriable == nil || policy.IsRetriable() {
+		return 0, ErrStalled
+	}
+	return 0, nil
 }
 
-// turnWaits describes this node's changes of an inode that wait for a turn.
-type turnWaits struct {
+// ticketWaits describes this node's changes of an inode that wait for a ticket.
+type ticketWaits struct {
 	count atomic.Int32
 	// startedAt is the boot time since which count has been positive.
 	startedAt atomic.Int64
 }
 
-func (s *session) countTurnWait(inodes []*inode) (endWait func()) {
+func (s *session) countTicketWait(inodes []*inode) (endWait func()) {
 	for _, n := range inodes {
-		if n.turnWaits.count.Load() == 0 {
-			n.turnWaits.startedAt.Store(int64(s.Now()))
+		if n.ticketWaits.count.Load() == 0 {
+			n.ticketWaits.startedAt.Store(int64(s.Now()))
 		}
-		n.turnWaits.count.Add(1)
+		n.ticketWaits.count.Add(1)
 	}
 	return func() {
 		for _, n := range inodes {
-			n.turnWaits.count.Add(-1)
+			n.ticketWaits.count.Add(-1)
 		}
 	}
 }
@@ -105,7 +109,7 @@ func (s *session) countTurnWait(inodes []*inode) (endWait func()) {
 // HasStalledChange reports whether this node's changes of an inode have been waiting for locks for at least timeout.
 func (fs *FileSystem) HasStalledChange(number uint64, timeout time.Duration) bool {
 	n := fs.table.find(number)
-	return n != nil && n.turnWaits.count.Load() > 0 && fs.config.Membership.Now()-time.Duration(n.turnWaits.startedAt.Load()) >= timeout
+	return n != nil && n.ticketWaits.count.Load() > 0 && fs.config.Membership.Now()-time.Duration(n.ticketWaits.startedAt.Load()) >= timeout
 }
 
 // Name is an entry of a directory.
@@ -121,11 +125,11 @@ type Scope struct {
 	Source, Target Name
 }
 
-// Reservation holds the turns of the inodes in a Scope, so no other node locks those inodes or
-// rebinds their names. Whoever swaps out turns owns them.
+// Reservation holds the tickets of the inodes in a Scope, so no other node locks those inodes or
+// rebinds their names. Whoever swaps out tickets owns them.
 type Reservation struct {
 	session *session
-	turns   atomic.Pointer[map[*inode]*lock.Turn]
+	tickets atomic.Pointer[map[*inode]*lock.Ticket]
 	// awaitedAppends passes to the transaction.
 	awaitedAppends []uint64
 }
@@ -142,10 +146,10 @@ func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, e
 		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil {
 			reservation := &Reservation{session: s, awaitedAppends: t.awaitedAppends}
-			reservation.turns.Store(&t.turns)
+			reservation.tickets.Store(&t.tickets)
 			return reservation, nil
 		} else if !errors.Is(err, kv.ErrConflict) {
-			t.releaseTurns()
+			t.releaseTickets()
 			return nil, err
 		}
 	}
@@ -155,22 +159,22 @@ func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, e
 func (t *transaction) reserveScope(scope Scope) error {
 	unsorted, err := t.listLocks(scope)
 	if err != nil || len(unsorted) == 0 {
-		t.releaseTurns()
+		t.releaseTickets()
 		return err
 	}
 	inodes := slices.Compact(sortInodes(unsorted...))
-	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
+	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.tickets[n] == nil }) {
 		return nil
 	}
-	// A rename that has a turn takes the source as published. Appends may queue behind a turn.
-	if t.releaseTurns(); scope.Inode != 0 || scope.Source != scope.Target {
+	// A rename that has a ticket takes the source as published. Appends may queue behind a ticket.
+	if t.releaseTickets(); scope.Inode != 0 || scope.Source != scope.Target {
 		if err := t.session.publishBeforeChange(t.ctx, unsorted[0]); err != nil {
 			return err
 		} else if err := t.requireNoBufferedAppends(unsorted[0]); err != nil {
 			return err
 		}
 	}
-	if err := t.waitForTurns(inodes); err != nil {
+	if err := t.waitForTickets(inodes); err != nil {
 		return err
 	}
 	return kv.ErrConflict
@@ -213,7 +217,7 @@ func (t *transaction) listInodes(scope Scope) ([]*inode, error) {
 
 // Release gives up the reservation, unless it was consumed.
 func (r *Reservation) Release() {
-	if turns := r.turns.Swap(nil); turns != nil {
-		(&transaction{session: r.session, turns: *turns}).releaseTurns()
+	if tickets := r.tickets.Swap(nil); tickets != nil {
+		(&transaction{session: r.session, tickets: *tickets}).releaseTickets()
 	}
 }

@@ -44,6 +44,7 @@ type session struct {
 	reclaimer *reclaim.Reclaimer
 	tasks     wait.Pool
 
+	locks      *lock.Manager
 	advisories *lock.AdvisoryTable
 
 	timeLeases       timeLeaseRenewal
@@ -77,9 +78,10 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
-	s.advisories = lock.NewAdvisoryTable(incarnation, fs.config.Kernel.WaitForCloses)
+	s.locks = lock.NewManager(incarnation)
+	s.advisories = lock.NewAdvisoryTable(s.locks, fs.config.Kernel.WaitForCloses)
 	s.reclaimer = reclaim.Start(incarnation, s.allocator, s.trimLinkedFile)
-	lock.FollowRecalls(incarnation, s.serveRecall, s.isReleaseDelayed)
+	s.locks.FollowRecalls(s.serveRecall, s.isReleaseDelayed)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
@@ -149,7 +151,7 @@ func (s *session) maintainInodes(ctx context.Context) error {
 		case bufferedSince != 0 && now-bufferedSince > maxBufferAge:
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.sync(ctx, n, keepLock) })
 		case s.isLockIdle(n):
-			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n, false) })
+			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n) })
 		}
 		s.pinIfLongOpen(n)
 		s.subscribeInBackground(n)
@@ -170,7 +172,7 @@ func (s *session) publishAll(ctx context.Context) error {
 		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
-				_ = s.releaseLock(n, false) // A failure leaves the file marked.
+				_ = s.releaseLock(n) // A failure leaves the file marked.
 				n.appends.isActive.Store(false)
 				s.maintainAppender(ctx, n)
 				return err

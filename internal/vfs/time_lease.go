@@ -144,15 +144,15 @@ func (t *transaction) requireUnleasedTimes(directory *inode) error {
 	if isProbing || (l != nil && l.getMode() == shared) {
 		l = t.acquire(number)
 		l.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
-		if err := s.releaseLock(l, false); err != nil {
+		if err := s.releaseLock(l); err != nil {
 			return err
 		}
 	}
 	if hook.IsSet(hook.SkipTimeLeaseRecall) {
 		return nil
 	}
-	turn := t.turns[l]
-	if turn != nil {
+	ticket := t.tickets[l]
+	if ticket != nil {
 		t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
 	}
 	if t.RequireEmpty(directory.getDirectoryKeys().touch.Guard); !t.isFresh {
@@ -162,9 +162,9 @@ func (t *transaction) requireUnleasedTimes(directory *inode) error {
 	ownKey := lock.GetSharedKey(number, s.ID)
 	if err != nil || !slices.ContainsFunc(snapshot.Results[0].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey }) {
 		return err
-	} else if turn != nil {
-		return turn.DeleteExpiredLeases()
+	} else if ticket != nil {
+		return ticket.DeleteExpiredLeases()
 	}
 	t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
-	return errNeedsTurn
+	return errNeedsTicket
 }

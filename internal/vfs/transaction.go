@@ -18,7 +18,7 @@ import (
 // conflictsBeforeQueuing is how often a transaction loses a race before it queues for its inodes.
 const conflictsBeforeQueuing = 4
 
-var errNeedsTurn = errors.New("an inode is locked by another node")
+var errNeedsTicket = errors.New("an inode is locked by another node")
 
 type editedInode struct {
 	inode *inode
@@ -31,7 +31,7 @@ type editedInode struct {
 // transaction is an optimistic change to the namespace or to inodes.
 //
 // The first attempt plans from remembered records, which the operation's conditions verify. Later
-// attempts read afresh, and if other nodes hold locks they first wait for a turn on each inode.
+// attempts read afresh, and if other nodes hold locks they first wait for a ticket on each inode.
 type transaction struct {
 	kv.Operation
 	session *session
@@ -52,16 +52,16 @@ type transaction struct {
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
 	locked, referenced []*inode
-	// uncovered count this attempt in their editCount, and recordlessLocks are the children locks and time leases that need a turn.
+	// uncovered count this attempt in their editCount, and recordlessLocks are the children locks and time leases that need a ticket.
 	uncovered, recordlessLocks []*inode
 
 	attempt int
-	turns   map[*inode]*lock.Turn
-	// isTurnObsolete, if set, ends a wait for a turn and starts the next attempt.
-	isTurnObsolete func(*meta.Inode) bool
-	stallPolicy    *StallPolicy
-	stallsAt       time.Duration
-	// yieldCount is how often turns were released during a long wait for another.
+	tickets map[*inode]*lock.Ticket
+	// ticketRequest can end a wait for a ticket, which starts the next attempt.
+	ticketRequest lock.TicketRequest
+	stallPolicy   *StallPolicy
+	stallsAt      time.Duration
+	// yieldCount is how often tickets were released during a long wait for another.
 	yieldCount int
 	// awaitedAppends has the inodes for which waitForAppenders has succeeded during this call.
 	awaitedAppends []uint64
@@ -91,9 +91,9 @@ func clearSlice[T any](elements []T) []T {
 	return elements[:0]
 }
 
-// recycle releases the turns, and keeps the memory of the empty slices for another transaction.
+// recycle releases the tickets, and keeps the memory of the empty slices for another transaction.
 func (t *transaction) recycle() {
-	t.releaseTurns()
+	t.releaseTickets()
 	t.Reset()
 	*t = transaction{Operation: t.Operation, edits: t.edits, touched: t.touched, locked: t.locked, referenced: t.referenced, uncovered: t.uncovered}
 	idleTransactions.Put(t)
@@ -121,9 +121,9 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		contended := append(t.unlockInodes(err == nil), recordlessLocks...)
 		_, isErrno := errors.AsType[syscall.Errno](err)
 		switch {
-		case errors.Is(err, errNeedsTurn):
-			endWait := s.countTurnWait(contended)
-			err = t.waitForTurns(contended)
+		case errors.Is(err, errNeedsTicket):
+			endWait := s.countTicketWait(contended)
+			err = t.waitForTickets(contended)
 			endWait()
 		case !errors.Is(err, errLostWrites) && (errors.Is(err, kv.ErrConflict) || (!t.isFresh && isErrno)):
 			err = wait.Backoff(ctx, t.attempt)
@@ -169,7 +169,7 @@ func (t *transaction) requireDirectory(number uint64) (*meta.Inode, error) {
 	return record, nil
 }
 
-// sortInodes returns inodes in the order in which their mutexes and turns are taken.
+// sortInodes returns inodes in the order in which their mutexes and tickets are taken.
 func sortInodes(inodes ...*inode) []*inode {
 	return appendSorted(nil, inodes)
 }
@@ -216,7 +216,7 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 
 // requireUnlocked returns an inode's record, and adds the condition that no other node has it locked.
 func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
-	s, record, turn := t.session, n.record.Load(), t.turns[n]
+	s, record, ticket := t.session, n.record.Load(), t.tickets[n]
 	isBlocked := t.attempt > conflictsBeforeQueuing
 	if t.isFresh || record == nil || s.isOtherMember(record.Writer) {
 		snapshot, err := s.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(n.number)), lock.ListKeys(n.number))
@@ -232,11 +232,11 @@ func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 			slices.ContainsFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey })
 	}
 	switch mode := n.getMode(); {
-	case turn != nil:
-		turn.Consume(&t.Operation)
+	case ticket != nil:
+		ticket.Consume(&t.Operation)
 	case mode == exclusive:
 	case isBlocked:
-		return nil, errNeedsTurn
+		return nil, errNeedsTicket
 	case mode == shared:
 		lock.RequireUncontended(&t.Operation, n.number, s.ID)
 	default:
@@ -251,22 +251,22 @@ func (t *transaction) insert(n *inode, record *meta.Inode) {
 }
 
 func (t *transaction) wasContested() bool {
-	for _, turn := range t.turns {
-		if turn.WasContested {
+	for _, ticket := range t.tickets {
+		if ticket.WasContested {
 			return true
 		}
 	}
 	return false
 }
 
-// requestEndOfSharedAppend returns the error with which plan has all appends to n folded. The turn
+// requestEndOfSharedAppend returns the error with which plan has all appends to n folded. The ticket
 // keeps appenders from starting shared append mode again before the next attempt.
 func (t *transaction) requestEndOfSharedAppend(n *inode) error {
 	if !t.isFresh {
 		return kv.ErrConflict
 	}
 	t.foldTarget = n
-	return errNeedsTurn
+	return errNeedsTicket
 }
 
 func (t *transaction) commit() error {
@@ -301,8 +301,9 @@ func (t *transaction) commit() error {
 		if record.Writer == s.ID {
 			s.setMode(n, exclusive)
 		}
-		if t.turns[n] != nil {
-			delete(t.turns, n)
+		if ticket := t.tickets[n]; ticket != nil {
+			ticket.MarkConsumed()
+			delete(t.tickets, n)
 			s.fs.table.release(n)
 		}
 	}
@@ -335,21 +336,21 @@ func (t *transaction) releaseReferences() {
 	t.referenced = clearSlice(t.referenced)
 }
 
-// waitForTurns queues for inodes, which are in order of number.
-func (t *transaction) waitForTurns(inodes []*inode) error {
-	if slices.ContainsFunc(inodes, func(n *inode) bool { return t.turns[n] == nil }) {
-		t.releaseTurns()
+// waitForTickets queues for inodes, which are in order of number.
+func (t *transaction) waitForTickets(inodes []*inode) error {
+	if slices.ContainsFunc(inodes, func(n *inode) bool { return t.tickets[n] == nil }) {
+		t.releaseTickets()
 		for _, n := range inodes {
-			turn, err := t.waitForTurn(n)
+			ticket, err := t.waitForTicket(n)
 			if errors.Is(err, kv.ErrConflict) {
 				break
 			} else if err != nil {
 				return err
 			}
-			if t.session.fs.table.retain(n); t.turns == nil {
-				t.turns = map[*inode]*lock.Turn{}
+			if t.session.fs.table.retain(n); t.tickets == nil {
+				t.tickets = map[*inode]*lock.Ticket{}
 			}
-			t.turns[n] = turn
+			t.tickets[n] = ticket
 		}
 		// An appender that was queued behind the one that started shared append mode joins it.
 		t.foldTarget = nil
@@ -361,10 +362,10 @@ func (t *transaction) waitForTurns(inodes []*inode) error {
 	return nil
 }
 
-func (t *transaction) releaseTurns() {
-	for n, turn := range t.turns {
-		turn.Release()
+func (t *transaction) releaseTickets() {
+	for n, ticket := range t.tickets {
+		ticket.Release()
 		t.session.fs.table.release(n)
 	}
-	t.turns = nil
+	t.tickets = nil
 }

@@ -15,6 +15,13 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
+// startManager returns a manager that ignores recalls.
+func startManager(member *membership.Incarnation) *lock.Manager {
+	manager := lock.NewManager(member)
+	manager.FollowRecalls(func(kv.Pair) {}, func() bool { return false })
+	return manager
+}
+
 func putSharedLock(t *testing.T, holder *membership.Incarnation) {
 	var operation kv.Operation
 	operation.Put(lock.GetSharedKey(meta.RootInode, holder.ID), nil)
@@ -22,29 +29,29 @@ func putSharedLock(t *testing.T, holder *membership.Incarnation) {
 	require.NoError(t, err)
 }
 
-func TestTurnConflictsOnlyWithLaterSharedLocksOfOtherNodes(t *testing.T) {
+func TestTicketConflictsOnlyWithLaterSharedLocksOfOtherNodes(t *testing.T) {
 	for holderIndex, expected := range []error{kv.ErrConflict, nil, kv.ErrConflict} {
 		synctest.Test(t, func(t *testing.T) {
 			v := memvolume.Format(t, 4)
 			members := []*membership.Incarnation{v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))}
-			turn, err := lock.WaitForTurn(t.Context(), members[1], meta.RootInode, true, nil)
+			ticket, err := startManager(members[1]).WaitForTicket(t.Context(), meta.RootInode, lock.TicketRequest{IsExclusive: true})
 			require.NoError(t, err)
 			putSharedLock(t, members[holderIndex])
 			var operation kv.Operation
-			turn.Consume(&operation)
+			ticket.Consume(&operation)
 			_, err = members[1].Committer.Commit(&operation)
 			require.Equal(t, expected, err)
 		})
 	}
 }
 
-func TestHolderThatIgnoresARecallIsFencedBeforeTheTurn(t *testing.T) {
+func TestHolderThatIgnoresARecallIsFencedBeforeTheTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		holder, waiter := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
 		putSharedLock(t, holder)
 		start := time.Now()
-		_, err := lock.WaitForTurn(t.Context(), waiter, meta.RootInode, true, nil)
+		_, err := startManager(waiter).WaitForTicket(t.Context(), meta.RootInode, lock.TicketRequest{IsExclusive: true})
 		require.NoError(t, err)
 		require.Greater(t, time.Since(start), 30*time.Second)
 		require.ErrorIs(t, holder.WaitUntilValid(t.Context()), kv.ErrFenced)
@@ -56,16 +63,16 @@ func TestWaiterThatBecomesTheHolderGetsTheWholeRecallDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		first, second := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
-		turn, err := lock.WaitForTurn(t.Context(), first, meta.RootInode, false, nil)
+		ticket, err := startManager(first).WaitForTicket(t.Context(), meta.RootInode, lock.TicketRequest{})
 		require.NoError(t, err)
 		outcome := make(chan error)
 		go func() {
-			_, err := lock.WaitForTurn(t.Context(), second, meta.RootInode, true, nil)
+			_, err := startManager(second).WaitForTicket(t.Context(), meta.RootInode, lock.TicketRequest{IsExclusive: true})
 			outcome <- err
 		}()
 		time.Sleep(time.Minute)
 		putSharedLock(t, first)
-		turn.Release()
+		ticket.Release()
 		time.Sleep(20 * time.Second)
 		require.NoError(t, first.WaitUntilValid(t.Context()))
 
@@ -86,7 +93,7 @@ func TestWaitersForAChildrenLockDoNotWaitForEachOther(t *testing.T) {
 		operation.Put(meta.ClassLock.Key(number, meta.LockWaiting, first.ID, 0), nil)
 		_, err := v.Client.Apply(t.Context(), &operation)
 		require.NoError(t, err)
-		lock.FollowRecalls(holder, func(kv.Pair) {
+		lock.NewManager(holder).FollowRecalls(func(kv.Pair) {
 			var release kv.Operation
 			release.Delete(lock.GetSharedKey(number, holder.ID))
 			release.Delete(meta.ClassRecall.Key(holder.ID, number))
@@ -95,7 +102,7 @@ func TestWaitersForAChildrenLockDoNotWaitForEachOther(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		_, err = lock.WaitForTurn(ctx, second, number, true, nil)
+		_, err = startManager(second).WaitForTicket(ctx, number, lock.TicketRequest{IsExclusive: true})
 		require.NoError(t, err)
 		require.Equal(t, 2, v.CountKeys(meta.ClassLock), "only the waiters remain")
 	})

@@ -1,0 +1,230 @@
+package lock
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// advisoryQueue has this node's blocking requests for one inode. One goroutine reads the store for all of them.
+type advisoryQueue struct {
+	Advisory
+	listener    *listener
+	isRecalling atomic.Bool
+	// drained is closed when the queue leaves the table.
+	drained chan struct{}
+	// groups is guarded by AdvisoryTable.mutex. A group moves to the end after each grant.
+	groups []*waiterGroup
+}
+
+// waiterGroup has the requests for one range and type. They share one position in the store, which each grant gives up.
+type waiterGroup struct {
+	// pattern is their request without its Owner and PID.
+	pattern meta.AdvisoryLock
+	// blocked is closed by markBlocked, once the group has had to wait for another request.
+	blocked     chan struct{}
+	markBlocked func()
+	// key is empty without a position. Only the queue's goroutine uses it.
+	key string
+
+	// These are guarded by AdvisoryTable.mutex. storedRequest is the value of key.
+	waiters       []*advisoryWaiter
+	storedRequest meta.AdvisoryLock
+}
+
+// findOrAddGroup requires AdvisoryTable.mutex.
+func (q *advisoryQueue) findOrAddGroup(request meta.AdvisoryLock) *waiterGroup {
+	request.Owner, request.PID = 0, 0
+	if index := slices.IndexFunc(q.groups, func(g *waiterGroup) bool { return g.pattern == request }); index >= 0 {
+		return q.groups[index]
+	}
+	g := &waiterGroup{pattern: request, blocked: make(chan struct{})}
+	g.markBlocked, q.groups = sync.OnceFunc(func() { close(g.blocked) }), append(q.groups, g)
+	return g
+}
+
+func (q *advisoryQueue) serveWaiters() {
+	defer close(q.drained)
+	defer q.listener.close()
+	for {
+		select {
+		case <-q.listener.wakeUps: // This pass covers it.
+		default:
+		}
+		groups := q.pruneGroups()
+		if len(groups) == 0 {
+			return
+		}
+		if err := q.serveGroups(groups); err != nil {
+			q.failWaiters(q.manager.translateError(err))
+		}
+	}
+}
+
+// pruneGroups returns the groups that have waiters, and deletes the keys of requests that have ended. A queue
+// without a group leaves the table.
+func (q *advisoryQueue) pruneGroups() []*waiterGroup {
+	var staleKeys []string
+	q.mutex.Lock()
+	q.groups = slices.DeleteFunc(q.groups, func(g *waiterGroup) bool {
+		if g.key != "" && !slices.ContainsFunc(g.waiters, func(w *advisoryWaiter) bool { return w.request == g.storedRequest }) {
+			staleKeys, g.key = append(staleKeys, g.key), ""
+		}
+		return len(g.waiters) == 0
+	})
+	groups := slices.Clone(q.groups)
+	if len(groups) == 0 {
+		delete(q.queues, q.inode)
+	}
+	q.mutex.Unlock()
+	for keys := range slices.Chunk(staleKeys, kv.MaxWidth) {
+		var dequeue kv.Operation
+		for _, key := range keys {
+			dequeue.Delete(key)
+		}
+		q.manager.commitRelease(&dequeue)
+	}
+	if len(staleKeys) > 0 {
+		q.manager.wakeListeners(q.getQueueTopic())
+		go q.wakeSuccessors(nil)
+	}
+	return groups
+}
+
+func (q *advisoryQueue) failWaiters(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, g := range q.groups {
+		for _, w := range g.waiters {
+			if w.call != nil {
+				w.call.result <- err
+			}
+		}
+		g.waiters = nil
+	}
+}
+
+// serveGroups takes one step: it tries a grant, returns the delegation, stores positions, or waits for a wake-up.
+func (q *advisoryQueue) serveGroups(groups []*waiterGroup) error {
+	ctx := q.incarnation.Lifetime
+	state, err := q.getState(ctx)
+	if err != nil {
+		return err
+	}
+	var blockers []uint64
+	held := q.listHeldLocks(state)
+	isUnblocked := make([]bool, len(state.queue))
+	for index, r := range state.queue {
+		isUnblocked[index] = !slices.ContainsFunc(held, r.conflictsWith)
+	}
+	for _, g := range groups {
+		w, call := q.selectWaiter(g, state)
+		if w == nil {
+			continue
+		}
+		request := HeldLock{w.request, q.incarnation.ID}
+		switch blocker := findBlocker(request, g.key, held, state.queue, isUnblocked); {
+		case !state.covers(w.request) || (state.isInMemory && blocker != 0 && blocker != q.incarnation.ID):
+			return q.returnDelegation(ctx)
+		case blocker != 0:
+			g.markBlocked()
+			blockers = append(blockers, blocker)
+		case q.findConflict(state, request) != nil:
+			q.startRecall(state.delegates)
+		default:
+			q.tryGrant(state, g, w, call)
+			return nil
+		}
+	}
+	if !state.isInMemory {
+		if hasEnqueued, err := q.enqueueGroups(groups); hasEnqueued || err != nil {
+			return err
+		}
+	}
+	return q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, blockers)
+}
+
+// selectWaiter returns the first waiter of g that is not cancelled, or nil. If a lock blocks that one, it prefers
+// a waiter that owns that lock.
+func (q *advisoryQueue) selectWaiter(g *waiterGroup, state *advisoryState) (*advisoryWaiter, *lockCall) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.IndexFunc(g.waiters, func(w *advisoryWaiter) bool { return w.call != nil })
+	if index < 0 {
+		return nil, nil
+	}
+	if conflict := q.findConflict(state, HeldLock{g.waiters[index].request, q.incarnation.ID}); conflict != nil && conflict.Incarnation == q.incarnation.ID {
+		index = max(index, slices.IndexFunc(g.waiters, func(w *advisoryWaiter) bool { return w.call != nil && w.request.Owner == conflict.Owner }))
+	}
+	return g.waiters[index], g.waiters[index].call
+}
+
+// findBlocker returns the incarnation of a held lock, or of an unblocked request ahead of key, that conflicts with request, or 0.
+func findBlocker(request HeldLock, key string, held []HeldLock, queue []queuedRequest, isUnblocked []bool) uint64 {
+	if index := slices.IndexFunc(held, request.conflictsWith); index >= 0 {
+		return held[index].Incarnation
+	}
+	for index, earlier := range queue {
+		if earlier.key == key {
+			break
+		} else if isUnblocked[index] && earlier.conflictsWith(request) {
+			return earlier.Incarnation
+		}
+	}
+	return 0
+}
+
+func (q *advisoryQueue) startRecall(delegates []uint64) {
+	if q.isRecalling.CompareAndSwap(false, true) {
+		go func() {
+			err := q.recallHolders(q.incarnation.Lifetime, delegates...)
+			if q.isRecalling.Store(false); err == nil {
+				wait.Signal(q.listener.wakeUps)
+			}
+		}()
+	}
+}
+
+func (q *advisoryQueue) tryGrant(state *advisoryState, g *waiterGroup, w *advisoryWaiter, call *lockCall) {
+	call.granting.MustLock()
+	defer call.granting.Unlock()
+	if call.isCancelled {
+		return
+	}
+	q.mutex.Lock()
+	change := lockChange{queueKey: g.key, startsTimeSlice: len(g.waiters) >= minWaitersForTimeSlice}
+	q.mutex.Unlock()
+	err := call.advisory.grantLock(call.ctx, state, w.request, change)
+	if errors.Is(err, kv.ErrConflict) {
+		return
+	} else if err == nil && !state.isInMemory {
+		g.key = ""
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	g.waiters, q.groups = removeElement(g.waiters, w), append(removeElement(q.groups, g), g)
+	call.result <- err
+}
+
+// enqueueGroups stores positions for up to kv.MaxWidth groups that have none.
+func (q *advisoryQueue) enqueueGroups(groups []*waiterGroup) (hasEnqueued bool, err error) {
+	var enqueue kv.Operation
+	q.mutex.Lock()
+	for _, g := range groups {
+		if g.key == "" && len(g.waiters) > 0 && enqueue.GetWidth() < kv.MaxWidth {
+			g.key, g.storedRequest = meta.ClassAdvisoryWait.Key(q.inode, q.incarnation.ID, q.manager.lastPosition.Add(1)), g.waiters[0].request
+			enqueue.Put(g.key, meta.AdvisoryLocks{g.storedRequest}.Encode())
+			hasEnqueued = true
+		}
+	}
+	if q.mutex.Unlock(); hasEnqueued {
+		_, err = q.incarnation.Committer.Commit(&enqueue)
+	}
+	return hasEnqueued, err
+}

@@ -1,0 +1,179 @@
+package lock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// Manager has the waits of one incarnation for others.
+//
+// A waiter first commits a key, then reads what blocks it, and reads again after each wake-up. A wake-up is a key
+// under its recall prefix, which it watches. Whoever removes a blocker wakes the waiters that it knows of in the same
+// commit, and then reads the keys to wake any other. A wake-up proves nothing, and a lost one costs a HeartbeatInterval.
+type Manager struct {
+	incarnation *membership.Incarnation
+	// lastPosition tells apart the queue keys of the incarnation.
+	lastPosition atomic.Uint64
+
+	// mutex also guards the waiters of each ticketQueue.
+	mutex        sync.Mutex
+	ticketQueues map[uint64]*ticketQueue
+
+	listenerMutex sync.Mutex
+	listeners     map[topic][]*listener
+}
+
+// NewManager returns a Manager that receives wake-ups once FollowRecalls has been called.
+func NewManager(incarnation *membership.Incarnation) *Manager {
+	return &Manager{incarnation: incarnation, ticketQueues: map[uint64]*ticketQueue{}, listeners: map[topic][]*listener{}}
+}
+
+// topic identifies what a wake-up is about. subtopic is 0 for the queue of lockNumber.
+type topic struct{ lockNumber, subtopic uint64 }
+
+// wakeUpNumber replaces the inode in the ClassRecall key of a wake-up.
+const wakeUpNumber = 0
+
+func addWakeUps(operation *kv.Operation, t topic, recipients ...uint64) {
+	for _, id := range recipients {
+		operation.Put(meta.ClassRecall.Key(id, wakeUpNumber, t.lockNumber, t.subtopic), nil)
+	}
+}
+
+func isWakeUp(recallKey string) bool { return meta.GetKeyNumber(recallKey, 1) == wakeUpNumber }
+
+// sendWakeUps wakes the recipients that are not in woken.
+func (m *Manager) sendWakeUps(t topic, recipients, woken []uint64) {
+	recipients = slices.DeleteFunc(recipients, func(id uint64) bool { return slices.Contains(woken, id) })
+	slices.Sort(recipients)
+	for ids := range slices.Chunk(slices.Compact(recipients), kv.MaxWidth) {
+		var operation kv.Operation
+		addWakeUps(&operation, t, ids...)
+		_, _ = m.incarnation.Committer.Commit(&operation)
+	}
+}
+
+func (m *Manager) receiveWakeUp(key string) {
+	var deletion kv.Operation
+	deletion.Delete(key)
+	m.incarnation.Committer.Defer(&deletion, nil)
+	m.wakeListeners(topic{meta.GetKeyNumber(key, 2), meta.GetKeyNumber(key, 3)})
+}
+
+func (m *Manager) wakeListeners(t topic) {
+	m.listenerMutex.Lock()
+	defer m.listenerMutex.Unlock()
+	for _, l := range m.listeners[t] {
+		wait.Signal(l.wakeUps)
+	}
+}
+
+// sweepWakeUps deletes the wake-ups that were sent after the sweep of their recipient's departure. They have no
+// condition, because they must not fail the operation that carries them.
+func (m *Manager) sweepWakeUps(ctx context.Context) error {
+	for pair, err := range m.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassRecall.Key())) {
+		if err != nil {
+			return err
+		} else if !isWakeUp(pair.Key) {
+			continue
+		}
+		if isVoid, _ := m.incarnation.IsVoid(ctx, meta.GetKeyNumber(pair.Key, 0)); isVoid {
+			var deletion kv.Operation
+			deletion.Delete(pair.Key)
+			m.incarnation.Committer.Defer(&deletion, nil)
+		}
+	}
+	return nil
+}
+
+// commitRelease commits an operation that gives up a queue position, in the background if the store is full.
+func (m *Manager) commitRelease(operation *kv.Operation) {
+	if _, err := m.incarnation.Committer.Commit(operation); err != nil {
+		m.incarnation.Committer.DeferRelease(operation)
+	}
+}
+
+func (m *Manager) isOtherMember(id uint64) bool {
+	return id != 0 && id != m.incarnation.ID && !m.incarnation.IsKnownVoid(id)
+}
+
+// translateError returns kv.ErrFenced for a failure after the end of the incarnation.
+func (m *Manager) translateError(err error) error {
+	if err != nil && m.incarnation.Lifetime.Err() != nil {
+		return kv.ErrFenced
+	}
+	return err
+}
+
+// listener receives the wake-ups of one topic until it is closed.
+type listener struct {
+	manager *Manager
+	topic   topic
+	wakeUps chan struct{}
+	// checkedAt is the boot time of the last check for fenced blockers.
+	checkedAt time.Duration
+}
+
+func (m *Manager) addListener(t topic) *listener {
+	l := &listener{manager: m, topic: t, wakeUps: make(chan struct{}, 1), checkedAt: m.incarnation.Now()}
+	m.listenerMutex.Lock()
+	defer m.listenerMutex.Unlock()
+	m.listeners[t] = append(m.listeners[t], l)
+	return l
+}
+
+func (l *listener) close() {
+	m := l.manager
+	m.listenerMutex.Lock()
+	defer m.listenerMutex.Unlock()
+	if m.listeners[l.topic] = removeElement(m.listeners[l.topic], l); len(m.listeners[l.topic]) == 0 {
+		delete(m.listeners, l.topic)
+	}
+}
+
+// waitForWakeUp returns after a wake-up or timeout. Once in a HeartbeatInterval it checks the liveness of blockers.
+func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
+	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
+	defer timer.Stop()
+	hasTimedOut := false
+	select {
+	case <-l.wakeUps:
+	case <-timer.C:
+		hasTimedOut = true
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if now := incarnation.Now(); hasTimedOut || now-l.checkedAt >= membership.HeartbeatInterval {
+		l.checkedAt = now
+		if err := checkLiveness(ctx, incarnation, blockers); err != nil {
+			return err
+		}
+	}
+	return incarnation.WaitUntilValid(ctx)
+}
+
+// checkLiveness updates Incarnation.IsKnownVoid for ids.
+func checkLiveness(ctx context.Context, incarnation *membership.Incarnation, ids []uint64) error {
+	var reads errgroup.Group // Concurrent reads share a request.
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		reads.Go(func() error {
+			_, err := incarnation.IsVoid(ctx, id)
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+func removeElement[T comparable](elements []T, removed T) []T {
+	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
+}

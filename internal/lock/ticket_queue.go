@@ -1,0 +1,204 @@
+package lock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// ticketQueue has this node's waiters for one inode, in order of arrival. One goroutine serves them through one
+// position in the store, which moves to the tail after each ticket, so the nodes are served round-robin.
+type ticketQueue struct {
+	*Manager
+	inode      uint64
+	listener   *listener
+	ticketEnds chan struct{}
+
+	// These are guarded by Manager.mutex.
+	waiters      []*ticketWaiter
+	arrivalCount uint64
+	// sharedTicket is the current ticket, if isConcurrent.
+	sharedTicket *Ticket
+}
+
+// position is one key of a ticketQueue in the store, and the ticket that it leads to.
+type position struct {
+	Ticket
+	enqueueRevision int64
+	isRecalled      map[uint64]bool
+	// recallRevision is that of the last recall, or of its last extension that prevented an eviction.
+	recallRevision int64
+	// recalledAt is a boot time after the last recall.
+	recalledAt time.Duration
+	// stalledFor is the time spent waiting for recalledHolders.
+	recalledHolders []uint64
+	stalledFor      time.Duration
+}
+
+// isConcurrent reports whether all waiters for lockNumber have tickets at once.
+func isConcurrent(lockNumber uint64) bool {
+	_, isChildrenLock := meta.ParseChildrenLock(lockNumber)
+	return isChildrenLock || isTimeLease(lockNumber)
+}
+
+func (q *ticketQueue) getForeignSharedSpans() [2]kv.Span {
+	all, ownKey := ListSharedKeys(q.inode).Span, GetSharedKey(q.inode, q.incarnation.ID)
+	return [2]kv.Span{{Start: all.Start, End: ownKey}, all.After(ownKey)}
+}
+
+// failWaiters requires Manager.mutex.
+func (q *ticketQueue) failWaiters(err error, isSelected func(*ticketWaiter) bool) {
+	q.waiters = slices.DeleteFunc(q.waiters, func(w *ticketWaiter) bool {
+		if !isSelected(w) {
+			return false
+		}
+		w.result <- err
+		return true
+	})
+}
+
+func (q *ticketQueue) serveWaiters() {
+	defer q.listener.close()
+	for !q.removeIfEmpty() {
+		if err := q.servePosition(); err != nil {
+			q.mutex.Lock()
+			q.failWaiters(q.translateError(err), func(*ticketWaiter) bool { return true })
+			q.mutex.Unlock()
+		}
+	}
+}
+
+func (q *ticketQueue) removeIfEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiters) == 0 {
+		delete(q.ticketQueues, q.inode)
+	}
+	return len(q.waiters) == 0
+}
+
+// servePosition joins the queue in the store, and leaves it after one ticket or when no waiter remains.
+func (q *ticketQueue) servePosition() (err error) {
+	p := &position{isRecalled: map[uint64]bool{}}
+	p.queue, p.key = q, meta.ClassLock.Key(q.inode, meta.LockWaiting, q.incarnation.ID, q.lastPosition.Add(1))
+	var enqueue, dequeue kv.Operation
+	enqueue.Put(p.key, nil)
+	if p.enqueueRevision, err = q.incarnation.Committer.Commit(&enqueue); err != nil {
+		return err
+	}
+	isIssued, err := p.waitForBlockers()
+	if isIssued {
+		select {
+		case <-q.ticketEnds:
+		case <-q.incarnation.Lifetime.Done():
+			return kv.ErrFenced
+		}
+	} else {
+		p.Successor = 0 // It may not be at the head.
+	}
+	if !p.isConsumed {
+		p.planDequeue(&dequeue)
+		q.commitRelease(&dequeue)
+	}
+	if !isConcurrent(q.inode) {
+		go q.WakeSuccessors(q.inode, p.Successor)
+	}
+	return err
+}
+
+func (p *position) waitForBlockers() (isIssued bool, _ error) {
+	q, ctx := p.queue, p.queue.incarnation.Lifetime
+	for {
+		q.mutex.Lock()
+		arrivalCount, isEmpty := q.arrivalCount, len(q.waiters) == 0
+		if q.mutex.Unlock(); isEmpty {
+			return false, nil
+		}
+		b, err := p.readBlockers()
+		if err != nil {
+			return false, err
+		}
+		holders, isIssued, isEmpty := p.tryIssueTicket(b, arrivalCount)
+		switch {
+		case isIssued || isEmpty:
+			return isIssued, nil
+		case len(b.waiters) > 0:
+			err = q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, b.waiters)
+		default:
+			err = p.waitForHolders(ctx, holders)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+// blockers has the other members that are queued ahead of a position, or that hold a lock.
+type blockers struct {
+	record                    *meta.Inode
+	waiters, writers, readers []uint64
+}
+
+func (p *position) readBlockers() (b blockers, _ error) {
+	q := p.queue
+	snapshot, err := q.incarnation.Client.Read(q.incarnation.Lifetime, kv.Get(meta.ClassInode.Key(q.inode)), ListKeys(q.inode))
+	if err != nil {
+		return b, err
+	}
+	if b.record, err = meta.DecodeInode(snapshot.Results[0].GetFirst()); err != nil {
+		return b, err
+	} else if b.record != nil && q.isOtherMember(b.record.Writer) {
+		b.writers = []uint64{b.record.Writer}
+	}
+	var waiters []kv.Pair
+	b.readers, waiters = q.splitLockKeys(snapshot.Results[1].Pairs)
+	b.readers, p.revision, p.Successor = removeElement(b.readers, q.incarnation.ID), snapshot.Revision, 0
+	if !isConcurrent(q.inode) {
+		for _, pair := range waiters {
+			if comparePositions(pair, kv.Pair{Key: p.key, ModRevision: p.enqueueRevision}) > 0 {
+				p.Successor = getLockOwner(pair)
+				break
+			}
+			b.waiters = append(b.waiters, getLockOwner(pair))
+		}
+	}
+	p.WasContested = p.WasContested || len(b.writers)+len(b.waiters) > 0
+	if len(b.readers) > 0 && p.haveLeasesExpired(b.readers) {
+		b.readers, err = nil, p.DeleteExpiredLeases()
+	} else if len(p.isRecalled) > 0 && hook.IsSet(hook.SkipRecallWait) {
+		b.readers, b.writers = nil, nil
+	}
+	return b, err
+}
+
+// tryIssueTicket returns the holders that block the first waiter. The read of b began after arrivalCount arrivals.
+func (p *position) tryIssueTicket(b blockers, arrivalCount uint64) (holders []uint64, isIssued, isEmpty bool) {
+	q := p.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.failWaiters(kv.ErrConflict, func(w *ticketWaiter) bool {
+		return w.isSatisfied() || (w.arrivalIndex < arrivalCount && w.IsObsolete != nil && w.IsObsolete(b.record))
+	})
+	if len(q.waiters) == 0 {
+		return nil, false, true
+	}
+	if holders = b.writers; q.waiters[0].IsExclusive {
+		holders = slices.Concat(b.writers, b.readers)
+	}
+	if len(holders)+len(b.waiters) > 0 {
+		return holders, false, false
+	}
+	count := 1
+	if isConcurrent(q.inode) {
+		count, q.sharedTicket = len(q.waiters), &p.Ticket
+	}
+	for _, w := range q.waiters[:count] {
+		w.issueTicket(&p.Ticket)
+	}
+	q.waiters = slices.Delete(q.waiters, 0, count)
+	return nil, true, false
+}

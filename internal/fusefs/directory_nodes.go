@@ -190,7 +190,10 @@ func (d *directoryNodes) getInode(id uint64) uint64 {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.byID[id].inode
+	if node := d.byID[id]; node != nil {
+		return node.inode
+	}
+	return ambiguousInode // The kernel can forget the node of an abandoned request.
 }
 
 // listAliases returns the node ids of a directory other than its inode number.

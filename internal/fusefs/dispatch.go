@@ -12,6 +12,7 @@ import (
 // exchange is a request and the content of its reply, which are decoded and encoded in place.
 type exchange struct {
 	request transport.Request
+	claim   *transport.ReplyClaim
 	// payload follows the request's fixed arguments.
 	payload []byte
 	// content has the capacity for any reply to the request.
@@ -81,10 +82,10 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpRemoveDirectory:
 		return o.Rmdir(cancel, header, e.takeName())
 	case transport.OpRename:
-		return o.Rename(cancel, header, getArguments[renameArguments](e).newParentNode, 0, e.takeName(), e.takeName())
+		return o.Rename(cancel, e.claim, header, getArguments[renameArguments](e).newParentNode, 0, e.takeName(), e.takeName())
 	case transport.OpRename2:
 		in := getArguments[fuse.RenameIn](e)
-		return o.Rename(cancel, header, in.Newdir, in.Flags, e.takeName(), e.takeName())
+		return o.Rename(cancel, e.claim, header, in.Newdir, in.Flags, e.takeName(), e.takeName())
 	case transport.OpLink:
 		return o.Link(cancel, getArguments[fuse.LinkIn](e), e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpCreate:

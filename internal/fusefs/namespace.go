@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -95,7 +96,7 @@ var renameModes = map[uint32]vfs.RenameMode{
 	0: vfs.RenameReplace, unix.RENAME_NOREPLACE: vfs.RenameNoReplace, unix.RENAME_EXCHANGE: vfs.RenameExchange,
 }
 
-func (o *operations) Rename(cancel <-chan struct{}, in *fuse.InHeader, newParentNode uint64, flags uint32, oldName, newName string) fuse.Status {
+func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim, in *fuse.InHeader, newParentNode uint64, flags uint32, oldName, newName string) fuse.Status {
 	mode, isSupported := renameModes[flags]
 	if !isSupported {
 		return fuse.EINVAL
@@ -109,6 +110,9 @@ func (o *operations) Rename(cancel <-chan struct{}, in *fuse.InHeader, newParent
 			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 		},
 	})
+	if !claim.TryAcquire() {
+		err = syscall.EIO // The kernel has kept its dentries.
+	}
 	if err == nil && o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{newParentNode, newName}, mode == vfs.RenameExchange) {
 		o.server.grants.noteRename(grantedName{source, in.NodeId}, grantedName{target, newParentNode})
 	}

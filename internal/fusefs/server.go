@@ -46,6 +46,7 @@ type Server struct {
 	xattrBarriers    barrierSet
 	lookups          lastLookups
 	directories      directoryNodes
+	abandoned        abandonedRequests
 	closes           pendingCloses
 	writeback        pendingWriteback
 	hasDeclinedPolls atomic.Bool
@@ -129,7 +130,9 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 		s.directories.applyForget(r)
 		return false
 	case transport.OpInterrupt:
-		s.forwardInterrupt(transport.CastPrefix[fuse.InterruptIn](r).Unique)
+		unique := transport.CastPrefix[fuse.InterruptIn](r).Unique
+		s.forwardInterrupt(unique)
+		go s.watchForKill(unique)
 		return false
 	}
 	s.lookups.noteRequest(header)
@@ -152,7 +155,7 @@ func (s *Server) forwardInterrupt(unique uint64) {
 }
 
 // Answer implements transport.Handler.
-func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byte) {
+func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byte, claim *transport.ReplyClaim) {
 	if isBackgroundRequest(r) {
 		defer s.closes.noteReply(r.GetHeader().Unique)
 		if isWriteback(r) {
@@ -164,8 +167,17 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		reply = chunkio.GetBuffer(length)
 		defer chunkio.PutBuffer(reply)
 	}
-	e := exchange{request: r, content: reply[transport.ReplyHeaderBytes:transport.ReplyHeaderBytes]}
-	status := s.operations.runOperation(cancel, &e)
+	e := exchange{request: r, claim: claim, content: reply[transport.ReplyHeaderBytes:transport.ReplyHeaderBytes]}
+	status := fuse.EINTR
+	if s.waitForAbandoned(interruption(cancel), r, claim) == nil {
+		status = s.operations.runOperation(cancel, &e)
+	}
+	if !claim.TryAcquire() {
+		if status.Ok() {
+			s.discardReply(header.Opcode, e.content)
+		}
+		return
+	}
 	if !status.Ok() {
 		e.content = nil
 	}

@@ -24,9 +24,9 @@ import (
 type Handler interface {
 	// Inspect sees every request in the kernel's order, and must not block. It reports whether r needs Answer.
 	Inspect(r Request) (needsAnswer bool)
-	// Answer runs on a goroutine of its own, and writes the reply. scratch has ScratchBytes. cancel is closed by
-	// Device.Interrupt. All three are reused for a later request.
-	Answer(cancel <-chan struct{}, r Request, scratch []byte)
+	// Answer runs on a goroutine of its own, and writes the reply if it acquires claim. scratch has ScratchBytes.
+	// cancel is closed by Device.Interrupt. All four are reused for a later request.
+	Answer(cancel <-chan struct{}, r Request, scratch []byte, claim *ReplyClaim)
 }
 
 // Device is the connection of a mount.

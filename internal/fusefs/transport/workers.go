@@ -9,7 +9,10 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const maxIdleWorkers = 64
+const (
+	maxIdleWorkers  = 64
+	busyBucketCount = 128
+)
 
 // worker is a goroutine that answers one request at a time.
 type worker struct {
@@ -17,13 +20,15 @@ type worker struct {
 	message  [640]byte
 	scratch  [ScratchBytes]byte
 	requests chan Request
+	claim    ReplyClaim
 
 	// These are guarded by workerPool.mutex.
 	cancel        chan struct{}
 	isInterrupted bool
 	opcode        uint32
 	unique        uint64
-	busyIndex     int
+	thread        uint32
+	nextInBucket  *worker
 }
 
 // workerPool reuses the worker that became idle last, whose stack is the most likely to be in the processor's caches.
@@ -31,8 +36,22 @@ type workerPool struct {
 	handler Handler
 	memory  *requestMemory
 
-	mutex      sync.Mutex
-	idle, busy []*worker
+	mutex sync.Mutex
+	idle  []*worker
+	// busy is a hash table by request id.
+	busy [busyBucketCount]*worker
+}
+
+// getBucket requires the mutex. The kernel's request ids advance by 2.
+func (p *workerPool) getBucket(unique uint64) **worker { return &p.busy[unique/2%busyBucketCount] }
+
+// findLink requires the mutex. The result points to the worker of the request with the id unique, or to nil.
+func (p *workerPool) findLink(unique uint64) **worker {
+	link := p.getBucket(unique)
+	for *link != nil && (*link).unique != unique {
+		link = &(*link).nextInBucket
+	}
+	return link
 }
 
 // take returns a worker, to which the caller must send the request of header.
@@ -42,18 +61,21 @@ func (p *workerPool) take(header *fuse.InHeader) (w *worker) {
 	if last := len(p.idle) - 1; last >= 0 {
 		w, p.idle = p.idle[last], p.idle[:last]
 	} else {
-		created := &worker{requests: make(chan Request, 1), cancel: make(chan struct{})}
+		created := &worker{requests: make(chan Request, 1), cancel: make(chan struct{}), claim: ReplyClaim{Finished: make(chan struct{})}}
 		wait.Go(func() { p.runWorker(created) })
 		w = created
 	}
-	w.opcode, w.unique, w.busyIndex, p.busy = header.Opcode, header.Unique, len(p.busy), append(p.busy, w)
+	bucket := p.getBucket(header.Unique)
+	w.opcode, w.unique, w.thread, w.nextInBucket, *bucket = header.Opcode, header.Unique, header.Pid, *bucket, w
+	w.claim.state.Store(unclaimed)
 	return w
 }
 
 func (p *workerPool) runWorker(w *worker) {
+	defer close(w.claim.Finished)
 	for isNeeded := true; isNeeded; isNeeded = p.release(w) {
 		r := <-w.requests
-		p.handler.Answer(w.cancel, r, w.scratch[:])
+		p.handler.Answer(w.cancel, r, w.scratch[:], &w.claim)
 		if byteCount := countDataBytes(r); byteCount > 0 {
 			p.memory.release(byteCount)
 		}
@@ -67,9 +89,7 @@ func (p *workerPool) runWorker(w *worker) {
 func (p *workerPool) release(w *worker) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	last := len(p.busy) - 1
-	p.busy[w.busyIndex], p.busy[last].busyIndex = p.busy[last], w.busyIndex
-	if p.busy[last], p.busy = nil, p.busy[:last]; w.isInterrupted || len(p.idle) >= maxIdleWorkers {
+	if *p.findLink(w.unique), w.nextInBucket = w.nextInBucket, nil; w.isInterrupted || len(p.idle) >= maxIdleWorkers {
 		return false
 	}
 	p.idle = append(p.idle, w)
@@ -81,13 +101,27 @@ func (p *workerPool) release(w *worker) bool {
 func (d *Device) Interrupt(unique uint64, mayInterrupt func(opcode uint32) bool) (isStillRunning bool) {
 	d.workers.mutex.Lock()
 	defer d.workers.mutex.Unlock()
-	for _, w := range d.workers.busy {
-		if w.unique == unique && !w.isInterrupted {
-			if w.isInterrupted = mayInterrupt(w.opcode); w.isInterrupted {
-				close(w.cancel)
-			}
-			return !w.isInterrupted
-		}
+	w := *d.workers.findLink(unique)
+	if w != nil && mayInterrupt(w.opcode) {
+		w.interrupt()
 	}
-	return false
+	return w != nil && !w.isInterrupted
+}
+
+// interrupt requires workerPool.mutex. The worker exits after its request.
+func (w *worker) interrupt() {
+	if !w.isInterrupted {
+		w.isInterrupted = true
+		close(w.cancel)
+	}
+}
+
+// FindCaller returns the thread that sent the request with the id unique, if its handler is still running.
+func (d *Device) FindCaller(unique uint64) (thread uint32, isRunning bool) {
+	d.workers.mutex.Lock()
+	defer d.workers.mutex.Unlock()
+	if w := *d.workers.findLink(unique); w != nil {
+		return w.thread, true
+	}
+	return 0, false
 }

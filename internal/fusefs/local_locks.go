@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
@@ -17,9 +16,13 @@ const localLockPollInterval = 5 * time.Second
 // a request. A read of /proc/locks briefly blocks all locking on the machine, so it happens only while a
 // directory stays open.
 func (o *operations) warnOfLocalLocks(ctx context.Context) {
-	var previous []*vfs.Listing
-	for ; wait.Sleep(ctx, localLockPollInterval) == nil; previous = o.listings.list() {
-		if !slices.ContainsFunc(o.listings.list(), func(listing *vfs.Listing) bool { return slices.Contains(previous, listing) }) {
+	var wasOpen map[*vfs.Listing]bool
+	for wait.Sleep(ctx, localLockPollInterval) == nil {
+		isOpen, hasStayedOpen := map[*vfs.Listing]bool{}, false
+		for _, listing := range o.listings.list() {
+			isOpen[listing], hasStayedOpen = true, hasStayedOpen || wasOpen[listing]
+		}
+		if wasOpen = isOpen; !hasStayedOpen {
 			continue
 		}
 		// The kernel has no record of the locks that this process grants.

@@ -13,9 +13,6 @@ import (
 const (
 	entriesPerRead = 1024
 	dotEntryCount  = 2
-	// exactOffsetLimit is how many offsets keep their own name. Later ones are counted from the
-	// start of their page, so a listing of any size takes little memory.
-	exactOffsetLimit = 1 << 16
 	// unknownInode is the number of no inode. It is not 0, which makes readdir(3) skip the entry.
 	unknownInode = 1<<32 - 1
 )
@@ -35,12 +32,10 @@ type Listing struct {
 
 	mutex wait.Mutex
 	// page holds the entries from pageOffset on.
-	page         []meta.Entry
-	pageOffset   uint64
-	pageRevision int64
-	isLastPage   bool
-	// previousNames has, for some offsets, the name of the entry before.
-	previousNames map[uint64]string
+	page       listingPage
+	pageOffset uint64
+	isLastPage bool
+	names      listedNames
 }
 
 // OpenListing opens a directory. The caller must Close it.
@@ -62,12 +57,13 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 		return err
 	}
 	defer l.mutex.Unlock()
-	if offset == 0 || l.previousNames == nil {
-		l.previousNames = map[uint64]string{}
-		if err := l.readPage(ctx, dotEntryCount); err != nil {
+	if offset == 0 || l.pageOffset == 0 {
+		l.names = listedNames{}
+		entries, revision, err := l.readPage(ctx, dotEntryCount)
+		if err != nil {
 			return err
 		}
-		s.noteListing(l.directory, l.page, l.pageRevision)
+		s.noteListing(l.directory, entries, revision)
 	}
 	for dots := l.getDotEntries(); offset < dotEntryCount; offset++ {
 		if !add(dots[offset]) {
@@ -77,11 +73,7 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	if err := l.seek(ctx, offset); err != nil {
 		return err
 	}
-	for _, entry := range l.page[min(offset-l.pageOffset, uint64(len(l.page))):] {
-		if !add(DirectoryEntry{entry.Name, entry.Number, entry.Type}) {
-			break
-		}
-	}
+	l.page.visitEntries(offset-l.pageOffset, add)
 	return nil
 }
 
@@ -96,42 +88,46 @@ func (l *Listing) getDotEntries() [dotEntryCount]DirectoryEntry {
 // seek loads the page that holds offset, or the last page.
 func (l *Listing) seek(ctx context.Context, offset uint64) error {
 	for {
-		start := l.pageOffset + uint64(len(l.page))
+		start := l.pageOffset + l.page.entryCount
 		if offset < l.pageOffset {
-			for start = offset; start > dotEntryCount && l.previousNames[start] == ""; {
+			for start = offset; start > dotEntryCount && l.findPreviousName(start) == ""; {
 				start--
 			}
 		} else if offset < start || l.isLastPage {
 			return nil
 		}
-		if err := l.readPage(ctx, start); err != nil {
+		if _, _, err := l.readPage(ctx, start); err != nil {
 			return err
 		}
 	}
 }
 
-func (l *Listing) readPage(ctx context.Context, offset uint64) error {
+func (l *Listing) readPage(ctx context.Context, offset uint64) (entries []meta.Entry, revision int64, err error) {
 	number := l.directory.number
-	remaining := kv.Prefix(meta.ClassEntry.Key(number)).After(meta.EntryKey(number, l.previousNames[offset]))
+	remaining := kv.Prefix(meta.ClassEntry.Key(number)).After(meta.EntryKey(number, l.findPreviousName(offset)))
 	snapshot, err := l.fs.client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Query{Span: remaining, Limit: entriesPerRead})
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	record, err := decodeLiveInode(snapshot.Results[0].GetFirst())
 	if isGone(err) {
-		return syscall.ENOENT
+		return nil, 0, syscall.ENOENT
 	} else if err != nil {
-		return err
+		return nil, 0, err
 	}
 	l.fs.observe(l.directory, record, snapshot.Revision)
-	page := decodeEntries(snapshot.Results[1].Pairs)
-	for index := range page {
-		if next := offset + uint64(index) + 1; next < exactOffsetLimit || index == len(page)-1 {
-			l.previousNames[next] = page[index].Name
-		}
+	entries = decodeEntries(snapshot.Results[1].Pairs)
+	l.names.addPage(offset-dotEntryCount, entries)
+	l.page, l.pageOffset, l.isLastPage = newListingPage(entries), offset, !snapshot.Results[1].More
+	return entries, snapshot.Revision, nil
+}
+
+// findPreviousName returns the name of the entry before offset, or "" if that is unknown or a dot entry.
+func (l *Listing) findPreviousName(offset uint64) string {
+	if offset <= dotEntryCount {
+		return ""
 	}
-	l.page, l.pageOffset, l.pageRevision, l.isLastPage = page, offset, snapshot.Revision, !snapshot.Results[1].More
-	return nil
+	return l.names.findName(offset - dotEntryCount - 1)
 }
 
 // decodeEntries returns only the name of a corrupt entry, whose lookup reports the error.

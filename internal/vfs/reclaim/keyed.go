@@ -3,6 +3,7 @@ package reclaim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -11,7 +12,10 @@ import (
 
 func (r *Reclaimer) reclaimOrRequeue(ctx context.Context, orphan keyedOrphan, safeRevision int64) error {
 	for {
-		if isDone, err := r.commitReclaimStep(ctx, orphan.number, safeRevision); err != nil {
+		if isDone, err := r.commitReclaimStep(ctx, orphan.number, safeRevision); errors.Is(err, errPinned) {
+			r.addPinned(orphan.number)
+			return nil
+		} else if err != nil {
 			r.AddKeyed(orphan.number, orphan.revision)
 			return err
 		} else if isDone {
@@ -20,7 +24,7 @@ func (r *Reclaimer) reclaimOrRequeue(ctx context.Context, orphan keyedOrphan, sa
 	}
 }
 
-// commitReclaimStep returns kv.ErrConflict if the orphan cannot be reclaimed yet.
+// commitReclaimStep returns errPinned or kv.ErrConflict if the orphan cannot be reclaimed yet.
 func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRevision int64) (isDone bool, err error) {
 	pins := kv.Prefix(meta.ClassPin.Key(number))
 	snapshot, err := r.incarnation.Client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Get(meta.ClassOrphan.Key(number)),
@@ -35,8 +39,10 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 		return true, err
 	case record.Links > 0:
 		return false, r.finishTruncation(ctx, record)
-	case orphanKey.ModRevision > safeRevision || len(snapshot.Results[2].Pairs) > 0:
+	case orphanKey.ModRevision > safeRevision:
 		return false, kv.ErrConflict
+	case len(snapshot.Results[2].Pairs) > 0:
+		return false, errPinned
 	}
 	appends, err := decodeAppends(snapshot.Results[4].Pairs)
 	if err != nil {

@@ -43,14 +43,18 @@ type Reclaimer struct {
 	// trimLinkedFile frees the excess pages of a file under its exclusive lock.
 	trimLinkedFile func(ctx context.Context, number uint64) error
 
-	// Only runPass uses these two. nextPassAt is a boot time.
+	// Only runPass uses these. nextPassAt is a boot time.
 	nextPassAt  time.Duration
 	mayHaveLogs bool
+	// unscanned has the sorted numbers of the pinned orphans that the current scan of the pins has yet to reach.
+	unscanned []uint64
 
 	mutex sync.Mutex
 	// logged has the version of each logged orphan that its unlink wrote.
 	logged []*meta.Inode
 	keyed  []keyedOrphan
+	// pinned has the keyed orphans that wait for the next scan of the pins.
+	pinned []uint64
 }
 
 // Start returns a Reclaimer that runs until the incarnation ends.
@@ -129,6 +133,9 @@ func extractMatches[T any](elements *[]T, isMatch func(T) bool) (matches []T) {
 }
 
 func (r *Reclaimer) runPass(ctx context.Context) error {
+	if err := r.requeueUnpinned(ctx); err != nil {
+		return err
+	}
 	if r.incarnation.Now() < r.nextPassAt || (!r.mayHaveLogs && !r.hasOrphans()) {
 		return nil
 	}

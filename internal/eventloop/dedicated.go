@@ -3,6 +3,8 @@ package eventloop
 import (
 	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // ID names one of the process's loops, each of which starts on first use.
@@ -32,11 +34,12 @@ func ChooseDedicated() ID {
 	return Main
 }
 
+// runDedicated stays out of the runtime's poller, where each event would also wake the thread of an idle processor.
 func (l *loop) runDedicated(flushes *flushQueue) {
 	for {
 		eventCount := l.poll(holdMilliseconds)
-		if eventCount == 0 {
-			eventCount = l.park()
+		for eventCount <= 0 {
+			eventCount, _ = unix.EpollWait(l.descriptor, l.events[:], -1) // It fails only after a signal.
 		}
 		flushes.isDeferring.Store(true)
 		l.dispatchEvents(eventCount)

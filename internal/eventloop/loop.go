@@ -66,6 +66,11 @@ func (id ID) getLoop() (*loop, error) {
 	}
 	l := &loop{descriptor: descriptor}
 	l.sources.Store(new([]*Source))
+	if id != Main {
+		loops.started[id] = l
+		wait.Go(func() { l.runDedicated(&flushQueues[id]) })
+		return l, nil
+	}
 	l.tryUnpark = func(uintptr) bool {
 		l.unparkedCount = l.poll(0)
 		return l.unparkedCount > 0
@@ -76,11 +81,8 @@ func (id ID) getLoop() (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	if loops.started[id] = l; id == Main {
-		wait.Go(l.run)
-	} else {
-		wait.Go(func() { l.runDedicated(&flushQueues[id]) })
-	}
+	loops.started[id] = l
+	wait.Go(l.run)
 	return l, nil
 }
 

@@ -90,10 +90,10 @@ func (current *cache) putKey(key, value string, lease, revision int64) (written,
 	return written, replaced
 }
 
-// deleteKey deletes an existing key. A key that no checkpoint has written leaves no tombstone.
-func (current *cache) deleteKey(key string, revision int64) {
-	previous := current.resolveKey(key)
-	if previous.firstRevision > current.frozenRevision && key != current.startKey && current.getPredecessor().gapKnown == previous.gapKnown {
+// deleteAtPosition deletes previous, at which the tree is positioned. A key that no checkpoint has written leaves no tombstone.
+func (current *cache) deleteAtPosition(previous *record, revision int64) {
+	key := previous.getKey()
+	if previous.firstRevision > current.frozenRevision && key != current.startKey && current.isGapBeforeKnown() == previous.gapKnown {
 		current.removeAtPosition()
 		return
 	}
@@ -125,13 +125,13 @@ func (current *cache) evictKey(key string, cleanRevision int64, minimumEpoch uin
 	if victim.getKey() != key || victim.modRevision > cleanRevision {
 		return
 	}
-	predecessor := current.getPredecessor()
-	if victim.exists() || predecessor.gapKnown != victim.gapKnown {
+	if isGapKnown := current.isGapBeforeKnown(); victim.exists() || isGapKnown != victim.gapKnown {
 		if victim.epoch >= minimumEpoch {
 			return
 		}
-		if predecessor.gapKnown {
-			predecessor = predecessor.cloneRecord()
+		if isGapKnown {
+			leaf, index := current.findPredecessorSlot()
+			predecessor := leaf.records[index].cloneRecord()
 			predecessor.gapKnown = false
 			current.setRecord(predecessor)
 			current.seekFloor(key)

@@ -210,19 +210,27 @@ func (current *executor) executeTxn(txn *wire.Operation) {
 }
 
 func (current *executor) executeDeleteRange(operation *wire.Operation) {
-	current.visitSpan(operation.Span, func(item *record) bool {
-		current.matches = append(current.matches, item)
-		return true
-	})
-	for _, item := range current.matches {
-		current.revision = current.writeRevision
-		current.writer.deleteKey(item, current.writeRevision)
-		if operation.PrevKV {
-			current.appendKeyValue(3, item, false)
+	var deletedCount int64
+	deleteKey := func(key string) {
+		if previous := current.writer.deleteKey(key, current.writeRevision); previous != nil {
+			if deletedCount, current.revision = deletedCount+1, current.writeRevision; operation.PrevKV {
+				current.appendKeyValue(3, previous, false)
+			}
 		}
 	}
-	current.AppendInteger(2, int64(len(current.matches)))
-	current.clearMatches()
+	if operation.End == "" {
+		deleteKey(operation.Key)
+	} else {
+		current.visitSpan(operation.Span, func(item *record) bool {
+			current.matches = append(current.matches, item)
+			return true
+		})
+		for _, item := range current.matches {
+			deleteKey(item.getKey())
+		}
+		current.clearMatches()
+	}
+	current.AppendInteger(2, deletedCount)
 }
 
 func (current *executor) clearMatches() {

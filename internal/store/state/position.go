@@ -24,3 +24,27 @@ func (current *tree) getSuccessorKey() string {
 	}
 	return ""
 }
+
+// findPredecessorSlot returns the slot of the record before the position, which must not be the first. It reads no record.
+func (current *tree) findPredecessorSlot() (leaf *node, index int) {
+	visited := current.root
+	for _, slot := range current.path {
+		if slot > 0 {
+			leaf, index = visited, slot-1
+		}
+		if !visited.isLeaf() {
+			visited = visited.children[slot]
+		}
+	}
+	for !leaf.isLeaf() {
+		leaf = leaf.children[index]
+		index = leaf.width - 1
+	}
+	return leaf, index
+}
+
+// isGapBeforeKnown returns gapKnown of the record before the position.
+func (current *tree) isGapBeforeKnown() bool {
+	leaf, index := current.findPredecessorSlot()
+	return leaf.unknownGaps>>index&1 == 0
+}

@@ -172,20 +172,6 @@ func (current *node) isCached(key string) bool {
 	}
 }
 
-// findPredecessor returns the record before key, which must be in the tree and not empty.
-func (current *node) findPredecessor(key string) *record {
-	for {
-		index := current.findFloorIndex(key)
-		if current.records[index].getKey() == key {
-			index--
-		}
-		if current.isLeaf() {
-			return current.records[index]
-		}
-		current = current.children[index]
-	}
-}
-
 // findSuccessorKey returns the lowest key above key, or "" if there is none.
 func (current *node) findSuccessorKey(key string) (successor string) {
 	current.ascendFromFloor(key, func(cached *record) bool {
@@ -327,14 +313,6 @@ func (current *tree) makeWritable(link **node) *node {
 		*link = clone
 	}
 	return *link
-}
-
-// getPredecessor returns the record before the position, which must not be the empty key.
-func (current *tree) getPredecessor() *record {
-	if index := current.path[len(current.path)-1]; index > 0 {
-		return current.leaf.records[index-1]
-	}
-	return current.root.findPredecessor(current.leaf.records[0].getKey())
 }
 
 // setRecord inserts item or replaces the record with its key.

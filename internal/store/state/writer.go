@@ -20,8 +20,13 @@ func (current *writer) putKey(put *wire.Operation, revision int64) *record {
 	return change.getPrevious()
 }
 
-func (current *writer) deleteKey(previous *record, revision int64) {
-	current.cache.deleteKey(previous.getKey(), revision)
+// deleteKey returns the previous record, or nil if key did not exist.
+func (current *writer) deleteKey(key string, revision int64) *record {
+	previous := current.cache.resolveKey(key)
+	if !previous.exists() || previous.getKey() != key {
+		return nil
+	}
+	current.cache.deleteAtPosition(previous, revision)
 	deletion := event{revision: revision, subject: previous, previous: previous, isDelete: true}
 	if previous.modRevision == revision { // this transaction has put the key
 		for _, earlier := range slices.Backward(current.events) {
@@ -33,4 +38,5 @@ func (current *writer) deleteKey(previous *record, revision int64) {
 		}
 	}
 	current.events = append(current.events, deletion)
+	return previous
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -19,7 +20,7 @@ import (
 const inodeCapacity = 1 << 40
 
 func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if err := o.waitForStalledChange(interruption(cancel), in.Pid); err != nil {
+	if err := o.retries.WaitForLocks(interruption(cancel), in.Pid); err != nil {
 		return toStatus(err)
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
@@ -28,7 +29,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
-	if err := o.server.walkBarriers.waitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
+	if err := o.server.WalkBarriers.WaitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
 		return toStatus(err)
 	}
 	// The kernel sends the same request for a stat and for the permission check of a path walk.
@@ -54,7 +55,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	out.Attr = convertAttributes(&attributes)
 	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
 	if mayCache {
-		out.SetTimeout(o.server.grantTimeout(&in.InHeader, &attributes, in.NodeId, entryName{}))
+		out.SetTimeout(o.server.GrantTimeout(&in.InHeader, &attributes, in.NodeId, nodeid.Entry{}))
 	}
 	return toStatus(err)
 }
@@ -116,7 +117,7 @@ func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.
 }
 
 func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
-	if err := o.server.xattrBarriers.waitForRemoval(interruption(cancel), header.Pid, o.getInode(header.NodeId)); err != nil {
+	if err := o.server.xattrBarriers.WaitForRemoval(interruption(cancel), header.Pid, o.getInode(header.NodeId)); err != nil {
 		return 0, toStatus(err)
 	}
 	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
@@ -129,9 +130,8 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
 	if index < 0 {
 		return 0, fuse.ENODATA
-	} else if name == accessACLXattr {
-		o.server.grants.servedACLs.getSlot(o.getInode(header.NodeId)).Store(true)
 	}
+	o.server.NoteServedXattr(o.getInode(header.NodeId), name)
 	return copyXattrReply(destination, xattrs[index].Value)
 }
 

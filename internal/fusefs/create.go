@@ -8,22 +8,16 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// conflictMemory outlasts the kernel's retry of an open, even across a fence of another node.
-const conflictMemory = time.Minute
-
-type entryName struct {
-	parent uint64
-	name   string
-}
-
-// rememberConflict keeps key in conflictedNames for conflictMemory.
-func (o *operations) rememberConflict(key entryName) {
+// rememberConflict keeps key in conflictedNames for retry.MaxDelay.
+func (o *operations) rememberConflict(key nodeid.Entry) {
 	marker := new(int)
-	o.conflictedNames.set(key, marker)
-	time.AfterFunc(conflictMemory, func() { o.conflictedNames.remove(key, marker) })
+	o.conflictedNames.Set(key, marker)
+	time.AfterFunc(retry.MaxDelay, func() { o.conflictedNames.Remove(key, marker) })
 }
 
 // Create answers before its transaction commits, because the kernel holds the directory's lock until
@@ -34,12 +28,12 @@ func (o *operations) rememberConflict(key entryName) {
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
 // create is synchronous.
 func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), entryName{o.getInode(in.NodeId), name}
+	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), nodeid.Entry{Parent: o.getInode(in.NodeId), Name: name}
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
-	if o.conflictedNames.get(key) != nil {
+	if o.conflictedNames.Get(key) != nil {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { o.rememberConflict(key) })

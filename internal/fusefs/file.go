@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -45,7 +46,7 @@ func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut
 }
 
 func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if in.NodeId&movedBit != 0 {
+	if in.NodeId&nodeid.MovedBit != 0 {
 		o.server.lookups.hidden.noteRefusedOpen(in.NodeId)
 		// A second node would have its own page cache. The kernel walks the path again.
 		return fuse.Status(syscall.ESTALE)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -34,7 +35,7 @@ var lockProbeName = strings.Repeat("x", meta.MaxNameLength+1)
 // hiddenLookup is the last lookup of a file under one name.
 type hiddenLookup struct {
 	// entry has the parent's node id, because each node id has a lock of its own.
-	entry            entryName
+	entry            nodeid.Entry
 	nodeID, sequence uint64
 }
 
@@ -48,7 +49,7 @@ type hiddenLookups struct {
 	unlockedAt recentMap[uint64, uint64]
 }
 
-func (h *hiddenLookups) add(inode uint64, entry entryName, nodeID uint64) {
+func (h *hiddenLookups) add(inode uint64, entry nodeid.Entry, nodeID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.sequence++
@@ -57,11 +58,11 @@ func (h *hiddenLookups) add(inode uint64, entry entryName, nodeID uint64) {
 }
 
 // listSources returns the lookups of inode that can be the source of a running rename to target.
-func (h *hiddenLookups) listSources(inode uint64, target entryName) (sources []hiddenLookup) {
+func (h *hiddenLookups) listSources(inode uint64, target nodeid.Entry) (sources []hiddenLookup) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, l := range h.byInode.get(inode) {
-		if l.entry != target && l.sequence > max(h.unlockedAt.get(l.entry.parent), h.unlockedAt.get(target.parent)) {
+		if l.entry != target && l.sequence > max(h.unlockedAt.get(l.entry.Parent), h.unlockedAt.get(target.Parent)) {
 			sources = append(sources, l)
 		}
 	}
@@ -82,35 +83,35 @@ func (h *hiddenLookups) noteLockHolder(directoryNode uint64) {
 func (h *hiddenLookups) noteRefusedOpen(nodeID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, l := range h.byInode.get(nodeID &^ movedBit) {
+	for _, l := range h.byInode.get(nodeID &^ nodeid.MovedBit) {
 		if l.nodeID == nodeID {
-			h.unlockedAt.set(l.entry.parent, max(h.unlockedAt.get(l.entry.parent), l.sequence))
+			h.unlockedAt.set(l.entry.Parent, max(h.unlockedAt.get(l.entry.Parent), l.sequence))
 		}
 	}
 }
 
 // chooseHiddenFileNode returns the node id for the file that a hidden caller has found at entry.
-func (o *operations) chooseHiddenFileNode(ctx context.Context, entry entryName, file *vfs.Attributes) uint64 {
+func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entry, file *vfs.Attributes) uint64 {
 	if isPairedByNode(file.Mode) {
 		return file.Inode
 	}
 	nodeID := file.Inode
 	sourceNode := o.findMovedSource(ctx, file.Inode, entry)
 	if sourceNode == nodeID {
-		o.probeDirectoryLock(ctx, entry.parent)
+		o.probeDirectoryLock(ctx, entry.Parent)
 		sourceNode = o.findMovedSource(ctx, file.Inode, entry)
 	}
 	if sourceNode == nodeID {
-		nodeID |= movedBit
+		nodeID |= nodeid.MovedBit
 	}
 	o.server.lookups.hidden.add(file.Inode, entry, nodeID)
 	return nodeID
 }
 
 // findMovedSource returns the node id that a running rename to target may hold for a former name of inode, or 0.
-func (o *operations) findMovedSource(ctx context.Context, inode uint64, target entryName) uint64 {
+func (o *operations) findMovedSource(ctx context.Context, inode uint64, target nodeid.Entry) uint64 {
 	for _, source := range o.server.lookups.hidden.listSources(inode, target) {
-		if !o.isNameOf(ctx, entryName{o.getInode(source.entry.parent), source.entry.name}, inode) {
+		if !o.isNameOf(ctx, nodeid.Entry{Parent: o.getInode(source.entry.Parent), Name: source.entry.Name}, inode) {
 			return source.nodeID
 		}
 	}

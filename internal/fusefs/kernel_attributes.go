@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -42,7 +43,7 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 	if (isKnown && call.Number != unix.SYS_LSEEK) || !o.server.isPathOf(path, inode) {
 		return o.fs.GetAttributes(ctx, inode)
 	}
-	o.server.invalidateInode(inode)
+	o.server.device.InvalidateInode(inode)
 	attributes, err := o.fs.GetAttributes(ctx, inode)
 	if err == nil {
 		err = updateKernelCopy(ctx, path, o.server.describeKernelCopy(&attributes))
@@ -70,7 +71,7 @@ func (o *operations) updateKernelPermissions(ctx context.Context, caller uint32,
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
-	isNested := func() bool { return isOwnThread(caller) }
+	isNested := func() bool { return dcache.IsOwnThread(caller) }
 	o.fs.UpdatePermissions(file, isNested, func(writer uint32) bool {
 		// The writer can exit or close its descriptor meanwhile.
 		return o.server.applyPermissions(ctx, writer, file) || o.server.applyPermissions(ctx, 0, file)

@@ -43,7 +43,7 @@ func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs
 func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *vfs.Attributes) (isApplied bool) {
 	defer s.device.SuspendMemoryLimit()()
 	// The kernel drops its ACLs, and ignores the replies to all earlier requests.
-	if !s.invalidateInode(file.Inode) {
+	if !s.device.InvalidateInode(file.Inode) {
 		return true
 	}
 	path, release := s.findInodePath(ctx, thread, file.Inode)

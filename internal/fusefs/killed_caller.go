@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
@@ -70,7 +71,7 @@ func mayOvertakeAbandoned(r transport.Request) bool {
 	case transport.OpRead:
 		return transport.CastPrefix[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
 	}
-	return isWriteback(r) || isOwnThread(header.Pid)
+	return isWriteback(r) || dcache.IsOwnThread(header.Pid)
 }
 
 // waitForAbandoned fails only after an interrupt, and r must then not run.
@@ -102,8 +103,6 @@ func (s *Server) discardReply(opcode uint32, content []byte) {
 	case transport.OpOpenDirectory:
 		o.listings.remove(transport.CastPrefix[fuse.OpenOut](content).Fh).Close()
 	case transport.OpLookup, transport.OpMakeDirectory:
-		s.directories.mutex.Lock()
-		defer s.directories.mutex.Unlock()
-		s.directories.dropLookups(transport.CastPrefix[fuse.EntryOut](content).NodeId, 1)
+		s.directories.DropLookup(transport.CastPrefix[fuse.EntryOut](content).NodeId)
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -41,7 +43,7 @@ var errUnreachable = errors.New("this process cannot resolve the path of the dir
 type dentryMove struct {
 	node, inode uint64
 	// offered is the entry, with the parent's node id, whose lookup was last answered with node.
-	offered atomic.Pointer[entryName]
+	offered atomic.Pointer[nodeid.Entry]
 }
 
 // runningChanges has the monotonic start time of each request in runChange. Its mutex is a leaf.
@@ -80,7 +82,7 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || attributes.Links == 0 {
 		return false
 	}
-	parent := o.server.directories.getParent(node)
+	parent := o.server.directories.GetParent(node)
 	return parent != 0 && parent != attributes.Parent
 }
 
@@ -89,14 +91,14 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (bool, error) {
 	if !o.hasOldParent(header.NodeId, attributes) {
 		return true, nil
-	} else if o.dentryMoves.get(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
+	} else if o.dentryMoves.Get(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
 	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && call.IsRemoval() {
 		attemptCount, failure = removalAttemptCount, nil
 	}
-	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+grantPoll, maxDrainTime) {
+	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
 		attemptStart := wait.GetMonotonicTime()
 		if isMoved, err := o.tryMoveDentry(ctx, header.NodeId, attributes.Inode, drainTime); errors.Is(err, errUnreachable) {
 			return false, nil
@@ -121,7 +123,7 @@ func (o *operations) tryMoveDentry(ctx context.Context, node, inode uint64, drai
 	}
 	parentPath, err := o.findDirectoryPath(ctx, attributes.Parent)
 	if err == nil {
-		o.server.drainCalls(drainTime, o.server.directories.getParent(node), attributes.Parent)
+		o.server.drainCalls(drainTime, o.server.directories.GetParent(node), attributes.Parent)
 		lookups, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout+2*drainTime)
 		defer cancel()
 		err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(parentPath, attributes.Name))
@@ -142,7 +144,7 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 	}
 	time.Sleep(drainTime) // A call that the previous barriers have blocked under its lock gets past them.
 	for _, directory := range directories {
-		time.AfterFunc(2*drainTime, s.blockWalks(directory, 0).remove)
+		time.AfterFunc(2*drainTime, s.BlockWalks(directory, 0).Remove)
 	}
 	time.Sleep(drainTime)
 }
@@ -151,11 +153,11 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, relativePath string) error {
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
-		o.dentryMoves.set(thread, move)
-		defer o.dentryMoves.remove(thread, move)
+		o.dentryMoves.Set(thread, move)
+		defer o.dentryMoves.Remove(thread, move)
 		_, err := statPath(path.Join(o.server.mountPoint, relativePath), unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
 		if entry := move.offered.Load(); err == nil && entry != nil {
-			o.server.directories.noteMove(move.node, *entry)
+			o.server.directories.NoteMove(move.node, *entry)
 			return nil
 		}
 		return cmp.Or[error](err, unix.EEXIST)
@@ -182,15 +184,15 @@ func (o *operations) findDirectoryPath(ctx context.Context, inode uint64) (relat
 
 // tryOfferMovedNode answers a LOOKUP if it is the last one of moveDentry.
 func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) bool {
-	move := o.dentryMoves.get(header.Pid)
+	move := o.dentryMoves.Get(header.Pid)
 	if move == nil {
 		return false
 	}
 	move.offered.Store(nil)
-	entry := entryName{header.NodeId, name}
+	entry := nodeid.Entry{Parent: header.NodeId, Name: name}
 	attributes, err := o.fs.GetAttributes(ctx, move.inode)
 	if err != nil || !o.hasOldParent(move.node, &attributes) || attributes.Parent != o.getInode(header.NodeId) ||
-		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.tryAddLookup(move.node, entry) {
+		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.TryAddLookup(move.node, entry) {
 		return false
 	}
 	move.offered.Store(&entry)

@@ -7,17 +7,16 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// movedBit turns the inode number of a file into a second node id for it.
-const movedBit = 1 << 62
-
 // fileLookup is a LOOKUP. inode is 0 unless it found a file.
 type fileLookup struct {
-	entry  entryName
+	entry  nodeid.Entry
 	inode  uint64
 	nodeID uint64
 	// preceding is the lookup before the first of this entry, if that found a file. A failed
@@ -26,7 +25,7 @@ type fileLookup struct {
 }
 
 // getPrecedingFor returns the value of preceding for a lookup of entry that follows l.
-func (l fileLookup) getPrecedingFor(entry entryName) *fileLookup {
+func (l fileLookup) getPrecedingFor(entry nodeid.Entry) *fileLookup {
 	switch {
 	case l.entry == entry:
 		return l.preceding
@@ -85,7 +84,7 @@ func (l *lastLookups) take(thread uint32) (taken fileLookup) {
 }
 
 // followsOtherFile reports whether the thread's call has found a file before its lookup of entry.
-func (l *lastLookups) followsOtherFile(thread uint32, entry entryName) bool {
+func (l *lastLookups) followsOtherFile(thread uint32, entry nodeid.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.find(thread).getPrecedingFor(entry) != nil
@@ -115,16 +114,16 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 
 // rememberLookup stores a LOOKUP of entry, and returns the node id for file. file is nil
 // if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
-func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry entryName, file *vfs.Attributes, isVictim bool) uint64 {
+func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) uint64 {
 	thread := header.Pid
 	switch {
-	case entry.name == lockProbeName:
+	case entry.Name == lockProbeName:
 		o.server.lookups.hidden.noteLockHolder(header.NodeId)
 		return 0
 	case thread == 0 && file == nil:
 		return 0
 	case thread == 0:
-		return o.chooseHiddenFileNode(ctx, entryName{header.NodeId, entry.name}, file)
+		return o.chooseHiddenFileNode(ctx, nodeid.Entry{Parent: header.NodeId, Name: entry.Name}, file)
 	}
 	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
@@ -145,8 +144,8 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 	}
 	preceding := lookup.preceding
 	if preceding == nil || preceding.inode != lookup.inode {
-		if isVictim || (o.fs.HasStalledChange(lookup.inode, stallTimeout) && isRemoval()) {
-			return lookup.inode | movedBit
+		if isVictim || (o.fs.HasStalledChange(lookup.inode, retry.StallTimeout) && isRemoval()) {
+			return lookup.inode | nodeid.MovedBit
 		}
 		return lookup.inode
 	}
@@ -154,7 +153,7 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 		return lookup.inode
 	}
 	if !o.isNameOf(ctx, preceding.entry, lookup.inode) {
-		return preceding.nodeID ^ movedBit
+		return preceding.nodeID ^ nodeid.MovedBit
 	}
 	return lookup.inode
 }
@@ -165,7 +164,7 @@ func isPairedByNode(mode uint32) bool {
 	return mode&syscall.S_IFMT == syscall.S_IFIFO || mode&syscall.S_IFMT == syscall.S_IFSOCK
 }
 
-func (o *operations) isNameOf(ctx context.Context, entry entryName, inode uint64) bool {
-	file, err := o.fs.Lookup(ctx, entry.parent, entry.name)
+func (o *operations) isNameOf(ctx context.Context, entry nodeid.Entry, inode uint64) bool {
+	file, err := o.fs.Lookup(ctx, entry.Parent, entry.Name)
 	return err == nil && file.Inode == inode
 }

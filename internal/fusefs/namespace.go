@@ -7,26 +7,28 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if err := o.waitForStalledChange(interruption(cancel), header.Pid); err != nil {
+	if err := o.retries.WaitForLocks(interruption(cancel), header.Pid); err != nil {
 		return toStatus(err)
 	} else if o.tryOfferMovedNode(interruption(cancel), header, name, out) {
 		return fuse.OK
 	}
-	entry := entryName{o.getInode(header.NodeId), name}
+	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
-	retry := o.findRetriedRemoval(interruption(cancel), header.Pid, entry)
+	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry))
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		out.NodeId = o.rememberLookup(interruption(cancel), header, entry, &attributes, retry != nil)
+		out.NodeId = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
 		return o.fillEntry(header, name, attributes, nil, out)
 	}
 	o.rememberLookup(interruption(cancel), header, entry, nil, false)
-	if err == nil && retry != nil && retry.canRemove(interruption(cancel), entry, attributes.Inode) {
-		out.NodeId, out.Attr = o.server.directories.addPrivateNode(attributes.Inode), convertAttributes(&attributes)
+	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
+		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), convertAttributes(&attributes)
 		return fuse.OK
 	}
 	return o.fillEntry(header, name, attributes, err, out)
@@ -62,9 +64,9 @@ func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]
 
 func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	inode, parent := o.getInode(in.Oldnodeid), o.getInode(in.NodeId)
-	c := change{header: &in.InHeader, scope: vfs.Scope{Inode: inode, Target: vfs.Name{Parent: parent, Name: name}}, directory: parent}
+	c := retry.Change{Header: &in.InHeader, Scope: vfs.Scope{Inode: inode, Target: vfs.Name{Parent: parent, Name: name}}, Directory: parent}
 	var attributes vfs.Attributes
-	err := o.runChange(cancel, c, func(ctx context.Context, _ *pendingRetry) (err error) {
+	err := o.runChange(cancel, c, func(ctx context.Context, _ *retry.Pending) (err error) {
 		attributes, err = o.fs.Link(ctx, inode, parent, name)
 		return err
 	})
@@ -76,14 +78,14 @@ func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	finish := o.server.uncacheName(interruption(cancel), header.Pid, header.NodeId, name)
+	finish := o.server.UncacheName(interruption(cancel), header.Pid, header.NodeId, name)
 	status := o.removeEntry(cancel, header, name, true)
 	finish(status)
 	return status
 }
 
 func (o *operations) removeEntry(cancel <-chan struct{}, header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
-	entry := entryName{o.getInode(header.NodeId), name}
+	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	return toStatus(o.runRemoval(cancel, header, removal{
 		source: entry, target: entry, targetNode: header.NodeId, hasVictim: true,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
@@ -101,9 +103,9 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if !isSupported {
 		return fuse.EINVAL
 	}
-	finishSource := o.server.uncacheName(interruption(cancel), in.Pid, in.NodeId, oldName)
-	finishTarget := o.server.uncacheName(interruption(cancel), in.Pid, newParentNode, newName)
-	source, target := entryName{o.getInode(in.NodeId), oldName}, entryName{o.getInode(newParentNode), newName}
+	finishSource := o.server.UncacheName(interruption(cancel), in.Pid, in.NodeId, oldName)
+	finishTarget := o.server.UncacheName(interruption(cancel), in.Pid, newParentNode, newName)
+	source, target := nodeid.Entry{Parent: o.getInode(in.NodeId), Name: oldName}, nodeid.Entry{Parent: o.getInode(newParentNode), Name: newName}
 	err := o.runRemoval(cancel, in, removal{
 		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
@@ -113,8 +115,9 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.
 	}
-	if err == nil && o.server.directories.noteRename(entryName{in.NodeId, oldName}, entryName{newParentNode, newName}, mode == vfs.RenameExchange) {
-		o.server.grants.noteRename(grantedName{source, in.NodeId}, grantedName{target, newParentNode})
+	from, to := nodeid.Entry{Parent: in.NodeId, Name: oldName}, nodeid.Entry{Parent: newParentNode, Name: newName}
+	if err == nil && o.server.directories.NoteRename(from, to, mode == vfs.RenameExchange) {
+		o.server.NoteRename(from, to)
 	}
 	status := toStatus(err)
 	finishSource(status)

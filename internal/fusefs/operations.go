@@ -11,6 +11,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -24,10 +27,10 @@ type operations struct {
 	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
 	// conflictedNames has the names for which a deferred create failed a moment ago.
-	conflictedNames sparseMap[entryName, *int]
-	// pendingRetries and dentryMoves are keyed by thread.
-	pendingRetries sparseMap[uint32, *pendingRetry]
-	dentryMoves    sparseMap[uint32, *dentryMove]
+	conflictedNames sparse.Map[nodeid.Entry, *int]
+	retries         retry.Table
+	// dentryMoves is keyed by thread.
+	dentryMoves    sparse.Map[uint32, *dentryMove]
 	runningChanges runningChanges
 }
 
@@ -68,7 +71,7 @@ func toStatus(err error) fuse.Status {
 	return fuse.EIO
 }
 
-func (o *operations) getInode(nodeID uint64) uint64 { return o.server.directories.getInode(nodeID) }
+func (o *operations) getInode(nodeID uint64) uint64 { return o.server.directories.GetInode(nodeID) }
 
 func getCaller(header *fuse.InHeader) vfs.Caller {
 	return vfs.Caller{UID: header.Uid, GID: header.Gid, PID: header.Pid}
@@ -98,9 +101,9 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	}
 	out.NodeId, out.Attr = cmp.Or(out.NodeId, attributes.Inode), convertAttributes(&attributes)
 	if out.IsDir() {
-		out.NodeId = o.server.directories.addLookup(entryName{header.NodeId, name}, attributes.Inode)
+		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
 	}
-	timeout := o.server.grantTimeout(header, &attributes, out.NodeId, entryName{o.getInode(header.NodeId), name})
+	timeout := o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name})
 	if !attributes.MayHaveOldTimes {
 		out.SetAttrTimeout(timeout)
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -118,7 +120,7 @@ func (s *Server) waitForQueuedRequests(ctx context.Context, inode uint64) error 
 		if mayHaveBacklog, err := s.waitForMarker(ctx, inode); err != nil || !mayHaveBacklog {
 			return err
 		}
-		if err := wait.Sleep(ctx, grantPoll); err != nil {
+		if err := wait.Sleep(ctx, dcache.PollInterval); err != nil {
 			return err
 		}
 	}
@@ -141,7 +143,7 @@ func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklo
 		}
 		return s.device.Notify(transport.NewPart(message))
 	}
-	if !sendMarker(inode) && !sendMarker(inode^movedBit) { // A request keeps its inode in the kernel until its reply.
+	if !sendMarker(inode) && !sendMarker(inode^nodeid.MovedBit) { // A request keeps its inode in the kernel until its reply.
 		p.removeMarker(marker)
 		return false, nil
 	}

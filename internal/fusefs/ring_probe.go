@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
@@ -22,7 +23,7 @@ import (
 const (
 	probeName = ".leasefs-ring-probe"
 	// probeNode is the second node id of inode 0, which does not exist.
-	probeNode    = movedBit
+	probeNode    = nodeid.MovedBit
 	probeTimeout = 2 * time.Second
 	probedFlags  = unix.O_DIRECT | unix.O_NONBLOCK
 )

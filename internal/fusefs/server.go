@@ -2,12 +2,14 @@
 //
 // Regular files use direct I/O, so every read and write reaches this process. The kernel caches only
 // locked directories, for a time that ends within the node's validity.
-// FUSE node ids are inode numbers, which are never reused, except as directoryNodes describes.
+// FUSE node ids are inode numbers, which are never reused, except as package nodeid describes.
 package fusefs
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync/atomic"
 	"time"
@@ -17,7 +19,9 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
@@ -37,16 +41,15 @@ const (
 
 // Server answers the requests of a mount.
 type Server struct {
+	dcache.Cache
 	device           *transport.Device
 	mountPoint       string
 	operations       *operations
-	grants           grantTracker
-	walkBarriers     barrierSet
-	sizeBarriers     barrierSet
-	xattrBarriers    barrierSet
+	sizeBarriers     dcache.BarrierSet
+	xattrBarriers    dcache.BarrierSet
 	lookups          lastLookups
-	directories      directoryNodes
 	abandoned        abandonedRequests
+	directories      nodeid.Directories
 	closes           pendingCloses
 	writeback        pendingWriteback
 	hasDeclinedPolls atomic.Bool
@@ -56,27 +59,22 @@ type Server struct {
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
-	s := &Server{ready: make(chan struct{})}
-	s.grants.names = map[*grant]struct{}{}
-	return s
+	return &Server{ready: make(chan struct{})}
 }
 
 // Mount attaches fs at mountPoint. Calls block until Serve runs.
 func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []string) error {
-	if err := installDeadlineHandler(); err != nil {
-		return fmt.Errorf("install the reply deadline handler: %w", err)
-	}
 	resolvedMountPoint, err := resolvePath(mountPoint)
-	if err == nil {
-		s.grants.walker, err = dcache.NewWalker()
-	}
 	if err == nil {
 		s.device, err = transport.Mount(source, mountPoint, options, fs.GetMemoryLimit()/requestMemoryShare)
 	}
 	if err != nil {
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s}
+	if err := s.Attach(s.device, &s.directories, resolvedMountPoint); err != nil {
+		return errors.Join(err, s.Close(), s.Unmount())
+	}
+	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }
 
@@ -104,8 +102,12 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.warnOfLocalLocks(ctx)
-	s.startWalker()
-	defer s.grants.walker.Close()
+	runOnDisposableThread(func() {
+		if err := s.RunWalker(detachDescriptors); err != nil {
+			slog.Warn("the kernel will not cache directories", "error", err)
+		}
+	})
+	defer s.StopWalker()
 	go func() {
 		s.probeRing()
 		close(s.ready)
@@ -127,7 +129,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	case transport.OpNotifyReply:
 		return false
 	case transport.OpForget, transport.OpBatchForget:
-		s.directories.applyForget(r)
+		s.directories.ApplyForget(r)
 		return false
 	case transport.OpInterrupt:
 		unique := transport.CastPrefix[fuse.InterruptIn](r).Unique
@@ -136,8 +138,8 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 		return false
 	}
 	s.lookups.noteRequest(header)
-	s.walkBarriers.noteRequest(header)
-	s.sizeBarriers.noteRequest(header)
+	s.WalkBarriers.NoteRequest(header)
+	s.sizeBarriers.NoteRequest(header)
 	return true
 }
 
@@ -184,10 +186,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	reply = reply[:transport.ReplyHeaderBytes+len(e.content)]
 	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: header.Unique}
 	hook.Pause(hook.BeforeReply)
-	if timeouts := findTimeouts(header.Opcode, reply); timeouts != nil {
-		s.writeGrant(reply, timeouts)
-	} else if header.Unique != answeredEarly {
-		s.device.WriteReply(reply)
+	if header.Unique != answeredEarly {
+		s.WriteReply(header.Opcode, reply)
 	}
 	if status == fuse.EIO {
 		metrics.RequestFailures.Inc()

@@ -46,7 +46,7 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 		expired := p.pending
 		p.pending = byteRange{}
 		p.mutex.Unlock()
-		s.invalidatePageRange(inode, int64(expired.start), int64(expired.end-expired.start))
+		s.device.InvalidatePageRange(inode, int64(expired.start), int64(expired.end-expired.start))
 	})
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -14,9 +16,9 @@ import (
 
 // lookUpAfterStalledWrite looks up entry. If that is the source of a link(2), for which the kernel holds
 // no lock yet, it first waits for the locks that a stalled change of the file needs.
-func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32, entry entryName) (vfs.Attributes, error) {
-	file, err := o.fs.Lookup(ctx, entry.parent, entry.name)
-	if err != nil || file.Mode&syscall.S_IFMT == syscall.S_IFDIR || !o.fs.HasStalledChange(file.Inode, stallTimeout) {
+func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32, entry nodeid.Entry) (vfs.Attributes, error) {
+	file, err := o.fs.Lookup(ctx, entry.Parent, entry.Name)
+	if err != nil || file.Mode&syscall.S_IFMT == syscall.S_IFDIR || !o.fs.HasStalledChange(file.Inode, retry.StallTimeout) {
 		return file, err
 	}
 	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsLink() || o.server.lookups.followsOtherFile(thread, entry) {
@@ -27,5 +29,5 @@ func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32,
 	} else if ctx.Err() != nil {
 		return vfs.Attributes{}, ctx.Err()
 	}
-	return o.fs.Lookup(ctx, entry.parent, entry.name)
+	return o.fs.Lookup(ctx, entry.Parent, entry.Name)
 }

@@ -3,14 +3,16 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
 )
 
 // From the start of a call that sets a file's size until its thread has run after the reply, some kernels replace the
@@ -23,11 +25,11 @@ const returnRunTime = 20 * time.Millisecond
 // before the call's reply.
 func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uint64) (finish func()) {
 	thread := header.Pid
-	barrier := s.sizeBarriers.add(node, thread, func() {})
+	barrier := s.sizeBarriers.Add(node, thread, func() {})
 	return func() {
-		barrier.hasSucceeded.Store(true)
-		barrier.removeWhen(watchSystemCall(ctx, thread))
-		barrier.removeWhen(func() bool { return s.hasReleasedInodeLock(thread, node&^movedBit) })
+		barrier.HasSucceeded.Store(true)
+		barrier.RemoveWhen(dcache.WatchSystemCall(ctx, thread))
+		barrier.RemoveWhen(func() bool { return s.hasReleasedInodeLock(thread, node&^nodeid.MovedBit) })
 	}
 }
 
@@ -50,10 +52,10 @@ func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
 // waitForStableSize precedes the reply to a GETATTR of thread. It returns once the kernel will report a size from after
 // the request. It does not rely on hasReleasedInodeLock, because thread may hold that lock.
 func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node uint64) error {
-	s, inode := o.server, node&^movedBit
-	for slices.ContainsFunc(s.sizeBarriers.list(), func(barrier *requestBarrier) bool { return barrier.inode == node }) {
-		limited, cancel := context.WithTimeout(ctx, stallTimeout)
-		err := s.sizeBarriers.waitForRemoval(limited, thread, node)
+	s, inode := o.server, node&^nodeid.MovedBit
+	for s.sizeBarriers.HasBarrier(node) {
+		limited, cancel := context.WithTimeout(ctx, retry.StallTimeout)
+		err := s.sizeBarriers.WaitForRemoval(limited, thread, node)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}

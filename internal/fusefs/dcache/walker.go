@@ -1,7 +1,3 @@
-// Package dcache fills the kernel's cache of directory names and attributes from a thread of the node.
-//
-// A timeout in a reply starts when the thread that sent the request next runs, which the node can neither
-// see nor bound for another program's thread. So only the requests of a Walker get timeouts.
 package dcache
 
 import (
@@ -30,11 +26,11 @@ type walkMessage struct {
 	path [maxMessageBytes - unsafe.Sizeof(walkHeader{})]byte
 }
 
-// Walker resolves paths, one at a time and in the order of their sequence numbers.
+// walker resolves paths, one at a time and in the order of their sequence numbers.
 //
 // Its thread stays outside the Go scheduler. It waits for replies from this process, so as a goroutine it would hand
 // its processor over twice for each walk.
-type Walker struct {
+type walker struct {
 	thread atomic.Uint32
 	input  int
 
@@ -54,31 +50,28 @@ type Walker struct {
 	output int
 }
 
-// NewWalker returns a walker that queues paths until Run is called.
-func NewWalker() (*Walker, error) {
+// newWalker returns a walker that queues paths until run is called.
+func newWalker() (*walker, error) {
 	var pipe [2]int
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC|unix.O_DIRECT); err != nil { // O_DIRECT keeps message boundaries.
 		return nil, os.NewSyscallError("pipe2", err)
 	}
 	// A symbolic link that has replaced a directory must not lead this process out of its mount.
 	options := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	return &Walker{input: pipe[0], output: pipe[1], openOptions: options, workingDirectoryFD: unix.AT_FDCWD}, unix.SetNonblock(pipe[1], true)
+	return &walker{input: pipe[0], output: pipe[1], openOptions: options, workingDirectoryFD: unix.AT_FDCWD}, unix.SetNonblock(pipe[1], true)
 }
 
-// GetDescriptor returns the only descriptor that Run needs.
-func (w *Walker) GetDescriptor() int { return w.input }
-
-// Close makes Run return after the queued walks.
-func (w *Walker) Close() {
+// close makes run return after the queued walks.
+func (w *walker) close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	_, _ = unix.Close(w.output), unix.Close(w.input)
 	w.output = -1
 }
 
-// Enqueue asks for a walk to the directory node, whose absolute path is given in components from last to first. It
+// enqueue asks for a walk to the directory node, whose absolute path is given in components from last to first. It
 // returns the sequence number of the walk, or 0 if the path is too long or the queue is full.
-func (w *Walker) Enqueue(node uint64, reversedPath []string, readsAttributes bool) uint64 {
+func (w *walker) enqueue(node uint64, reversedPath []string, readsAttributes bool) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	length := 0
@@ -96,25 +89,25 @@ func (w *Walker) Enqueue(node uint64, reversedPath []string, readsAttributes boo
 	return w.next.sequence
 }
 
-// FindTarget returns the node of the walk that sent a request of thread, or 0 for another thread.
-func (w *Walker) FindTarget(thread uint32) uint64 {
+// findTarget returns the node of the walk that sent a request of thread, or 0 for another thread.
+func (w *walker) findTarget(thread uint32) uint64 {
 	if thread == 0 || thread != w.thread.Load() {
 		return 0
 	}
 	return atomic.LoadUint64(&w.current.node)
 }
 
-// HasFinished reports whether the walk with a sequence number has ended.
-func (w *Walker) HasFinished(sequence uint64) bool {
+// hasFinished reports whether the walk with a sequence number has ended.
+func (w *walker) hasFinished(sequence uint64) bool {
 	return atomic.LoadUint64(&w.finishedSequence) >= sequence
 }
 
-// GetFinishTime returns the boot time at which the latest walk ended. The kernel had then applied every reply to a
+// getFinishTime returns the boot time at which the latest walk ended. The kernel had then applied every reply to a
 // request that the walker sent earlier.
-func (w *Walker) GetFinishTime() time.Duration { return time.Duration(atomic.LoadInt64(&w.finishedAt)) }
+func (w *walker) getFinishTime() time.Duration { return time.Duration(atomic.LoadInt64(&w.finishedAt)) }
 
-// Run walks until Close. It needs a locked thread with a descriptor table of its own.
-func (w *Walker) Run() {
+// run walks until close. It needs a locked thread with a descriptor table of its own.
+func (w *walker) run() {
 	w.thread.Store(uint32(unix.Gettid()))
 	defer w.thread.Store(0)
 	// The thread handles no signal while it waits for a reply, so it must not be chosen for one of the process.
@@ -130,7 +123,7 @@ func exitCall()
 
 //go:nosplit
 //go:norace
-func (w *Walker) runOutsideScheduler() {
+func (w *walker) runOutsideScheduler() {
 	enterBlockingCall()
 	w.walkUntilClosed()
 	exitCall()
@@ -142,7 +135,7 @@ func (w *Walker) runOutsideScheduler() {
 //go:norace
 //go:nocheckptr
 //go:noinline
-func (w *Walker) walkUntilClosed() {
+func (w *walker) walkUntilClosed() {
 	for {
 		length, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(w.input), uintptr(unsafe.Pointer(&w.current)), maxMessageBytes, 0, 0, 0)
 		if errno != 0 || length == 0 {

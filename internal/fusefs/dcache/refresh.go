@@ -1,8 +1,9 @@
-package fusefs
+package dcache
 
 import (
 	"context"
-	"log/slog"
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,7 +29,13 @@ const (
 	maxRefreshFailures  = 5
 )
 
-// refreshState is guarded by directoryNodes.mutex.
+// refreshTable has the directories with a recent miss, by node id.
+type refreshTable struct {
+	mutex    sync.Mutex
+	states   map[uint64]*refreshState
+	prunedAt time.Duration
+}
+
 type refreshState struct {
 	sequence uint64
 	// usedUntil is the time of the last miss, or the latest expiry of the last refresh.
@@ -36,16 +43,6 @@ type refreshState struct {
 	missCount, failureCount  int
 	// wasQuiet means that the attributes have been cacheable since the last refresh began.
 	wasQuiet bool
-}
-
-func (s *Server) startWalker() {
-	runOnDisposableThread(func() {
-		if err := detachDescriptors(s.grants.walker.GetDescriptor()); err != nil {
-			slog.Warn("the kernel will not cache directories", "error", err)
-			return
-		}
-		s.grants.walker.Run()
-	})
 }
 
 // planRefresh counts a miss. It reports whether to refresh, and how long to hold other walks back before that.
@@ -72,71 +69,67 @@ func (r *refreshState) planRefresh(now time.Duration, isCovered bool) (isDue boo
 	return true, drainTime
 }
 
-// findRefreshState requires the mutex, and returns nil for an unknown node id.
-func (d *directoryNodes) findRefreshState(id uint64) *refreshState {
-	if id == fuse.FUSE_ROOT_ID {
-		return &d.rootRefresh
-	} else if node := d.byID[id]; node != nil {
-		return &node.refresh
+// getState requires the mutex.
+func (t *refreshTable) getState(node uint64, now time.Duration) *refreshState {
+	if now-t.prunedAt > maxTimeout {
+		t.prunedAt = now
+		maps.DeleteFunc(t.states, func(_ uint64, state *refreshState) bool { return now > state.usedUntil+maxTimeout })
 	}
-	return nil
+	state := t.states[node]
+	if state == nil {
+		state = new(refreshState)
+		t.states[node] = state
+	}
+	return state
 }
 
 // noteQuiet makes the next refresh of a directory include its attributes.
-func (d *directoryNodes) noteQuiet(node uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if state := d.findRefreshState(node); state != nil {
-		state.wasQuiet = true
-	}
+func (t *refreshTable) noteQuiet(node uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getState(node, wait.GetBootTime()).wasQuiet = true
 }
 
-func (s *Server) noteMiss(node, inode uint64, isCovered bool) {
-	d := &s.directories
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	state := d.findRefreshState(node)
-	if state == nil || !s.grants.walker.HasFinished(state.sequence) {
+func (c *Cache) noteMiss(node, inode uint64, isCovered bool) {
+	c.refreshes.mutex.Lock()
+	defer c.refreshes.mutex.Unlock()
+	now := wait.GetBootTime()
+	state := c.refreshes.getState(node, now)
+	if !c.grants.walker.hasFinished(state.sequence) {
 		return
 	}
-	isDue, drainTime := state.planRefresh(wait.GetBootTime(), isCovered)
+	isDue, drainTime := state.planRefresh(now, isCovered)
 	delay := drainTime
 	if isDue && delay == 0 && node == fuse.FUSE_ROOT_ID {
 		delay, state.nextAttemptAt = rootRefreshDelay, state.nextAttemptAt+rootRefreshDelay
 	}
 	switch {
 	case delay > 0:
-		go s.refreshAfterDelay(node, inode, delay, drainTime > 0)
+		go c.refreshAfterDelay(node, inode, state, delay, drainTime > 0)
 	case isDue:
-		s.enqueueRefresh(node)
+		c.enqueueRefresh(node, state)
 	}
 }
 
-func (s *Server) refreshAfterDelay(node, inode uint64, delay time.Duration, blocksWalks bool) {
+func (c *Cache) refreshAfterDelay(node, inode uint64, state *refreshState, delay time.Duration, blocksWalks bool) {
 	if blocksWalks {
-		defer s.walkBarriers.add(inode, 0, func() {}).remove()
+		defer c.WalkBarriers.Add(inode, 0, func() {}).Remove()
 	}
 	_ = wait.Sleep(context.Background(), delay)
-	s.directories.mutex.Lock()
-	sequence := s.enqueueRefresh(node)
-	s.directories.mutex.Unlock()
-	for ; blocksWalks && delay > 0 && !s.grants.walker.HasFinished(sequence); delay -= minRefreshInterval {
+	c.refreshes.mutex.Lock()
+	sequence := c.enqueueRefresh(node, state)
+	c.refreshes.mutex.Unlock()
+	for ; blocksWalks && delay > 0 && !c.grants.walker.hasFinished(sequence); delay -= minRefreshInterval {
 		_ = wait.Sleep(context.Background(), minRefreshInterval)
 	}
 }
 
-// enqueueRefresh requires directories.mutex, and returns the sequence number of the walk, or 0.
-func (s *Server) enqueueRefresh(id uint64) uint64 {
-	const maxDepth = 2048
-	reversedPath := make([]string, 0, 16)
-	for ancestor := id; ancestor != fuse.FUSE_ROOT_ID; {
-		node := s.directories.byID[ancestor]
-		if node == nil || len(reversedPath) > maxDepth {
-			return 0
-		}
-		reversedPath, ancestor = append(reversedPath, node.entry.name), node.entry.parent&^movedBit
+// enqueueRefresh requires refreshes.mutex, and returns the sequence number of the walk, or 0.
+func (c *Cache) enqueueRefresh(node uint64, state *refreshState) uint64 {
+	reversedPath, isKnown := c.directories.AppendReversedPath(make([]string, 0, 16), node)
+	if !isKnown {
+		return 0
 	}
-	state := s.directories.findRefreshState(id)
-	state.sequence, state.wasQuiet = s.grants.walker.Enqueue(id, append(reversedPath, s.mountPoint), state.wasQuiet), false
+	state.sequence, state.wasQuiet = c.grants.walker.enqueue(node, append(reversedPath, c.mountPoint), state.wasQuiet), false
 	return state.sequence
 }

@@ -1,4 +1,7 @@
-package fusefs
+// Package nodeid maps FUSE node ids to inodes. A node id is an inode number, except for a moved file or directory.
+//
+// Lock order: Directories.mutex is a leaf.
+package nodeid
 
 import (
 	"slices"
@@ -10,6 +13,15 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
+// MovedBit turns the inode number of a file into a second node id for it.
+const MovedBit = 1 << 62
+
+// Entry is a name in a directory. Parent is a node id in this package, and elsewhere also an inode number.
+type Entry struct {
+	Parent uint64
+	Name   string
+}
+
 // aliasBit marks a node id that is not an inode number.
 const aliasBit = 1 << 63
 
@@ -20,30 +32,28 @@ const ambiguousInode = aliasBit
 type directoryNode struct {
 	id, inode uint64
 	// entry has the node id of the parent.
-	entry       entryName
+	entry       Entry
 	lookupCount uint64
-	refresh     refreshState
 }
 
-// directoryNodes gives a directory a new node id when another node has renamed it.
+// Directories gives a directory a new node id when another node has renamed it.
 //
 // The kernel keeps one dentry for each directory node. If a lookup finds the node under another
 // parent, it moves the dentry, but fails with ESTALE if the old parent or the mount's rename mutex is
 // locked at that instant. Under a new id nothing has to move. The old id stays valid for processes
 // that are inside the directory. The new id also keeps rename(2) from taking its source and target
-// for the same directory; see lastLookups.
-type directoryNodes struct {
+// for the same directory.
+type Directories struct {
 	mutex      sync.Mutex
 	aliasCount uint64
 	byID       map[uint64]*directoryNode
 	// byEntry has the nodes of each entry in the order of their last lookups.
-	byEntry     map[entryName][]*directoryNode
-	byInode     map[uint64][]*directoryNode
-	rootRefresh refreshState
+	byEntry map[Entry][]*directoryNode
+	byInode map[uint64][]*directoryNode
 }
 
-// addLookup returns the node id for a reply that says that entry leads to the directory inode.
-func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
+// AddLookup returns the node id for a reply that says that entry leads to the directory inode.
+func (d *Directories) AddLookup(entry Entry, inode uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.findLatest(entry); node != nil && node.inode == inode {
@@ -61,8 +71,8 @@ func (d *directoryNodes) addLookup(entry entryName, inode uint64) uint64 {
 	return node.id
 }
 
-// addPrivateNode is addLookup with a node id that no other reply gets.
-func (d *directoryNodes) addPrivateNode(inode uint64) uint64 {
+// AddPrivateNode is AddLookup with a node id that no other reply gets.
+func (d *Directories) AddPrivateNode(inode uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	node := d.addNode(inode, true)
@@ -71,9 +81,9 @@ func (d *directoryNodes) addPrivateNode(inode uint64) uint64 {
 }
 
 // addNode requires the mutex.
-func (d *directoryNodes) addNode(inode uint64, isAlias bool) *directoryNode {
+func (d *Directories) addNode(inode uint64, isAlias bool) *directoryNode {
 	if d.byID == nil {
-		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[entryName][]*directoryNode{}, map[uint64][]*directoryNode{}
+		d.byID, d.byEntry, d.byInode = map[uint64]*directoryNode{}, map[Entry][]*directoryNode{}, map[uint64][]*directoryNode{}
 	}
 	node := &directoryNode{id: inode, inode: inode}
 	if isAlias {
@@ -84,30 +94,30 @@ func (d *directoryNodes) addNode(inode uint64, isAlias bool) *directoryNode {
 	return node
 }
 
-func removeNode[Key entryName | uint64](index map[Key][]*directoryNode, key Key, node *directoryNode) {
+func removeNode[Key Entry | uint64](index map[Key][]*directoryNode, key Key, node *directoryNode) {
 	if index[key] = slices.DeleteFunc(index[key], func(other *directoryNode) bool { return other == node }); len(index[key]) == 0 {
 		delete(index, key)
 	}
 }
 
 // setEntry requires the mutex. The zero entry only removes the node from byEntry.
-func (d *directoryNodes) setEntry(node *directoryNode, entry entryName) {
+func (d *Directories) setEntry(node *directoryNode, entry Entry) {
 	removeNode(d.byEntry, node.entry, node)
-	if node.entry = entry; entry != (entryName{}) {
+	if node.entry = entry; entry != (Entry{}) {
 		d.byEntry[entry] = append(d.byEntry[entry], node)
 	}
 }
 
 // findLatest requires the mutex, and returns nil if entry has no node.
-func (d *directoryNodes) findLatest(entry entryName) *directoryNode {
+func (d *Directories) findLatest(entry Entry) *directoryNode {
 	if nodes := d.byEntry[entry]; len(nodes) > 0 {
 		return nodes[len(nodes)-1]
 	}
 	return nil
 }
 
-// noteRename follows a rename through this mount, after which the kernel moves its dentries itself.
-func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) (hasMovedDirectory bool) {
+// NoteRename follows a rename through this mount, after which the kernel moves its dentries itself.
+func (d *Directories) NoteRename(source, target Entry, isExchange bool) (hasMovedDirectory bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	moved, replaced := d.findLatest(source), d.findLatest(target)
@@ -120,21 +130,21 @@ func (d *directoryNodes) noteRename(source, target entryName, isExchange bool) (
 	return moved != nil || replaced != nil
 }
 
-// getParent returns the inode under which the kernel has the dentry of a node id, or 0.
-func (d *directoryNodes) getParent(id uint64) uint64 {
+// GetParent returns the inode under which the kernel has the dentry of a node id, or 0.
+func (d *Directories) GetParent(id uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	node := d.byID[id]
 	if node == nil {
 		return 0
-	} else if node.entry.parent&aliasBit != 0 && d.byID[node.entry.parent] != nil {
-		return d.byID[node.entry.parent].inode
+	} else if node.entry.Parent&aliasBit != 0 && d.byID[node.entry.Parent] != nil {
+		return d.byID[node.entry.Parent].inode
 	}
-	return node.entry.parent &^ movedBit
+	return node.entry.Parent &^ MovedBit
 }
 
-// tryAddLookup counts a reply that moves a node id to entry, unless another id of its directory is there.
-func (d *directoryNodes) tryAddLookup(id uint64, entry entryName) bool {
+// TryAddLookup counts a reply that moves a node id to entry, unless another id of its directory is there.
+func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	node := d.byID[id]
@@ -145,8 +155,8 @@ func (d *directoryNodes) tryAddLookup(id uint64, entry entryName) bool {
 	return true
 }
 
-// noteMove follows a reply of tryAddLookup that the kernel has accepted.
-func (d *directoryNodes) noteMove(id uint64, entry entryName) {
+// NoteMove follows a reply of TryAddLookup that the kernel has accepted.
+func (d *Directories) NoteMove(id uint64, entry Entry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.byID[id]; node != nil {
@@ -154,17 +164,17 @@ func (d *directoryNodes) noteMove(id uint64, entry entryName) {
 	}
 }
 
-// hasNode reports whether a node id is that of a directory.
-func (d *directoryNodes) hasNode(id uint64) bool {
+// HasNode reports whether a node id is that of a directory.
+func (d *Directories) HasNode(id uint64) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return id == fuse.FUSE_ROOT_ID || d.byID[id] != nil
 }
 
-// findInode returns the directory that the kernel knows under entry, or 0. It returns ambiguousInode if
+// FindInode returns the directory that the kernel knows under entry, or 0. It returns ambiguousInode if
 // there are several, because the last lookup may be that of another thread than the caller's.
-func (d *directoryNodes) findInode(entry entryName) uint64 {
-	switch inodes := d.listInodes(entry); len(inodes) {
+func (d *Directories) FindInode(entry Entry) uint64 {
+	switch inodes := d.ListInodes(entry); len(inodes) {
 	case 0:
 		return 0
 	case 1:
@@ -173,8 +183,8 @@ func (d *directoryNodes) findInode(entry entryName) uint64 {
 	return ambiguousInode
 }
 
-// listInodes returns the directories that the kernel may know under entry.
-func (d *directoryNodes) listInodes(entry entryName) (inodes []uint64) {
+// ListInodes returns the directories that the kernel may know under entry.
+func (d *Directories) ListInodes(entry Entry) (inodes []uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, node := range d.byEntry[entry] {
@@ -183,10 +193,10 @@ func (d *directoryNodes) listInodes(entry entryName) (inodes []uint64) {
 	return inodes
 }
 
-// getInode returns the inode number of any node id.
-func (d *directoryNodes) getInode(id uint64) uint64 {
+// GetInode returns the inode number of any node id.
+func (d *Directories) GetInode(id uint64) uint64 {
 	if id&aliasBit == 0 {
-		return id &^ movedBit
+		return id &^ MovedBit
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -196,8 +206,8 @@ func (d *directoryNodes) getInode(id uint64) uint64 {
 	return ambiguousInode // The kernel can forget the node of an abandoned request.
 }
 
-// listAliases returns the node ids of a directory other than its inode number.
-func (d *directoryNodes) listAliases(inode uint64) (ids []uint64) {
+// ListAliases returns the node ids of a directory other than its inode number.
+func (d *Directories) ListAliases(inode uint64) (ids []uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, node := range d.byInode[inode] {
@@ -208,8 +218,23 @@ func (d *directoryNodes) listAliases(inode uint64) (ids []uint64) {
 	return ids
 }
 
-// applyForget handles a FORGET or BATCH_FORGET request.
-func (d *directoryNodes) applyForget(r transport.Request) {
+// AppendReversedPath appends the names under which the kernel knows a directory and its ancestors, from last to first.
+func (d *Directories) AppendReversedPath(names []string, id uint64) (_ []string, isKnown bool) {
+	const maxDepth = 2048
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id != fuse.FUSE_ROOT_ID {
+		node := d.byID[id]
+		if node == nil || len(names) > maxDepth {
+			return nil, false
+		}
+		names, id = append(names, node.entry.Name), node.entry.Parent&^MovedBit
+	}
+	return names, true
+}
+
+// ApplyForget handles a FORGET or BATCH_FORGET request.
+func (d *Directories) ApplyForget(r transport.Request) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if header := r.GetHeader(); header.Opcode == transport.OpForget {
@@ -224,8 +249,15 @@ func (d *directoryNodes) applyForget(r transport.Request) {
 	}
 }
 
+// DropLookup undoes the lookup of a reply that the kernel does not get.
+func (d *Directories) DropLookup(id uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dropLookups(id, 1)
+}
+
 // dropLookups requires the mutex, and ignores ids that are not directories.
-func (d *directoryNodes) dropLookups(id, lookupCount uint64) {
+func (d *Directories) dropLookups(id, lookupCount uint64) {
 	node := d.byID[id]
 	if node == nil {
 		return
@@ -233,7 +265,7 @@ func (d *directoryNodes) dropLookups(id, lookupCount uint64) {
 	if node.lookupCount -= lookupCount; node.lookupCount > 0 {
 		return
 	}
-	d.setEntry(node, entryName{})
+	d.setEntry(node, Entry{})
 	delete(d.byID, id)
 	removeNode(d.byInode, node.inode, node)
 }

@@ -1,4 +1,4 @@
-package fusefs
+package dcache
 
 import (
 	"maps"
@@ -10,7 +10,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -30,14 +30,14 @@ const (
 	tickSlack = 25 * time.Millisecond
 	// writeAllowance is the least time that a reply has to reach the kernel with its timeouts.
 	writeAllowance = 50 * time.Millisecond
-	grantPoll      = 2 * time.Millisecond
+	PollInterval   = 2 * time.Millisecond
 )
 
 const everyName = "/"
 
 // grantedName is a dentry. entry has the inode number of the parent, and parentNode its node id.
 type grantedName struct {
-	entry      entryName
+	entry      nodeid.Entry
 	parentNode uint64
 }
 
@@ -61,7 +61,7 @@ type grant struct {
 // A name cannot be withdrawn safely: the notification is lost if it overtakes a reply, and it blocks
 // uninterruptibly behind other calls in the parent. So a recall waits until the name has expired.
 type grantTracker struct {
-	walker     *dcache.Walker
+	walker     *walker
 	servedACLs servedACLs
 
 	mutex sync.Mutex
@@ -72,53 +72,53 @@ type grantTracker struct {
 	prunedAt time.Duration
 	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
 	// the directory itself, and everyName for all its entries.
-	forbidden map[entryName]int
+	forbidden map[nodeid.Entry]int
 }
 
-// grantTimeout returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
+// GrantTimeout returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
 // the reply has no name.
-func (s *Server) grantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
+func (c *Cache) GrantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry) time.Duration {
 	isCovered := attributes.Lease.GetCoveringDirectory() != 0
 	if !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || getTimeoutsOffset(header.Opcode) == 0 ||
-		(isCovered && !s.grants.mayCacheCovered(attributes)) {
+		(isCovered && !c.grants.mayCacheCovered(attributes)) {
 		return 0
 	}
 	if header.Opcode == transport.OpGetAttributes {
-		s.directories.noteQuiet(node)
+		c.refreshes.noteQuiet(node)
 	}
 	switch {
-	case s.grants.walker.FindTarget(header.Pid) != node:
-		s.noteMiss(node, attributes.Inode, isCovered)
-	case len(s.directories.listInodes(entryName{header.NodeId, entry.name})) > 1:
+	case c.grants.walker.findTarget(header.Pid) != node:
+		c.noteMiss(node, attributes.Inode, isCovered)
+	case len(c.directories.ListInodes(nodeid.Entry{Parent: header.NodeId, Name: entry.Name})) > 1:
 		// If the dentry has another node id, the walk goes on to wait for the parent's lock.
 	default:
-		return s.grants.start(header, attributes, node, entry)
+		return c.grants.start(header, attributes, node, entry)
 	}
 	return 0
 }
 
-// start is grantTimeout for a request of the walker about the target of its walk. Earlier components get no timeout,
+// start is GrantTimeout for a request of the walker about the target of its walk. Earlier components get no timeout,
 // because the rest of the walk, for which a recall would wait, can block on a lock that a program holds.
-func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry entryName) time.Duration {
+func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry) time.Duration {
 	coveringDirectory, longestTimeout := attributes.Lease.GetCoveringDirectory(), maxTimeout
 	if coveringDirectory != 0 {
-		entry, longestTimeout = entryName{}, minTimeout
+		entry, longestTimeout = nodeid.Entry{}, minTimeout
 	}
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.forbidden[entry] > 0 || t.forbidden[entryName{entry.parent, everyName}] > 0 || t.forbidden[entryName{parent: attributes.Inode}] > 0 {
+	if t.forbidden[entry] > 0 || t.forbidden[nodeid.Entry{Parent: entry.Parent, Name: everyName}] > 0 || t.forbidden[nodeid.Entry{Parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - walkerDelay - tickSlack
-	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, previousWalkEnd: t.walker.GetFinishTime(), grantedName: grantedName{entry, header.NodeId}}
+	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, previousWalkEnd: t.walker.getFinishTime(), grantedName: grantedName{entry, header.NodeId}}
 	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
 	}
 	t.removeExpired(now)
-	if g.writeBy, t.latest = latestExpiry-g.timeout, g; entry != (entryName{}) || coveringDirectory != 0 {
+	if g.writeBy, t.latest = latestExpiry-g.timeout, g; entry != (nodeid.Entry{}) || coveringDirectory != 0 {
 		t.names[g] = struct{}{}
 	}
 	return g.timeout
@@ -137,7 +137,7 @@ func (t *grantTracker) removeExpired(now time.Duration) {
 
 // hasStarted reports whether the kernel has applied a grant. It requires the mutex.
 func (t *grantTracker) hasStarted(g *grant) bool {
-	if finishedAt := t.walker.GetFinishTime(); g.startedBy == 0 && finishedAt != g.previousWalkEnd {
+	if finishedAt := t.walker.getFinishTime(); g.startedBy == 0 && finishedAt != g.previousWalkEnd {
 		g.startedBy = finishedAt
 	}
 	return g.startedBy != 0
@@ -169,17 +169,17 @@ func (t *grantTracker) haveExpired(grants []*grant) bool {
 // waitForExpiry returns once every matching grant of a name so far has expired.
 func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
 	for grants := t.listGrants(matches); !t.haveExpired(grants); {
-		time.Sleep(grantPoll)
+		time.Sleep(PollInterval)
 	}
 }
 
 // forbid refuses grants of entry until the first call of the result.
-func (t *grantTracker) forbid(entry entryName) (allow func()) {
+func (t *grantTracker) forbid(entry nodeid.Entry) (allow func()) {
 	addCount := func(delta int) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if t.forbidden == nil {
-			t.forbidden = map[entryName]int{}
+			t.forbidden = map[nodeid.Entry]int{}
 		}
 		if t.forbidden[entry] += delta; t.forbidden[entry] == 0 {
 			delete(t.forbidden, entry)
@@ -189,11 +189,15 @@ func (t *grantTracker) forbid(entry entryName) (allow func()) {
 	return sync.OnceFunc(func() { addCount(-1) })
 }
 
-// noteRename follows a rename through this mount. The kernel moves the dentries with their timeouts.
-func (t *grantTracker) noteRename(source, target grantedName) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for g := range t.names {
+// NoteRename follows a rename through this mount. The kernel moves the dentries with their timeouts. The entries have node ids.
+func (c *Cache) NoteRename(from, to nodeid.Entry) {
+	describeName := func(entry nodeid.Entry) grantedName {
+		return grantedName{nodeid.Entry{Parent: c.directories.GetInode(entry.Parent), Name: entry.Name}, entry.Parent}
+	}
+	source, target := describeName(from), describeName(to)
+	c.grants.mutex.Lock()
+	defer c.grants.mutex.Unlock()
+	for g := range c.grants.names {
 		switch g.grantedName {
 		case source:
 			g.grantedName = target
@@ -202,6 +206,10 @@ func (t *grantTracker) noteRename(source, target grantedName) {
 		}
 	}
 }
+
+// ForbidCaching refuses timeouts for entry, which has an inode number, until the first call of the result. The empty name stands
+// for the directory itself.
+func (c *Cache) ForbidCaching(entry nodeid.Entry) (allow func()) { return c.grants.forbid(entry) }
 
 // getTimeoutsOffset returns the position of the timeouts in a reply, or 0 if it may have none.
 func getTimeoutsOffset(opcode uint32) int {
@@ -223,14 +231,20 @@ func findTimeouts(opcode uint32, reply []byte) *uint64 {
 	return transport.CastPrefix[uint64](reply[offset:])
 }
 
-func (s *Server) writeGrant(reply []byte, timeouts *uint64) {
-	s.grants.mutex.Lock()
-	writeBy := s.grants.latest.writeBy
-	if s.grants.mutex.Unlock(); hook.IsSet(hook.SkipReplyDeadline) {
+// WriteReply writes the reply to a request with opcode, under a deadline if it has a result of GrantTimeout.
+func (c *Cache) WriteReply(opcode uint32, reply []byte) {
+	timeouts := findTimeouts(opcode, reply)
+	if timeouts == nil {
+		c.device.WriteReply(reply)
+		return
+	}
+	c.grants.mutex.Lock()
+	writeBy := c.grants.latest.writeBy
+	if c.grants.mutex.Unlock(); hook.IsSet(hook.SkipReplyDeadline) {
 		writeBy += time.Hour
 	}
 	runWithDeadline(writeBy, timeouts, func() {
 		hook.Pause(hook.BeforeCachingReply)
-		s.device.WriteReply(reply)
+		c.device.WriteReply(reply)
 	})
 }

@@ -1,4 +1,4 @@
-package fusefs
+package dcache
 
 import (
 	"sync/atomic"
@@ -18,35 +18,42 @@ type servedACLs [1 << 12]atomic.Bool
 
 func (s *servedACLs) getSlot(inode uint64) *atomic.Bool { return &s[inode%uint64(len(s)-1)] }
 
+// NoteServedXattr precedes a reply with the value of an extended attribute.
+func (c *Cache) NoteServedXattr(inode uint64, name string) {
+	if name == accessACLXattr {
+		c.grants.servedACLs.getSlot(inode).Store(true)
+	}
+}
+
 // mayCacheCovered reports whether the kernel may cache attributes under a children lock.
 func (t *grantTracker) mayCacheCovered(attributes *vfs.Attributes) bool {
 	return !attributes.HasACL && !t.servedACLs.getSlot(attributes.Inode).Load()
 }
 
 // InvalidateChildren implements vfs.Kernel.
-func (s *Server) InvalidateChildren(directory uint64) {
-	s.withdrawGrants(func(g *grant) bool { return g.coveringDirectory == directory })
+func (c *Cache) InvalidateChildren(directory uint64) {
+	c.withdrawGrants(func(g *grant) bool { return g.coveringDirectory == directory })
 }
 
 // InvalidateChild implements vfs.Kernel. The kernel discards the attributes in replies to earlier requests, provided
 // that it has the inode, which the call that changes it usually ensures.
-func (s *Server) InvalidateChild(inode uint64) {
-	if !s.invalidateInode(inode) || len(s.directories.listAliases(inode)) > 0 {
-		s.withdrawGrants(func(g *grant) bool { return g.coveringDirectory != 0 && g.inode == inode })
+func (c *Cache) InvalidateChild(inode uint64) {
+	if !c.device.InvalidateInode(inode) || len(c.directories.ListAliases(inode)) > 0 {
+		c.withdrawGrants(func(g *grant) bool { return g.coveringDirectory != 0 && g.inode == inode })
 	}
 }
 
 // withdrawGrants returns once the kernel has dropped the attributes of every matching grant so far.
-func (s *Server) withdrawGrants(matches func(*grant) bool) {
+func (c *Cache) withdrawGrants(matches func(*grant) bool) {
 	hasStarted := func(g *grant) bool {
-		s.grants.mutex.Lock()
-		defer s.grants.mutex.Unlock()
-		return s.grants.hasStarted(g)
+		c.grants.mutex.Lock()
+		defer c.grants.mutex.Unlock()
+		return c.grants.hasStarted(g)
 	}
-	for _, g := range s.grants.listGrants(matches) {
+	for _, g := range c.grants.listGrants(matches) {
 		for !hasStarted(g) {
-			time.Sleep(grantPoll)
+			time.Sleep(PollInterval)
 		}
-		s.invalidateInode(g.node)
+		c.device.InvalidateInode(g.node)
 	}
 }

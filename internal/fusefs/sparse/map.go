@@ -1,19 +1,20 @@
-package fusefs
+// Package sparse has a map for the state of rare events.
+package sparse
 
 import (
 	"sync"
 	"sync/atomic"
 )
 
-// sparseMap is a concurrent map that is usually empty, and then costs one flag test. Its mutex is a leaf.
-type sparseMap[Key, Value comparable] struct {
+// Map is a concurrent map that is usually empty, and then costs one flag test. Its mutex is a leaf.
+type Map[Key, Value comparable] struct {
 	hasEntries atomic.Bool
 	mutex      sync.Mutex
 	entries    map[Key]Value
 }
 
-// get returns the zero Value for an absent key.
-func (m *sparseMap[Key, Value]) get(key Key) (value Value) {
+// Get returns the zero Value for an absent key.
+func (m *Map[Key, Value]) Get(key Key) (value Value) {
 	if m.hasEntries.Load() {
 		m.mutex.Lock()
 		value = m.entries[key]
@@ -22,7 +23,8 @@ func (m *sparseMap[Key, Value]) get(key Key) (value Value) {
 	return value
 }
 
-func (m *sparseMap[Key, Value]) set(key Key, value Value) {
+// Set stores value under key.
+func (m *Map[Key, Value]) Set(key Key, value Value) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.entries == nil {
@@ -32,8 +34,8 @@ func (m *sparseMap[Key, Value]) set(key Key, value Value) {
 	m.hasEntries.Store(true)
 }
 
-// remove deletes key if it has value.
-func (m *sparseMap[Key, Value]) remove(key Key, value Value) {
+// Remove deletes key if it has value.
+func (m *Map[Key, Value]) Remove(key Key, value Value) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.entries[key] == value {

@@ -1,0 +1,151 @@
+// Package retry moves a change's wait for another node out from under the kernel's locks.
+//
+// The kernel locks a directory during a change of its entries or attributes, and for some renames the whole
+// mount, so a wait for a dead node would stall unrelated calls. On ESTALE it drops its locks and repeats the
+// call from the start of the path, but only once. The retry's first request holds no lock, and waits instead.
+//
+// Lock order: the package holds no mutex during a call to another.
+package retry
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+const (
+	// StallTimeout is how long a change waits for another node under the kernel's locks.
+	StallTimeout = 50 * time.Millisecond
+	// MaxDelay outlasts the kernel's retry of a call, even across a fence of another node.
+	MaxDelay = time.Minute
+	// reservationTimeout is how long the kernel has to repeat a change. It may not, or it may first need
+	// a kernel lock of a call that waits behind the reservation.
+	reservationTimeout = 250 * time.Millisecond
+)
+
+// Change is a request that edits existing inodes.
+type Change struct {
+	Header *fuse.InHeader
+	Scope  vfs.Scope
+	// Directory is the last one whose permissions the kernel checks before it takes a lock, even if the
+	// path has no component to look up.
+	Directory uint64
+	// HasRetry reports whether the kernel repeats the system call. It is nil if every call with this request is repeated.
+	HasRetry func(procinfo.Call) bool
+	// Remove is set if the change can remove a name, and does that.
+	Remove func(context.Context, vfs.Scope, vfs.RemovalOptions) error
+}
+
+// The states of a Pending, which only advance. It leaves its Table when the change is repeated, or after MaxDelay.
+const (
+	// needsWait means that the thread's next request has to wait for the change's locks.
+	needsWait uint32 = iota + 1
+	mayRepeat
+)
+
+// Pending is a change that was answered with ESTALE. The kernel's retry can fail before it repeats
+// the request, so a later call of the thread may be taken for the retry. That must be harmless.
+type Pending struct {
+	opcode uint32
+	scope  vfs.Scope
+	remove func(context.Context, vfs.Scope, vfs.RemovalOptions) error
+	state  atomic.Uint32
+	// allowCaching ends the time in which the kernel gets no timeout for the change's directory.
+	allowCaching func()
+	// finish removes the Pending from its Table, and expiry calls it.
+	finish      func()
+	expiry      *time.Timer
+	reservation atomic.Pointer[vfs.Reservation]
+	// lastDryRun is from the thread's last lookup of the removed name, if that found a directory.
+	lastDryRun atomic.Pointer[dryRun]
+}
+
+// Table has the pending retry of each thread.
+type Table struct {
+	FileSystem *vfs.FileSystem
+	Cache      *dcache.Cache
+	byThread   sparse.Map[uint32, *Pending]
+}
+
+// RunChange calls apply, whose pending is nil unless the kernel has used up its retry.
+func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.Context, pending *Pending) error) error {
+	thread := c.Header.Pid
+	if thread == 0 { // It stands for any caller outside this process's PID namespace.
+		return apply(ctx, nil)
+	}
+	isRetriable := func() bool {
+		if c.HasRetry == nil {
+			return true
+		}
+		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+		return isKnown && c.HasRetry(call)
+	}
+	if p := t.byThread.Get(thread); p != nil {
+		p.expiry.Stop()
+		if p.finish(); p.opcode == c.Header.Opcode && p.scope.Target.Name == c.Scope.Target.Name {
+			err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: p.reservation.Load()}), p)
+			if errors.Is(err, syscall.ESTALE) && isRetriable() {
+				return syscall.ENOENT // As on a local file system, if the inode is removed after the lookup.
+			}
+			return err
+		}
+	}
+	err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: StallTimeout, IsRetriable: isRetriable}), nil)
+	if isStalled := errors.Is(err, vfs.ErrStalled); isStalled || errors.Is(err, vfs.ErrRebound) || errors.Is(err, syscall.ESTALE) {
+		t.expectRetry(c, isStalled)
+		return syscall.ESTALE
+	}
+	return err
+}
+
+// expectRetry makes sure that the retry of a stalled change sends a request before it locks anything,
+// and that no removal by the thread takes its victim from the kernel's cache.
+func (t *Table) expectRetry(c Change, isStalled bool) {
+	thread, allowVictim := c.Header.Pid, func() {}
+	if c.Remove != nil {
+		allowVictim = t.Cache.ForbidCaching(nodeid.Entry(c.Scope.Target))
+	}
+	p := &Pending{opcode: c.Header.Opcode, scope: c.Scope, remove: c.Remove, allowCaching: func() {}}
+	if p.state.Store(mayRepeat); isStalled {
+		p.state.Store(needsWait)
+		p.allowCaching = t.Cache.UncacheAttributes(c.Directory)
+	}
+	p.finish = func() {
+		t.byThread.Remove(thread, p)
+		p.allowCaching()
+		allowVictim()
+	}
+	p.expiry = time.AfterFunc(MaxDelay, p.finish)
+	t.byThread.Set(thread, p)
+}
+
+// WaitForLocks blocks the first request of a thread's retry until the change needs no recall.
+// It fails only with ctx. After any other failure the change runs without a reservation.
+func (t *Table) WaitForLocks(ctx context.Context, thread uint32) error {
+	p := t.byThread.Get(thread)
+	if p == nil || !p.state.CompareAndSwap(needsWait, mayRepeat) {
+		return nil
+	}
+	p.allowCaching()
+	p.expiry.Stop()
+	reservation, err := t.FileSystem.Reserve(ctx, p.scope)
+	if err != nil && ctx.Err() != nil {
+		p.finish()
+		return ctx.Err()
+	}
+	if p.expiry.Reset(MaxDelay); err == nil {
+		p.reservation.Store(reservation)
+		time.AfterFunc(reservationTimeout, reservation.Release)
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package retry
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// The victim of a removal is the inode that the kernel has looked up under the removed name.
+
+type dryRun struct {
+	scope vfs.Scope
+	inode uint64
+	err   error
+}
+
+// FindRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil.
+func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name) *Pending {
+	p := t.byThread.Get(thread)
+	if p == nil || p.remove == nil || p.scope.Target.Name != entry.Name || (entry == p.scope.Source && p.scope.Source != p.scope.Target) {
+		return nil
+	}
+	p.lastDryRun.Store(nil)
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsRemoval() {
+		return nil
+	}
+	return p
+}
+
+// CanRemove reports whether the retry would now remove the directory inode at entry. Only then does that get
+// a private node id, because the kernel drops its dentry, and getcwd inside it fails until the next lookup.
+func (p *Pending) CanRemove(ctx context.Context, entry vfs.Name, inode uint64) bool {
+	check := &dryRun{scope: p.scope, inode: inode}
+	// The retry's path can lead to another parent.
+	if check.scope.Target = entry; p.scope.Source.Parent == p.scope.Target.Parent {
+		check.scope.Source.Parent = entry.Parent
+	}
+	check.err = p.remove(ctx, check.scope, vfs.RemovalOptions{IsDryRun: true})
+	p.lastDryRun.Store(check)
+	return check.err == nil
+}
+
+// GetRefusal returns the victim and the error of the last CanRemove, if that was for scope and reported false.
+func (p *Pending) GetRefusal(scope vfs.Scope) (victim uint64, err error) {
+	if check := p.lastDryRun.Load(); check != nil && check.scope == scope {
+		return check.inode, check.err
+	}
+	return 0, nil
+}

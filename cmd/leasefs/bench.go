@@ -29,7 +29,7 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newBenchPublishCommand(), newBenchMergeCommand(), newBenchPopulateCommand())
-	command.AddCommand(slices.Concat(newBenchHotFileCommands(), newBenchDataCommands(), newBenchTreeCommands())...)
+	command.AddCommand(slices.Concat(newBenchHotFileCommands(), newBenchContentionCommands(), newBenchDataCommands(), newBenchTreeCommands())...)
 	return command
 }
 

@@ -22,9 +22,9 @@ func (Flock) validate() error { return nil }
 // the fields are atomic so that a violation is detected without a data race.
 type flockRun struct {
 	*run
-	holderCount atomic.Int64
-	version     atomic.Uint64 // The content key of the file.
-	isUnknown   atomic.Bool   // Set after a failed write.
+	exclusionCheck
+	version   atomic.Uint64 // The content key of the file.
+	isUnknown atomic.Bool   // Set after a failed write.
 }
 
 func (Flock) execute(ctx context.Context, current *run) error {
@@ -46,10 +46,10 @@ func (Flock) execute(ctx context.Context, current *run) error {
 }
 
 func (f *flockRun) updateData(locked file) error {
-	defer f.holderCount.Add(-1)
-	if holderCount := f.holderCount.Add(1); holderCount != 1 {
-		return newWrongAnswer(locked.path, "exclusive flock has %d holders", holderCount)
-	}
+	return f.runExclusively(locked, func() error { return f.replaceData(locked) })
+}
+
+func (f *flockRun) replaceData(locked file) error {
 	if f.isUnknown.Load() {
 		return errUnknownContent
 	}

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -83,7 +84,8 @@ func (a Advisory) runRecalls(target recallTarget) {
 	for round := a.takeNextRecall(target); round != nil; round = a.takeNextRecall(target) {
 		var err error
 		if target.holder == a.incarnation.ID {
-			err = a.waitForCloses(ctx, a.inode)
+			// A close leaves its lock in the store if the incarnation has ended.
+			err = cmp.Or(a.waitForCloses(ctx, a.inode), ctx.Err())
 		} else {
 			err = a.manager.notifyMembers(ctx, meta.GetDelegationNumber(a.inode), []uint64{target.holder})
 		}

@@ -55,6 +55,7 @@ func TestAScanOfAQuietDirectoryTakesOneLockAndFewRequests(t *testing.T) {
 		last := scanFiles(t, scanner, scannedFileCount)
 		require.Less(t, requestCount.Load(), int64(scannedFileCount/10))
 		require.Equal(t, 1, countLocksWithoutTimeLeases(v))
+		require.LessOrEqual(t, v.CountKeys(meta.ClassLock), 2, "only the directory has a time lease")
 
 		_, err := writer.Make(ctx, describeFile("new"))
 		require.NoError(t, err)

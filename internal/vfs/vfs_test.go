@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -236,10 +237,18 @@ func TestSlowCreateIsPinnedBeforeItCommits(t *testing.T) {
 			},
 		})
 		require.NoError(t, err)
-		time.AfterFunc(5*time.Second, func() {
+		before, err := v.Client.Read(ctx, kv.Get(meta.ClassVolume.Key()))
+		require.NoError(t, err)
+		go func() {
 			defer close(resume)
+			for range 500 {
+				time.Sleep(10 * time.Millisecond)
+				if safeRevision, _, err := alloc.ReadSafeRevision(ctx, v.Client); assert.NoError(t, err) && v.CountKeys(meta.ClassPin) == 0 {
+					assert.LessOrEqual(t, safeRevision, before.Revision, "the hold has ended without a pin")
+				}
+			}
 			assert.Equal(t, 1, v.CountKeys(meta.ClassPin))
-		})
+		}()
 		createFile(t, fs, "file")
 		require.NoError(t, fs.Close(ctx))
 	})

@@ -2,8 +2,12 @@ package fieldcases
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +16,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/mountpoint"
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -22,6 +27,18 @@ func loadPage(t *testing.T, file *os.File) error {
 		return err
 	}
 	return errors.Join(os.WriteFile(t.TempDir()+"/sink", mapping, 0o600), unix.Munmap(mapping))
+}
+
+// waitForBlockedInvalidation waits until a thread of node sleeps in writev(2), in which only a notification can.
+func waitForBlockedInvalidation(t *testing.T, node *harness.Process) {
+	harness.WaitUntil(t, "a blocked invalidation", func() bool {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", node.PID))
+		require.NoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			call, err := os.ReadFile(path)
+			return errors.Is(err, os.ErrPermission) || strings.HasPrefix(string(call), fmt.Sprint(unix.SYS_WRITEV, " "))
+		})
+	})
 }
 
 // Dropping a file's pages waits in the kernel for a page that a slow disk read has locked. That must not
@@ -43,6 +60,7 @@ func TestBlockedInvalidationDelaysNoOtherRecall(t *testing.T) {
 	cluster.waitForPausePoint(node, hook.BeforeDiskRead)
 	slowWriter.Start(testfs.Call{Operation: testfs.Write, Data: []byte("2")})
 	slowWriter.RequireBlocked(time.Second)
+	waitForBlockedInvalidation(t, node)
 	otherWriter.Require(testfs.Call{Operation: testfs.Open, Path: a + "/other", Flags: unix.O_WRONLY | unix.O_TRUNC})
 	slowWriter.RequireBlocked(100 * time.Millisecond) // The node has not lost its lease for ignoring a recall.
 
@@ -93,6 +111,7 @@ func TestNodeThatIsKilledDuringAnInvalidationExits(t *testing.T) {
 	cluster.waitForPausePoint(node, hook.BeforeDiskRead)
 	writer.Start(testfs.Call{Operation: testfs.Open, Path: a + "/file", Flags: unix.O_WRONLY | unix.O_TRUNC})
 	writer.RequireBlocked(time.Second)
+	waitForBlockedInvalidation(t, node)
 
 	require.NoError(t, node.Signal(unix.SIGKILL))
 	node.WaitForExit()

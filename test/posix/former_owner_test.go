@@ -40,6 +40,8 @@ func chmodInUserNamespace(t *testing.T, file *os.File, userCount int) unix.Errno
 	return unix.Errno(command.ProcessState.ExitCode())
 }
 
+var accessModes = map[string]int{"write-only": unix.O_WRONLY, "read-only": unix.O_RDONLY}
+
 // These calls need no lookup, and a write-only descriptor has no subscription, so the kernel still has the old owner.
 func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 	const aclName = "system.posix_acl_access"
@@ -56,21 +58,23 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 		"remove ACL": {unix.CAP_FOWNER, func(descriptor int) error { return unix.Fremovexattr(descriptor, aclName) }},
 		"futimes":    {unix.CAP_FOWNER, func(descriptor int) error { return unix.Futimes(descriptor, make([]unix.Timeval, 2)) }},
 	} {
-		suite.Run(name, func(t *testing.T, a, b string) {
-			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
-			require.NoError(t, file.Chown(owner.uid, owner.gid))
-			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
-			expected := testfs.GetStat(t, b+"/f")
+		for accessMode, flags := range accessModes {
+			suite.Run(name+", "+accessMode, func(t *testing.T, a, b string) {
+				file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|flags)
+				require.NoError(t, file.Chown(owner.uid, owner.gid))
+				require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+				expected := testfs.GetStat(t, b+"/f")
 
-			require.ErrorIs(t, owner.runCall(func() error { return testCase.change(int(file.Fd())) }), unix.EPERM)
-			require.Equal(t, expected, testfs.GetStat(t, b+"/f"))
-			require.NoError(t, owner.runCall(func() error {
-				if err := raiseCapability(testCase.capability); err != nil {
-					return err
-				}
-				return testCase.change(int(file.Fd()))
-			}))
-		})
+				require.ErrorIs(t, owner.runCall(func() error { return testCase.change(int(file.Fd())) }), unix.EPERM)
+				require.Equal(t, expected, testfs.GetStat(t, b+"/f"))
+				require.NoError(t, owner.runCall(func() error {
+					if err := raiseCapability(testCase.capability); err != nil {
+						return err
+					}
+					return testCase.change(int(file.Fd()))
+				}))
+			})
+		}
 	}
 
 	suite.Run("a capability counts only in a user namespace that maps the new owner", func(t *testing.T, a, b string) {
@@ -103,13 +107,15 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 func TestFormerOwnerIsRefusedWithoutEvidenceOfACapability(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
 	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("fchmod", func(t *testing.T, a, b string) {
-			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
-			require.NoError(t, file.Chown(owner.uid, owner.gid))
-			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
-			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
-			require.ErrorIs(t, owner.runCall(func() error { return file.Chmod(0o777) }), unix.EPERM)
-			requireMode(t, b+"/f", 0o600)
-		})
+		for name, flags := range accessModes {
+			suite.Run(name, func(t *testing.T, a, b string) {
+				file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|flags)
+				require.NoError(t, file.Chown(owner.uid, owner.gid))
+				require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
+				require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+				require.ErrorIs(t, owner.runCall(func() error { return file.Chmod(0o777) }), unix.EPERM)
+				requireMode(t, b+"/f", 0o600)
+			})
+		}
 	})
 }

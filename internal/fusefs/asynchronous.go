@@ -96,7 +96,7 @@ func (r transferRequest) isAtCurrentPosition(queue []submission) bool {
 // mayUseRing reports false if a transfer of length bytes comes from another call. io_uring can run
 // one at the end of any system call.
 func (s *Server) mayUseRing(ctx context.Context, history *transferHistory, header *fuse.InHeader, length uint32) bool {
-	switch call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); {
+	switch call, isKnown := procinfo.Host.ReadLatestCall(ctx, header.Pid); {
 	case !isKnown:
 	case call.Number == unix.SYS_IO_URING_ENTER:
 		return true

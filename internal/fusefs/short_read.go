@@ -133,7 +133,7 @@ func listRequestStarts(seriesStart, lastOffset uint64) (starts []byteRange) {
 }
 
 func isCertainlyRing(ctx context.Context, history *transferHistory, thread uint32) bool {
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); isKnown {
+	if call, isKnown := procinfo.Host.ReadLatestCall(ctx, thread); isKnown {
 		return call.Number == unix.SYS_IO_URING_ENTER
 	}
 	return history.isPolledByRing.Load() || isRingThread(thread, "")

@@ -21,7 +21,11 @@ var errUnknownWriteFlags = errors.New("the write may have RWF_APPEND or RWF_NOAP
 // applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call. Only the
 // arguments of the call in which the thread is blocked can change where the data goes.
 func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *vfs.WriteOptions) error {
-	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
+	readCall := procinfo.Host.ReadCall
+	if in.Flags&unix.O_DIRECT != 0 { // The write can be asynchronous.
+		readCall = procinfo.Host.ReadLatestCall
+	}
+	call, isKnown := readCall(ctx, in.Pid)
 	var length uint64
 	switch {
 	case !isKnown || call.Number == unix.SYS_IO_URING_ENTER:

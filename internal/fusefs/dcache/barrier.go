@@ -119,7 +119,7 @@ func WatchSystemCall(ctx context.Context, thread uint32) (hasReturned func() boo
 		}
 		poll, cancel := context.WithTimeout(context.Background(), PollInterval)
 		defer cancel()
-		current, isCurrentKnown := procinfo.Host.ReadCall(poll, thread)
+		current, isCurrentKnown := procinfo.Host.ReadLatestCall(poll, thread)
 		return isKnown && isCurrentKnown && current != call
 	}
 }

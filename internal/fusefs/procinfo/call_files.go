@@ -25,41 +25,58 @@ type callFileSet struct {
 	files []callFile
 }
 
-func (r *Reader) readCallFile(thread uint32, line []byte) (int, error) {
-	set := &r.callFiles[thread%callFileSetCount]
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if index := slices.IndexFunc(set.files, func(f callFile) bool { return f.thread == thread }); index >= 0 {
-		file := set.files[index]
-		if length, err := file.read(line); err == nil {
-			set.files = append(slices.Delete(set.files, index, index+1), file)
+// readCallFile takes the descriptor out of the cache during the read, so that a blocked read delays no other.
+func (r *Reader) readCallFile(thread uint32, line []byte, awaitsReply bool) (int, error) {
+	if file, isCached := r.takeCallFile(thread); isCached {
+		if length, err := file.read(line, awaitsReply); err == nil {
+			r.cacheCallFile(file, false)
 			return length, nil
 		}
-		set.evict(index) // The descriptor can belong to an earlier thread with the same id.
+		_ = unix.Close(file.descriptor) // It can belong to an earlier thread with the same id.
 	}
 	descriptor, err := unix.Open(r.getThreadPath(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	for len(set.files) == callFilesPerSet || (len(set.files) > 0 && r.hasExited(set.files[0].thread)) {
-		set.evict(0)
-	}
 	file := callFile{thread, descriptor}
+	defer r.cacheCallFile(file, true)
+	return file.read(line, awaitsReply)
+}
+
+func (r *Reader) takeCallFile(thread uint32) (file callFile, isCached bool) {
+	set := &r.callFiles[thread%callFileSetCount]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	index := slices.IndexFunc(set.files, func(f callFile) bool { return f.thread == thread })
+	if index >= 0 {
+		file = set.files[index]
+		set.files = slices.Delete(set.files, index, index+1)
+	}
+	return file, index >= 0
+}
+
+func (r *Reader) cacheCallFile(file callFile, evictsExited bool) {
+	set := &r.callFiles[file.thread%callFileSetCount]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for len(set.files) == callFilesPerSet || (evictsExited && len(set.files) > 0 && r.hasExited(set.files[0].thread)) {
+		_ = unix.Close(set.files[0].descriptor)
+		set.files = slices.Delete(set.files, 0, 1)
+	}
 	set.files = append(set.files, file)
-	return file.read(line)
 }
 
 func (r *Reader) hasExited(thread uint32) bool {
 	return unix.Access(r.getThreadPath(thread, ""), unix.F_OK) != nil
 }
 
-func (s *callFileSet) evict(index int) {
-	_ = unix.Close(s.files[index].descriptor)
-	s.files = slices.Delete(s.files, index, index+1)
-}
-
-// read makes a raw system call, for the reason that package rawio gives.
-func (f callFile) read(line []byte) (int, error) {
+// read makes a raw system call, for the reason that package rawio gives, only if the thread awaits a reply. Any other
+// can be in execve(2), which blocks the read until this process has answered a FLUSH and all asynchronous I/O.
+func (f callFile) read(line []byte, awaitsReply bool) (int, error) {
+	if !awaitsReply {
+		length, err := unix.Pread(f.descriptor, line, 0)
+		return max(length, 0), err
+	}
 	length, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno

@@ -42,18 +42,27 @@ const (
 //
 // It must not run for a FLUSH: execve sends one while it holds the lock that the read needs.
 func (r *Reader) ReadCall(ctx context.Context, thread uint32) (call Call, isKnown bool) {
+	call, state := r.sampleUntilBlocked(ctx, thread, unlimitedRunTime, ctx.Err() == nil) // A cancelled request can have its reply.
+	return call, state == BlockedInCall
+}
+
+// ReadLatestCall replaces ReadCall for a thread that need not be waiting for a reply, so the result can be a later call.
+func (r *Reader) ReadLatestCall(ctx context.Context, thread uint32) (call Call, isKnown bool) {
 	call, state := r.PollCall(ctx, thread, unlimitedRunTime)
 	return call, state == BlockedInCall
 }
 
-// PollCall is ReadCall for a request whose thread need not wait for the reply, so the result can be
-// a later call. It gives up once the thread has used maxRunTime of CPU time.
+// PollCall is ReadLatestCall, but gives up once the thread has used maxRunTime of CPU time.
 func (r *Reader) PollCall(ctx context.Context, thread uint32, maxRunTime time.Duration) (Call, ThreadState) {
+	return r.sampleUntilBlocked(ctx, thread, maxRunTime, false)
+}
+
+func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTime time.Duration, awaitsReply bool) (Call, ThreadState) {
 	meter := runTimeMeter{reader: r, thread: thread}
 	for attempt := 0; ; attempt++ {
 		// The run time is read first, because it also advances when the thread blocks.
 		isLastAttempt := attempt > yieldsBeforeSleep && maxRunTime != unlimitedRunTime && meter.measure() > maxRunTime
-		switch call, state := r.SampleCall(thread); {
+		switch call, state := r.sampleCall(thread, awaitsReply); {
 		case state != StillRunning || isLastAttempt:
 			return call, state
 		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
@@ -64,14 +73,13 @@ func (r *Reader) PollCall(ctx context.Context, thread uint32, maxRunTime time.Du
 	}
 }
 
-// SampleCall is one attempt of PollCall. It does not wait for a running thread.
-func (r *Reader) SampleCall(thread uint32) (Call, ThreadState) {
+func (r *Reader) sampleCall(thread uint32, awaitsReply bool) (Call, ThreadState) {
 	if thread == 0 {
 		warnOfHiddenCaller()
 		return Call{}, Unknown
 	}
 	var line [256]byte
-	length, err := r.readCallFile(thread, line[:])
+	length, err := r.readCallFile(thread, line[:], awaitsReply)
 	if errors.Is(err, os.ErrPermission) {
 		warnOfHiddenCaller()
 	}

@@ -36,7 +36,7 @@ func TestSampleCall(t *testing.T) {
 		"empty file":             {"", Unknown},
 		"running":                {"running\n", StillRunning},
 	} {
-		call, state := createFake(t, map[string]string{"7/syscall": test.line}).SampleCall(7)
+		call, state := createFake(t, map[string]string{"7/syscall": test.line}).sampleCall(7, true)
 		require.Equal(t, test.expected, state, name)
 		if state == BlockedInCall {
 			require.Equal(t, Call{7, 82, [6]uint64{1, 2, 3, 4, 5, 1<<64 - 100}}, call, name)
@@ -94,14 +94,14 @@ func TestDescriptorCacheIsBoundedAndDropsExitedThreads(t *testing.T) {
 	}
 	reader := createFake(t, files)
 	for index := range uint32(len(files)) {
-		reader.SampleCall(1 + index*callFileSetCount)
+		reader.sampleCall(1 + index*callFileSetCount, true)
 	}
 	set := &reader.callFiles[1]
 	require.Len(t, set.files, callFilesPerSet)
 	for _, file := range set.files {
 		require.NoError(t, os.RemoveAll(reader.getThreadPath(file.thread, "")))
 	}
-	reader.SampleCall(1)
+	reader.sampleCall(1, true)
 	require.Len(t, set.files, 1)
 }
 

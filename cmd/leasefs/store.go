@@ -65,6 +65,7 @@ func newStoreServeCommand() *cobra.Command {
 	flags.BoolVar(&config.TrustData, "trust-data", false, "after a reboot, do not wait for all other voters; only for a disk that was not rolled back to a snapshot")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", fmt.Sprint("/dev/shm/leasefs-store-", os.Geteuid()), "`directory` on tmpfs for the number of the last log write, which reveals a rollback of the disk")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "recover although most replicas have lost their data")
+	flags.BoolVar(&config.FollowerReads, "follower-reads", false, "let followers answer linearizable reads; each write then waits for all that do")
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 10*time.Second, "longest `time` between two checkpoints of the state")
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")

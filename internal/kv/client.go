@@ -176,7 +176,7 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, ti
 	if c.rolledBack.Load() {
 		return txnResponse{}, ErrStoreRolledBack
 	}
-	encoded, err := c.backend.Txn(ctx, request.Buffer, timeout)
+	encoded, err := c.sendTransaction(ctx, request, knownRevision, timeout)
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
 		return txnResponse{}, ErrStoreFull
 	} else if err != nil {

@@ -34,6 +34,8 @@ const (
 type txnEncoder struct {
 	wire.Encoder
 	prefix string
+	// allowsFollower means that the request has no writes, and need not reach the leader.
+	allowsFollower bool
 }
 
 func (e *txnEncoder) appendKey(field protowire.Number, key string) {

@@ -102,7 +102,7 @@ func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
 	if read != nil {
 		return c.waitForRead(ctx, read)
 	}
-	snapshot, err := c.sendQueries(ctx, queries, &buffer)
+	snapshot, err := c.sendQueries(ctx, queries, &buffer, true)
 	if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
 		c.startReads(batch, buffer)
 	}
@@ -132,9 +132,9 @@ func (c *Client) ReadKey(ctx context.Context, key string) (Pair, error) {
 	return snapshot.Results[0].GetFirst(), nil
 }
 
-// ReadAlone is Read in a request of its own, for large results and for reads that must not queue.
+// ReadAlone is Read in a request of its own to the leader, for large results and for reads that must not queue.
 func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, error) {
-	return c.sendQueries(ctx, queries, new([]byte))
+	return c.sendQueries(ctx, queries, new([]byte), false)
 }
 
 // Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
@@ -174,7 +174,7 @@ func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
 	for _, read := range batch {
 		queries = append(queries, read.queries...)
 	}
-	snapshot, err := c.sendQueries(c.lifetime, queries, buffer)
+	snapshot, err := c.sendQueries(c.lifetime, queries, buffer, true)
 	for _, read := range batch {
 		if read.snapshot, read.err = snapshot, err; err == nil {
 			read.snapshot.Results, snapshot.Results = slices.Clip(snapshot.Results[:len(read.queries)]), snapshot.Results[len(read.queries):]
@@ -221,8 +221,8 @@ func (q *readQueue) takeBatchOrReturn(buffer []byte) []*pendingRead {
 }
 
 // sendQueries encodes the request in buffer, which it may grow.
-func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte) (Snapshot, error) {
-	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix}
+func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte, allowsFollower bool) (Snapshot, error) {
+	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix, allowsFollower}
 	for _, query := range queries {
 		request.appendQuery(txnSuccess, query)
 	}

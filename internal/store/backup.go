@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/store/durable"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // A backup is a state archive followed by its SHA-256 digest.
@@ -38,6 +39,7 @@ func (current *server) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_Sna
 		if err := current.replica.WriteArchive(io.MultiWriter(output, digest), func(state.Metadata) error { return nil }); err != nil {
 			return err
 		}
+		current.waitUntilRevealed(wire.AllKeys)
 		_, err := output.Write(digest.Sum(nil))
 		return errors.Join(err, output.Flush())
 	}, func(ctx context.Context, leader *grpc.ClientConn) error {

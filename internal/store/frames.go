@@ -27,11 +27,16 @@ func (current *server) registerFrameProtocol(rpcServer *rpc.Server) {
 }
 
 func (current *server) tryServeFrame(call *frame.Call) bool {
+	if call.Request.Kind == frame.KindFollowerRead {
+		return current.tryServeFollowerRead(call)
+	}
 	return call.Request.Kind == frame.KindTxn && current.tryServeKV(frameCall{call}, state.Command{Kind: wire.KindTxn, Payload: call.Request.Payload})
 }
 
 func (current *server) serveFrame(ctx context.Context, request frame.Message) frame.Message {
-	if request.Kind != frame.KindTxn {
+	if request.Kind == frame.KindFollowerRead {
+		return current.serveFollowerRead(ctx, request)
+	} else if request.Kind != frame.KindTxn {
 		return frame.NewErrorMessage(status.Errorf(codes.Unimplemented, "leasefs store: message kind %d is not supported", request.Kind))
 	}
 	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: request.Payload})

@@ -119,7 +119,7 @@ func (current *server) tryServeKV(call inlineCall, command state.Command) bool {
 
 func (current *server) tryRead(request *inlineRequest, operation *wire.Operation, mark readlease.Mark) bool {
 	var err error
-	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil {
+	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil || current.replica.GetHiddenDelay(operation) > 0 {
 		return false
 	}
 	inlineReads.Inc()

@@ -100,6 +100,7 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 	readLocally := func() (err error) {
 		handlerReads.Inc()
 		response.data, err = current.replica.Engine.Read(operation, nil)
+		time.Sleep(current.replica.GetHiddenDelay(operation))
 		return err
 	}
 	if operation.Serializable && current.checkRecovered() == nil {

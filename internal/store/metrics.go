@@ -15,11 +15,13 @@ var (
 	readRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "leasefs_store_reads_total", Help: "Read-only requests answered from the local state: inline if short and cached, otherwise by a handler.",
 	}, []string{"path"})
-	inlineReads       = readRequests.WithLabelValues("inline")
-	handlerReads      = readRequests.WithLabelValues("handler")
-	forwardedRequests = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
-	delayedWrites     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_delayed_writes_total", Help: "Writes that waited for a read lease."})
-	writeSeconds      = promauto.NewHistogram(prometheus.HistogramOpts{
+	inlineReads          = readRequests.WithLabelValues("inline")
+	handlerReads         = readRequests.WithLabelValues("handler")
+	followerReads        = readRequests.WithLabelValues("follower")
+	refusedFollowerReads = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_refused_follower_reads_total", Help: "Follower reads that the client must repeat on the leader."})
+	forwardedRequests    = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
+	delayedWrites        = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_delayed_writes_total", Help: "Writes that waited for a read lease."})
+	writeSeconds         = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "leasefs_store_write_seconds", Help: "Duration of write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
 	})
 )

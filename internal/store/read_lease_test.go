@@ -39,14 +39,18 @@ func (history *leaseHistory) noteVersion(revision int64, promisedUntil time.Time
 	}
 }
 
-// readKey uses a new holder id each time, because one that has delayed a write is suspended.
-func (history *leaseHistory) readKey(ctx context.Context, client pb.KVClient) {
+func buildLeasingRead(holder uint64) *pb.TxnRequest {
 	query := &pb.RangeRequest{Key: []byte("key")}
 	query.ProtoReflect().SetUnknown(encodeLeaseField(1))
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: query}}}}
-	request.ProtoReflect().SetUnknown(encodeLeaseField(history.holderCount.Add(1)))
+	request.ProtoReflect().SetUnknown(encodeLeaseField(holder))
+	return request
+}
+
+// readKey uses a new holder id each time, because one that has delayed a write is suspended.
+func (history *leaseHistory) readKey(ctx context.Context, client pb.KVClient) {
 	start := time.Now()
-	response, err := client.Txn(ctx, request)
+	response, err := client.Txn(ctx, buildLeasingRead(history.holderCount.Add(1)))
 	if err != nil {
 		return
 	}

@@ -19,12 +19,13 @@ const (
 // transferLeadership precedes a planned stop. The leader keeps serving while its read leases run out, so that its
 // successor need not wait for them.
 func (current *server) transferLeadership(ctx context.Context) {
+	current.replica.DrainFollowerLeases()
 	replicaStatus := current.replica.GetStatus()
 	if !replicaStatus.Serving || !current.replica.HasSuccessor() {
 		return
 	}
 	var allKeys readlease.KeySet
-	allKeys.Add(wire.Span{Key: "\x00", End: "\x00"})
+	allKeys.Add(wire.AllKeys)
 	time.Sleep(current.readLeases.BeginWrite(replicaStatus.InheritingTerm, 0, &allKeys))
 	transferContext, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()

@@ -24,6 +24,7 @@ const (
 
 type streamWatch struct {
 	state.Watch
+	span           wire.Span
 	progressNotify bool
 }
 
@@ -124,7 +125,7 @@ func (watching *watchStream) handleRequest(request *pb.WatchRequest) error {
 
 func (watching *watchStream) createWatch(request *pb.WatchCreateRequest, revision int64) error {
 	span := wire.Span{Key: max(string(request.Key), "\x00"), End: string(request.RangeEnd)}
-	watch := &streamWatch{Watch: state.Watch{StartRevision: request.StartRevision, PrevKV: request.PrevKv, Ready: watching.ready}, progressNotify: request.ProgressNotify}
+	watch := &streamWatch{Watch: state.Watch{StartRevision: request.StartRevision, PrevKV: request.PrevKv, Ready: watching.ready}, span: span, progressNotify: request.ProgressNotify}
 	watch.Start, watch.End = span.Bounds()
 	for _, filter := range request.Filters {
 		watch.NoPut = watch.NoPut || filter == pb.WatchCreateRequest_NOPUT
@@ -162,6 +163,9 @@ func (watching *watchStream) cancelWatch(id, revision, compactRevision int64) er
 func (watching *watchStream) sendEvents(withProgress bool) error {
 	for id, watch := range watching.watches {
 		events, revision, compactRevision := watching.history.TakeEvents(&watch.Watch)
+		if len(events) > 0 {
+			watching.server.waitUntilRevealed(watch.span)
+		}
 		var err error
 		if compactRevision != 0 {
 			err = watching.cancelWatch(id, revision, compactRevision)

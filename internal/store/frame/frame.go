@@ -22,6 +22,8 @@ const (
 	Preface = "leasefs frames 1\r\n\r\n\r\n\r\n"
 	// VersionMetadata follows a "+" in the version that a store with this protocol reports.
 	VersionMetadata = "leasefs-frames-1"
+	// FollowerReadsSuffix follows VersionMetadata if the replica takes part in follower reads.
+	FollowerReadsSuffix = ".follower-reads"
 	// MaxPayloadBytes is the limit of one frame.
 	MaxPayloadBytes = 1<<16 - 1
 	// MaxFrameBytes is the buffer size that Decode needs.
@@ -42,6 +44,9 @@ const (
 	KindError Kind = iota
 	// KindTxn has etcd's TxnRequest or TxnResponse.
 	KindTxn
+	// KindFollowerRead is KindTxn without writes, which only a follower with a lease answers. After an error the client
+	// asks the leader, and unless the code is Aborted it avoids the follower.
+	KindFollowerRead
 )
 
 // Message is a request or a response.

@@ -10,7 +10,9 @@ import (
 )
 
 // IsAnnounced reports whether a store with this version in its Status has the frame protocol.
-func IsAnnounced(version string) bool { return strings.HasSuffix(version, "+"+VersionMetadata) }
+func IsAnnounced(version string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(version, FollowerReadsSuffix), "+"+VersionMetadata)
+}
 
 // CallTxn is Call for a transaction in etcd's generated types.
 func (c *Client) CallTxn(ctx context.Context, request *pb.TxnRequest, timeout time.Duration) (*pb.TxnResponse, error) {

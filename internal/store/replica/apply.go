@@ -80,9 +80,15 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 		}
 	}
 	proposals := replica.attachProposals(message.Entries, entries)
+	var hidden map[*state.Result]time.Duration
+	if replica.followerReads != nil {
+		hidden = replica.followerReads.hideCommands(entries)
+	}
 	if err := replica.Engine.Apply(entries); err != nil {
 		rejectProposals(proposals, rpctypes.ErrGRPCStopped)
 		return err
+	} else if hidden != nil {
+		proposals = deferHiddenProposals(proposals, hidden)
 	}
 	defer flushResponses(finishProposals(proposals)) // the socket writes overlap the next apply
 	applySeconds.Observe(time.Since(start).Seconds())
@@ -131,6 +137,8 @@ func (replica *Replica) advanceApplied(id entryID) {
 	if id.Index <= replica.applied.Index {
 		return
 	}
-	replica.applied = id
+	if replica.applied = id; replica.followerReads != nil {
+		replica.unblockEntries()
+	}
 	replica.publishStatus()
 }

@@ -14,6 +14,7 @@ var (
 	applySeconds      = newHistogram("leasefs_store_apply_seconds", "Duration of applying one group of log entries.", 16e-6)
 	checkpointSeconds = newHistogram("leasefs_store_checkpoint_seconds", "Duration of one checkpoint of the state.", 1e-3)
 	batchSizes        = newHistogram("leasefs_store_batch_requests", "Write requests per log entry.", 1)
+	hiddenWrites      = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_hidden_writes_total", Help: "Writes whose response waited for a follower's read lease."})
 	coldWrites        = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_cold_writes_total", Help: "Writes whose keys the leader read from disk before it proposed them."})
 	leaderChanges     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_leader_changes_total", Help: "Changes of the known leader, including to none."})
 	snapshotsReceived = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_snapshots_installed_total", Help: "Snapshots installed from the leader."})

@@ -34,12 +34,14 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 		replica.dispatchReady(false)
 	}
 	replica.releaseDeferredAppends()
-	senders := append(make([]*peer.Sender, 0, 8), replica.unflushed...)
-	replica.unflushed = replica.unflushed[:0]
 	isLeader, toAppend, toApply := replica.isLeader(), replica.appendQueue.claimGroup(), claimedGroup{}
-	if isLeader || replica.isApplyDue || replica.applyQueue.bytes > lazyApplyBytes {
-		toApply, replica.isApplyDue = replica.applyQueue.claimGroup(), false
+	if isApplyDue := isLeader || replica.isApplyDue || replica.applyQueue.bytes > lazyApplyBytes; replica.followerReads != nil {
+		toApply = replica.claimAcknowledgedGroup(isApplyDue)
+	} else if isApplyDue {
+		toApply = replica.applyQueue.claimGroup()
 	}
+	senders := append(make([]*peer.Sender, 0, 8), replica.unflushed...)
+	replica.unflushed, replica.isApplyDue = replica.unflushed[:0], false
 	replica.mutex.Unlock()
 	for _, sender := range senders {
 		sender.Flush()
@@ -76,6 +78,9 @@ func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 		}
 		if count := len(ready.Entries); count > 0 {
 			replica.lastEntry = entryID{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
+		}
+		if replica.followerReads != nil {
+			replica.blockEntries(&ready)
 		}
 		replica.publishStatus()
 		for _, message := range ready.Messages {
@@ -130,11 +135,16 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	default:
 	}
-	replica.queueMessage(link, message)
+	if replica.followerReads == nil || replica.extendMessage(link, message) {
+		replica.queueMessage(link, message)
+	}
 }
 
 // stepPeerMessage processes a message from a peer. The caller holds mutex.
 func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
+	if replica.followerReads != nil && !replica.interceptMessage(message) {
+		return
+	}
 	replica.noteLeaderMessage(message)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:

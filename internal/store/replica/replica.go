@@ -20,8 +20,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasefs/leasefs/internal/store/followerread"
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
@@ -65,6 +67,12 @@ type Config struct {
 	DistrustData, TrustData bool
 	// AcceptDataLoss lets recovery proceed although most replicas have lost their data.
 	AcceptDataLoss bool
+	// FollowerReads lets followers answer linearizable reads, which takes most reads off the leader. It is off because
+	// each write then waits for the slowest such follower, and for 200 ms when one fails. Turn it on, on all
+	// replicas, when reads saturate the leader. See journal/follower-reads.md.
+	FollowerReads bool
+	// ReadLeases has the read leases that this replica grants.
+	ReadLeases *readlease.Table
 }
 
 // Status is a replica's view of the cluster.
@@ -99,6 +107,7 @@ type Replica struct {
 	log           *raftlog.Log
 	highWaterMark *highWaterMark
 	storage       logStorage
+	followerReads *followerReads // nil without Config.FollowerReads
 
 	status atomic.Pointer[Status]
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
@@ -187,6 +196,10 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(err, replica.closeFiles())
 	}
 	replica.ctx, replica.fail = context.WithCancelCause(ctx)
+	if config.FollowerReads {
+		replica.followerReads = &followerReads{notices: map[uint64]commitNotice{}, appliedIndex: replica.applied.Index}
+		time.Sleep(followerread.LeaseDuration) // The leases that the previous process granted still forbid applying its log.
+	}
 	replica.recovery = "starting"
 	replica.status.Store(&Status{Recovery: replica.recovery, Changed: make(chan struct{})})
 	return replica, nil

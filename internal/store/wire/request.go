@@ -38,6 +38,9 @@ var (
 // Span is one key (End is empty), the keys in [Key, End), or all keys from Key (End is "\x00").
 type Span struct{ Key, End string }
 
+// AllKeys is the span of the whole store.
+var AllKeys = Span{Key: "\x00", End: "\x00"}
+
 // Bounds returns the span as a half-open interval. An empty end means no upper bound.
 func (span Span) Bounds() (start, end string) {
 	switch span.End {

@@ -46,8 +46,12 @@ func NewHorizon(incarnation *membership.Incarnation) *Horizon {
 func (h *Horizon) Acquire() Hold {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.holdCounts[h.nextFloor]++
-	return h.nextFloor
+	hold := h.nextFloor
+	if h.incarnation.Client.HasFollowerReads() {
+		hold = h.floor // A leased record may have been replaced before nextFloor, but floor is older than any lease.
+	}
+	h.holdCounts[hold]++
+	return hold
 }
 
 // AcquireAt protects what was referenced at revision. It returns 0 if that is too long ago.

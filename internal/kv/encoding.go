@@ -107,11 +107,11 @@ func (e *txnEncoder) appendOperation(o *Operation) {
 
 // txnResponse is the part of a TxnResponse that the client uses.
 type txnResponse struct {
-	revision      int64
-	term          uint64
-	succeeded     bool
-	leaseDuration time.Duration
-	leasedQueries string
+	revision             int64
+	term                 uint64
+	succeeded, wasHidden bool
+	leaseDuration        time.Duration
+	leasedQueries        string
 	// results has the result of each query, and failed the index of each nested transaction whose
 	// conditions did not hold.
 	results []Result
@@ -160,6 +160,8 @@ func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnRes
 			response.leaseDuration = time.Duration(field.Integer)
 		case wire.FieldLeasedQueries:
 			response.leasedQueries = field.Bytes
+		case wire.FieldWasHidden:
+			response.wasHidden = true
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

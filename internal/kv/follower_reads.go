@@ -68,6 +68,20 @@ func (e *readEndpoint) sendRead(ctx context.Context, request []byte, minRevision
 	return nil
 }
 
+// HasFollowerReads stays true once any route has had them.
+func (b *grpcBackend) HasFollowerReads() bool { return b.hasSeenFollowerReads.Load() }
+
+// HasFollowerReads reports whether followers may grant read leases. The store then applies another client's write of a
+// leased key at once, and hides it until the lease ends. So the write can precede GetRevision and this client's commits.
+func (c *Client) HasFollowerReads() bool {
+	backend, hasFollowers := c.backend.(interface{ HasFollowerReads() bool })
+	return hasFollowers && backend.HasFollowerReads()
+}
+
+// MayHaveBeenHidden follows a commit. It reports whether the conditions may have been evaluated during another client's
+// read lease on a written key.
+func (o *Operation) MayHaveBeenHidden() bool { return o.mayHaveBeenHidden }
+
 // sendTransaction makes one attempt, which for a request with allowsFollower starts at a follower.
 func (c *Client) sendTransaction(ctx context.Context, request *txnEncoder, minRevision int64, timeout time.Duration) ([]byte, error) {
 	if backend, hasFollowers := c.backend.(followerReader); hasFollowers && request.allowsFollower {

@@ -36,11 +36,12 @@ const (
 type grpcBackend struct {
 	connections []*grpc.ClientConn
 	// transports has the transport to the endpoint of each connection.
-	transports    map[*grpc.ClientConn]*transport
-	route         atomic.Pointer[route]
-	readEndpoints []*readEndpoint
-	lifetime      context.Context
-	stop          context.CancelFunc
+	transports           map[*grpc.ClientConn]*transport
+	route                atomic.Pointer[route]
+	readEndpoints        []*readEndpoint
+	hasSeenFollowerReads atomic.Bool
+	lifetime             context.Context
+	stop                 context.CancelFunc
 
 	// searchMutex is a leaf.
 	searchMutex sync.Mutex

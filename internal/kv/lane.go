@@ -36,7 +36,8 @@ type lane struct {
 	inlineLog        inlineLog
 	writtenKeys      readlease.KeySet
 	// leaseDuration is that of the read leases which the last batch has got, or 0.
-	leaseDuration time.Duration
+	leaseDuration     time.Duration
+	mayHaveBeenHidden bool
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
@@ -74,6 +75,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 			metrics.StoreConflicts.Inc()
 			s.complete(0, ErrConflict)
 		default:
+			s.operation.mayHaveBeenHidden = l.mayHaveBeenHidden
 			s.operation.setLeases(l.leaseDuration, holder)
 			s.complete(l.sequenceRevision, nil)
 		}
@@ -111,6 +113,7 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 		hasUnansweredAttempt = hasUnansweredAttempt || (err != nil && !isPermanent(err))
 		return err
 	})
+	l.mayHaveBeenHidden = response.wasHidden || !response.succeeded && l.client.HasFollowerReads()
 	switch l.leaseDuration = 0; {
 	case err == nil && response.succeeded:
 		l.sequenceRevision, l.leaseDuration = response.revision, response.leaseDuration

@@ -66,11 +66,12 @@ type write struct {
 // Operation is a set of writes that take effect atomically if all its conditions hold. It must not
 // write a key twice. The zero value is an empty operation.
 type Operation struct {
-	conditions  []condition
-	writes      []write
-	touches     []Touch
-	inlineLog   []byte
-	isExpedited bool
+	conditions        []condition
+	writes            []write
+	touches           []Touch
+	inlineLog         []byte
+	isExpedited       bool
+	mayHaveBeenHidden bool
 }
 
 // commonWidth covers the conditions, and the writes, of most operations.
@@ -133,7 +134,7 @@ func (o *Operation) Expedite() { o.isExpedited = true }
 
 // Clone returns a copy that can be extended without changing o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, false}
 }
 
 // Reset empties the operation, and keeps its memory for reuse.

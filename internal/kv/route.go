@@ -145,6 +145,7 @@ func (b *grpcBackend) setRoute(best probe) {
 	}
 	next := &route{connection: best.connection, memberID: best.status.GetHeader().GetMemberId(), term: best.status.GetRaftTerm(), chosenAt: wait.GetMonotonicTime()}
 	next.hasFollowerReads = strings.HasSuffix(best.status.GetVersion(), frame.FollowerReadsSuffix)
+	b.hasSeenFollowerReads.CompareAndSwap(false, next.hasFollowerReads)
 	next.superseded, next.supersede = context.WithCancel(context.Background())
 	if b.route.Store(next); previous == nil {
 		return

@@ -67,6 +67,11 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 	if mayHaveSubscribers {
 		operation.TruncateConditions(conditionCount)
 		revision, err = s.Committer.Commit(operation)
+	} else if err == nil && operation.CountConditions() > conditionCount && operation.MayHaveBeenHidden() {
+		// A reader may have subscribed later, within its lease. The empty commit follows that in the log, so the
+		// notification finds the key. If it fails, the operation has still taken effect.
+		mayHaveSubscribers = true
+		_, _ = s.Committer.Commit(&kv.Operation{})
 	}
 	if err != nil {
 		return 0, err

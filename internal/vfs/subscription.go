@@ -181,16 +181,19 @@ func (s *session) subscribe(ctx context.Context, n *inode) error {
 	if n.getMode() != unlocked || record == nil || !s.needsSubscription(n) {
 		return nil
 	}
-	var operation kv.Operation
-	if meta.RequireUnchanged(&operation, record); s.getLeasedEntry(n) != nil {
-		operation.Expedite() // It must reach the store before the lease ends.
+	var operation, unconditional kv.Operation
+	isLeased := s.getLeasedEntry(n) != nil
+	if meta.RequireUnchanged(&operation, record); isLeased { // The key must reach the store before the lease ends.
+		operation.Expedite()
+		unconditional.Expedite()
 	}
 	err := kv.ErrConflict
-	if !record.SharedAppend { // An append does not change the record.
+	// An append does not change the record, and a conflict with a hidden write is reported only after the lease.
+	if !record.SharedAppend && (!isLeased || !s.Client.HasFollowerReads()) {
 		_, err = s.commitAndSubscribe(&operation, n)
 	}
 	if errors.Is(err, kv.ErrConflict) {
-		_, err = s.commitAndSubscribe(&kv.Operation{}, n)
+		_, err = s.commitAndSubscribe(&unconditional, n)
 		n.kernel.mayBeStale.Store(true)
 	}
 	if errors.Is(err, kv.ErrStoreFull) {

@@ -41,9 +41,15 @@ type subscriptionFixture struct {
 }
 
 func runWithSubscriptionFixture(t *testing.T, name string, test func(f *subscriptionFixture)) {
+	runWithLeaseSource(t, name, false, test)
+	runWithLeaseSource(t, name+" with follower leases", true, test)
+}
+
+func runWithLeaseSource(t *testing.T, name string, hasFollowerLeases bool, test func(f *subscriptionFixture)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := &subscriptionFixture{t: t, volume: memvolume.Format(t, 4)}
+			f.volume.Store.HasFollowerLeases = hasFollowerLeases
 			f.writer = startNode(t, f.volume, nil)
 			f.reader = startNodeWithKernel(t, f.volume, func() memstore.Delivery {
 				return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: f.isReaderCutOff.Load()}

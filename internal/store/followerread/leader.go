@@ -126,6 +126,11 @@ func (leader *Leader) HideCommand(now time.Duration, id CommandID, request *wire
 			endsAt = max(endsAt, hold.endsAt)
 		}
 	}
+	return leader.HideUntil(now, endsAt, id.Index, request)
+}
+
+// HideUntil is HideCommand for a command of the entry at entryIndex whose holds end at endsAt, which is at least now.
+func (leader *Leader) HideUntil(now, endsAt time.Duration, entryIndex uint64, request *wire.Operation) time.Duration {
 	for index := range leader.hidden {
 		if other := &leader.hidden[index]; other.endsAt > endsAt && findSpan(request, func(span wire.Span, isWrite bool) bool {
 			return other.writes.intersectsSpan(span) || isWrite && other.reads.intersectsSpan(span)
@@ -134,7 +139,7 @@ func (leader *Leader) HideCommand(now time.Duration, id CommandID, request *wire
 		}
 	}
 	if endsAt > now {
-		leader.hidden = append(leader.hidden, hiddenCommand{id.Index, collectSpans(request, false), collectSpans(request, true), endsAt})
+		leader.hidden = append(leader.hidden, hiddenCommand{entryIndex, collectSpans(request, false), collectSpans(request, true), endsAt})
 	}
 	return endsAt - now
 }

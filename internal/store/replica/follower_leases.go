@@ -115,6 +115,7 @@ func deferHiddenProposals(proposals []*Proposal, delays map[*state.Result]time.D
 		delay := delays[&proposal.Result]
 		if delay > 0 {
 			hiddenWrites.Inc()
+			proposal.Response = wire.MarkHidden(proposal.Response)
 			time.AfterFunc(delay, func() { flushResponses(finishProposals([]*Proposal{proposal})) })
 		}
 		return delay > 0

@@ -13,7 +13,16 @@ const (
 	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
 	// FieldLeaseDuration. Replicas of 0.3.0 do not send it.
 	FieldLeasedQueries = 14
+	// FieldWasHidden is 1 in the TxnResponse to a write that was applied before a follower's read lease had ended.
+	FieldWasHidden = 13
 )
+
+// MarkHidden adds FieldWasHidden to an encoded response.
+func MarkHidden(response []byte) []byte {
+	encoder := Encoder{Buffer: response}
+	encoder.AppendInteger(FieldWasHidden, 1)
+	return encoder.Buffer
+}
 
 // LeaseScope tells in which case a key is to be leased.
 type LeaseScope uint8

@@ -22,21 +22,32 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	var writeGrant readlease.WriteGrant
+	var delay time.Duration
 	if parser.HasWrites {
 		writeGrant = s.readLeases.GrantForWrite(operation)
 		var keys readlease.KeySet
 		keys.AddWrites(operation)
 		defer s.readLeases.EndWrite(&keys)
-		time.Sleep(s.readLeases.BeginWrite(0, operation.Holder, &keys))
+		delay = s.readLeases.BeginWrite(0, operation.Holder, &keys)
 	}
 	mark := s.readLeases.GetMark()
-	response, err := s.Txn(request)
+	var response *pb.TxnResponse
+	var hiddenDelay time.Duration
+	if s.HasFollowerLeases {
+		hiddenDelay = s.hidden.applyRequest(operation, parser.HasWrites, delay, func() { response, err = s.Txn(request) })
+		defer time.Sleep(hiddenDelay)
+	} else {
+		time.Sleep(delay)
+		response, err = s.Txn(request)
+	}
 	if err != nil {
 		return nil, err
 	}
 	encodedResponse, err := proto.Marshal(response)
 	if err == nil && !parser.HasWrites {
 		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
+	} else if hiddenDelay > 0 {
+		encodedResponse = wire.MarkHidden(encodedResponse)
 	}
 	return writeGrant.AppendTo(encodedResponse), err
 }

@@ -51,6 +51,8 @@ func newNBDServerCommand() *cobra.Command {
 	flags.StringVar(&config.DiskPath, "disk", "", "`path` of the block device or disk file to export")
 	flags.StringVar(&config.SecretPath, "secret-file", "", "`file` with the secret that fence agents must present")
 	flags.StringVar(&controlAddress, "control-listen", "", "`host:port` for the requests of fence agents")
+	flags.IntVar(&config.StripeCount, "stripe-count", 1, "`number` of servers over which the volume's disk is striped")
+	flags.IntVar(&config.StripeIndex, "stripe-index", 0, "`index` of this server, from 0, in each node's --disk nbd://host:port,...")
 	flags.StringArrayVar(&exports, "export", nil, "`node=host:port` on which that node connects; repeatable")
 	return command
 }

@@ -62,6 +62,8 @@ func prepareDisk(device *disk.Device, requestedSize int64) (int64, error) {
 		requestedSize = currentSize
 	case requestedSize > currentSize && device.IsBlockDevice():
 		return 0, fmt.Errorf("block device %q has %d bytes, fewer than the requested %d; enlarge it and rescan it on every host", device.Path(), currentSize, requestedSize)
+	case requestedSize > currentSize && device.IsRemote():
+		return 0, fmt.Errorf("disk %q has %d bytes, fewer than the requested %d; enlarge it on every server and restart every node", device.Path(), currentSize, requestedSize)
 	case requestedSize > currentSize:
 		// Unlike a truncation, this cannot shrink a file that a concurrent Grow has extended further.
 		err = syscall.Fallocate(device.Descriptor(), 0, requestedSize-1, 1)

@@ -33,6 +33,18 @@ var signatures = []struct {
 	{510, "\x55\xaa", "an MBR partition table or a FAT file system"},
 }
 
+// readUpToEnd is ReadAt for a buffer that may extend beyond size, which need not be aligned.
+func (d *Device) readUpToEnd(buffer []byte, offset, size int64) error {
+	if d.IsRemote() {
+		return d.remote.ReadAt(buffer[:min(int64(len(buffer)), size-offset)], offset)
+	}
+	length, err := d.file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) || offset+int64(length) == size {
+		return nil
+	}
+	return err
+}
+
 // DescribeContent returns "" if the first and last MiB of the disk are zero. Otherwise it returns
 // a noun phrase for the content, such as "an ext4 file system" or "non-zero data".
 func (d *Device) DescribeContent() (string, error) {
@@ -43,8 +55,7 @@ func (d *Device) DescribeContent() (string, error) {
 	tailOffset := max(0, size-probeLength+BlockSize-1) / BlockSize * BlockSize
 	for _, offset := range []int64{0, tailOffset} {
 		data := AllocateAligned(probeLength)
-		length, err := d.file.ReadAt(data, offset)
-		if err != nil && !errors.Is(err, io.EOF) && offset+int64(length) != size {
+		if err := d.readUpToEnd(data, offset, size); err != nil {
 			return "", fmt.Errorf("examine the disk at offset %d: %w", offset, err)
 		}
 		for _, signature := range signatures {

@@ -12,11 +12,13 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/aligned"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
 )
@@ -39,7 +41,7 @@ func Checksum(data []byte) uint32 {
 // AllocateAligned returns a zeroed buffer of length bytes whose address is a multiple of BlockSize.
 func AllocateAligned(length int) []byte { return aligned.Allocate(length, BlockSize) }
 
-// Device is an open regular file or block device. Its methods are safe for concurrent use.
+// Device is an open regular file, block device or set of NBD servers. Its methods are safe for concurrent use.
 type Device struct {
 	file          *os.File
 	path          string
@@ -54,6 +56,8 @@ type Device struct {
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
 	// with those that were reopened from it.
 	ioMutex *ioMutex
+	// remote, if set, holds the data instead of file.
+	remote *nbdclient.Disk
 }
 
 // ioMutex is locked exclusively while quiescerCount, which countMutex guards, is positive.
@@ -74,8 +78,11 @@ func (m *ioMutex) addQuiescers(delta int) {
 	}
 }
 
-// Open opens the regular file or block device at path for direct, synchronous I/O.
+// Open opens a regular file, a block device or nbd://host:port,... for direct, synchronous I/O.
 func Open(path string) (*Device, error) {
+	if strings.HasPrefix(path, remotePrefix) {
+		return openRemote(path)
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("open disk %q: %w", path, errors.Unwrap(err))
@@ -102,9 +109,14 @@ func (d *Device) Reopen() (*Device, error) { return d.reopen(0) }
 // process on this host has the device open in that mode, or a file system on it is mounted.
 func (d *Device) ReopenExclusive() (*Device, error) { return d.reopen(unix.O_EXCL) }
 
+func (d *Device) getDescriptorPath() string { return fmt.Sprintf("/proc/self/fd/%d", d.Descriptor()) }
+
 func (d *Device) reopen(extraFlags int) (*Device, error) {
+	if d.IsRemote() {
+		return d.reopenRemote()
+	}
 	device := &Device{path: d.path, isBlockDevice: d.isBlockDevice, ioMutex: d.ioMutex}
-	if err := device.openFile(fmt.Sprintf("/proc/self/fd/%d", d.Descriptor()), extraFlags); err != nil {
+	if err := device.openFile(d.getDescriptorPath(), extraFlags); err != nil {
 		return nil, err
 	}
 	return device, nil
@@ -156,6 +168,9 @@ func (d *Device) ReadAt(buffer []byte, offset int64) error {
 	}
 	d.ioMutex.RLock()
 	defer d.ioMutex.RUnlock()
+	if d.IsRemote() {
+		return d.remote.ReadAt(buffer, offset)
+	}
 	if d.queue.TryRead(d.descriptor, buffer, offset) {
 		return nil
 	}
@@ -177,6 +192,9 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	}
 	d.ioMutex.RLock()
 	defer d.ioMutex.RUnlock()
+	if d.IsRemote() {
+		return d.remote.WriteAt(buffer, offset)
+	}
 	if !d.avoidsAIOWrites && d.queue.TryWrite(d.descriptor, buffer, offset) {
 		return nil
 	}
@@ -237,7 +255,7 @@ func (d *Device) Size() (int64, error) {
 // that is not below the size of the disk. It reports no holes on tmpfs, where a write into one is cheap
 // and a search visits every page under the inode lock.
 func (d *Device) FindHole(offset int64) int64 {
-	if !d.isBlockDevice && d.fileSystemType != unix.TMPFS_MAGIC {
+	if !d.isBlockDevice && !d.IsRemote() && d.fileSystemType != unix.TMPFS_MAGIC {
 		if hole, err := d.file.Seek(offset, unix.SEEK_HOLE); err == nil {
 			return hole
 		}

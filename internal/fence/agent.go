@@ -6,12 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 )
 
 // agentMethod fences through an external program that switches a node's power or disk access.
@@ -21,13 +25,15 @@ import (
 // only under a host-local claim, which each Writer holds until its last write has returned. Second,
 // a late fencer can switch off a later incarnation, which the caller should prevent; see
 // Identity.IsReusable. It is safe: the writes fail, the Writer reports ErrFenced, and the node joins
-// again. An agentMethod is immutable.
+// again.
 type agentMethod struct {
 	device *disk.Device
 	agent  *agentProgram
 	local  agentTarget
 	// lockOffset is the byte of a regular file whose lock is the claim on this node's name.
 	lockOffset int64
+	// switchOffOnce follows the loss of an NBD connection, after which Attach fails.
+	switchOffOnce sync.Once
 }
 
 // agentTarget is the identity of a writer under the agent method.
@@ -88,11 +94,29 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 		return nil, err
 	}
 	w.identity = identity
-	w.isFenced = func(error) bool {
-		state, err := m.agent.getState(context.Background(), m.local.NodeName)
-		return err == nil && state == stateOff
-	}
+	w.isFenced = m.resolveFailedWrite
 	return w, nil
+}
+
+// resolveFailedWrite reports whether this node is fenced, once the write that failed with writeErr cannot land any more.
+func (m *agentMethod) resolveFailedWrite(writeErr error) bool {
+	ctx := context.Background()
+	switch {
+	case errors.Is(writeErr, nbdclient.ErrConnectionLost):
+		// The write may wait in the server's socket, so its space must not be reused before a fence.
+		m.switchOffOnce.Do(func() {
+			for m.agent.setState(ctx, m.local.NodeName, stateOff) != nil {
+				slog.Error("a write waits until the fence agent can switch this node off", "cause", writeErr)
+				time.Sleep(time.Second)
+			}
+		})
+		return true
+	case errors.Is(writeErr, nbdclient.ErrWriteRejected):
+		// The agent reports a node as on while any other stripe accepts its writes.
+		return true
+	}
+	state, err := m.agent.getState(ctx, m.local.NodeName)
+	return err == nil && state == stateOff
 }
 
 func (m *agentMethod) switchOn(ctx context.Context) error {

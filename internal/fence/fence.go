@@ -91,6 +91,9 @@ func New(config Config, device *disk.Device, volume uuid.UUID) (Method, error) {
 	if name != MethodAgent && (config.Agent != "" || len(config.AgentOptions) > 0) {
 		return nil, fmt.Errorf("a fence agent or its options are configured, but the fence method is %q", name)
 	}
+	if name != MethodAgent && device.IsRemote() {
+		return nil, fmt.Errorf("fence method %q cannot fence the NBD disk %q: use the fence agent fence_leasefs_nbd", name, device.Path())
+	}
 	switch name {
 	case MethodFile:
 		return newFileMethod(device)

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/fence"
 )
@@ -17,7 +20,8 @@ import (
 const maximumReplyLength = 4096
 
 // RunAgent performs the request in input, which follows the ClusterLabs convention and has the options
-// action, plug, server (host:port) and secret_file. Without an error it returns the agent's exit code.
+// action, plug, server (host:port of each stripe, separated by commas) and secret_file. Without an error it
+// returns the agent's exit code. A node is off only if every server says so.
 func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	options, err := parseOptions(input)
 	if err != nil {
@@ -27,28 +31,38 @@ func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	client := controlClient{
-		nodeURL:       "http://" + options["server"] + "/nodes/" + url.PathEscape(options["plug"]),
-		authorization: authorization,
+	var group errgroup.Group
+	var isWritable atomic.Bool
+	for server := range strings.SplitSeq(options["server"], ",") {
+		client := controlClient{nodeURL: "http://" + server + "/nodes/" + url.PathEscape(options["plug"]), authorization: authorization}
+		group.Go(func() error {
+			state, err := client.runAction(ctx, options["action"])
+			if state.Writable {
+				isWritable.Store(true)
+			}
+			return err
+		})
 	}
-	switch action := options["action"]; action {
+	if err := group.Wait(); err != nil || options["action"] != "status" || isWritable.Load() {
+		return 0, err
+	}
+	return fence.AgentExitCodeOff, nil
+}
+
+func (c controlClient) runAction(ctx context.Context, action string) (exportState, error) {
+	switch action {
 	case "off":
-		_, err := client.sendRequest(ctx, http.MethodPost, "/off")
-		return 0, err
+		return c.sendRequest(ctx, http.MethodPost, "/off")
 	case "on":
-		state, err := client.sendRequest(ctx, http.MethodGet, "")
-		if err == nil {
-			_, err = client.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/on/%d", state.Generation))
+		state, err := c.sendRequest(ctx, http.MethodGet, "")
+		if err != nil {
+			return state, err
 		}
-		return 0, err
+		return c.sendRequest(ctx, http.MethodPost, fmt.Sprintf("/on/%d", state.Generation))
 	case "status":
-		state, err := client.sendRequest(ctx, http.MethodGet, "")
-		if err == nil && !state.Writable {
-			return fence.AgentExitCodeOff, nil
-		}
-		return 0, err
+		return c.sendRequest(ctx, http.MethodGet, "")
 	default:
-		return 0, fmt.Errorf("unknown action %q: expected on, off or status", action)
+		return exportState{}, fmt.Errorf("unknown action %q: expected on, off or status", action)
 	}
 }
 

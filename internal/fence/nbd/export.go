@@ -25,6 +25,12 @@ type exportState struct {
 
 var errStaleGeneration = errors.New("the node was switched by another request")
 
+// stripe is this server's part of the disk.
+type stripe struct {
+	file       *os.File
+	exportName string
+}
+
 // export serves the disk to one node, through one nbdkit process for its latest connection.
 //
 // nbdkit's error filter rejects writes while blockPath exists, and its pause filter, which is stacked
@@ -34,7 +40,7 @@ var errStaleGeneration = errors.New("the node was switched by another request")
 // mutex is held across each switch, including its drain, so a reported state is already in effect.
 type export struct {
 	nodeName    string
-	disk        *os.File
+	stripe      stripe
 	blockPath   string
 	controlPath string
 
@@ -46,10 +52,10 @@ type export struct {
 }
 
 // newExport returns an export that rejects writes. It keeps its files in directory.
-func newExport(nodeName string, disk *os.File, directory string) (*export, error) {
+func newExport(nodeName string, served stripe, directory string) (*export, error) {
 	e := &export{
 		nodeName:    nodeName,
-		disk:        disk,
+		stripe:      served,
 		blockPath:   filepath.Join(directory, "blocked"),
 		controlPath: filepath.Join(directory, "control"),
 		state:       exportState{Generation: rand.Uint64()},
@@ -94,12 +100,12 @@ func (e *export) replaceConnection(connection *net.TCPConn) error {
 	}
 	defer socket.Close()
 	command := exec.Command("nbdkit", "--single", "--exit-with-parent", "--log=stderr",
-		"--filter=multi-conn", "--filter=pause", "--filter=error", "--filter=fua", "file", "file=/proc/self/fd/3",
+		"--filter=exportname", "--filter=multi-conn", "--filter=pause", "--filter=error", "--filter=fua", "file", "file=/proc/self/fd/3",
 		"multi-conn-mode=disable", "pause-control="+e.controlPath, "fuamode=force", "error=EPERM", "error-file="+e.blockPath,
-		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1")
+		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1", "exportname-strict=true", "exportname="+e.stripe.exportName)
 	command.Stdin, command.Stdout, command.Stderr = socket, socket, os.Stderr
 	// The child shares the server's lock on the disk, so no new server starts while it can write.
-	command.ExtraFiles = []*os.File{e.disk}
+	command.ExtraFiles = []*os.File{e.stripe.file}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestDelayedRequestCannotUndoFence(t *testing.T) {
-	e, err := newExport("a", nil, filepath.Join(t.TempDir(), "export"))
+	e, err := newExport("a", stripe{}, filepath.Join(t.TempDir(), "export"))
 	require.NoError(t, err)
 	delayedGeneration := e.state.Generation
 	state, err := e.enableWrites(delayedGeneration)

@@ -24,6 +24,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 type ServerConfig struct {
 	DiskPath   string
 	SecretPath string
+	// The file at DiskPath is stripe StripeIndex, counted from 0, of StripeCount.
+	StripeIndex, StripeCount int
 	// Control accepts the requests of fence agents.
 	Control net.Listener
 	// Exports has the NBD listener of each node, by node name.
@@ -43,6 +47,9 @@ type ServerConfig struct {
 
 // Serve runs until ctx ends. The caller closes the listeners if it fails.
 func Serve(ctx context.Context, config ServerConfig) error {
+	if config.StripeIndex < 0 || config.StripeIndex >= config.StripeCount {
+		return fmt.Errorf("the stripe index is %d, expected at least 0 and less than the stripe count %d", config.StripeIndex, config.StripeCount)
+	}
 	authorization, err := readAuthorization(config.SecretPath)
 	if err != nil {
 		return err
@@ -75,9 +82,10 @@ func serveExports(ctx context.Context, config ServerConfig, authorization string
 	if err := unix.Flock(int(directoryFile.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %q: %w", directory, err)
 	}
+	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount)}
 	exports := map[string]*export{}
 	for nodeName := range config.Exports {
-		e, err := newExport(nodeName, disk, filepath.Join(directory, strconv.Itoa(len(exports))))
+		e, err := newExport(nodeName, served, filepath.Join(directory, strconv.Itoa(len(exports))))
 		if err != nil {
 			return err
 		}

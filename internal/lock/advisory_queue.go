@@ -53,10 +53,7 @@ func (q *advisoryQueue) serveWaiters() {
 	defer close(q.drained)
 	defer q.listener.close()
 	for {
-		select {
-		case <-q.listener.wakeUps: // This pass covers it.
-		default:
-		}
+		q.listener.discardWakeUp()
 		groups := q.pruneGroups()
 		if len(groups) == 0 {
 			return
@@ -91,7 +88,7 @@ func (q *advisoryQueue) pruneGroups() []*waiterGroup {
 		q.manager.commitRelease(&dequeue)
 	}
 	if len(staleKeys) > 0 {
-		q.manager.wakeListeners(q.getQueueTopic())
+		q.manager.wakeListeners(q.getQueueTopic()) // The next queue of this node may already wait behind those keys.
 		go q.wakeSuccessors(nil)
 	}
 	return groups

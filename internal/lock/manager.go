@@ -141,6 +141,14 @@ func (l *listener) close() {
 	}
 }
 
+// discardWakeUp precedes a check of everything that a wake-up can be about.
+func (l *listener) discardWakeUp() {
+	select {
+	case <-l.wakeUps:
+	default:
+	}
+}
+
 // waitForWakeUp returns after a wake-up or timeout. Once in a HeartbeatInterval it checks the liveness of blockers.
 func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -17,7 +18,9 @@ func (a Advisory) readConfirmedConflict(ctx context.Context, request meta.Adviso
 	var recalled []uint64
 	for {
 		state, conflict, err := a.readConflict(ctx, request, &recalled)
-		if err != nil || conflict == nil || slices.Contains(recalled, conflict.Incarnation) {
+		if conflict != nil && a.incarnation.Lifetime.Err() != nil {
+			return nil, nil, kv.ErrFenced // A close may have failed to delete this node's lock.
+		} else if err != nil || conflict == nil || slices.Contains(recalled, conflict.Incarnation) {
 			return state, conflict, err
 		}
 		if err := a.recallHolders(ctx, conflict.Incarnation); err != nil {

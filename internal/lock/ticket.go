@@ -19,11 +19,12 @@ type Ticket struct {
 	WasContested bool
 	// Successor is the incarnation that was next in the queue when the ticket was issued, or 0.
 	Successor uint64
+	// Record, which is nil if there is none, comes from the read at Revision that found no blocker.
+	Record   *meta.Inode
+	Revision int64
 
 	queue *ticketQueue
 	key   string
-	// revision is that of the read that found no blocker.
-	revision int64
 	// These two are guarded by Manager.mutex.
 	holderCount int
 	isConsumed  bool
@@ -43,6 +44,7 @@ type TicketRequest struct {
 
 type ticketWaiter struct {
 	TicketRequest
+	isReservation bool
 	// arrivalIndex counts the earlier waiters of the queue.
 	arrivalIndex uint64
 	// ticket is set before result receives nil.
@@ -53,8 +55,22 @@ type ticketWaiter struct {
 // WaitForTicket queues for the inode. The caller must Release the ticket, or commit an operation that
 // Consumes it and then call MarkConsumed.
 func (m *Manager) WaitForTicket(ctx context.Context, inode uint64, request TicketRequest) (*Ticket, error) {
-	start, w := time.Now(), &ticketWaiter{TicketRequest: request, result: make(chan error, 1)}
-	q := m.addTicketWaiter(inode, w)
+	return m.runTicketWaiter(ctx, inode, &ticketWaiter{TicketRequest: request})
+}
+
+// Reserve returns once this node is at the head of the inode's queue, and no other node holds a lock. Its next
+// WaitForTicket within reservationTimeout gets that position. Any number of callers share it.
+func (m *Manager) Reserve(ctx context.Context, inode uint64) error {
+	shared, err := m.runTicketWaiter(ctx, inode, &ticketWaiter{TicketRequest: TicketRequest{IsExclusive: true}, isReservation: true})
+	if shared != nil {
+		shared.Release()
+	}
+	return err
+}
+
+func (m *Manager) runTicketWaiter(ctx context.Context, inode uint64, w *ticketWaiter) (*Ticket, error) {
+	w.result = make(chan error, 1)
+	start, q := time.Now(), m.addTicketWaiter(inode, w)
 	if err := w.waitForResult(ctx); err != nil {
 		q.cancelWaiter(w)
 		return nil, err
@@ -74,9 +90,11 @@ func (m *Manager) addTicketWaiter(inode uint64, w *ticketWaiter) *ticketQueue {
 	}
 	if q.sharedTicket != nil {
 		w.issueTicket(q.sharedTicket)
-	} else {
-		w.arrivalIndex, q.arrivalCount, q.waiters = q.arrivalCount, q.arrivalCount+1, append(q.waiters, w)
+		return q
+	} else if len(q.waiters) == 0 {
+		wait.Signal(q.listener.wakeUps)
 	}
+	w.arrivalIndex, q.arrivalCount, q.waiters = q.arrivalCount, q.arrivalCount+1, append(q.waiters, w)
 	return q
 }
 
@@ -136,7 +154,7 @@ func (t *Ticket) planDequeue(operation *kv.Operation) {
 // was issued. This node's own lock is exempt, because nobody recalls it.
 func (t *Ticket) RequireNoLaterHolder(operation *kv.Operation) {
 	for _, span := range t.queue.getForeignSharedSpans() {
-		operation.RequireNoneNewer(span, t.revision)
+		operation.RequireNoneNewer(span, t.Revision)
 	}
 }
 
@@ -152,7 +170,7 @@ func (t *Ticket) removeHolder(isConsumed bool) {
 	defer q.mutex.Unlock()
 	if t.holderCount--; t.holderCount == 0 {
 		t.isConsumed, q.sharedTicket = isConsumed, nil
-		q.failWaiters(kv.ErrConflict, (*ticketWaiter).isSatisfied)
+		q.endWaits(kv.ErrConflict, (*ticketWaiter).isSatisfied)
 		wait.Signal(q.ticketEnds)
 	}
 }

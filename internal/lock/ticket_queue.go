@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
+
+// reservationTimeout is below the time after which another node's change stalls, or one stall would cause the next.
+const reservationTimeout = 20 * time.Millisecond
 
 // ticketQueue has this node's waiters for one inode, in order of arrival. One goroutine serves them through one
 // position in the store, which moves to the tail after each ticket, so the nodes are served round-robin.
@@ -34,6 +38,8 @@ type position struct {
 	recallRevision int64
 	// recalledAt is a boot time after the last recall.
 	recalledAt time.Duration
+	// reservedUntil is the boot time until which the position lasts without a waiter.
+	reservedUntil time.Duration
 	// stalledFor is the time spent waiting for recalledHolders.
 	recalledHolders []uint64
 	stalledFor      time.Duration
@@ -50,8 +56,8 @@ func (q *ticketQueue) getForeignSharedSpans() [2]kv.Span {
 	return [2]kv.Span{{Start: all.Start, End: ownKey}, all.After(ownKey)}
 }
 
-// failWaiters requires Manager.mutex.
-func (q *ticketQueue) failWaiters(err error, isSelected func(*ticketWaiter) bool) {
+// endWaits requires Manager.mutex.
+func (q *ticketQueue) endWaits(err error, isSelected func(*ticketWaiter) bool) {
 	q.waiters = slices.DeleteFunc(q.waiters, func(w *ticketWaiter) bool {
 		if !isSelected(w) {
 			return false
@@ -66,7 +72,7 @@ func (q *ticketQueue) serveWaiters() {
 	for !q.removeIfEmpty() {
 		if err := q.servePosition(); err != nil {
 			q.mutex.Lock()
-			q.failWaiters(q.translateError(err), func(*ticketWaiter) bool { return true })
+			q.endWaits(q.translateError(err), func(*ticketWaiter) bool { return true })
 			q.mutex.Unlock()
 		}
 	}
@@ -113,10 +119,16 @@ func (q *ticketQueue) servePosition() (err error) {
 func (p *position) waitForBlockers() (isIssued bool, _ error) {
 	q, ctx := p.queue, p.queue.incarnation.Lifetime
 	for {
+		q.listener.discardWakeUp()
 		q.mutex.Lock()
 		arrivalCount, isEmpty := q.arrivalCount, len(q.waiters) == 0
 		if q.mutex.Unlock(); isEmpty {
-			return false, nil
+			if remaining := p.reservedUntil - q.incarnation.Now(); remaining <= 0 {
+				return false, nil
+			} else if err := q.listener.waitForWakeUp(ctx, remaining, nil); err != nil {
+				return false, err
+			}
+			continue
 		}
 		b, err := p.readBlockers()
 		if err != nil {
@@ -124,8 +136,9 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 		}
 		holders, isIssued, isEmpty := p.tryIssueTicket(b, arrivalCount)
 		switch {
-		case isIssued || isEmpty:
-			return isIssued, nil
+		case isIssued:
+			return true, nil
+		case isEmpty:
 		case len(b.waiters) > 0:
 			err = q.listener.waitForWakeUp(ctx, membership.HeartbeatInterval, b.waiters)
 		default:
@@ -139,7 +152,6 @@ func (p *position) waitForBlockers() (isIssued bool, _ error) {
 
 // blockers has the other members that are queued ahead of a position, or that hold a lock.
 type blockers struct {
-	record                    *meta.Inode
 	waiters, writers, readers []uint64
 }
 
@@ -149,14 +161,14 @@ func (p *position) readBlockers() (b blockers, _ error) {
 	if err != nil {
 		return b, err
 	}
-	if b.record, err = meta.DecodeInode(snapshot.Results[0].GetFirst()); err != nil {
+	if p.Record, err = meta.DecodeInode(snapshot.Results[0].GetFirst()); err != nil {
 		return b, err
-	} else if b.record != nil && q.isOtherMember(b.record.Writer) {
-		b.writers = []uint64{b.record.Writer}
+	} else if p.Record != nil && q.isOtherMember(p.Record.Writer) {
+		b.writers = []uint64{p.Record.Writer}
 	}
 	var waiters []kv.Pair
 	b.readers, waiters = q.splitLockKeys(snapshot.Results[1].Pairs)
-	b.readers, p.revision, p.Successor = removeElement(b.readers, q.incarnation.ID), snapshot.Revision, 0
+	b.readers, p.Revision, p.Successor = removeElement(b.readers, q.incarnation.ID), snapshot.Revision, 0
 	if !isConcurrent(q.inode) {
 		for _, pair := range waiters {
 			if comparePositions(pair, kv.Pair{Key: p.key, ModRevision: p.enqueueRevision}) > 0 {
@@ -180,8 +192,8 @@ func (p *position) tryIssueTicket(b blockers, arrivalCount uint64) (holders []ui
 	q := p.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.failWaiters(kv.ErrConflict, func(w *ticketWaiter) bool {
-		return w.isSatisfied() || (w.arrivalIndex < arrivalCount && w.IsObsolete != nil && w.IsObsolete(b.record))
+	q.endWaits(kv.ErrConflict, func(w *ticketWaiter) bool {
+		return w.isSatisfied() || (w.arrivalIndex < arrivalCount && w.IsObsolete != nil && w.IsObsolete(p.Record))
 	})
 	if len(q.waiters) == 0 {
 		return nil, false, true
@@ -191,6 +203,12 @@ func (p *position) tryIssueTicket(b blockers, arrivalCount uint64) (holders []ui
 	}
 	if len(holders)+len(b.waiters) > 0 {
 		return holders, false, false
+	}
+	if len(b.readers) == 0 {
+		if q.endWaits(nil, func(w *ticketWaiter) bool { return w.isReservation }); len(q.waiters) == 0 {
+			p.reservedUntil = cmp.Or(p.reservedUntil, q.incarnation.Now()+reservationTimeout)
+			return nil, false, true
+		}
 	}
 	count := 1
 	if isConcurrent(q.inode) {

@@ -70,9 +70,8 @@ func TestReservationOfALinkedFileNeedsNoChildrenLock(t *testing.T) {
 		require.NoError(t, err)
 		createFilesUnderDeadChildrenLock(t, v, remover)
 
-		reservation, err := remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
+		_, err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
 		require.NoError(t, err)
-		reservation.Release()
 		require.Equal(t, 2, v.CountKeys(meta.ClassMember), "the reservation waited for the fence")
 	})
 }

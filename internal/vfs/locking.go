@@ -224,7 +224,9 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if n.getMode() == shared {
 			t.Delete(lock.GetSharedKey(n.number, s.ID))
 		}
-		n.isContested.Store(t.wasContested())
+		if n.isContested.Store(t.wasContested()); t.tickets[n] != nil {
+			n.ticketWaits.successor.Store(t.tickets[n].Successor)
+		}
 		record.WriterHasPages = n.isLockingForFill.Load() || n.hasKernelPages()
 		record.Writer, t.keepsMutex = s.ID, true
 		return nil
@@ -267,6 +269,7 @@ func (s *session) serveRecall(recall kv.Pair) {
 			acknowledgement.Delete(recall.Key)
 			lock.PlanWakeUp(&acknowledgement, number, lock.GetRecallSender(recall))
 			if s.releaseLockWith(n, &acknowledgement) == nil { // A failure leaves the recall key, which is reported again.
+				n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
 				go s.locks.WakeSuccessors(number, lock.GetRecallSender(recall))
 			}
 		}

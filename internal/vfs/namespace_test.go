@@ -54,7 +54,7 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		require.NoError(t, err)
 		renamed := make(chan error)
 		go func() { renamed <- rival.Rename(ctx, name.Parent, name.Name, name.Parent, "other", vfs.RenameReplace) }()
-		time.Sleep(time.Second)
+		time.Sleep(10 * time.Millisecond)
 		retry := vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: reservation})
 		require.NoError(t, remover.RemoveWithOptions(retry, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file}))
 		require.Equal(t, syscall.ENOENT, <-renamed)

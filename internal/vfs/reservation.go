@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
@@ -16,6 +17,9 @@ import (
 // ticketHoldTimeout is how long a transaction keeps its tickets while it waits for another. It doubles each
 // time it expires, so that a change of several contended inodes is not starved.
 const ticketHoldTimeout = 250 * time.Millisecond
+
+// scopeLifetime is the wait after which Reserve resolves its scope a second time.
+const scopeLifetime = 250 * time.Millisecond
 
 // ErrStalled reports that a change has had no effect, because a lock stayed with another node for
 // StallPolicy.Timeout.
@@ -27,7 +31,7 @@ type StallPolicy struct {
 	Timeout time.Duration
 	// IsRetriable, if not nil, is called at the timeout. If it reports false, the wait continues.
 	IsRetriable func() bool
-	// Reservation, if not nil, is consumed.
+	// Reservation may be nil.
 	Reservation *Reservation
 }
 
@@ -45,9 +49,6 @@ func (t *transaction) applyStallPolicy() {
 	}
 	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
 		t.awaitedAppends = r.awaitedAppends
-		if tickets := r.tickets.Swap(nil); tickets != nil {
-			t.tickets = *tickets
-		}
 	}
 }
 
@@ -71,6 +72,17 @@ func (t *transaction) waitForTicket(n *inode) (*lock.Ticket, error) {
 	return t.session.locks.WaitForTicket(t.ctx, n.number, request)
 }
 
+// takeTicketRecord returns the current record of n on the first call after its ticket was issued, or nil. Until the
+// ticket ends, only this node can change it, unless it is in shared append mode.
+func (t *transaction) takeTicketRecord(n *inode, ticket *lock.Ticket) *meta.Inode {
+	if ticket == nil || ticket.Record == nil || ticket.Record.SharedAppend || ticket.Record.Links == 0 {
+		return nil
+	}
+	t.session.fs.observe(n, ticket.Record, ticket.Revision)
+	ticket.Record = nil
+	return n.record.Load()
+}
+
 // checkStall returns the rest of the stall timeout, which starts with its first call, or 0 if none applies.
 func (t *transaction) checkStall() (remaining time.Duration, _ error) {
 	policy, now := t.stallPolicy, t.session.Now()
@@ -90,6 +102,8 @@ type ticketWaits struct {
 	count atomic.Int32
 	// startedAt is the boot time since which count has been positive.
 	startedAt atomic.Int64
+	// successor is the lock.Ticket.Successor from the latest exclusive lock, or 0.
+	successor atomic.Uint64
 }
 
 func (s *session) countTicketWait(inodes []*inode) (endWait func()) {
@@ -125,59 +139,49 @@ type Scope struct {
 	Source, Target Name
 }
 
-// Reservation holds the tickets of the inodes in a Scope, so no other node locks those inodes or
-// rebinds their names. Whoever swaps out tickets owns them.
+// Reservation has the results of Reserve that pass to the change.
 type Reservation struct {
-	session *session
-	tickets atomic.Pointer[map[*inode]*lock.Ticket]
-	// awaitedAppends passes to the transaction.
+	session        *session
 	awaitedAppends []uint64
 }
 
-// Reserve waits for the locks that a change of scope has to recall. Other nodes wait until the result
-// is consumed or released. It is empty if scope.Source does not exist.
+// Reserve waits for the locks that a change of scope has to recall. It holds no ticket for the change, which
+// may first need a kernel lock of a call that waits for that ticket. See lock.Manager.Reserve.
 func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, error) {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t := &transaction{session: s, ctx: ctx, isFresh: true}
-	for {
+	for t := (&transaction{session: s, ctx: ctx, isFresh: true}); ; {
+		start := s.Now()
 		err := t.reserveScope(scope)
-		if t.releaseReferences(); err == nil {
-			reservation := &Reservation{session: s, awaitedAppends: t.awaitedAppends}
-			reservation.tickets.Store(&t.tickets)
-			return reservation, nil
+		if t.releaseReferences(); err == nil && (s.Now()-start < scopeLifetime || t.attempt > 0) {
+			return &Reservation{session: s, awaitedAppends: t.awaitedAppends}, nil
+		} else if err == nil {
+			t.attempt++
 		} else if !errors.Is(err, kv.ErrConflict) {
-			t.releaseTickets()
 			return nil, err
 		}
 	}
 }
 
-// reserveScope returns kv.ErrConflict after a wait, during which the scope may have changed.
 func (t *transaction) reserveScope(scope Scope) error {
-	unsorted, err := t.listLocks(scope)
-	if err != nil || len(unsorted) == 0 {
-		t.releaseTickets()
+	inodes, err := t.listLocks(scope)
+	if err != nil || len(inodes) == 0 {
 		return err
 	}
-	inodes := slices.Compact(sortInodes(unsorted...))
-	if !slices.ContainsFunc(inodes, func(n *inode) bool { return t.tickets[n] == nil }) {
-		return nil
-	}
-	// A rename that has a ticket takes the source as published. Appends may queue behind a ticket.
-	if t.releaseTickets(); scope.Inode != 0 || scope.Source != scope.Target {
-		if err := t.session.publishBeforeChange(t.ctx, unsorted[0]); err != nil {
+	if scope.Inode != 0 || scope.Source != scope.Target {
+		if err := t.session.publishBeforeChange(t.ctx, inodes[0]); err != nil {
 			return err
-		} else if err := t.requireNoBufferedAppends(unsorted[0]); err != nil {
+		} else if err := t.requireNoBufferedAppends(inodes[0]); err != nil {
 			return err
 		}
 	}
-	if err := t.waitForTickets(inodes); err != nil {
-		return err
+	var reservations errgroup.Group
+	for _, n := range inodes {
+		reservations.Go(func() error { return t.session.locks.Reserve(t.ctx, n.number) })
 	}
-	return kv.ErrConflict
+	return reservations.Wait()
 }
 
 // listLocks returns the inodes of scope, starting with the source, the children locks that can cover them,
@@ -213,11 +217,4 @@ func (t *transaction) listInodes(scope Scope) ([]*inode, error) {
 		return []*inode{bindings[0].inode}, nil
 	}
 	return []*inode{bindings[0].inode, bindings[1].inode}, nil
-}
-
-// Release gives up the reservation, unless it was consumed.
-func (r *Reservation) Release() {
-	if tickets := r.tickets.Swap(nil); tickets != nil {
-		(&transaction{session: r.session, tickets: *tickets}).releaseTickets()
-	}
 }

@@ -218,7 +218,9 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 	s, record, ticket := t.session, n.record.Load(), t.tickets[n]
 	isBlocked := t.attempt > conflictsBeforeQueuing
-	if t.isFresh || record == nil || s.isOtherMember(record.Writer) {
+	if current := t.takeTicketRecord(n, ticket); current != nil {
+		record = current
+	} else if t.isFresh || record == nil || s.isOtherMember(record.Writer) {
 		snapshot, err := s.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(n.number)), lock.ListKeys(n.number))
 		if err != nil {
 			return nil, err

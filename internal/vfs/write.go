@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -212,7 +213,10 @@ func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRe
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
 	t := s.newTransaction(s.Lifetime)
 	defer t.recycle()
-	return s.publish(n, release && lockRelease(!n.hasKernelPages() && n.released.Load() == nil && !s.isAwaitingPiece(n)), &t.Operation)
+	if release = release && lockRelease(!n.hasKernelPages() && n.released.Load() == nil && !s.isAwaitingPiece(n)); release == dropLock && n.isContested.Load() {
+		lock.PlanWakeUp(&t.Operation, n.number, n.ticketWaits.successor.Swap(0))
+	}
+	return s.publish(n, release, &t.Operation)
 }
 
 // errLostWrites fails a call that builds on buffered writes which could not be published.

@@ -94,7 +94,7 @@ func TestDescriptorCacheIsBoundedAndDropsExitedThreads(t *testing.T) {
 	}
 	reader := createFake(t, files)
 	for index := range uint32(len(files)) {
-		reader.sampleCall(1 + index*callFileSetCount, true)
+		reader.sampleCall(1+index*callFileSetCount, true)
 	}
 	set := &reader.callFiles[1]
 	require.Len(t, set.files, callFilesPerSet)

@@ -28,9 +28,6 @@ const (
 	StallTimeout = 50 * time.Millisecond
 	// MaxDelay outlasts the kernel's retry of a call, even across a fence of another node.
 	MaxDelay = time.Minute
-	// reservationTimeout is how long the kernel has to repeat a change. It may not, or it may first need
-	// a kernel lock of a call that waits behind the reservation.
-	reservationTimeout = 250 * time.Millisecond
 )
 
 // Change is a request that edits existing inodes.
@@ -145,7 +142,6 @@ func (t *Table) WaitForLocks(ctx context.Context, thread uint32) error {
 	}
 	if p.expiry.Reset(MaxDelay); err == nil {
 		p.reservation.Store(reservation)
-		time.AfterFunc(reservationTimeout, reservation.Release)
 	}
 	return nil
 }

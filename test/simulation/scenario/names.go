@@ -256,10 +256,7 @@ func (c *client) runChange(ctx context.Context, fs *vfs.FileSystem, scope vfs.Sc
 	if !errors.Is(err, vfs.ErrStalled) {
 		return err
 	}
-	reservation, err := fs.Reserve(ctx, scope)
-	if err == nil {
-		time.AfterFunc(250*time.Millisecond, reservation.Release)
-	}
+	reservation, _ := fs.Reserve(ctx, scope)
 	time.Sleep(c.random.DrawDuration(time.Microsecond, 500*time.Millisecond))
 	return apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: reservation}))
 }

@@ -55,6 +55,8 @@ func (current *cache) loadRange(start, end string) {
 
 // insertRanges inserts each range up to the next cached record, if it still starts in an unknown gap.
 func (current *cache) insertRanges(ranges []storedRange) {
+	// The longest comes first, because it may contain others.
+	slices.SortFunc(ranges, func(left, right storedRange) int { return len(right.records) - len(left.records) })
 	for _, loaded := range ranges {
 		records := loaded.records
 		if len(records) == 0 || loaded.snapshot != current.disk.snapshot || current.seekFloor(records[0].getKey()).coversKey(records[0].getKey()) {

@@ -96,6 +96,16 @@ func TestExecutionDoesNotReadTheDiskForColdKeys(t *testing.T) {
 	}
 }
 
+func TestOverlappingColdRangesOfOneEntryAreLoaded(t *testing.T) {
+	engine := openColdEngine(t)
+	entry, initialMissCount := Entry{Index: engine.metadata.Index + 1, Term: 1}, engine.GetStatistics().CacheMissCount
+	for _, end := range []string{"10", "30"} {
+		entry.Commands = append(entry.Commands, encodeCommand(t, wire.KindDeleteRange, &pb.DeleteRangeRequest{Key: []byte("00"), RangeEnd: []byte(end)})...)
+	}
+	require.NoError(t, engine.Apply([]Entry{entry}))
+	require.Equal(t, initialMissCount, engine.GetStatistics().CacheMissCount)
+}
+
 func TestDelayedLoadsDoNotChangeTheState(t *testing.T) {
 	engine := openColdEngine(t)
 	var delayed []storedRange

@@ -73,8 +73,35 @@ client's commit, so commit 2124769 paced only above 12,000 requests/s. That stil
 --retention 0 --reads 0` on 8 cores: 15,200, 15,500 and 15,100 files/s against 15,500, 20,900 and 18,700. Appenders with
 `fsync` are such a closed loop, and the gain was near the noise, so commit ebe81df removes it.
 
+## Futex waits and time slices
+
+A goroutine hand-off wakes two threads, and the first sleeps once more before it steals the goroutine. `runtime.Gosched` wakes one.
+
+| Change | CPU of all replicas for each file, µs: before | After |
+|---|---|---|
+| A busy appender or applier waits on a futex; readers renew their time slice with the runtime's `goyield`; no yield after apply; the third replica gets its entries every 8 ms, without a timer. Not measured apart | 1,481; 1,485 | 1,340; 1,320 |
+| The same change under 48 saturated mounts, on a quiet machine | 421; 380; 352 | 374; 359; 354 |
+| The event loops' epoll descriptors leave the runtime's poller, where each request woke an idle thread | 1,314; 1,250 | 1,221; 1,122 |
+| One search for a delete, in place of two or three | Not measured alone | |
+
+The first and third rows are from two clusters of 5 mounts at 1,000 files/s, side by side on a loaded machine. At saturation the
+first change is within the noise, because a leader then writes only about 900 entries a second.
+
+Two ideas were rejected on paper. An event loop could start the log write with AIO, but `io_submit` can wait for the file system's journal
+to update the file's time. Timer slack for the runtime's monitor thread would end its polling, but also delay the release of processors that wait for cold keys.
+
 ## What is left
 
-In the leader's profile under `bench publish`, the Go scheduler has 26%, socket writes to clients 17%, apply 12% and
-the log write 8%. The first two belong to the client transport: each call wakes the poller's thread and a spinning
-one, and each response wakes its connection's flusher.
+The profile of all three replicas under 48 saturated mounts, at 354 µs for each file, before the last two changes above:
+
+| Part | Share |
+|---|---|
+| Apply, of which tree searches are half | 31% |
+| Reads and writes of client sockets | 21% |
+| Parsing requests, answering reads and tracking read leases | 14% |
+| The Go scheduler | 9% |
+| Log writes | 5% |
+| Peer connections | 6% |
+
+The floor applies one hash table operation for each request. This store evaluates about 2 KB of guards and writes for each file, on each
+replica. Followers could skip the guards only if the leader sent them its outcomes, which was not built.

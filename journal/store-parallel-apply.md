@@ -111,3 +111,25 @@ Three replicas and the generator on 8 cores, over 73 million keys, alternately o
 
 The new code also held 30,000 files/s for 10 minutes. 0.2.0 did not run that long on this VM, and its short runs suggest that
 part of the gain over the earlier 23,400 and 27,400 is a faster VM.
+
+## Hints and prefetching, removed
+
+Commit b091eca removes the path hints and the lockstep prefetch. A replica chose a variant at random for each group, and summed the
+time of serial apply. The figures are ns for each byte of requests, on a loaded 32-core machine:
+
+| Load | For requests of 2 KiB or more | Never | Across all requests of a group | Hints without prefetching |
+|---|---|---|---|---|
+| `bench publish`, 12 mounts, 5,100 files/s: leader | 29.6 | 29.7 | 30.2 | 32.8 |
+| The same: followers | 15.0; 15.2 | 14.8; 15.6 | 14.8; 15.4 | 15.8; 16.2 |
+| `store bench --batch 8`: leader | 19.6 | 20.8 | 19.7 | 23.1 |
+
+`store bench --clients 128 --batch 4 --reads 1 --retention 2s`, with its mix cut to 7 writes and 7 compares for each file, saturating one replica
+on 8 cores of that machine. Files/s, three runs in rotation:
+
+| | With hints and prefetching | Without |
+|---|---|---|
+| Serial | 84,700; 80,700; 85,800 | 80,600; 79,400; 81,200 |
+| Parallel | 117,000; 105,200; 121,100 | 116,400; 98,800; 109,900 |
+
+By that table, one core would carry 60,000 files/s. Parallel apply stays nevertheless, because the file system's requests are smaller and
+have more guards: by the profile of 48 saturated mounts, a file costs the three apply loops 110 µs, so even a third of that ends one core at 27,000 files/s.

@@ -33,15 +33,13 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	// The kernel sends the same request for a stat and for the permission check of a path walk.
-	var call procinfo.Call
-	isPathWalk := false
+	hasWaited := false
 	attributes, err := o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool {
-		var isKnown bool
-		call, isKnown = procinfo.Host.ReadCall(interruption(cancel), in.Pid)
-		isPathWalk = isKnown && call.WalksPathWithoutTimes()
-		return !isPathWalk
+		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		hasWaited = isKnown && o.prefetchNames(interruption(cancel), call, inode)
+		return !isKnown || !call.WalksPathWithoutTimes()
 	})
-	if err == nil && isPathWalk && o.prefetchNames(interruption(cancel), call, &attributes) {
+	if hasWaited && attributes.MayHaveOldTimes {
 		// This reply can make the kernel ignore a concurrent one, so its mode and owner must not be a round trip old.
 		attributes, err = o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool { return false })
 	}

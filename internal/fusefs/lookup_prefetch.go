@@ -20,12 +20,11 @@ var pathBuffers = sync.Pool{New: func() any { return new([unix.PathMax]byte) }}
 
 // prefetchNames runs in the GETATTR of a directory's permission check, which precedes the kernel's lock of the
 // directory. If calls queue for that lock, it passes on the names that call is about to look up under it.
-func (o *operations) prefetchNames(ctx context.Context, call procinfo.Call, directory *vfs.Attributes) (hasWaited bool) {
-	if !o.fs.NotePathCall(directory.Inode, call.Thread) {
+func (o *operations) prefetchNames(ctx context.Context, call procinfo.Call, directory uint64) (hasWaited bool) {
+	directoryName, isContended := o.fs.NotePathCall(directory, call.Thread)
+	if !isContended {
 		return false
-	}
-	directoryName := directory.Name
-	if directory.Inode == meta.RootInode {
+	} else if directory == meta.RootInode {
 		directoryName = filepath.Base(o.server.mountPoint)
 	}
 	hints := make([]vfs.NameHint, 0, 2)
@@ -36,7 +35,7 @@ func (o *operations) prefetchNames(ctx context.Context, call procinfo.Call, dire
 			}
 		}
 	}
-	return len(hints) > 0 && o.fs.PrefetchNames(ctx, directory.Inode, call.Thread, hints...)
+	return len(hints) > 0 && o.fs.PrefetchNames(ctx, directory, call.Thread, hints...)
 }
 
 // readFinalName is getFinalName for the path at address in the memory of thread.

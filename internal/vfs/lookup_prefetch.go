@@ -136,10 +136,10 @@ func (t *table) findLookupQueue(directory uint64) *lookupQueue {
 
 // NotePathCall records that thread resolves a path through a directory. It reports whether calls contend for the
 // kernel's lock of that directory, so that PrefetchNames is worth its cost.
-func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (isContended bool) {
+func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (directoryName string, isContended bool) {
 	n := fs.table.find(directory)
-	if n == nil {
-		return false
+	if n == nil || n.record.Load() == nil {
+		return "", false
 	} else if n.lookups.Load() == nil {
 		n.lookups.CompareAndSwap(nil, &lookupQueue{directory: directory, lastThread: thread})
 	}
@@ -150,7 +150,7 @@ func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (isContended
 		q.contendedUntil = now + contentionTimeout
 	}
 	q.lastThread, q.lastCallAt = thread, now
-	return now < q.contendedUntil
+	return n.record.Load().Name, now < q.contendedUntil
 }
 
 // hasWaiters accepts a nil queue.

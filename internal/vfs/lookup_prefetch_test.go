@@ -62,10 +62,11 @@ func (n distantNode) prefetchName(thread uint32, name string, use vfs.NameUse) {
 func TestQueuedCallsReadNothingUnderTheDirectoryLock(t *testing.T) {
 	const threadCount, callsPerThread = 32, 12
 	uses := []vfs.NameUse{vfs.NameRemove, vfs.NameCreate, vfs.NameRemove}
-	runWithRoundTrips(t, func(t *testing.T, node distantNode, _ time.Duration) {
+	runWithRoundTrips(t, func(t *testing.T, node distantNode, roundTrip time.Duration) {
+		creator := distantNode{startNode(t, node.volume, nil), t, node.volume}
 		for index := range threadCount * callsPerThread {
 			if uses[index%len(uses)] == vfs.NameRemove {
-				node.makeFile(fmt.Sprint(index))
+				creator.makeFile(fmt.Sprint(index))
 			}
 		}
 		node.prefetchName(threadCount, "the hint of a failed call", vfs.NameRemove)
@@ -80,18 +81,21 @@ func TestQueuedCallsReadNothingUnderTheDirectoryLock(t *testing.T) {
 					directoryLock <- struct{}{}
 					start := time.Now()
 					err := node.lookUpName(name)
-					if node.prefetchName(uint32(thread), name, use); time.Since(start) > 0 { // The kernel checks permissions again.
-						missCount.Add(1)
-					}
+					node.prefetchName(uint32(thread), name, use) // The kernel checks permissions again.
+					var commitTime time.Duration
 					if assert.Equal(t, use == vfs.NameRemove, err == nil, err); err == nil {
 						assert.NoError(t, node.Remove(t.Context(), meta.RootInode, name, false))
+						commitTime = roundTrip
+					}
+					if time.Since(start) > commitTime {
+						missCount.Add(1)
 					}
 					<-directoryLock
 				}
 			})
 		}
 		threads.Wait()
-		t.Logf("%d of %d lookups waited", missCount.Load(), threadCount*callsPerThread)
+		t.Logf("%d of %d calls held the lock for longer than their commit", missCount.Load(), threadCount*callsPerThread)
 		require.Less(t, int(missCount.Load()), threadCount*callsPerThread/20)
 	})
 }
@@ -113,11 +117,15 @@ func TestPrefetchedNameHidesNoChange(t *testing.T) {
 
 func TestOnlyOverlappingThreadsMakeADirectoryContended(t *testing.T) {
 	runWithRoundTrips(t, func(t *testing.T, node distantNode, _ time.Duration) {
-		require.False(t, node.NotePathCall(meta.RootInode, 1))
-		require.False(t, node.NotePathCall(meta.RootInode, 1))
+		isContended := func(thread uint32) bool {
+			_, result := node.NotePathCall(meta.RootInode, thread)
+			return result
+		}
+		require.False(t, isContended(1))
+		require.False(t, isContended(1))
 		time.Sleep(100 * time.Millisecond)
-		require.False(t, node.NotePathCall(meta.RootInode, 2))
-		require.True(t, node.NotePathCall(meta.RootInode, 1))
+		require.False(t, isContended(2))
+		require.True(t, isContended(1))
 	})
 }
 

@@ -18,7 +18,7 @@ type PathArgument struct {
 	Address uint64
 }
 
-// GetPath returns the path at index among those that the call resolves, if WalksPathWithoutTimes. A rename or link
+// GetPath returns the path at index among those that the call resolves, if it is a known one. A rename or link
 // has its source at 0 and its target at 1. The content of a new symbolic link is not resolved.
 func (c Call) GetPath(index int) (path PathArgument, exists bool) {
 	positions := pathCalls[c.Number].paths
@@ -33,18 +33,18 @@ func (c Call) GetPath(index int) (path PathArgument, exists bool) {
 	return path, true
 }
 
-// getPathEffect returns 0 for a call that is not in pathCalls, or that may act on a descriptor.
+// getPathEffect returns mayReturnTimes for a call that is not in pathCalls, or that may act on a descriptor.
 func (c Call) getPathEffect() pathEffect {
 	layout, isListed := pathCalls[c.Number]
 	if !isListed || c.Arguments[layout.paths[0].index] == 0 || (layout.flagsIndex != 0 && c.Arguments[layout.flagsIndex]&unix.AT_EMPTY_PATH != 0) {
-		return 0
+		return mayReturnTimes
 	}
 	return layout.effect
 }
 
 // WalksPathWithoutTimes reports whether the call is on the allow list of those that resolve a path and return no
 // timestamp to the program.
-func (c Call) WalksPathWithoutTimes() bool { return c.getPathEffect() != 0 }
+func (c Call) WalksPathWithoutTimes() bool { return c.getPathEffect() != mayReturnTimes }
 
 // IsRename reports whether the call is a rename.
 func (c Call) IsRename() bool { return c.getPathEffect() == renamesEntry }

@@ -6,7 +6,8 @@ import "golang.org/x/sys/unix"
 type pathEffect int
 
 const (
-	otherEffect pathEffect = iota + 1
+	mayReturnTimes pathEffect = iota
+	otherEffect
 	// opensFile has the flags of open(2) after its path.
 	opensFile
 	createsEntry
@@ -37,8 +38,10 @@ var (
 	twoPathsAt = []pathPosition{{1, true}, {3, true}}
 )
 
-// pathCalls has the calls that resolve a path and return no timestamp. The stat family must never be listed.
+// pathCalls has the calls that resolve a path. The stat family must have mayReturnTimes.
 var pathCalls = addLegacyPathCalls(map[uint64]pathCall{
+	unix.SYS_NEWFSTATAT:   {mayReturnTimes, onePathAt, 3},
+	unix.SYS_STATX:        {mayReturnTimes, onePathAt, 2},
 	unix.SYS_OPENAT:       {opensFile, onePathAt, 0},
 	unix.SYS_OPENAT2:      {otherEffect, onePathAt, 0},
 	unix.SYS_MKDIRAT:      {createsEntry, onePathAt, 0},

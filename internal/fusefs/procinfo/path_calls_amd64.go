@@ -10,6 +10,8 @@ import (
 func addLegacyPathCalls(calls map[uint64]pathCall) map[uint64]pathCall {
 	twoPaths := []pathPosition{{0, false}, {1, false}}
 	maps.Copy(calls, map[uint64]pathCall{
+		unix.SYS_STAT:     {mayReturnTimes, onePath, 0},
+		unix.SYS_LSTAT:    {mayReturnTimes, onePath, 0},
 		unix.SYS_OPEN:     {opensFile, onePath, 0},
 		unix.SYS_CREAT:    {createsEntry, onePath, 0},
 		unix.SYS_MKDIR:    {createsEntry, onePath, 0},

@@ -39,6 +39,9 @@ type areaSearch struct {
 	reclaimedUntil time.Duration
 	// shortageRevision is the revision at which that wait ended.
 	shortageRevision int64
+	// ownerWait outlasts a claim. On a full volume, each failed write frees a little space that the next one claims, so
+	// a wait that started again after each claim would multiply by the number of writers.
+	ownerWait stageProgress
 }
 
 // claimAhead claims areas before the active ones run out. On a full volume it searches only once

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,8 +19,11 @@ const (
 	shortagePoll = 100 * time.Millisecond
 	// pollsBeforeWarning outlast any round of healthy nodes.
 	pollsBeforeWarning = 100
-	// releaseRounds outlast idleTimeout. An owner that keeps an area for longer has unpublished data in it.
-	releaseRounds = 4
+	// releaseRounds are shorter: each ends when the owners have rewritten their horizons, which shows that their
+	// background tasks run. They outlast idleTimeout. An owner that keeps an area for longer has unpublished data in it.
+	releaseRounds = 7
+	// ownerWaitLifetime is how long after a wait for the owners of areas a new write still shares its rounds.
+	ownerWaitLifetime = time.Second
 	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
 	reclaimRounds = 60
 )
@@ -27,16 +31,26 @@ const (
 // reclaimStage is one step on the way from deleted or unused blocks to a claimable area.
 type reclaimStage struct {
 	// isPending reports whether the stage has work that was there at revision bound.
-	isPending  func(ctx context.Context, state *reclaimState, bound int64) (bool, error)
-	getHorizon func(*reclaimState) int64
-	roundLimit int
+	isPending func(ctx context.Context, state *reclaimState, bound int64) (bool, error)
+	// getProgress ends a round by exceeding the revision at which that began.
+	getProgress func(*reclaimState) int64
+	roundLimit  int
+}
+
+// stageProgress is the state of a wait for one reclaimStage.
+type stageProgress struct {
+	// bound and roundStart are the revisions at which the wait and its current round began.
+	bound, roundStart int64
+	roundCount        int
+	// lastPendingAt is the boot time at which the stage last caused a wait, or 0.
+	lastPendingAt time.Duration
 }
 
 // reclaimState is a snapshot of the members' read horizons and of the area owners.
 type reclaimState struct {
 	horizons
-	ownerPairs []kv.Pair
-	owners     []meta.AreaOwner
+	horizonPairs, ownerPairs []kv.Pair
+	owners                   []meta.AreaOwner
 }
 
 // WaitForBlockedAllocations returns once the allocations that now wait for space have ended.
@@ -60,7 +74,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 	err := a.claimMissing(ctx, blockCount)
 	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
 		start := a.incarnation.Now()
-		if err = a.claimReclaimed(ctx, blockCount); errors.Is(err, errNoCandidate) {
+		if err = a.claimReclaimed(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
 			a.search.reclaimedUntil, a.search.shortageRevision = start, a.incarnation.Client.GetRevision()
 		}
 	}
@@ -79,7 +93,7 @@ func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
 
 // claimReclaimed repeats claimMissing until each stage has drained. Work that arrives later does not
 // prolong a stage, so the wait also ends on a full volume whose files are being overwritten.
-func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error {
+func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
 	a.isShort.Store(true)
 	defer a.isShort.Store(false)
 	defer a.isStalled.Store(false)
@@ -88,36 +102,49 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64) error
 		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasOwner, (*reclaimState).getOwnerHorizon, releaseRounds},
-		{hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
-		if err := a.claimDuringStage(ctx, blockCount, stage); !errors.Is(err, errNoCandidate) {
+		var progress stageProgress
+		err := a.claimDuringStage(ctx, blockCount, stage, &progress)
+		if progress.lastPendingAt != 0 {
+			a.search.ownerWait = stageProgress{} // Other nodes can claim the freed space.
+		}
+		if !errors.Is(err, errNoCandidate) {
 			return err
 		}
 	}
-	return a.claimMissing(ctx, blockCount)
+	if writeStart > a.search.ownerWait.lastPendingAt+ownerWaitLifetime {
+		a.search.ownerWait = stageProgress{}
+	}
+	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds}, &a.search.ownerWait)
+	if errors.Is(err, errNoCandidate) {
+		err = a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds}, &stageProgress{})
+	}
+	if errors.Is(err, errNoCandidate) {
+		err = a.claimMissing(ctx, blockCount)
+	}
+	return err
 }
 
-func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, stage reclaimStage) error {
-	var bound, roundStart int64
-	for roundCount, pollCount := 0, 0; ; pollCount++ {
+func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, stage reclaimStage, p *stageProgress) error {
+	for pollCount := 0; ; pollCount++ {
 		state, err := a.readReclaimState(ctx)
 		if err != nil {
 			return err
 		}
-		if bound == 0 {
-			bound, roundStart = state.revision, state.revision
-		} else if stage.getHorizon(state) > roundStart {
-			roundCount, pollCount, roundStart = roundCount+1, 0, state.revision
+		if p.bound == 0 {
+			p.bound, p.roundStart = state.revision, state.revision
+		} else if stage.getProgress(state) > p.roundStart {
+			p.roundCount, pollCount, p.roundStart = p.roundCount+1, 0, state.revision
 		} else if pollCount == pollsBeforeWarning {
 			slog.Warn("writes wait for space, because a member's read horizon is stalled", "horizons", state.byMember)
 		}
-		if isPending, err := stage.isPending(ctx, state, bound); err != nil {
+		if isPending, err := stage.isPending(ctx, state, p.bound); err != nil {
 			return err
-		} else if !isPending || roundCount == stage.roundLimit {
+		} else if !isPending || p.roundCount >= stage.roundLimit {
 			return errNoCandidate
 		}
-		a.isStalled.Store(state.byMember[a.incarnation.ID] >= roundStart)
+		a.isStalled.Store(state.byMember[a.incarnation.ID] >= p.roundStart)
+		p.lastPendingAt = max(a.incarnation.Now(), 1)
 		if err := wait.Sleep(ctx, shortagePoll); err != nil {
 			return err
 		} else if err := a.incarnation.WaitUntilValid(ctx); err != nil {
@@ -133,7 +160,7 @@ func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error)
 	if err != nil {
 		return nil, err
 	}
-	state := &reclaimState{ownerPairs: snapshot.Results[1].Pairs}
+	state := &reclaimState{horizonPairs: snapshot.Results[0].Pairs, ownerPairs: snapshot.Results[1].Pairs}
 	for _, pair := range state.ownerPairs {
 		owner, err := meta.DecodeAreaOwner(pair)
 		if err != nil {
@@ -145,12 +172,13 @@ func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error)
 	return state, err
 }
 
-// getOwnerHorizon returns the lowest horizon of a member that owns an area.
-func (s *reclaimState) getOwnerHorizon() int64 {
+// getOwnerUpdate returns the lowest revision at which a member that owns an area last wrote its horizon.
+func (s *reclaimState) getOwnerUpdate() int64 {
 	lowest := s.revision
-	for _, owner := range s.owners {
-		if horizon, isMember := s.byMember[owner.Incarnation]; isMember {
-			lowest = min(lowest, horizon)
+	for _, pair := range s.horizonPairs {
+		member := meta.GetKeyNumber(pair.Key, 0)
+		if slices.ContainsFunc(s.owners, func(owner meta.AreaOwner) bool { return owner.Incarnation == member }) {
+			lowest = min(lowest, pair.ModRevision)
 		}
 	}
 	return lowest
@@ -167,8 +195,14 @@ func (a *Allocator) hasOwner(_ context.Context, state *reclaimState, _ int64) (b
 	return false, nil
 }
 
-func hasFinishedOwner(_ context.Context, state *reclaimState, bound int64) (bool, error) {
+// hasFinishedOwner includes the areas whose release by this node is still in flight.
+func (a *Allocator) hasFinishedOwner(_ context.Context, state *reclaimState, bound int64) (bool, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for index, owner := range state.owners {
+		if owner.Incarnation == a.incarnation.ID && a.areas[meta.GetKeyNumber(state.ownerPairs[index].Key, 0)] == nil {
+			return true, nil
+		}
 		if _, isMember := state.byMember[owner.Incarnation]; (owner.Released || !isMember) && state.ownerPairs[index].ModRevision <= bound {
 			return true, nil
 		}

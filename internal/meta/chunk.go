@@ -94,7 +94,7 @@ type Append struct {
 // CountBytes returns the length of the append.
 func (a Append) CountBytes() (byteCount uint64) {
 	for _, chunk := range a.Chunks {
-		byteCount += uint64(chunk.Length)
+		byteCount += uint64(chunk.ValidLength)
 	}
 	return byteCount
 }

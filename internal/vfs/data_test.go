@@ -196,7 +196,7 @@ func TestReadaheadGrowsOnlyForAReaderThatWaitsForTheDisk(t *testing.T) {
 	}
 }
 
-func TestSharedLogCanBeEmptiedOnAFullVolume(t *testing.T) {
+func TestSharedLogCanBeShrunkAndEmptiedOnAFullVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const foldedSize = meta.PageSize + 2*meta.ChunkSize - 1000
 		v, ctx := memvolume.Format(t, 32), t.Context()
@@ -212,8 +212,14 @@ func TestSharedLogCanBeEmptiedOnAFullVolume(t *testing.T) {
 			_ = filler.Write(ctx, 0, make([]byte, meta.ChunkSize), appendOptions)
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
-		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(foldedSize + 1))})
+		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(2 * foldedSize))})
 		require.ErrorIs(t, err, syscall.ENOSPC, "the log has appends that cannot be folded")
+		size := uint64(foldedSize + 1)
+		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &size})
+		require.NoError(t, err)
+		shrunk, err := second.GetAttributes(ctx, inode)
+		require.NoError(t, err)
+		require.Equal(t, size, shrunk.Size)
 
 		before, err := first.GetUsage(ctx)
 		require.NoError(t, err)

@@ -135,10 +135,10 @@ func (s *session) readFromView(ctx context.Context, v *view, offset uint64, dest
 	size := v.record.Size
 	for _, appended := range v.appends {
 		for _, chunk := range appended.Chunks {
-			if size < offset+uint64(len(destination)) && size+uint64(chunk.Length) > offset {
+			if size < offset+uint64(len(destination)) && size+uint64(chunk.ValidLength) > offset {
 				chunks, chunkOffsets = append(chunks, chunk), append(chunkOffsets, size)
 			}
-			size += uint64(chunk.Length)
+			size += uint64(chunk.ValidLength)
 		}
 	}
 	if destination = clampToSize(destination, offset, size); len(chunks) == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -61,34 +60,24 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 			return err
 		}
 		b := s.getBuffer(n)
-		oldSize := b.record.Size
-		if b.record.Size = size; size == 0 {
-			b.record.LostWrites = meta.LostWrites{}
-		}
-		first, end := getChunkRange(size, int(oldSize-min(size, oldSize)))
-		for index := first; index < min(end, b.record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
-			if err := b.cutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
-				return err
-			}
+		if err := b.setSize(ctx, size); err != nil {
+			return err
 		}
 		s.markModified(b.record, false)
 		change.apply(b.record, b.record.ChangeTime)
 		return nil
 	}
-	if size > 0 {
-		return s.modify(ctx, n, setSize)
-	}
-	makeEmpty := func() error {
-		if err := s.emptySharedAppend(ctx, n, change); !errors.Is(err, errNoSharedAppend) {
+	resize := func() error {
+		if err := s.shrinkSharedAppend(ctx, n, change); !errors.Is(err, errNoSharedAppend) {
 			return err
 		}
 		return s.modify(ctx, n, setSize)
 	}
-	err := makeEmpty()
-	// An empty file depends on neither the lost writes nor a failed fold, and this must free space on
-	// a full volume.
-	if errors.Is(err, errLostWrites) || (errors.Is(err, syscall.ENOSPC) && n.prefersSharedAppend()) {
-		return makeEmpty()
+	err := resize()
+	// This must free space on a full volume. An empty file does not depend on the lost writes, and a shorter one does
+	// not depend on the failed compaction of appends.
+	if hasLostWrites := errors.Is(err, errLostWrites); (hasLostWrites && size == 0) || (!hasLostWrites && errors.Is(err, syscall.ENOSPC) && n.prefersSharedAppend()) {
+		return resize()
 	}
 	return err
 }
@@ -100,59 +89,18 @@ func (c AttributeChange) getHandleFailure() error {
 	return c.Handle.getFailure()
 }
 
-var errNoSharedAppend = errors.New("the file is not known to be in shared append mode")
-
-// emptySharedAppend truncates a file to size 0 and ends its shared append mode in one transaction.
-// It frees the appends without folding them, so it needs no space.
-func (s *session) emptySharedAppend(ctx context.Context, n *inode, change AttributeChange) error {
-	if !n.prefersSharedAppend() {
-		return errNoSharedAppend
+// setSize leaves whole pages beyond size to freeExcessPages.
+func (b *writeBuffer) setSize(ctx context.Context, size uint64) error {
+	oldSize := b.record.Size
+	if b.record.Size = size; size == 0 {
+		b.record.LostWrites = meta.LostWrites{}
 	}
-	if err := s.publishBeforeChange(ctx, n); err != nil {
-		return err
-	}
-	err := s.transact(ctx, func(t *transaction) error {
-		records, err := t.edit(n)
-		if err != nil {
-			return err
-		} else if !records[0].SharedAppend || change.getHandleFailure() != nil {
-			return errNoSharedAppend
-		}
-		if err := s.closeGate(n); err != nil {
+	first, end := getChunkRange(size, int(oldSize-min(size, oldSize)))
+	for index := first; index < min(end, b.record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
+		if err := b.cutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
 			return err
 		}
-		return t.planEmptying(n, records[0], change)
-	})
-	if err == nil && n.record.Load().HasExcessPages() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
-		s.reclaimer.AddKeyed(n.number, 0)
 	}
-	return err
-}
-
-// planEmptying requires a closed gate. Only a change to the record opens it, so the appends are final.
-func (t *transaction) planEmptying(n *inode, record *meta.Inode, change AttributeChange) error {
-	s := t.session
-	v, err := s.fs.readView(t.ctx, n, 0, 0)
-	if err != nil {
-		return err
-	} else if v.record.Revision != record.Revision {
-		return kv.ErrConflict
-	}
-	freed := slices.Clone(record.FirstPage)
-	for _, chunk := range freed {
-		record.Blocks -= chunk.CountBlocks()
-	}
-	for _, appended := range v.appends {
-		freed = append(freed, appended.Chunks...)
-		s.fs.clock.observe(appended.Time)
-	}
-	s.allocator.LogFreed(&t.Operation, freed)
-	t.DeleteSpan(kv.Prefix(meta.ClassAppend.Key(n.number)))
-	t.Delete(meta.ClassFolder.Key(n.number))
-	record.Size, record.FirstPage, record.SharedAppend, record.LostWrites = 0, nil, false, meta.LostWrites{}
-	s.markModified(record, false)
-	change.apply(record, record.ChangeTime)
-	s.markExcessPages(&t.Operation, record)
 	return nil
 }
 

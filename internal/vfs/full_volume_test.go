@@ -1,0 +1,73 @@
+package vfs_test
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestWritersOnAFullVolumeShareOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		nodes := []*vfs.FileSystem{startNode(t, v, nil), startNode(t, v, nil), startNode(t, v, nil)}
+		var writers sync.WaitGroup
+		for index := range 24 {
+			output, _ := createFile(t, nodes[index%len(nodes)], fmt.Sprint(index))
+			writers.Go(func() {
+				defer output.Close()
+				var err error
+				for err == nil {
+					time.Sleep(time.Millisecond)
+					start := time.Now()
+					err = output.Write(t.Context(), 0, make([]byte, 1<<20), vfs.WriteOptions{IsAppend: true})
+					assert.LessOrEqual(t, time.Since(start), 5*time.Second, "simulated duration of a write")
+				}
+				assert.ErrorIs(t, err, syscall.ENOSPC)
+			})
+		}
+		writers.Wait()
+	})
+}
+
+func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordBytes = meta.ChunkSize + 1000
+		v, ctx := memvolume.Format(t, 64), t.Context()
+		a, firstDevice := startCountingNode(t, v)
+		b, secondDevice := startCountingNode(t, v)
+		firstDevice.latency, secondDevice.latency = 10*time.Second, 10*time.Second // This delays the compaction.
+		other := startNode(t, v, nil)
+		first, inode := createFile(t, a, "log")
+		appenders := []*vfs.Handle{first, openFile(t, b, inode, writable)}
+		var content []byte
+		for index := range 10 {
+			record := testfs.GenerateBytes(index, recordBytes)
+			require.NoError(t, appenders[index%2].Write(ctx, 0, record, synchronousAppend))
+			content = append(content, record...)
+		}
+		require.Greater(t, v.CountKeys(meta.ClassAppend), 4)
+		// The sizes fall between appends, into the second and first chunk of one, and into the first record, which is no append.
+		for _, size := range []int{len(content) - 2*recordBytes, len(content) - 2*recordBytes - 10, len(content) - 4*recordBytes + 10, recordBytes - 1} {
+			attributes, err := other.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(size))})
+			require.NoError(t, err)
+			require.EqualValues(t, size, attributes.Size)
+			require.Equal(t, (size-1)/recordBytes, v.CountKeys(meta.ClassAppend))
+			requireContent(t, openFile(t, other, inode, vfs.OpenOptions{}), 0, content[:size])
+		}
+		time.Sleep(time.Minute)
+		usage, err := a.GetUsage(ctx)
+		require.NoError(t, err)
+		require.Equal(t, meta.CountBlocks(recordBytes), usage.UsedBlocks)
+	})
+}

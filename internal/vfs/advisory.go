@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/lock"
@@ -89,8 +88,7 @@ func (s *session) commitGrant(ctx context.Context, h *Handle, request meta.Advis
 	if s.Lifetime.Err() != nil {
 		return errAdvisoryLockLost
 	}
-	o.forgetRanges(meta.AdvisoryLocks{request})
-	h.lockedRanges = lock.AddRange(h.lockedRanges, request)
+	o.addRange(h, request)
 	return nil
 }
 
@@ -138,17 +136,4 @@ func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
 	defer o.mutex.Unlock()
 	o.forgetRanges(ranges)
 	return syncErr
-}
-
-// forgetRanges requires mutex.
-func (o *openState) forgetRanges(ranges meta.AdvisoryLocks) {
-	for _, h := range o.handles {
-		h.lockedRanges = lock.RemoveRanges(h.lockedRanges, ranges)
-	}
-}
-
-func (o *openState) isLockOwner(request meta.AdvisoryLock) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return slices.ContainsFunc(o.handles, func(h *Handle) bool { return lock.HasOwner(h.lockedRanges, request) })
 }

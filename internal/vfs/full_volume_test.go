@@ -57,6 +57,8 @@ func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
 			content = append(content, record...)
 		}
 		require.Greater(t, v.CountKeys(meta.ClassAppend), 4)
+		_, err := other.GetAttributes(ctx, inode)
+		require.NoError(t, err)
 		// The sizes fall between appends, into the second and first chunk of one, and into the first record, which is no append.
 		for _, size := range []int{len(content) - 2*recordBytes, len(content) - 2*recordBytes - 10, len(content) - 4*recordBytes + 10, recordBytes - 1} {
 			attributes, err := other.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(size))})

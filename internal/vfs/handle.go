@@ -35,6 +35,8 @@ type Handle struct {
 	isStreaming atomic.Bool
 	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.
 	lockedRanges meta.AdvisoryLocks
+	// index is the position in inode.open.handles, and has the same guard.
+	index int
 }
 
 // Open opens a regular file. The caller must Close the handle.

@@ -27,12 +27,14 @@ type openState struct {
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 
-	mutex       sync.Mutex
-	handles     []*Handle
-	writerCount int
-	isMapped    bool
-	hold        alloc.Hold
-	pinRevision int64
+	mutex   sync.Mutex
+	handles handleSet
+	// lockingHandles has the handles whose lockedRanges include a lock of each owner.
+	lockingHandles map[lockOwner][]*Handle
+	writerCount    int
+	isMapped       bool
+	hold           alloc.Hold
+	pinRevision    int64
 	// isLongOpen means that an earlier maintenance pass has seen the handles.
 	isLongOpen bool
 	// session owns hold and pinRevision.
@@ -88,7 +90,8 @@ func (n *inode) dropOpenState() {
 	defer o.mutex.Unlock()
 	o.hold, o.pinRevision, o.isLongOpen = 0, 0, len(o.handles) > 0
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
-	if slices.ContainsFunc(o.handles, func(h *Handle) bool { return len(h.lockedRanges) > 0 }) {
+	if len(o.lockingHandles) > 0 {
+		o.lockingHandles = nil
 		for _, h := range o.handles {
 			h.lockedRanges = nil
 			h.fail(errAdvisoryLockLost)
@@ -99,7 +102,7 @@ func (n *inode) dropOpenState() {
 // registerHandle requires open.mutex.
 func (s *session) registerHandle(h *Handle) {
 	o := &h.inode.open
-	if o.handles = append(o.handles, h); o.session == nil || o.session.ID < s.ID {
+	if o.handles.add(h); o.session == nil || o.session.ID < s.ID {
 		o.session = s // A call that began in a lost session must not take over the hold of the next.
 	}
 	if h.options.IsWritable {
@@ -148,7 +151,7 @@ func (s *session) tryAddHandle(h *Handle) (bool, error) {
 func (fs *FileSystem) removeHandle(h *Handle) {
 	o := &h.inode.open
 	o.mutex.Lock()
-	o.handles = slices.DeleteFunc(o.handles, func(other *Handle) bool { return other == h })
+	o.handles.remove(h)
 	if h.options.IsWritable {
 		o.writerCount--
 	}

@@ -30,7 +30,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
-	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder:
+	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder, ClassPreallocation:
 		_, err = DecodeNumber(pair.Value)
 	}
 	return err

@@ -52,6 +52,7 @@ const (
 	ClassAreaUsage     Class = "s" // usage page index: UsagePage.
 	ClassAllocationLog Class = "U" // incarnation, sequence: runs that became referenced.
 	ClassFreeLog       Class = "F" // incarnation, sequence: runs that became unreferenced.
+	ClassPreallocation Class = "r" // inode: the number of blocks that fallocate has promised it, written ones included.
 	ClassMergeState    Class = "S" // MergeState.
 )
 

@@ -73,3 +73,31 @@ func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
 		require.Equal(t, meta.CountBlocks(recordBytes), usage.UsedBlocks)
 	})
 }
+
+func TestFallocateDoesNotPromiseSpaceTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const percent = memvolume.AreaBlocks * 4096
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		a, b := startNode(t, v, nil), startNode(t, v, nil)
+		first, firstInode := createFile(t, a, "first")
+		second, _ := createFile(t, b, "second")
+		allocateRange := func(h *vfs.Handle, startPercent, lengthPercent uint64) error {
+			return h.Allocate(ctx, startPercent*percent, lengthPercent*percent, vfs.AllocateOptions{})
+		}
+		require.NoError(t, allocateRange(first, 0, 40))
+		require.NoError(t, allocateRange(first, 40, 30))
+		require.ErrorIs(t, allocateRange(second, 0, 40), syscall.ENOSPC)
+		require.NoError(t, allocateRange(first, 0, 70), "the same range again")
+
+		require.NoError(t, first.Write(ctx, 0, make([]byte, 20*percent), vfs.WriteOptions{IsSynchronous: true}))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, allocateRange(second, 0, 25), "written blocks count once")
+
+		_, err := a.SetAttributes(ctx, firstInode, vfs.AttributeChange{Size: new(uint64(20 * percent))})
+		require.NoError(t, err)
+		require.NoError(t, allocateRange(second, 0, 70), "after a truncation")
+		require.ErrorIs(t, allocateRange(first, 0, 70), syscall.ENOSPC)
+		require.NoError(t, b.Remove(ctx, meta.RootInode, "second", false))
+		require.NoError(t, allocateRange(first, 0, 70), "after an unlink")
+	})
+}

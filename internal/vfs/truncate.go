@@ -150,8 +150,7 @@ type AllocateOptions struct {
 	ClearsPrivileges bool
 }
 
-// Allocate implements fallocate. Data is never written in place, so it reserves no space, but it
-// fails if the volume could not hold the growth now.
+// Allocate implements fallocate. Data is never written in place, so it allocates no blocks; see preallocate.
 func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options AllocateOptions) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
@@ -162,19 +161,15 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		return syscall.EFBIG
 	}
 	h.hasChangedFile.Store(true)
-	usage, err := h.fs.GetUsage(ctx)
-	if err != nil {
-		return err
-	}
 	return s.modify(ctx, n, func() error {
 		record := n.record.Load()
-		if !options.Zeroes && meta.CountBlocks(int(length)) > record.Blocks+usage.TotalBlocks-usage.UsedBlocks {
-			return syscall.ENOSPC
-		}
 		if options.Zeroes {
-			if err := s.zeroRange(n, offset, min(end, record.Size)); err != nil {
-				return err
-			}
+			err = s.zeroRange(n, offset, min(end, record.Size))
+		} else {
+			err = s.preallocate(ctx, record, offset, length)
+		}
+		if err != nil {
+			return err
 		}
 		working := s.getBuffer(n).record
 		if s.markModified(working, options.ClearsPrivileges); !options.KeepsSize {

@@ -163,7 +163,7 @@ func (s *session) copyToEnd(ctx context.Context, v *view, b *writeBuffer, chunks
 	if err != nil {
 		return err
 	}
-	contents, err := s.readChunks(ctx, chunks)
+	contents, err := s.readChunks(ctx, v.record.Number, chunks)
 	s.horizon.Release(hold)
 	defer contents.Release()
 	for index := 0; index < len(contents.Data) && err == nil; index++ {

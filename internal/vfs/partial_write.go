@@ -47,7 +47,7 @@ func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, 
 
 // loadChunk reads the stored content of chunk into memory, and applies its patch.
 func (b *writeBuffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
-	contents, err := b.session.readPatched(ctx, []dirtyChunk{*chunk})
+	contents, err := b.session.readPatched(ctx, b.number, []dirtyChunk{*chunk})
 	if err == nil {
 		b.setData(chunk, contents[0])
 		b.setPatch(chunk, 0, nil)
@@ -56,12 +56,12 @@ func (b *writeBuffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
 }
 
 // readPatched returns the stored content of each chunk with its patch applied, in a buffer from chunkio.GetBuffer.
-func (s *session) readPatched(ctx context.Context, chunks []dirtyChunk) ([][]byte, error) {
+func (s *session) readPatched(ctx context.Context, number uint64, chunks []dirtyChunk) ([][]byte, error) {
 	stored := make([]meta.Chunk, len(chunks))
 	for position, chunk := range chunks {
 		stored[position] = chunk.stored
 	}
-	contents, err := s.readChunks(ctx, stored)
+	contents, err := s.readChunks(ctx, number, stored)
 	defer contents.Release()
 	patched := make([][]byte, len(contents.Data))
 	for position, data := range contents.Data {

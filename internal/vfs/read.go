@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -105,13 +106,16 @@ func copyChunk(destination []byte, offset uint64, data []byte, index uint64) {
 	clear(destination[getPosition(start+uint64(len(data))):getPosition(start+meta.ChunkSize)])
 }
 
-// readChunks reads from the disk. The caller holds the horizon or the exclusive lock. A fence does
+// readChunks reads chunks of the inode number. The caller holds the horizon or the exclusive lock. A fence does
 // not stop reads, so the blocks are known not to have been reused only if the session is still valid.
-func (s *session) readChunks(ctx context.Context, chunks []meta.Chunk) (chunkio.Contents, error) {
+func (s *session) readChunks(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error) {
 	contents, readErr := chunkio.Read(s.fs.config.Disk, chunks)
 	if err := s.WaitUntilValid(ctx); err != nil {
 		contents.Release()
 		return chunkio.Contents{}, err
+	}
+	if readErr != nil {
+		readErr = fmt.Errorf("%s: %w", s.describeFile(ctx, number), readErr)
 	}
 	return contents, readErr
 }
@@ -144,7 +148,7 @@ func (s *session) readFromView(ctx context.Context, v *view, offset uint64, dest
 	if destination = clampToSize(destination, offset, size); len(chunks) == 0 {
 		return len(destination), nil
 	}
-	contents, err := s.readChunks(ctx, chunks)
+	contents, err := s.readChunks(ctx, v.record.Number, chunks)
 	if err != nil {
 		return 0, err
 	}
@@ -205,7 +209,7 @@ func (r *cachedRead) readSourcesAgain(ctx context.Context, offset uint64, destin
 	for position, source := range r.sources {
 		chunks[position] = source.segment.chunks[source.position]
 	}
-	contents, err := r.session.readChunks(ctx, chunks)
+	contents, err := r.session.readChunks(ctx, r.inode.number, chunks)
 	if err != nil {
 		return 0, err
 	}
@@ -270,7 +274,7 @@ func (r *cachedRead) startLoads() {
 		hold := s.horizon.Acquire()
 		go func() {
 			defer s.horizon.Release(hold)
-			load.contents, load.err = s.readChunks(s.Lifetime, load.chunks)
+			load.contents, load.err = s.readChunks(s.Lifetime, load.inode.number, load.chunks)
 			s.fs.cache.release(load, load.err != nil)
 			close(load.ready)
 		}()

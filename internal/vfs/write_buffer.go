@@ -57,7 +57,9 @@ type flight struct {
 // concurrent use, and must be discarded after any error from a disk write.
 type writeBuffer struct {
 	session *session
-	record  *meta.Inode
+	// number is that of record, for background writes, which must not use record.
+	number uint64
+	record *meta.Inode
 	// getPage returns a page of the published version.
 	getPage func(ctx context.Context, index uint64) (meta.Page, error)
 	// lockedInode is set under the exclusive lock, which keeps the published chunks readable and cached.
@@ -84,7 +86,7 @@ type writeBuffer struct {
 }
 
 func (s *session) newWriteBuffer(published *meta.Inode, getPage func(context.Context, uint64) (meta.Page, error)) *writeBuffer {
-	return &writeBuffer{session: s, record: published.Clone(), getPage: getPage}
+	return &writeBuffer{session: s, number: published.Number, record: published.Clone(), getPage: getPage}
 }
 
 // findPosition returns the position in chunks of the first one from index on.
@@ -152,7 +154,7 @@ func (b *writeBuffer) readChunk(ctx context.Context, index uint64, use func(data
 		use(chunk.data)
 		return nil
 	}
-	contents, err := b.session.readChunks(ctx, []meta.Chunk{chunk.stored})
+	contents, err := b.session.readChunks(ctx, b.number, []meta.Chunk{chunk.stored})
 	if err == nil {
 		use(contents.Data[0])
 		contents.Release()
@@ -272,7 +274,7 @@ func (b *writeBuffer) runFlight(f *flight) {
 	s := b.session
 	if len(f.patched) > 0 {
 		var contents [][]byte
-		contents, f.err = s.readPatched(s.Lifetime, f.patched)
+		contents, f.err = s.readPatched(s.Lifetime, b.number, f.patched)
 		f.contents = append(f.contents, contents...)
 	}
 	if len(f.contents) > 0 && f.err == nil {

@@ -98,6 +98,7 @@ func TestCorruptedBlockGivesEIO(t *testing.T) {
 		for _, name := range []string{"/small", "/large"} {
 			_, err := os.ReadFile(b + name)
 			require.ErrorIs(t, err, unix.EIO, name)
+			require.Regexp(t, name+".*checksum mismatch", cluster.GetNode(1).ReadLog())
 		}
 	}
 	testfs.RequireContent(t, b+"/intact", intact)

@@ -102,6 +102,9 @@ func collectFlagNames(command *cobra.Command, names map[string]bool) {
 	}
 }
 
+// booleanWords are the booleans of YAML 1.1 that YAML 1.2 reads as text.
+var booleanWords = map[string]string{"yes": "true", "on": "true", "no": "false", "off": "false"}
+
 // setFlag parses a scalar or a list of scalars as the command line would. A list repeats the flag.
 func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
 	elements, isList := value.([]any)
@@ -119,7 +122,12 @@ func setFlag(flags *pflag.FlagSet, flag *pflag.Flag, value any) error {
 		if err != nil {
 			return err
 		}
-		if err := flags.Set(flag.Name, text); err != nil {
+		if word, isKnown := booleanWords[strings.ToLower(text)]; isKnown && flag.Value.Type() == "bool" {
+			text = word
+		}
+		if err := flags.Set(flag.Name, text); err != nil && flag.Value.Type() == "bool" {
+			return fmt.Errorf("found %q, expected true or false", text)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,4 +97,27 @@ func TestBadConfigurationNamesItsCause(t *testing.T) {
 	t.Setenv("LEASEFS_DISK_SIZE", "large")
 	_, err = parseSettings(t, "")
 	require.ErrorContains(t, err, "environment variable LEASEFS_DISK_SIZE")
+}
+
+func TestSettingsChecksWhatTheCommandChecks(t *testing.T) {
+	for _, testCase := range []struct{ command, config, expected string }{
+		{"mount", "memory-limit: 4", "--memory-limit is 4 bytes"},
+		{"mount", "options: [ro, fast]", `unknown mount option "fast"`},
+		{"mount", "options: nodiratime,acl", "--options=[nodiratime,acl]"},
+		{"mount", "allow-other: yes", "--allow-other=true"},
+		{"mount", "allow-other: Off", "--allow-other=false"},
+		{"mount", "allow-other: all", `found "all", expected true or false`},
+		{"store serve", "name: c\ninitial-cluster: a=a:1,b=b:1", `no entry for --name "c"`},
+	} {
+		path := filepath.Join(t.TempDir(), "leasefs.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(testCase.config), 0o600))
+		var output strings.Builder
+		root := newRootCommand()
+		root.SetOut(&output)
+		root.SetArgs(append([]string{"settings", "--config", path}, strings.Fields(testCase.command)...))
+		if err := root.Execute(); err != nil {
+			output.WriteString(err.Error())
+		}
+		require.Contains(t, output.String(), testCase.expected)
+	}
 }

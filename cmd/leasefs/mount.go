@@ -21,7 +21,7 @@ import (
 func init() { registerCommand(newMountCommand) }
 
 func newMountCommand() *cobra.Command {
-	var config node.Config
+	config := node.Config{Version: getVersion()}
 	var nodeName, logFile string
 	var allowOther, detach bool
 	command := &cobra.Command{
@@ -41,6 +41,7 @@ func newMountCommand() *cobra.Command {
 	flags.BoolVar(&detach, detachFlagName, false, "return when the mount serves, and leave the node running")
 	flags.StringVar(&logFile, "log-file", "/var/log/leasefs.log", "`file` that receives the log with --detach")
 
+	command.PreRunE = func(*cobra.Command, []string) error { return config.Validate() }
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := volume.resolveWithDisk()
 		if err != nil {

@@ -26,11 +26,16 @@ func newSettingsCommand() *cobra.Command {
 			if err := subject.ParseFlags(nil); err != nil {
 				return err
 			}
-			if err := applyConfiguration(subject); err != nil {
+			if err := command.Root().PersistentPreRunE(subject, nil); err != nil {
 				return err
 			}
 			if err := subject.ValidateFlagGroups(); err != nil {
 				return err
+			}
+			if subject.PreRunE != nil { // It only checks values.
+				if err := subject.PreRunE(subject, nil); err != nil {
+					return err
+				}
 			}
 			subject.Flags().VisitAll(func(flag *pflag.Flag) {
 				value := flag.Value.String()

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
@@ -49,16 +51,26 @@ func quoteIfSet(text string) string {
 }
 
 func printStatus(output io.Writer, status admin.Status) error {
+	var notes strings.Builder
 	table := newColumnWriter(output)
-	fmt.Fprintln(table, "REPLICA\tSTATE\tTERM\tAPPLIED\tSIZE\tERROR")
+	fmt.Fprintln(table, "REPLICA\tSTATE\tTERM\tAPPLIED\tSIZE\tNAME\tVERSION\tERROR")
 	for _, replica := range status.Replicas {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", replica.Endpoint, replica.State, replica.RaftTerm, replica.AppliedIndex,
-			humanize.IBytes(uint64(replica.DatabaseBytes)), quoteIfSet(replica.Error))
+		endpoint := cmp.Or(replica.Endpoint, "-")
+		if replica.Warning != "" {
+			fmt.Fprintf(&notes, "\n%s %s.\n", endpoint, replica.Warning)
+		}
+		if replica.State == "waiting" {
+			fmt.Fprintf(&notes, "\n%s does not vote: %s\n", endpoint, replica.Error)
+			replica.Error = "see below"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", endpoint, replica.State, replica.RaftTerm, replica.AppliedIndex,
+			humanize.IBytes(uint64(replica.DatabaseBytes)), quoteIfSet(replica.Name), cmp.Or(replica.LeasefsVersion, "-"), quoteIfSet(replica.Error))
 	}
 	if volume := status.Volume; volume != nil {
-		fmt.Fprintln(table, "\nNODE\tINCARNATION\tSTATE\tLEASE\tFENCE ERROR")
+		fmt.Fprintln(table, "\nNODE\tINCARNATION\tSTATE\tLEASE\tVERSION\tFENCE ERROR")
 		for _, member := range volume.Members {
-			fmt.Fprintf(table, "%q\t%d\t%s\t%x\t%s\n", member.NodeName, member.Incarnation, member.State, member.Lease, quoteIfSet(member.FenceError))
+			fmt.Fprintf(table, "%q\t%d\t%s\t%x\t%s\t%s\n", member.NodeName, member.Incarnation, member.State, member.Lease,
+				cmp.Or(member.LeasefsVersion, "-"), quoteIfSet(member.FenceError))
 		}
 		fmt.Fprintf(table, "\nVolume:\t%s, format version %d\n", volume.UUID, volume.FormatVersion)
 		fmt.Fprintf(table, "Space:\t%s used of %s\n", humanize.IBytes(volume.UsedBytes), humanize.IBytes(volume.TotalBytes))
@@ -67,5 +79,6 @@ func printStatus(output io.Writer, status admin.Status) error {
 		}
 		fmt.Fprintf(table, "Pending:\t%s\n", describePendingWork(volume.PendingWork))
 	}
+	fmt.Fprint(table, notes.String())
 	return table.Flush()
 }

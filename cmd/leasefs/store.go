@@ -49,7 +49,7 @@ func parseInitialCluster(entries []string) (map[string]string, error) {
 }
 
 func newStoreServeCommand() *cobra.Command {
-	var config store.Config
+	config := store.Config{Version: getVersion()}
 	var cacheBytes, historyBytes, retainedLogBytes, workerBytes int64
 	command := &cobra.Command{Use: "serve", Short: "Run one replica", Args: cobra.NoArgs}
 	flags := command.Flags()
@@ -74,13 +74,19 @@ func newStoreServeCommand() *cobra.Command {
 	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if !flags.Changed("initial-cluster") || !flags.Changed("name") {
+			return nil // Cobra reports the required flags next.
+		}
 		if config.MaxTxnRate < 0 || config.CheckpointInterval < time.Millisecond {
 			return fmt.Errorf("--max-txn-rate is %d and --checkpoint-interval is %s, expected at least 0 and 1ms", config.MaxTxnRate, config.CheckpointInterval)
 		}
 		if config.InitialCluster, err = parseInitialCluster(*initialCluster); err != nil {
 			return err
 		}
+		return config.Validate()
+	}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.ListenPeer = cmp.Or(config.ListenPeer, config.InitialCluster[config.Name])
 		config.ClientAddress = cmp.Or(config.ClientAddress, replaceWildcardHost(config.ListenClient, config.InitialCluster[config.Name]))
 		config.State.RecordCacheBytes, config.State.BlockCacheBytes = int(cacheBytes/3), cacheBytes*2/3

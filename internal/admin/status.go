@@ -5,13 +5,11 @@ package admin
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/disk"
@@ -22,31 +20,17 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-const (
-	replicaTimeout = 2 * time.Second
-	quorumTimeout  = 5 * time.Second
-)
-
-// Replica is the state of one endpoint of the key store.
-type Replica struct {
-	Endpoint string `json:"endpoint"`
-	// State is leader, follower, learner, no-leader or unreachable.
-	State         string `json:"state"`
-	Version       string `json:"version,omitempty"`
-	RaftTerm      uint64 `json:"raft_term"`
-	AppliedIndex  uint64 `json:"applied_index"`
-	DatabaseBytes int64  `json:"database_bytes"`
-	Error         string `json:"error,omitempty"`
-}
+const quorumTimeout = 5 * time.Second
 
 // Member is the state of one incarnation that has not departed.
 type Member struct {
 	NodeName    string `json:"node_name"`
 	Incarnation uint64 `json:"incarnation"`
 	// State is alive; fencing, if the lease has ended; or fence-failed.
-	State      string `json:"state"`
-	Lease      int64  `json:"lease"`
-	FenceError string `json:"fence_error,omitempty"`
+	State          string `json:"state"`
+	Lease          int64  `json:"lease"`
+	FenceError     string `json:"fence_error,omitempty"`
+	LeasefsVersion string `json:"leasefs_version,omitempty"`
 }
 
 // VolumeStatus is the part of Status that needs a quorum.
@@ -73,11 +57,9 @@ type Status struct {
 // ReadStatus returns the replicas even with an error, such as the lack of a quorum. countsFiles
 // scans the keys of all inodes.
 func ReadStatus(ctx context.Context, config kv.Config, countsFiles bool) (Status, error) {
-	status := Status{Replicas: make([]Replica, len(config.Endpoints))}
+	var status Status
 	var probes sync.WaitGroup
-	for index, endpoint := range config.Endpoints {
-		probes.Go(func() { status.Replicas[index] = probeReplica(ctx, config, endpoint) })
-	}
+	probes.Go(func() { status.Replicas = listReplicas(ctx, config) })
 	quorumContext, cancel := context.WithTimeoutCause(ctx, quorumTimeout, errors.New("the key store has no quorum or is unreachable"))
 	defer cancel()
 	client, err := kv.Connect(quorumContext, config)
@@ -92,32 +74,6 @@ func ReadStatus(ctx context.Context, config kv.Config, countsFiles bool) (Status
 	}
 	probes.Wait()
 	return status, err
-}
-
-func probeReplica(ctx context.Context, config kv.Config, endpoint string) Replica {
-	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
-	defer cancel()
-	var response *pb.StatusResponse
-	connection, err := kv.DialEndpoint(config, endpoint)
-	if err == nil {
-		defer connection.Close()
-		response, err = pb.NewMaintenanceClient(connection).Status(ctx, &pb.StatusRequest{})
-	}
-	replica := Replica{
-		Endpoint: endpoint, State: "follower", Version: response.GetVersion(), RaftTerm: response.GetRaftTerm(),
-		AppliedIndex: response.GetRaftAppliedIndex(), DatabaseBytes: response.GetDbSize(), Error: strings.Join(response.GetErrors(), "; "),
-	}
-	switch {
-	case err != nil:
-		replica.State, replica.Error = "unreachable", err.Error()
-	case response.GetLeader() == 0:
-		replica.State = "no-leader"
-	case response.GetLeader() == response.GetHeader().GetMemberId():
-		replica.State = "leader"
-	case response.GetIsLearner():
-		replica.State = "learner"
-	}
-	return replica
 }
 
 func readVolume(ctx context.Context, client *kv.Client) (volume meta.Volume, revision int64, err error) {
@@ -158,7 +114,7 @@ func describeMember(member membership.Member) Member {
 	} else if member.FenceError != "" {
 		state = "fence-failed"
 	}
-	return Member{member.NodeName, member.Incarnation, state, member.Lease, member.FenceError}
+	return Member{member.NodeName, member.Incarnation, state, member.Lease, member.FenceError, member.Version}
 }
 
 func (s *VolumeStatus) countFiles(ctx context.Context, client *kv.Client) error {

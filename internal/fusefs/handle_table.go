@@ -45,3 +45,8 @@ func (t *handleTable[Open]) list() []*Open {
 	defer t.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(t.open), func(open *Open) bool { return open == nil })
 }
+
+// CountOpenHandles returns the number of files and directories that programs have open.
+func (s *Server) CountOpenHandles() (fileCount, directoryCount int) {
+	return len(s.operations.files.list()), len(s.operations.listings.list())
+}

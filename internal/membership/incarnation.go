@@ -36,6 +36,7 @@ type Config struct {
 	Fence    fence.Method
 	Disk     DiskReader
 	NodeName string
+	Version  string
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 }

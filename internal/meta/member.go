@@ -15,6 +15,8 @@ type Member struct {
 	NodeName      string         `json:"node_name"`
 	Lease         int64          `json:"lease"`
 	FenceIdentity fence.Identity `json:"fence_identity"`
+	// Version is that of leasefs. It is empty before 0.4.
+	Version string `json:"version,omitempty"`
 	// JoinLease is the first lease. While it exists, a late duplicate of the join can commit.
 	JoinLease int64 `json:"join_lease,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.

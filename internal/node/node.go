@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fusefs"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -39,8 +41,18 @@ type Config struct {
 	MemoryLimit int64
 	// MountOptions are allow_other and generic options such as ro, suid and dev.
 	MountOptions []string
+	// Version is that of leasefs.
+	Version string
 	// Ready, if set, is called once the mount serves.
 	Ready func(*Node)
+}
+
+// Validate checks the settings that depend on neither the store nor the disk.
+func (c *Config) Validate() error {
+	if c.MemoryLimit != 0 && c.MemoryLimit < minMemoryLimit {
+		return fmt.Errorf("--memory-limit is %d bytes, expected at least %dMiB; a size needs its unit, as in 4GiB", c.MemoryLimit, minMemoryLimit>>20)
+	}
+	return transport.CheckMountOptions(c.MountOptions)
 }
 
 // Node is a mount that is being served.
@@ -54,11 +66,10 @@ func (n *Node) ListHotInodes() []vfs.HotInode { return n.fs.ListHotInodes(hotIno
 
 // Run serves a mount until ctx ends or it is unmounted, then leaves the volume cleanly.
 func Run(ctx context.Context, config Config) (err error) {
-	if config.MemoryLimit == 0 {
-		config.MemoryLimit = vfs.DefaultMemoryLimit
-	} else if config.MemoryLimit < minMemoryLimit {
-		return fmt.Errorf("memory limit of %d bytes is below the minimum of %d", config.MemoryLimit, minMemoryLimit)
+	if err := config.Validate(); err != nil {
+		return err
 	}
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, vfs.DefaultMemoryLimit)
 	// The rest of the limit is for the program's code, the slabs and the fence's write buffers.
 	chunkio.LimitSlabs(config.MemoryLimit / 16)
 	debug.SetMemoryLimit(config.MemoryLimit * 3 / 4)
@@ -84,7 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := fusefs.NewServer()
 	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Now: wait.GetBootTime},
+		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime},
 		Volume:     volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})
 	if err != nil {
@@ -124,6 +135,10 @@ func serveMount(ctx context.Context, config Config, server *fusefs.Server, fs *v
 			return err
 		case <-ctx.Done():
 			slog.Info("unmounting", "mount", config.MountPoint, "cause", context.Cause(ctx))
+			if fileCount, directoryCount := server.CountOpenHandles(); fileCount+directoryCount > 0 {
+				slog.Warn("the mount is busy; buffered writes are published, then calls on open descriptors fail with ENOTCONN",
+					"open_files", fileCount, "open_directories", directoryCount)
+			}
 			return server.Unmount()
 		}
 	}
@@ -135,5 +150,6 @@ func leaveVolume(fs *vfs.FileSystem) error {
 	if err := fs.Close(ctx); err != nil {
 		return fmt.Errorf("leave the volume: %w", err)
 	}
+	slog.Info("left the volume")
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 func (current *server) formatURLs(address string) []string {
@@ -83,7 +84,7 @@ func (current *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusRes
 	replicaStatus, diskBytes := current.replica.GetStatus(), int64(current.replica.Engine.GetStatistics().DiskBytes)
 	response := &pb.StatusResponse{
 		Header: current.buildHeader(), Version: version.Version + "+" + frame.VersionMetadata, DbSize: diskBytes, DbSizeInUse: diskBytes,
-		Leader: replicaStatus.Leader, RaftTerm: replicaStatus.Term,
+		Leader: replicaStatus.Leader, RaftTerm: replicaStatus.Term, StorageVersion: wire.StorageVersionPrefix + current.config.Version,
 	}
 	if current.config.FollowerReads {
 		response.Version += frame.FollowerReadsSuffix

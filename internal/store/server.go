@@ -25,6 +25,7 @@ import (
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const maxRequestBytes = 10 << 20
@@ -33,10 +34,20 @@ const maxRequestBytes = 10 << 20
 type Config struct {
 	replica.Config
 	ListenClient, ListenPeer string
+	// Version is that of leasefs.
+	Version string
 	// AllowInsecure permits listening beyond loopback without TLS.
 	AllowInsecure bool
 	// MaxTxnRate, if not 0, delays write requests beyond this many per second.
 	MaxTxnRate int
+}
+
+// Validate checks that the replica is in its own initial cluster.
+func (config *Config) Validate() error {
+	if _, found := config.InitialCluster[config.Name]; !found {
+		return fmt.Errorf("--initial-cluster has no entry for --name %q", config.Name)
+	}
+	return nil
 }
 
 // server implements the gRPC services on one replica.
@@ -57,8 +68,8 @@ type server struct {
 
 // Serve runs a replica until ctx ends or a fatal error occurs. When ctx ends, a leader first transfers its role.
 func Serve(ctx context.Context, config Config) error {
-	if _, found := config.InitialCluster[config.Name]; !found {
-		return fmt.Errorf("--initial-cluster has no entry for --name %q", config.Name)
+	if err := config.Validate(); err != nil {
+		return err
 	}
 	lock, err := lockDirectory(config.State.Directory)
 	if err != nil {
@@ -179,5 +190,5 @@ func (current *server) describeRecovery(replicaStatus *replica.Status) error {
 	if replicaStatus.Recovery == "" {
 		return nil
 	}
-	return status.Errorf(codes.Unavailable, "leasefs store: replica %q is not ready: %s", current.config.Name, replicaStatus.Recovery)
+	return status.Errorf(codes.Unavailable, "leasefs store: replica %q%s%s", current.config.Name, wire.NotReadyText, replicaStatus.Recovery)
 }

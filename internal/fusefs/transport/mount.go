@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -32,20 +33,36 @@ var genericOptions = map[string]struct {
 	"noexec": {unix.MOUNT_ATTR_NOEXEC, true, false}, "exec": {attribute: unix.MOUNT_ATTR_NOEXEC},
 	"sync": {isSuperblock: true}, "async": {isSuperblock: true},
 	"noatime": {unix.MOUNT_ATTR_NOATIME, true, false}, "relatime": {},
+	// These have no effect: reads never update atime, and the other features are always on.
+	"atime": {}, "diratime": {}, "nodiratime": {}, "norelatime": {}, "lazytime": {}, "nolazytime": {},
+	"acl": {}, "user_xattr": {}, "default_permissions": {}, "defaults": {},
+}
+
+const allowOtherOption = "allow_other"
+
+// CheckMountOptions returns an error unless Mount accepts options.
+func CheckMountOptions(options []string) error {
+	known := append(slices.Sorted(maps.Keys(genericOptions)), allowOtherOption)
+	for _, option := range options {
+		if !slices.Contains(known, option) {
+			return fmt.Errorf("unknown mount option %q, expected one of %s", option, strings.Join(known, ", "))
+		}
+	}
+	return nil
 }
 
 // mount returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
 // The defaults are nosuid and nodev.
 func mount(source, mountPoint string, options []string) (int, error) {
+	if err := CheckMountOptions(options); err != nil {
+		return 0, err
+	}
 	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	// The deferred create relies on default_permissions; see operations.Create.
 	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + fileSystemName}
 	var attributeOptions []string
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]
-		if !isGeneric && option != "allow_other" {
-			return 0, fmt.Errorf("unknown mount option %q", option)
-		}
 		if attributes &^= generic.attribute; generic.isSet {
 			attributes |= generic.attribute
 		}

@@ -138,12 +138,14 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 	var newest probeReply
 	newest.ClusterID, newest.Members = BuildInitialMembers(config.InitialCluster)
 	lacksMatch, hasLeader, clusterID := false, false, uint64(0)
-	for address, reply := range replies {
+	for _, address := range slices.Sorted(maps.Keys(replies)) { // A changed obstacle is logged again.
+		reply := replies[address]
 		if reply.Applied.Index > newest.Applied.Index {
 			newest = reply
 		}
 		if reply.ClusterID != 0 && clusterID != 0 && reply.ClusterID != clusterID {
-			plan.obstacle = fmt.Sprintf("the replica at %s belongs to cluster %x, and another one to cluster %x", address, reply.ClusterID, clusterID)
+			plan.obstacle = fmt.Sprintf("the replica at %s belongs to cluster %x, and another one to cluster %x; "+
+				"after a restore, repeat it on all replicas with the same file and the same --initial-cluster", address, reply.ClusterID, clusterID)
 			return plan
 		}
 		if plan.floor.isBefore(reply.LastEntry) {
@@ -178,9 +180,11 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 		}
 	}
 	if len(unreachable) > 0 && own.IsStamped {
-		plan.obstacle = fmt.Sprintf("after a reboot only the other voters can tell whether the disk was rolled back; waiting for %v; if it was not, restart with --trust-data", unreachable)
+		plan.obstacle = fmt.Sprintf("after a reboot only the other voters can tell whether the disk was rolled back; waiting for %v; if it was not, restart with --trust-data; "+
+			"with the packaged unit, run on this replica: echo LEASEFS_TRUST_DATA=true > /run/leasefs-store.env && systemctl restart leasefs-store", unreachable)
 	} else if len(unreachable) > 0 {
-		plan.obstacle = fmt.Sprintf("the data directory is new, copied or outdated, so every other voter must answer first; waiting for %v", unreachable)
+		plan.obstacle = fmt.Sprintf("the data directory is new, copied or outdated, so every other voter must answer first; waiting for %v; "+
+			"if a restore listed a replica that is gone, repeat it with the current --initial-cluster", unreachable)
 	} else if stampedCount > 0 && voterCount-stampedCount > voterCount/2 && !hasLeader && !config.AcceptDataLoss {
 		plan.obstacle = fmt.Sprintf("only %d of %d voters have their data, so committed writes may be lost; restart with --accept-data-loss to continue from the newest remaining log", stampedCount, voterCount)
 	}

@@ -172,13 +172,13 @@ func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
 }
 
 func TestSubscriptionPrecedesTheEndOfEveryReadLease(t *testing.T) {
-	for _, openDelay := range []time.Duration{0, 12, 19, 25} {
-		for changeDelay := time.Duration(0); changeDelay < 90; changeDelay += 7 {
+	for _, openDelay := range []int{0, 12, 19, 25} {
+		for changeDelay := 0; changeDelay < 90; changeDelay += 7 {
 			runWithSubscriptionFixture(t, fmt.Sprintf("open after %d ms, change after %d ms", openDelay, changeDelay), func(f *subscriptionFixture) {
 				f.lookUpFile()
-				time.Sleep(openDelay * time.Millisecond)
+				time.Sleep(time.Duration(openDelay) * time.Millisecond)
 				f.openFile(f.reader, vfs.OpenOptions{})
-				time.Sleep(changeDelay * time.Millisecond)
+				time.Sleep(time.Duration(changeDelay) * time.Millisecond)
 				_, err := f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{Size: new(uint64(7))})
 				require.NoError(f.t, err)
 				require.EqualValues(f.t, 7, f.kernel.size.Load())

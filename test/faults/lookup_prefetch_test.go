@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,29 +35,33 @@ func TestPrefetchedNameExpiresDuringAPause(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodeCount: 2, diskSize: 128 << 20, store: localcluster.StoreBuiltin})
 	a, b := c.nodes[0], c.nodes[1]
 	require.NoError(t, os.Mkdir(b.getPath("busy"), 0o755))
-	var load errgroup.Group
-	var isDone atomic.Bool
-	defer func() {
-		isDone.Store(true)
-		require.NoError(t, load.Wait())
-	}()
-	for thread := range 4 {
-		load.Go(func() (err error) {
-			for index := 0; err == nil && !isDone.Load(); index++ {
-				path := b.getPath("busy", fmt.Sprint(thread, "-", index))
-				err = cmp.Or(os.WriteFile(path, nil, 0o644), os.Rename(path, path+".done"), os.Remove(path+".done"))
-			}
-			return err
-		})
-	}
-	harness.WaitUntil(t, "prefetches on b", func() bool { return c.countPrefetchedNames(b) > 100 })
 	for range 3 {
+		c.contendForDirectory(b, "busy")
 		name := newFileName()
 		// This leases the absence of the target, and fails before it looks that up.
-		require.ErrorIs(t, unix.Rename(b.getPath("busy", "absent"), b.getPath("busy", name)), fs.ErrNotExist)
+		require.ErrorIs(t, startCall(func() error {
+			runtime.LockOSThread() // The thread's next call would replace the hint.
+			return unix.Rename(b.getPath("busy", "absent"), b.getPath("busy", name))
+		}).wait(), fs.ErrNotExist)
 		require.NoError(t, b.pause())
 		err := os.WriteFile(a.getPath("busy", name), nil, 0o644)
 		require.NoError(t, cmp.Or(b.resume(), err))
 		require.FileExists(t, b.getPath("busy", name))
 	}
+}
+
+// contendForDirectory makes concurrent calls in directory until n prefetches their names.
+func (c *cluster) contendForDirectory(n *node, directory string) {
+	initialCount := c.countPrefetchedNames(n)
+	harness.WaitUntil(c.t, "prefetches on "+n.name, func() bool {
+		var calls errgroup.Group
+		for index := range 8 {
+			path := n.getPath(directory, fmt.Sprint(index))
+			calls.Go(func() error {
+				return cmp.Or(os.WriteFile(path, nil, 0o644), os.Rename(path, path+".done"), os.Remove(path+".done"))
+			})
+		}
+		require.NoError(c.t, calls.Wait())
+		return c.countPrefetchedNames(n) > initialCount+50
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -148,5 +149,10 @@ func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking b
 		return toStatus(handle.Unlock(getLockRequest(in)))
 	}
 	handle.hasRequestedLock.Store(true)
-	return toStatus(handle.Lock(interruption(cancel), getLockRequest(in), isBlocking))
+	request := getLockRequest(in)
+	if !request.IsFlock {
+		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		request.IsProcessOwned = isKnown && call.SetsProcessLock()
+	}
+	return toStatus(handle.Lock(interruption(cancel), request, isBlocking))
 }

@@ -25,7 +25,7 @@ type advisoryQueue struct {
 
 // waiterGroup has the requests for one range and type. They share one position in the store, which each grant gives up.
 type waiterGroup struct {
-	// pattern is their request without its Owner and PID.
+	// pattern is their request without the fields of its owner.
 	pattern meta.AdvisoryLock
 	// blocked is closed by markBlocked, once the group has had to wait for another request.
 	blocked     chan struct{}
@@ -40,7 +40,7 @@ type waiterGroup struct {
 
 // findOrAddGroup requires AdvisoryTable.mutex.
 func (q *advisoryQueue) findOrAddGroup(request meta.AdvisoryLock) *waiterGroup {
-	request.Owner, request.PID = 0, 0
+	request.Owner, request.PID, request.IsProcessOwned = 0, 0, false
 	if index := slices.IndexFunc(q.groups, func(g *waiterGroup) bool { return g.pattern == request }); index >= 0 {
 		return q.groups[index]
 	}

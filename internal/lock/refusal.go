@@ -10,8 +10,8 @@ import (
 )
 
 // The kernel reports the last close of a file after close(2) has returned, so a stored lock may already have
-// ended. A conflict is therefore reported only if it outlasts a recall that was written during the request:
-// the holder deletes a recall only after it has completed the closes that preceded it.
+// ended, unless it IsProcessOwned. A conflict with it is therefore reported only if it outlasts a recall that was written
+// during the request: the holder deletes a recall only after it has completed the closes that preceded it.
 
 // readConfirmedConflict is readConflict for a lock that was held at an instant of the call.
 func (a Advisory) readConfirmedConflict(ctx context.Context, request meta.AdvisoryLock) (*advisoryState, *HeldLock, error) {
@@ -23,11 +23,23 @@ func (a Advisory) readConfirmedConflict(ctx context.Context, request meta.Adviso
 		} else if err != nil || conflict == nil || slices.Contains(recalled, conflict.Incarnation) {
 			return state, conflict, err
 		}
+		if isCurrent, err := a.isKnownCurrent(ctx, conflict); isCurrent || err != nil {
+			return state, conflict, err
+		}
 		if err := a.recallHolders(ctx, conflict.Incarnation); err != nil {
 			return nil, nil, err
 		}
 		recalled = append(recalled, conflict.Incarnation)
 	}
+}
+
+// isKnownCurrent reports whether a close cannot have ended lock. Without its lease, a holder's close leaves the key.
+func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, error) {
+	if !lock.IsProcessOwned || lock.Incarnation == a.incarnation.ID {
+		return lock.IsProcessOwned, nil
+	}
+	alive, err := a.incarnation.Client.ReadKey(ctx, meta.ClassAlive.Key(lock.Incarnation))
+	return alive.Exists(), err
 }
 
 type recallTarget struct{ inode, holder uint64 }

@@ -15,6 +15,25 @@ type AdvisoryLock struct {
 	IsExclusive bool
 	// IsFlock locks conflict only with each other.
 	IsFlock bool
+	// IsProcessOwned is set for an fcntl lock that is known to be a process's. It ends before close(2) returns, unlike
+	// the lock of an open file description.
+	IsProcessOwned bool
+}
+
+// The stored kinds of an AdvisoryLock.
+const (
+	kindFcntl uint64 = iota
+	kindFlock
+	kindProcessOwned
+)
+
+func (l AdvisoryLock) getKind() uint64 {
+	if l.IsFlock {
+		return kindFlock
+	} else if l.IsProcessOwned {
+		return kindProcessOwned
+	}
+	return kindFcntl
 }
 
 // AdvisoryLocks is what one incarnation holds or requests on one inode.
@@ -29,7 +48,7 @@ func (locks AdvisoryLocks) Encode() []byte {
 		e.writeUint(lock.End)
 		e.writeUint32(lock.PID)
 		e.writeBool(lock.IsExclusive)
-		e.writeBool(lock.IsFlock)
+		e.writeUint(lock.getKind())
 	}
 	return e
 }
@@ -39,10 +58,10 @@ func DecodeAdvisoryLocks(pair kv.Pair) (AdvisoryLocks, error) {
 	d := decoder{data: pair.Value}
 	var locks AdvisoryLocks
 	for len(d.data) > 0 {
-		locks = append(locks, AdvisoryLock{
-			Owner: d.readUint(), Start: d.readUint(), End: d.readUint(), PID: d.readUint32(),
-			IsExclusive: d.readBool(), IsFlock: d.readBool(),
-		})
+		lock := AdvisoryLock{Owner: d.readUint(), Start: d.readUint(), End: d.readUint(), PID: d.readUint32(), IsExclusive: d.readBool()}
+		kind := d.readBounded(kindProcessOwned)
+		lock.IsFlock, lock.IsProcessOwned = kind == kindFlock, kind == kindProcessOwned
+		locks = append(locks, lock)
 	}
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("advisory locks of inode %d: %w", GetKeyNumber(pair.Key, 0), err)

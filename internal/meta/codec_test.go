@@ -75,7 +75,7 @@ var binaryCodecs = map[string]codec{
 	"area owner":     newCodec(meta.AreaOwner{Incarnation: 3, Released: true}, meta.AreaOwner.Encode, meta.DecodeAreaOwner),
 	"merge state":    newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600}, meta.MergeState.Encode, meta.DecodeMergeState),
 	"space log":      newCodec(sampleRuns, meta.EncodeRuns, testVolume.DecodeRuns),
-	"advisory locks": newCodec(meta.AdvisoryLocks{{Owner: 1, End: math.MaxInt64, PID: 9, IsFlock: true}}, meta.AdvisoryLocks.Encode, meta.DecodeAdvisoryLocks),
+	"advisory locks": newCodec(meta.AdvisoryLocks{{Owner: 1, End: math.MaxInt64, PID: 9, IsFlock: true}, {Owner: 2, IsProcessOwned: true}}, meta.AdvisoryLocks.Encode, meta.DecodeAdvisoryLocks),
 	"member":         newCodec(meta.Member{NodeName: "node", Lease: 5}, meta.Member.Encode, meta.DecodeMember),
 	"bitmap":         newCodec(make(meta.Bitmap, 8), func(bitmap meta.Bitmap) []byte { return bitmap }, testVolume.DecodeBitmap),
 	"usage page":     newCodec(make(meta.UsagePage, 2*meta.AreasPerUsagePage), func(page meta.UsagePage) []byte { return page }, meta.DecodeUsagePage),

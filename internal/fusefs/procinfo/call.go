@@ -68,6 +68,12 @@ func (c Call) SetsAttributesByPath() bool { return c.getPathEffect() == setsAttr
 // ChangesXattrByPath reports whether the call sets or removes an extended attribute of a path.
 func (c Call) ChangesXattrByPath() bool { return c.getPathEffect() == changesXattr }
 
+// SetsProcessLock reports whether the call requests an fcntl lock for its process, and not for an open file description.
+func (c Call) SetsProcessLock() bool {
+	command := uint32(c.Arguments[1])
+	return c.Number == unix.SYS_FCNTL && (command == unix.F_SETLK || command == unix.F_SETLKW)
+}
+
 // IsSplice reports whether the call copies between two descriptors.
 func (c Call) IsSplice() bool {
 	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_COPY_FILE_RANGE

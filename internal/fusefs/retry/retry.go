@@ -43,7 +43,7 @@ type Change struct {
 	Remove func(context.Context, vfs.Scope, vfs.RemovalOptions) error
 }
 
-// The states of a Pending, which only advance. It leaves its Table when the change is repeated, or after MaxDelay.
+// The states of a Pending, which only advance. It leaves its Table when the change is repeated, or in expireRetry.
 const (
 	// needsWait means that the thread's next request has to wait for the change's locks.
 	needsWait uint32 = iota + 1
@@ -122,8 +122,18 @@ func (t *Table) expectRetry(c Change, isStalled bool) {
 		p.allowCaching()
 		allowVictim()
 	}
-	p.expiry = time.AfterFunc(MaxDelay, p.finish)
+	p.expiry = time.AfterFunc(MaxDelay, func() { t.expireRetry(thread, p) })
 	t.byThread.Set(thread, p)
+}
+
+// expireRetry keeps p while its thread may still wait for a kernel lock, or the retry could get a second ESTALE.
+func (t *Table) expireRetry(thread uint32, p *Pending) {
+	call, state := procinfo.Host.PollCall(context.Background(), thread, time.Millisecond)
+	if state == procinfo.BlockedInCall && call.WalksPathWithoutTimes() && t.byThread.Get(thread) == p {
+		p.expiry.Reset(MaxDelay)
+	} else {
+		p.finish()
+	}
 }
 
 // WaitForLocks blocks the first request of a thread's retry until the change needs no recall.

@@ -40,6 +40,8 @@ delays the links of the nodes, but not those between replicas or to the disk. Th
 
 - In one directory, about 0.14 of a file's 3.2 lookups still wait. The price is keys that are read again: 6 to 25 queries for each file, in 2.3 to 4.7 requests.
 - Where the lock is not the limit there is no gain, but a loss of 3 to 8%. At 250 files/s for each node on an overloaded machine, the three cost 3 to 5% of node CPU time.
+  In these runs one overlap made a directory contended for 1 s. That is now the time of 16 calls, which prefetches 1.0 names for each file instead of 1.8 without a
+  delay, gains 4% there, saves 1.4 to 2.6% of node CPU time, and changes nothing beyond the noise at 6 ms.
 - Reads for each file with 256 directories and no delay: 3.85 before, 3.33 with none of the three, 3.23 with the closing lease, 3.67 with all. The first
   step includes the changes under "Found on the way" and unrelated ones, which were not measured apart.
 - Renewal trades 0.2 reads for 0.2 committed operations by itself. With prefetch in one directory, where a lease is old at the `open`, operations fall from 4.1 to 3.1-3.3.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// contentionTimeout is how long names are prefetched after calls of two threads have overlapped in a directory.
-	contentionTimeout = time.Second
+	// After calls of two threads have overlapped in a directory, names are prefetched for the time of contendedCallCount calls.
+	contendedCallCount = 16
 	// leaseMargin allows for the error in the predicted time of a lookup.
 	leaseMargin = 4 * time.Millisecond
 	// maxOvertakeCount is how many later lookups under the exclusive lock show that a name's own will not come.
@@ -146,8 +146,8 @@ func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (directoryNa
 	q, now, timing := n.lookups.Load(), fs.session.Load().Now(), fs.client.GetTiming()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if thread != q.lastThread && now-q.lastCallAt < timing.ReadLatency+timing.CommitLatency {
-		q.contendedUntil = now + contentionTimeout
+	if callTime := timing.ReadLatency + timing.CommitLatency; thread != q.lastThread && now-q.lastCallAt < callTime {
+		q.contendedUntil = now + contendedCallCount*callTime
 	}
 	q.lastThread, q.lastCallAt = thread, now
 	return n.record.Load().Name, now < q.contendedUntil

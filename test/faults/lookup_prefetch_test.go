@@ -36,13 +36,14 @@ func TestPrefetchedNameExpiresDuringAPause(t *testing.T) {
 	a, b := c.nodes[0], c.nodes[1]
 	require.NoError(t, os.Mkdir(b.getPath("busy"), 0o755))
 	for range 3 {
-		c.contendForDirectory(b, "busy")
 		name := newFileName()
-		// This leases the absence of the target, and fails before it looks that up.
-		require.ErrorIs(t, startCall(func() error {
-			runtime.LockOSThread() // The thread's next call would replace the hint.
-			return unix.Rename(b.getPath("busy", "absent"), b.getPath("busy", name))
-		}).wait(), fs.ErrNotExist)
+		c.contendForDirectory(b, "busy", func() {
+			// This leases the absence of the target, and fails before it looks that up.
+			require.ErrorIs(t, startCall(func() error {
+				runtime.LockOSThread() // The thread's next call would replace the hint.
+				return unix.Rename(b.getPath("busy", "absent"), b.getPath("busy", name))
+			}).wait(), fs.ErrNotExist)
+		})
 		require.NoError(t, b.pause())
 		err := os.WriteFile(a.getPath("busy", name), nil, 0o644)
 		require.NoError(t, cmp.Or(b.resume(), err))
@@ -50,8 +51,8 @@ func TestPrefetchedNameExpiresDuringAPause(t *testing.T) {
 	}
 }
 
-// contendForDirectory makes concurrent calls in directory until n prefetches their names.
-func (c *cluster) contendForDirectory(n *node, directory string) {
+// contendForDirectory makes concurrent calls in directory, each time followed by finalCall, until n prefetches their names.
+func (c *cluster) contendForDirectory(n *node, directory string, finalCall func()) {
 	initialCount := c.countPrefetchedNames(n)
 	harness.WaitUntil(c.t, "prefetches on "+n.name, func() bool {
 		var calls errgroup.Group
@@ -62,6 +63,7 @@ func (c *cluster) contendForDirectory(n *node, directory string) {
 			})
 		}
 		require.NoError(c.t, calls.Wait())
+		finalCall()
 		return c.countPrefetchedNames(n) > initialCount+50
 	})
 }

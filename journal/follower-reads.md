@@ -23,7 +23,8 @@ leased key's write is not *applied* before the lease ends. Both faults were foun
 
 - A reader defers its subscription until shortly before its lease ends. A hidden `truncate` had already found no subscriber, and returned
   with the reader's kernel stale. The response now says that the write was hidden, and the writer then notifies subscribers. The
-  reader subscribes without a condition, because it would learn of the conflict only after the lease.
+  reader subscribes without a condition, because it would learn of the conflict only after the lease. At first it then always refreshed
+  the kernel, the suspected reason why node CPU rose from 0.9 to 1.7 ms for each file on 48 machines. Now it first reads whether the entry has changed.
 - A read hold at the latest sampled revision could lie above a hidden free of the leased extents. It now takes the older sample.
 
 ## Evidence

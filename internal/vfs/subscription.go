@@ -182,24 +182,33 @@ func (s *session) subscribe(ctx context.Context, n *inode) error {
 		return nil
 	}
 	var operation, unconditional kv.Operation
-	isLeased := s.getLeasedEntry(n) != nil
-	if meta.RequireUnchanged(&operation, record); isLeased { // The key must reach the store before the lease ends.
+	leased := s.getLeasedEntry(n)
+	if meta.RequireUnchanged(&operation, record); leased != nil { // The key must reach the store before the lease ends.
 		operation.Expedite()
 		unconditional.Expedite()
 	}
 	err := kv.ErrConflict
 	// An append does not change the record, and a conflict with a hidden write is reported only after the lease.
-	if !record.SharedAppend && (!isLeased || !s.Client.HasFollowerReads()) {
+	comparesAfterwards := leased != nil && s.Client.HasFollowerReads() && !record.SharedAppend
+	if !record.SharedAppend && !comparesAfterwards {
 		_, err = s.commitAndSubscribe(&operation, n)
 	}
 	if errors.Is(err, kv.ErrConflict) {
 		_, err = s.commitAndSubscribe(&unconditional, n)
-		n.kernel.mayBeStale.Store(true)
+		if err != nil || !comparesAfterwards || !s.hasRevision(ctx, leased.key, record.Revision) {
+			n.kernel.mayBeStale.Store(true)
+		}
 	}
 	if errors.Is(err, kv.ErrStoreFull) {
 		return nil
 	}
 	return err
+}
+
+// hasRevision reads key, and returns false after an error.
+func (s *session) hasRevision(ctx context.Context, key string, revision int64) bool {
+	pair, err := s.Client.ReadKey(ctx, key)
+	return err == nil && pair.ModRevision == revision
 }
 
 // commitAndSubscribe requires the inode's mutex. It commits an operation that does not change n, and after which n has no lock.

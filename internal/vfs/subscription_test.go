@@ -21,12 +21,13 @@ var writeOnly = vfs.OpenOptions{IsWritable: true, IsWriteOnly: true}
 // sizeKernel keeps the size of one file.
 type sizeKernel struct {
 	cachelessKernel
-	size atomic.Uint64
+	size, refreshCount atomic.Uint64
 }
 
 func (k *sizeKernel) RefreshAttributes(_ context.Context, _ uint32, file *vfs.Attributes) bool {
 	time.Sleep(time.Millisecond)
 	k.size.Store(file.Size)
+	k.refreshCount.Add(1)
 	return true
 }
 
@@ -154,6 +155,16 @@ func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
 		f.openFile(f.reader, vfs.OpenOptions{}).Close()
 		time.Sleep(2 * time.Second)
 		f.requireNoSubscription()
+	})
+}
+
+func TestSubscriptionToAnUnchangedFileNeedsNoRefresh(t *testing.T) {
+	runWithSubscriptionFixture(t, "open beyond a read lease", func(f *subscriptionFixture) {
+		f.lookUpFile()
+		f.openFile(f.reader, vfs.OpenOptions{})
+		time.Sleep(3 * time.Second)
+		require.Equal(f.t, 1, f.volume.CountKeys(meta.ClassSubscription))
+		require.Zero(f.t, f.kernel.refreshCount.Load())
 	})
 }
 

@@ -1,7 +1,6 @@
 package lock
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -99,8 +98,7 @@ func (a Advisory) runRecalls(target recallTarget) {
 	for round := a.takeNextRecall(target); round != nil; round = a.takeNextRecall(target) {
 		var err error
 		if target.holder == a.incarnation.ID {
-			// A close leaves its lock in the store if the incarnation has ended.
-			err = cmp.Or(a.waitForCloses(ctx, a.inode), ctx.Err())
+			err = a.waitForCloses(ctx, a.inode)
 		} else {
 			err = a.manager.notifyMembers(ctx, meta.GetDelegationNumber(a.inode), []uint64{target.holder})
 		}

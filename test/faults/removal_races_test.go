@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -20,12 +21,19 @@ import (
 // changeBeforeCommits runs one of changes before each of n's next commits that mention name.
 func changeBeforeCommits(t *testing.T, n *node, name string, changes ...func() error) (finish func()) {
 	var commitCount atomic.Int32
-	remove := interceptName(n, name, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
-		if index := int(commitCount.Add(1)) - 1; index < len(changes) {
-			if err := changes[index](); err != nil {
-				t.Error(err)
-			}
+	var changesByCommit sync.Map // A node repeats a commit after a timeout, and that copy must not overtake the change.
+	remove := n.proxy.InterceptCommits(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if !mentionsName(request, name) {
+			return send(ctx)
 		}
+		runChange, _ := changesByCommit.LoadOrStore(request.String(), sync.OnceFunc(func() {
+			if index := int(commitCount.Add(1)) - 1; index < len(changes) {
+				if err := changes[index](); err != nil {
+					t.Error(err)
+				}
+			}
+		}))
+		runChange.(func())()
 		return send(ctx)
 	})
 	return func() {

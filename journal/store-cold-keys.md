@@ -50,3 +50,7 @@ A heartbeat is a read and a lease renewal, and `--max-txn-rate` delays neither. 
 | Build | Write p50; p99; longest, ms | Read p99; longest |
 |---|---|---|
 | b091eca, before the change to the free lists, over gRPC | 5.8; 99; 397 | 12; 91 |
+| aab75b9, over the frame protocol | 9.6; 89; 305 | 13; 97 |
+
+In the second run the leader marked for 18 to 178 ms, with a median of 66, and the followers for 14 to 135. Its apply loop
+read the disk 4,071 times, with the replay at the start and before the fix for overlapping ranges, against 932,000 writes that were held back. The followers' apply was busy 78% of the time.

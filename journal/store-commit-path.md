@@ -92,6 +92,15 @@ to update the file's time. Timer slack for the runtime's monitor thread would en
 
 ## What is left
 
+48 saturated mounts on 32 cores, three alternating runs on a disturbed host. The gain includes the frame protocol and the nodes' fewer key writes:
+
+| All replicas, for each file | 0.3.0 | b309a33 |
+|---|---|---|
+| CPU, µs | 829; 687; 666 | 316; 289; 322 |
+| System calls | 35.8; 35.4; 36.0 | 6.0; 6.0; 6.3 |
+| Context switches | 4.6; 4.3; 4.4 | 1.5; 1.5; 1.6 |
+| Files/s | 5,010; 5,990; 6,200 | 8,220; 9,550; 8,510 |
+
 The profile of all three replicas under 48 saturated mounts, at 354 µs for each file, before the last two changes above:
 
 | Part | Share |

@@ -132,4 +132,6 @@ on 8 cores of that machine. Files/s, three runs in rotation:
 | Parallel | 117,000; 105,200; 121,100 | 116,400; 98,800; 109,900 |
 
 By that table, one core would carry 60,000 files/s. Parallel apply stays nevertheless, because the file system's requests are smaller and
-have more guards: by the profile of 48 saturated mounts, a file costs the three apply loops 110 µs, so even a third of that ends one core at 27,000 files/s.
+have more guards. Under 48 saturated mounts, with `--apply-backlog 96KiB` so that apply stayed serial, a file took the leader's loop about 42 µs
+and a follower's 27, which ends one core near 24,000 files/s. That threshold gave 307, 305 and 297 µs of all replicas for each file against 316, 289
+and 322, so the default stays.

@@ -217,7 +217,7 @@ func (a Advisory) waitForTimeSlice() {
 // ServeRecall completes pending closes, returns the delegation, and acknowledges recall. After a failure
 // the key is reported again.
 func (a Advisory) ServeRecall(recall kv.Pair) {
-	if a.waitForCloses(a.incarnation.Lifetime, a.inode) != nil {
+	if a.completeCloses(a.incarnation.Lifetime) != nil {
 		return
 	}
 	a.waitForTimeSlice()

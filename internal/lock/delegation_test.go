@@ -21,13 +21,18 @@ import (
 // advisoryNode is a member and its advisory locks on the root inode.
 type advisoryNode struct {
 	lock.Advisory
-	member *membership.Incarnation
+	member         *membership.Incarnation
+	closeWaitCount *atomic.Int64
 }
 
 func joinAdvisoryNode(v *memvolume.Volume, planDelivery func() memstore.Delivery) advisoryNode {
 	member := v.Join(v.NewConfig(planDelivery, nil))
 	manager := lock.NewManager(member)
-	node := advisoryNode{lock.NewAdvisoryTable(manager, func(context.Context, uint64) error { return nil }).GetAdvisory(meta.RootInode), member}
+	node := advisoryNode{member: member, closeWaitCount: new(atomic.Int64)}
+	node.Advisory = lock.NewAdvisoryTable(manager, func(context.Context, uint64) error {
+		node.closeWaitCount.Add(1)
+		return nil
+	}).GetAdvisory(meta.RootInode)
 	manager.FollowRecalls(func(recall kv.Pair) { go node.ServeRecall(recall) }, func() bool { return false })
 	return node
 }

@@ -163,6 +163,19 @@ func TestProcessOwnedLockIsRefusedWithoutARecallWhileItsHolderHasALease(t *testi
 	})
 }
 
+func TestRecallWaitsForClosesOnlyIfOneCanEndALock(t *testing.T) {
+	for _, isProcessOwned := range []bool{false, true} {
+		runWithAdvisoryNodes(t, func(t *testing.T, delegate, other advisoryNode) {
+			request := describeByteLock(1, 0)
+			request.IsProcessOwned = isProcessOwned
+			delegate.takeDelegation(t)
+			require.NoError(t, delegate.TryLock(t.Context(), request))
+			require.Equal(t, syscall.EAGAIN, other.TryLock(t.Context(), request))
+			require.Equal(t, isProcessOwned, delegate.closeWaitCount.Load() == 0)
+		})
+	}
+}
+
 func TestTicketsAlternateBetweenNodesWithOrWithoutWakeUps(t *testing.T) {
 	const waiterCount = 20
 	for timePerTicket, newManager := range map[time.Duration]func(*membership.Incarnation) *lock.Manager{

@@ -41,6 +41,16 @@ func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, err
 	return alive.Exists(), err
 }
 
+// completeCloses is waitForCloses, unless no close can have ended a lock of this node. That wait includes the
+// page faults of the file, which may themselves wait for the node that has sent the recall.
+func (a Advisory) completeCloses(ctx context.Context) error {
+	state, err := a.getState(ctx)
+	if err != nil || !slices.ContainsFunc(state.own, func(lock meta.AdvisoryLock) bool { return !lock.IsProcessOwned }) {
+		return err
+	}
+	return a.waitForCloses(ctx, a.inode)
+}
+
 type recallTarget struct{ inode, holder uint64 }
 
 // recallRound is one recall, which all callers share that asked for it before it began. err is set before done is closed.

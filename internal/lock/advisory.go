@@ -214,6 +214,11 @@ func (a Advisory) UnlockOtherType(ctx context.Context, request meta.AdvisoryLock
 }
 
 func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState) meta.AdvisoryLocks) error {
+	if current := a.findActivity(); current != nil {
+		if state := current.contendedState.Swap(nil); state != nil && a.replaceOwnLocks(state, lockChange{locks: remove(state)}) == nil {
+			return nil
+		}
+	}
 	for {
 		state, err := a.getState(ctx)
 		if err != nil {
@@ -249,8 +254,14 @@ func (a Advisory) storeOwnLocks(state *advisoryState, change lockChange, operati
 	successors := a.listSuccessors(&next)
 	successors = successors[:min(len(successors), maxInlineWakeUps)]
 	addWakeUps(operation, a.getQueueTopic(), successors...)
-	if revision, err = a.incarnation.Committer.Commit(operation); err == nil && (!change.isGrant || len(state.queue) > 0 || len(state.own) > 0) {
+	if next.ownRevision, err = a.incarnation.Committer.Commit(operation); err != nil {
+		return 0, err
+	}
+	if change.isGrant && !change.locks.IsDelegation() && a.hasRemoteWaiter(&next) {
+		a.findOrStartActivity().contendedState.Store(&next)
+	}
+	if !change.isGrant || len(state.queue) > 0 || len(state.own) > 0 {
 		go a.wakeSuccessors(successors)
 	}
-	return revision, err
+	return next.ownRevision, nil
 }

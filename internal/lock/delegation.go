@@ -48,6 +48,8 @@ type AdvisoryTable struct {
 // activity is the state of an inode for one activityPeriod. It stays in the table until its delegation is returned.
 type activity struct {
 	hasExclusiveLock atomic.Bool
+	// contendedState follows a grant for which other nodes were queued. It may be out of date, and saves the unlock its read.
+	contendedState atomic.Pointer[advisoryState]
 
 	// mutex is held across the commits that take and return the delegation.
 	mutex            wait.Mutex

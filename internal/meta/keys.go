@@ -43,7 +43,7 @@ const (
 	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
 	ClassPin          Class = "P" // inode, incarnation: empty.
 	ClassSubscription Class = "n" // inode, incarnation: empty.
-	ClassRecall       Class = "R" // incarnation, inode, and for a notification its sender: empty.
+	ClassRecall       Class = "R" // incarnation, inode, and for a notification its sender. Package lock also keeps its wake-ups here.
 	ClassAdvisory     Class = "K" // inode, incarnation: AdvisoryLocks.
 	ClassAdvisoryWait Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
 

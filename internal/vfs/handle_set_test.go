@@ -1,0 +1,36 @@
+package vfs
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+func TestIndexOfLockOwnersMatchesAScanOfAllHandles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var state openState
+		handles, expected := make([]Handle, 3), make([]meta.AdvisoryLocks, 3)
+		for range 30 {
+			request := meta.AdvisoryLock{Owner: rapid.Uint64Max(1).Draw(t, "owner"), IsFlock: rapid.Bool().Draw(t, "isFlock"), Start: rapid.Uint64Max(3).Draw(t, "start")}
+			request.End = rapid.Uint64Range(request.Start, 3).Draw(t, "end")
+			for index := range expected {
+				expected[index] = lock.RemoveRanges(expected[index], meta.AdvisoryLocks{request})
+			}
+			if index := rapid.IntRange(-2, len(handles)-1).Draw(t, "handle"); index >= 0 {
+				state.addRange(&handles[index], request)
+				expected[index] = lock.AddRange(expected[index], request)
+			} else {
+				state.forgetRanges(meta.AdvisoryLocks{request})
+			}
+			for index := range handles {
+				require.ElementsMatch(t, expected[index], handles[index].lockedRanges)
+			}
+			require.Equal(t, lock.HasOwner(slices.Concat(expected...), request), state.isLockOwner(request))
+		}
+	})
+}

@@ -68,3 +68,28 @@ before that, and then ignored signals.
 
 `dd bs=1M` on a full 256 MiB volume with two nodes gets ENOSPC after 5.0 s, against 4.3 s before (two runs each, 8 cores). That
 time goes to waiting for the owners of areas.
+
+## Many writers on a full volume
+
+24 writers on three nodes filled 512 MiB, and each went on until its third ENOSPC. A failed write frees its buffer's blocks,
+the next writer claimed them, and its wait for the owners of areas then began again. Single runs on a loaded machine:
+
+| Change | Slowest failing 4 MiB file |
+|---|---|
+| None | 23.4 s |
+| The rounds of that wait survive a claim, and count for writes that start up to 1 s after it. A pending deletion resets them | 11.8 s; the others 6.2 s |
+| A round of that wait ends when the owners have rewritten their horizons, not when those have passed its start | 3.8 s; 4.6 s |
+
+A round by the horizon's value took 1 to 1.5 s, so a count that was safe at the short end was slow at the long end.
+Appends with `fsync` leave frees pending, which are reclaimed first. Their slowest call fell from 25.9 s to 6.9 s, which misses the aim of 5 s.
+
+Shrinking a shared log compacted its appends first, which needs space. It now deletes the appends beyond the new size and
+lowers the valid length of the last one. The rewritten key has the highest revision, so the order holds.
+
+## fallocate
+
+| Option | Outcome |
+|---|---|
+| Refuse the default mode | Rejected, not built. `fallocate -l` and musl programs would fail, and glibc would write a byte to each block, after which the real write needs new blocks anyway |
+| Hold blocks for the file | Rejected, not built. Nodes allocate without the store and do not know for which file they claim an area, so every write would need a shared budget |
+| Record large promises, and subtract their unwritten part in later calls | Chosen. It costs writes nothing, and jobs that preallocate fail at their start. Writers that do not preallocate can still take the space |

@@ -40,9 +40,9 @@ type Replica struct {
 
 // listReplicas returns the configured endpoints, and then the members that are not among them.
 func listReplicas(ctx context.Context, config kv.Config) []Replica {
-	replicas := make([]Replica, len(config.Endpoints))
-	for index, endpoint := range config.Endpoints {
-		replicas[index].Endpoint = endpoint
+	var replicas []Replica
+	for _, endpoint := range config.Endpoints {
+		replicas = append(replicas, Replica{Endpoint: endpoint})
 	}
 	probeReplicas(ctx, config, replicas)
 	var newest Replica

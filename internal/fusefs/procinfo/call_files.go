@@ -71,7 +71,7 @@ func (r *Reader) hasExited(thread uint32) bool {
 }
 
 // read makes a raw system call, for the reason that package rawio gives, only if the thread awaits a reply. Any other
-// can be in execve(2), which blocks the read until this process has answered a FLUSH and all asynchronous I/O.
+// can be in execve(2), which blocks the read until this process has answered its asynchronous I/O, and on older kernels a FLUSH.
 func (f callFile) read(line []byte, awaitsReply bool) (int, error) {
 	if !awaitsReply {
 		length, err := unix.Pread(f.descriptor, line, 0)

@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,6 +47,8 @@ type Hello struct {
 	Purpose                          Purpose
 	ClusterID, From, To              uint64
 	Name, PeerAddress, ClientAddress string
+	// OffersCompression asks for an empty frame, after which messages may be compressed. A replica of 0.3.0 sends none.
+	OffersCompression bool
 }
 
 // Connection is a buffered connection between two replicas.
@@ -59,6 +62,9 @@ type Connection struct {
 	writer       *bufio.Writer
 	input        []byte
 	output       []byte
+
+	mayCompress                       atomic.Bool
+	inputCompressor, outputCompressor compressor
 }
 
 // timedSocket applies the timeouts of a Connection.
@@ -135,6 +141,9 @@ func Accept(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (*Conne
 	if err == nil && hello.Version != protocolVersion {
 		err = fmt.Errorf("peer protocol version is %d, expected %d", hello.Version, protocolVersion)
 	}
+	if err == nil && hello.OffersCompression {
+		err = errors.Join(connection.writeFrame(nil), connection.Flush())
+	}
 	if err == nil && hello.Purpose == PurposeLog {
 		err = accepted.switchToBlocking()
 	}
@@ -203,6 +212,9 @@ func (connection *Connection) WriteMessage(message *raftpb.Message) (err error) 
 	if connection.output, err = (proto.MarshalOptions{}).MarshalAppend(connection.output[:0], message); err != nil {
 		return err
 	}
+	if connection.mayCompress.Load() {
+		return connection.writeFrame(connection.outputCompressor.compressMessage(connection.output))
+	}
 	return connection.writeFrame(connection.output)
 }
 
@@ -212,6 +224,9 @@ func (connection *Connection) HasBufferedInput() bool { return connection.reader
 // ReadMessage returns the next Raft message.
 func (connection *Connection) ReadMessage() (*raftpb.Message, error) {
 	payload, err := connection.readFrame()
+	if err == nil {
+		payload, err = connection.inputCompressor.decompressMessage(payload)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"io"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -52,6 +51,7 @@ type Sender struct {
 // That function calls reportLoss after messages may have been lost.
 func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, reportLoss func()) (*Sender, func()) {
 	ctx, cancel := context.WithCancel(ctx)
+	hello.OffersCompression = hello.Purpose == PurposeLog
 	sender := &Sender{Address: address, Stop: cancel}
 	return sender, func() {
 		warnings := rate.Sometimes{Interval: warningInterval}
@@ -76,15 +76,19 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 	}
 }
 
-// useConnection returns when the connection fails. The receiver never writes, so a read returns only
-// then; without it, the first vote request to a restarted replica would be lost.
+// useConnection returns when the connection fails. The receiver writes only to accept compression.
+// Without a pending read, the first vote request to a restarted replica would be lost.
 func (sender *Sender) useConnection(connection *Connection) error {
 	connection.Timeout = 0
 	sender.setConnection(connection)
 	defer sender.setConnection(nil)
 	sender.Flush()
-	_, err := connection.readFrame()
-	return cmp.Or(err, io.ErrNoProgress)
+	for {
+		if _, err := connection.readFrame(); err != nil {
+			return err
+		}
+		connection.mayCompress.Store(true)
+	}
 }
 
 func (sender *Sender) setConnection(connection *Connection) {

@@ -7,9 +7,11 @@
 package readlease
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/store/wire"
@@ -25,6 +27,7 @@ const (
 	suspension = 2 * time.Second
 
 	leaderBucketCount = 4096
+	shardCount        = 2048
 	// maxLeasedQueries is the width of the bitmap in a response.
 	maxLeasedQueries = 128
 )
@@ -46,34 +49,42 @@ type account struct {
 type lease struct {
 	account
 	key       string
-	expiresAt time.Time
+	hash      uint64
+	expiresAt time.Duration
+}
+
+// shard has the leases of some keys. The store's event loops would queue for a single mutex; see journal/network-limits.md.
+type shard struct {
+	mutex  sync.Mutex
+	leases []lease
+	// lastExpiry is the latest expiresAt.
+	lastExpiry time.Duration
 }
 
 // Table holds the leases that a leader has granted. It is safe for concurrent use.
 //
 // A write is registered with writes before it looks for leases, and a grant checks writes and adds
-// its lease under mutex. So either the grant sees the write, or the write sees the lease. A lease is
+// its lease under a shard's mutex. So either the grant sees the write, or the write sees the lease. A lease is
 // granted only under the leader's own lease, which is before any later leader is elected, and every
 // leader delays its first write until a lease of MaxDuration has expired.
 type Table struct {
 	writes *WriteTracker
 
-	mutex sync.Mutex
-	term  uint64
-	// inheritedUntil is when the leases of earlier terms have expired.
-	inheritedUntil time.Time
-	// Leases are added to newer, which replaces older at rotatesAt.
-	newer, older   map[uint64][]lease
-	rotatesAt      time.Time
-	suspendedUntil map[account]time.Time
+	// All times count from start.
+	start  time.Time
+	shards [shardCount]shard
+
+	// mutex follows that of a shard. It guards suspendedUntil, and changes of the other fields.
+	mutex sync.RWMutex
+	term  atomic.Uint64
+	// inheritedUntil is when the leases of earlier terms have expired. It is set before term.
+	inheritedUntil atomic.Int64
+	suspendedUntil map[account]time.Duration
 }
 
 // NewTable returns a table without leases.
 func NewTable() *Table {
-	return &Table{
-		writes: NewWriteTracker(leaderBucketCount), suspendedUntil: map[account]time.Time{},
-		newer: map[uint64][]lease{}, older: map[uint64][]lease{},
-	}
+	return &Table{writes: NewWriteTracker(leaderBucketCount), start: time.Now(), suspendedUntil: map[account]time.Duration{}}
 }
 
 // GetMark must precede the confirmation of leadership and the read whose response is passed to Grant.
@@ -138,32 +149,46 @@ func (table *Table) tryLeasePuts(request *wire.Operation, branch []wire.Operatio
 }
 
 func (table *Table) tryAddLease(owner account, key string, mark Mark, duration time.Duration) bool {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	now := time.Now()
-	table.dropExpired(now)
-	if now.Before(table.suspendedUntil[owner]) || !table.writes.IsUnwrittenSince(key, mark) {
+	hash := hashKey(key)
+	s := &table.shards[hash%shardCount]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Since(table.start)
+	if table.isSuspended(owner, now) || !table.writes.IsUnwrittenSince(key, mark) {
 		return false
 	}
-	hash, expiresAt := hashKey(key), now.Add(getHoldDuration(duration))
-	others := slices.DeleteFunc(table.newer[hash], func(other lease) bool {
-		return other.account == owner && other.key == key && !other.expiresAt.After(expiresAt)
+	expiresAt := now + getHoldDuration(duration)
+	others := slices.DeleteFunc(s.leases, func(other lease) bool {
+		return other.expiresAt <= now || (other.account == owner && other.key == key && other.expiresAt <= expiresAt)
 	})
-	table.newer[hash] = append(others, lease{owner, strings.Clone(key), expiresAt})
+	s.leases, s.lastExpiry = append(others, lease{owner, strings.Clone(key), hash, expiresAt}), max(s.lastExpiry, expiresAt)
 	return true
 }
 
-func (table *Table) dropExpired(now time.Time) {
-	if now.Before(table.rotatesAt) {
-		return
+func (table *Table) isSuspended(owner account, now time.Duration) bool {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return now < table.suspendedUntil[owner]
+}
+
+func (table *Table) suspendAccount(owner account, now time.Duration) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if _, exists := table.suspendedUntil[owner]; !exists {
+		maps.DeleteFunc(table.suspendedUntil, func(_ account, until time.Duration) bool { return until < now })
 	}
-	clear(table.older)
-	table.newer, table.older, table.rotatesAt = table.older, table.newer, now.Add(getHoldDuration(MaxDuration))
-	for owner, until := range table.suspendedUntil {
-		if now.After(until) {
-			delete(table.suspendedUntil, owner)
-		}
+	table.suspendedUntil[owner] = now + suspension
+}
+
+// getInheritedExpiry relies on a term's first write following its election.
+func (table *Table) getInheritedExpiry(term uint64) time.Duration {
+	if term > table.term.Load() {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		table.inheritedUntil.Store(int64(time.Since(table.start) + getHoldDuration(MaxDuration)))
+		table.term.Store(max(term, table.term.Load()))
 	}
+	return time.Duration(table.inheritedUntil.Load())
 }
 
 // BeginWrite stops grants on keys, and returns how long the write must wait before it is proposed in
@@ -171,36 +196,25 @@ func (table *Table) dropExpired(now time.Time) {
 // the term has ended.
 func (table *Table) BeginWrite(term, holder uint64, keys *KeySet) time.Duration {
 	table.writes.Begin(keys)
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	now := time.Now()
-	if term > table.term { // The term's first write follows its election.
-		table.term, table.inheritedUntil = term, now.Add(getHoldDuration(MaxDuration))
-	}
-	delay := max(table.inheritedUntil.Sub(now), 0)
-	waitFor := func(other lease) {
-		if other.holder != holder && other.expiresAt.After(now) {
-			delay, table.suspendedUntil[other.account] = max(delay, other.expiresAt.Sub(now)), now.Add(suspension)
-		}
-	}
-	for _, generation := range [...]map[uint64][]lease{table.newer, table.older} {
-		for _, hash := range keys.hashes {
-			for _, other := range generation[hash] {
-				waitFor(other)
-			}
-		}
-		if len(keys.ranges) == 0 {
-			continue
-		}
-		for _, leases := range generation {
-			for _, other := range leases {
-				if isInRanges(other.key, keys.ranges) {
-					waitFor(other)
-				}
+	until := table.getInheritedExpiry(term)
+	now := time.Since(table.start)
+	scanShard := func(s *shard, isWritten func(*lease) bool) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for index := 0; s.lastExpiry > now && index < len(s.leases); index++ {
+			if other := &s.leases[index]; other.holder != holder && other.expiresAt > now && isWritten(other) {
+				until = max(until, other.expiresAt)
+				table.suspendAccount(other.account, now)
 			}
 		}
 	}
-	return delay
+	for _, hash := range keys.hashes {
+		scanShard(&table.shards[hash%shardCount], func(other *lease) bool { return other.hash == hash })
+	}
+	for index := 0; len(keys.ranges) > 0 && index < shardCount; index++ {
+		scanShard(&table.shards[index], func(other *lease) bool { return isInRanges(other.key, keys.ranges) })
+	}
+	return max(until-now, 0)
 }
 
 // EndWrite allows grants on keys again.

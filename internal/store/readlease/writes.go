@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
@@ -66,8 +67,9 @@ type slot struct {
 
 func (s *slot) isWrittenSince(mark Mark) bool { return s.pendingCount > 0 || s.lastEnd > mark }
 
-// bucket fills a cache line. Its most recently written keys have a slot each, and shared stands for all others.
+// bucket has a slot for each of its most recently written keys, and shared stands for all others.
 type bucket struct {
+	mutex  sync.Mutex
 	slots  [3]slot
 	shared slot
 }
@@ -75,6 +77,8 @@ type bucket struct {
 func getTag(hash uint64) uint32 { return uint32(hash >> 32) }
 
 func (b *bucket) beginWrite(tag uint32) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	oldest := &b.shared
 	for index := range b.slots {
 		if s := &b.slots[index]; s.tag == tag {
@@ -92,11 +96,19 @@ func (b *bucket) beginWrite(tag uint32) {
 
 // endWrite prefers the key's own slot, so a write of the key that is still pending stays counted in shared.
 func (b *bucket) endWrite(tag uint32, end Mark) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	counter := b.findSlot(tag)
 	if counter.pendingCount == 0 {
 		counter = &b.shared
 	}
-	counter.pendingCount, counter.lastEnd = counter.pendingCount-1, end
+	counter.pendingCount, counter.lastEnd = counter.pendingCount-1, max(counter.lastEnd, end)
+}
+
+func (b *bucket) isWrittenSince(tag uint32, mark Mark) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.findSlot(tag).isWrittenSince(mark) || b.shared.isWrittenSince(mark)
 }
 
 // findSlot returns shared for a key without a slot.
@@ -117,9 +129,10 @@ type endedRanges struct {
 // WriteTracker tells whether a key may have been written since a Mark. Keys share buckets, so it can rarely
 // report a write that was for another key, but it never misses one. It is safe for concurrent use.
 type WriteTracker struct {
-	mutex         sync.Mutex
-	now           Mark
-	buckets       []bucket
+	now     atomic.Uint64
+	buckets []bucket
+
+	rangeMutex    sync.RWMutex
 	pendingRanges []*KeySet
 	endedRanges   []endedRanges
 	// forgottenEnd is the end of the latest element that has left endedRanges.
@@ -137,46 +150,44 @@ func (tracker *WriteTracker) getBucket(hash uint64) *bucket {
 
 // Begin must precede the earliest instant at which the write can take effect.
 func (tracker *WriteTracker) Begin(keys *KeySet) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
 	for _, hash := range keys.hashes {
 		tracker.getBucket(hash).beginWrite(getTag(hash))
 	}
 	if len(keys.ranges) > 0 {
+		tracker.rangeMutex.Lock()
+		defer tracker.rangeMutex.Unlock()
 		tracker.pendingRanges = append(tracker.pendingRanges, keys)
 	}
 }
 
 // End must follow the latest instant at which the write can take effect. keys is as in Begin.
 func (tracker *WriteTracker) End(keys *KeySet) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.now++
+	end := Mark(tracker.now.Add(1))
 	for _, hash := range keys.hashes {
-		tracker.getBucket(hash).endWrite(getTag(hash), tracker.now)
+		tracker.getBucket(hash).endWrite(getTag(hash), end)
 	}
 	if len(keys.ranges) == 0 {
 		return
 	}
+	tracker.rangeMutex.Lock()
+	defer tracker.rangeMutex.Unlock()
 	tracker.pendingRanges = slices.DeleteFunc(tracker.pendingRanges, func(other *KeySet) bool { return other == keys })
-	if tracker.endedRanges = append(tracker.endedRanges, endedRanges{keys.ranges, tracker.now}); len(tracker.endedRanges) > maxEndedRanges {
+	if tracker.endedRanges = append(tracker.endedRanges, endedRanges{keys.ranges, tracker.GetMark()}); len(tracker.endedRanges) > maxEndedRanges {
 		tracker.forgottenEnd, tracker.endedRanges = tracker.endedRanges[0].end, tracker.endedRanges[1:]
 	}
 }
 
 // GetMark returns the current position.
 func (tracker *WriteTracker) GetMark() Mark {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	return tracker.now
+	return Mark(tracker.now.Load())
 }
 
 // IsUnwrittenSince reports whether no write of key was pending at any time from mark until now.
 func (tracker *WriteTracker) IsUnwrittenSince(key string, mark Mark) bool {
 	hash := hashKey(key)
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	if b := tracker.getBucket(hash); b.findSlot(getTag(hash)).isWrittenSince(mark) || b.shared.isWrittenSince(mark) || tracker.forgottenEnd > mark {
+	tracker.rangeMutex.RLock()
+	defer tracker.rangeMutex.RUnlock()
+	if tracker.getBucket(hash).isWrittenSince(getTag(hash), mark) || tracker.forgottenEnd > mark {
 		return false
 	}
 	for _, ended := range slices.Backward(tracker.endedRanges) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/wire"
@@ -17,6 +18,9 @@ const (
 	// connection share system calls without waiting.
 	readConcurrency            = 2
 	multiplexedReadConcurrency = 16
+	// readLatencyBudget, divided by the latency of a read, also limits those requests. A congested store thus gets
+	// fewer packets, which shortens its commits too; see journal/network-limits.md.
+	readLatencyBudget = 8 * time.Millisecond
 
 	scanPageSize = 1024
 )
@@ -91,7 +95,7 @@ type multiplexer interface{ isMultiplexed() bool }
 
 func (c *Client) getReadConcurrency() int {
 	if backend, isMultiplexer := c.backend.(multiplexer); isMultiplexer && backend.isMultiplexed() {
-		return multiplexedReadConcurrency
+		return max(1, int(readLatencyBudget/max(c.GetTiming().ReadLatency, readLatencyBudget/multiplexedReadConcurrency)))
 	}
 	return readConcurrency
 }
@@ -103,7 +107,7 @@ func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
 		return c.waitForRead(ctx, read)
 	}
 	snapshot, err := c.sendQueries(ctx, queries, &buffer, true)
-	if batch := c.reads.takeBatchOrReturn(buffer); len(batch) > 0 {
+	if batch := c.reads.takeBatchOrReturn(buffer, c.getReadConcurrency()); len(batch) > 0 {
 		c.startReads(batch, buffer)
 	}
 	return snapshot, err
@@ -137,11 +141,6 @@ func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, err
 	return c.sendQueries(ctx, queries, new([]byte), false)
 }
 
-// ReadWithoutQueue is Read in a request of its own.
-func (c *Client) ReadWithoutQueue(ctx context.Context, queries ...Query) (Snapshot, error) {
-	return c.sendQueries(ctx, queries, new([]byte), true)
-}
-
 // Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
 func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {
@@ -168,7 +167,7 @@ func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 // startReads sends batch, and further batches until no read is pending.
 func (c *Client) startReads(batch []*pendingRead, buffer []byte) {
 	wait.Go(func() {
-		for batch, buffer := batch, buffer; len(batch) > 0; batch = c.reads.takeBatchOrReturn(buffer) {
+		for batch, buffer := batch, buffer; len(batch) > 0; batch = c.reads.takeBatchOrReturn(buffer, c.getReadConcurrency()) {
 			c.sendBatch(batch, &buffer)
 		}
 	})
@@ -204,11 +203,11 @@ func (q *readQueue) takeBufferOrEnqueue(queries []Query, maxSenders int) (buffer
 	return buffer, nil
 }
 
-// takeBatchOrReturn takes buffer back if no read is pending.
-func (q *readQueue) takeBatchOrReturn(buffer []byte) []*pendingRead {
+// takeBatchOrReturn takes buffer back if no read is pending, or the other senders suffice.
+func (q *readQueue) takeBatchOrReturn(buffer []byte, maxSenders int) []*pendingRead {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.pending) == 0 {
+	if len(q.pending) == 0 || q.senderCount > maxSenders {
 		q.senderCount--
 		q.idleBuffers = append(q.idleBuffers, buffer)
 		return nil

@@ -254,7 +254,7 @@ func (s *session) readQueuedNames(ctx context.Context, q *lookupQueue, names []*
 		queries[index] = kv.Query{Span: kv.Key(nameKey{q.directory, name.Name}.getEntryKey()), LeaseScope: name.Use.getLeaseScope()}
 	}
 	start := s.Now()
-	snapshot, err := s.Client.ReadWithoutQueue(ctx, queries...) // A wait for other reads would use up the lease.
+	snapshot, err := s.Client.Read(ctx, queries...)
 	metrics.PrefetchedNames.Add(float64(len(names)))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

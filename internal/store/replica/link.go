@@ -14,15 +14,18 @@ import (
 
 // Entries wait for up to maxDeferral for a follower that the quorum does not need, so that it writes many at once, or
 // until a commit has taken slowCommitTime. No timer enforces these: the next event does, which is a tick at the latest.
+// After slowCommitLimit slow commits without a fast one, the faster of two followers is worth more than the saving.
 const (
-	maxDeferral    = 8 * time.Millisecond
-	slowCommitTime = 4 * time.Millisecond
+	slowCommitLimit = 3
+	maxDeferral     = 8 * time.Millisecond
+	slowCommitTime  = 4 * time.Millisecond
 )
 
 // deferredAppends has the senders with such entries, and the monotonic time of the oldest.
 type deferredAppends struct {
-	senders []*peer.Sender
-	since   time.Duration
+	senders         []*peer.Sender
+	since           time.Duration
+	slowCommitCount int
 }
 
 // peerLink is the pair of connections to one peer. Appends and their responses have their own,
@@ -64,7 +67,7 @@ func (replica *Replica) queueMessage(link *peerLink, message *raftpb.Message) {
 	switch {
 	case !sender.TryQueue(message):
 		replica.raw.ReportUnreachable(message.GetTo())
-	case message.GetType() == raftpb.MsgApp && replica.mayDeferAppend(message.GetTo()):
+	case message.GetType() == raftpb.MsgApp && replica.deferred.slowCommitCount < slowCommitLimit && replica.mayDeferAppend(message.GetTo()):
 		if len(replica.deferred.senders) == 0 {
 			replica.deferred.since = wait.GetMonotonicTime()
 		}
@@ -90,6 +93,15 @@ func (replica *Replica) releaseDeferredAppends() {
 	isCommitSlow := nextCommit <= replica.stableIndex && now-replica.proposalTimes[nextCommit%maxUncommittedEntries] >= slowCommitTime
 	if isCommitSlow || now-replica.deferred.since >= maxDeferral {
 		replica.unflushed, replica.deferred.senders = append(replica.unflushed, replica.deferred.senders...), replica.deferred.senders[:0]
+	}
+}
+
+// noteCommit follows the commit of the leader's entry at index. The caller holds mutex.
+func (replica *Replica) noteCommit(index uint64) {
+	if duration := wait.GetMonotonicTime() - replica.proposalTimes[index%maxUncommittedEntries]; duration >= slowCommitTime {
+		replica.deferred.slowCommitCount++
+	} else if duration < slowCommitTime/2 {
+		replica.deferred.slowCommitCount = 0
 	}
 }
 

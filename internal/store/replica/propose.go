@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxUncommittedEntries = 2
+	maxUncommittedEntries = 4
 	// maxOutstandingBytes bounds the proposals that are accepted but not applied.
 	maxOutstandingBytes = 64 << 20
 	batchIDSize         = 8

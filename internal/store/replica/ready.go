@@ -71,6 +71,8 @@ func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 		}
 		if wasLeader && (!replica.isLeader() || replica.hardState.Term != previous.Term) {
 			replica.resignLeadership()
+		} else if wasLeader && replica.hardState.Commit > previous.Commit {
+			replica.noteCommit(replica.hardState.Commit)
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			replica.lastEntry = getSnapshotID(ready.Snapshot)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -107,11 +108,12 @@ func (e *txnEncoder) appendOperation(o *Operation) {
 
 // txnResponse is the part of a TxnResponse that the client uses.
 type txnResponse struct {
-	revision             int64
-	term                 uint64
-	succeeded, wasHidden bool
-	leaseDuration        time.Duration
-	leasedQueries        string
+	revision      int64
+	term          uint64
+	succeeded     bool
+	formerHolders readlease.Groups
+	leaseDuration time.Duration
+	leasedQueries string
 	// results has the result of each query, and failed the index of each nested transaction whose
 	// conditions did not hold.
 	results []Result
@@ -160,8 +162,8 @@ func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnRes
 			response.leaseDuration = time.Duration(field.Integer)
 		case wire.FieldLeasedQueries:
 			response.leasedQueries = field.Bytes
-		case wire.FieldWasHidden:
-			response.wasHidden = true
+		case wire.FieldFormerHolders:
+			response.formerHolders = readlease.Groups(field.Integer)
 		case responseSucceeded:
 			response.succeeded = field.Integer != 0
 		case responseOperations:

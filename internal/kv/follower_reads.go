@@ -78,10 +78,6 @@ func (c *Client) HasFollowerReads() bool {
 	return hasFollowers && backend.HasFollowerReads()
 }
 
-// MayHaveBeenHidden follows a commit. It reports whether the conditions may have been evaluated during another client's
-// read lease on a written key.
-func (o *Operation) MayHaveBeenHidden() bool { return o.mayHaveBeenHidden }
-
 // sendTransaction makes one attempt, which for a request with allowsFollower starts at a follower.
 func (c *Client) sendTransaction(ctx context.Context, request *txnEncoder, minRevision int64, timeout time.Duration) ([]byte, error) {
 	if backend, hasFollowers := c.backend.(followerReader); hasFollowers && request.allowsFollower {

@@ -36,8 +36,8 @@ type lane struct {
 	inlineLog        inlineLog
 	writtenKeys      readlease.KeySet
 	// leaseDuration is that of the read leases which the last batch has got, or 0.
-	leaseDuration     time.Duration
-	mayHaveBeenHidden bool
+	leaseDuration time.Duration
+	formerHolders readlease.Groups
 }
 
 func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]byte{byte(index)}) }
@@ -54,6 +54,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	holder := &l.client.holder
 	holder.writes.Begin(&l.writtenKeys)
 	l.client.appendLeaseHolder(request)
+	b.appendHolderQueries(request)
 	conflicts, err := l.settle(ctx, request, sequenceValue)
 	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
@@ -75,7 +76,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 			metrics.StoreConflicts.Inc()
 			s.complete(0, ErrConflict)
 		default:
-			s.operation.mayHaveBeenHidden = l.mayHaveBeenHidden
+			s.operation.formerHolders = l.formerHolders
 			s.operation.setLeases(l.leaseDuration, holder)
 			s.complete(l.sequenceRevision, nil)
 		}
@@ -113,7 +114,7 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 		hasUnansweredAttempt = hasUnansweredAttempt || (err != nil && !isPermanent(err))
 		return err
 	})
-	l.mayHaveBeenHidden = response.wasHidden || !response.succeeded && l.client.HasFollowerReads()
+	l.formerHolders = l.client.holder.getFormerHolders(&response)
 	switch l.leaseDuration = 0; {
 	case err == nil && response.succeeded:
 		l.sequenceRevision, l.leaseDuration = response.revision, response.leaseDuration

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // Span is the keys from Start up to but excluding End, or only Start if End is empty. Keys are
@@ -66,12 +68,13 @@ type write struct {
 // Operation is a set of writes that take effect atomically if all its conditions hold. It must not
 // write a key twice. The zero value is an empty operation.
 type Operation struct {
-	conditions        []condition
-	writes            []write
-	touches           []Touch
-	inlineLog         []byte
-	isExpedited       bool
-	mayHaveBeenHidden bool
+	conditions    []condition
+	writes        []write
+	touches       []Touch
+	inlineLog     []byte
+	isExpedited   bool
+	holderQueries []byte
+	formerHolders readlease.Groups
 }
 
 // commonWidth covers the conditions, and the writes, of most operations.
@@ -134,7 +137,7 @@ func (o *Operation) Expedite() { o.isExpedited = true }
 
 // Clone returns a copy that can be extended without changing o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, false}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, slices.Clone(o.holderQueries), 0}
 }
 
 // Reset empties the operation, and keeps its memory for reuse.

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,6 +32,8 @@ const (
 type ReadLease struct {
 	Duration time.Duration
 	mark     readlease.Mark
+	// IsRecorded means that GetFormerHolders reports the lease to later writers.
+	IsRecorded bool
 }
 
 // latencyAverage is a moving average that may lose concurrent samples.
@@ -46,13 +47,21 @@ func (a *latencyAverage) addSample(latency time.Duration) {
 // leaseHolder is the client as a holder of read leases. The store does not delay a commit that
 // carries id, so each one is in writes from before it is sent until it can no longer take effect.
 type leaseHolder struct {
-	id                         atomic.Uint64
+	id, member atomic.Uint64
+	// hasSeenHistory means that some replica records its leases.
+	hasSeenHistory             atomic.Bool
 	writes                     *readlease.WriteTracker
 	readLatency, commitLatency latencyAverage
 }
 
 // replaceID makes commits that were sent earlier wait for the leases that are granted from now on.
-func (h *leaseHolder) replaceID() { h.id.Store(rand.Uint64() | 1) }
+func (h *leaseHolder) replaceID() { h.id.Store(readlease.NewHolderID(h.member.Load())) }
+
+// SetMember puts the client in the holder group of member, for the requests that start after the call.
+func (c *Client) SetMember(member uint64) {
+	c.holder.member.Store(member)
+	c.holder.replaceID()
+}
 
 // Timing has the recent latencies of a client's requests, and the duration of the leases that it asks for.
 type Timing struct{ ReadLatency, CommitLatency, LeaseDuration time.Duration }
@@ -73,7 +82,7 @@ func (r *txnResponse) setLeases(queries []Query, mark readlease.Mark) {
 	for index := 0; r.leaseDuration > 0 && index < len(queries); index++ {
 		isLeased := index/8 < len(r.leasedQueries) && r.leasedQueries[index/8]>>(index%8)&1 != 0
 		if isLeased || (r.leasedQueries == "" && queries[index].LeaseScope != wire.LeaseNever && len(r.results[index].Pairs) > 0) {
-			r.results[index].Lease = ReadLease{r.leaseDuration, mark}
+			r.results[index].Lease = ReadLease{r.leaseDuration, mark, isLeased}
 		}
 	}
 }
@@ -90,9 +99,43 @@ func (o *Operation) AskForLease(key string, result *ReadLease) {
 func (o *Operation) setLeases(duration time.Duration, holder *leaseHolder) {
 	for index := 0; duration > 0 && index < len(o.writes); index++ {
 		if result := o.writes[index].readLease; result != nil {
-			*result = ReadLease{duration, holder.writes.GetMark()}
+			*result = ReadLease{duration, holder.writes.GetMark(), false}
 		}
 	}
+}
+
+// AskForFormerHolders adds a query for the recorded leases on values that begin with the varint subject, and that were
+// written at minRevision or later.
+func (o *Operation) AskForFormerHolders(subject uint64, minRevision int64) {
+	o.holderQueries = readlease.AppendHolderQuery(o.holderQueries, subject, minRevision)
+}
+
+// GetFormerHolders follows a commit. The result includes each other client that has got a lease which the operation
+// asks for, within readlease.HistoryDuration.
+func (o *Operation) GetFormerHolders() readlease.Groups {
+	if len(o.holderQueries) == 0 {
+		return 0
+	}
+	return o.formerHolders &^ readlease.Reported
+}
+
+func (b *batch) appendHolderQueries(request *txnEncoder) {
+	var queries []byte
+	for _, s := range b.submissions {
+		queries = append(queries, s.operation.holderQueries...)
+	}
+	request.AppendBytes(wire.FieldFormerHolders, wire.ViewAsString(queries))
+}
+
+// getFormerHolders interprets the response to a batch. A report is missing from etcd, which grants no leases, from a
+// replica of 0.3.0, and after a lost response.
+func (h *leaseHolder) getFormerHolders(response *txnResponse) readlease.Groups {
+	if response.formerHolders != 0 {
+		h.hasSeenHistory.Store(true)
+	} else if !response.succeeded || h.hasSeenHistory.Load() {
+		return readlease.AllGroups
+	}
+	return response.formerHolders
 }
 
 // HasWritten reports whether this client may have changed key since the request that returned lease.

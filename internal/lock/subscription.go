@@ -8,6 +8,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // RequireNoOtherSubscriber adds the condition that no incarnation but subscriber, which may be 0, subscribes to inode.
@@ -40,9 +41,14 @@ func getAcknowledgementTopic(lockNumber, recipient uint64) topic {
 }
 
 // NotifySubscribers returns once each other subscriber of inode has acknowledged a notification that was
-// written during the call, or is void. An incarnation must make one call at a time for each inode.
-func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64) error {
-	snapshot, err := m.incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
+// written during the call, or is void. So has each member in formerHolders, unless it has not answered for longer than
+// its validity lasts. An incarnation must make one call at a time for each inode.
+func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups) error {
+	queries := []kv.Query{{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true}}
+	if formerHolders != 0 {
+		queries = append(queries, kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
+	}
+	snapshot, err := m.incarnation.Client.Read(ctx, queries...)
 	if err != nil {
 		return err
 	}
@@ -50,6 +56,20 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64) error {
 	for _, pair := range snapshot.Results[0].Pairs {
 		if id := meta.GetKeyNumber(pair.Key, 1); id != m.incarnation.ID {
 			subscribers = append(subscribers, id)
+		}
+	}
+	var holders []uint64
+	for index := 0; formerHolders != 0 && index < len(snapshot.Results[1].Pairs); index++ {
+		id := meta.GetKeyNumber(snapshot.Results[1].Pairs[index].Key, 0)
+		if formerHolders.HasMember(id) && id != m.incarnation.ID && !slices.Contains(subscribers, id) {
+			holders = append(holders, id)
+		}
+	}
+	for pending := range slices.Chunk(holders, kv.MaxWidth) {
+		limited, cancel := context.WithTimeout(ctx, readlease.HistoryDuration)
+		err := m.notifyMembers(limited, inode, pending)
+		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
+			return err
 		}
 	}
 	for pending := range slices.Chunk(subscribers, kv.MaxWidth) {

@@ -150,7 +150,7 @@ func (request *inlineRequest) respondToWrite() {
 		request.call.RunHandler()
 		return
 	} else if write.Err == nil {
-		request.response = write.grant.AppendTo(write.Response)
+		request.response = write.buildResponse()
 	}
 	request.call.respond(request.response, write.server.replica.GetStatus(), write.Err)
 	writeSeconds.Observe((wait.GetMonotonicTime() - request.writeStart).Seconds())

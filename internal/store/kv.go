@@ -64,6 +64,14 @@ type leaseGuardedWrite struct {
 	keys   readlease.KeySet
 	grant  readlease.WriteGrant
 	server *server
+
+	holder        uint64
+	holderQueries []byte
+}
+
+// buildResponse follows the apply.
+func (write *leaseGuardedWrite) buildResponse() []byte {
+	return write.server.readLeases.AppendFormerHolders(write.grant.AppendTo(write.Response), write.holder, write.holderQueries, write.FormerHolders)
 }
 
 func newLeaseGuardedWrite() *leaseGuardedWrite {
@@ -82,6 +90,8 @@ func (current *server) beginWrite(write *leaseGuardedWrite, command state.Comman
 	write.server, write.Command, write.Term = current, command, replicaStatus.Term
 	write.keys.Reset()
 	write.keys.AddWrites(operation)
+	write.holder, write.holderQueries = operation.Holder, append(write.holderQueries[:0], operation.HolderQueries...)
+	current.readLeases.NoteLeadership(replicaStatus.Term)
 	write.grant = current.readLeases.GrantForWrite(operation)
 	return current.readLeases.BeginWrite(replicaStatus.InheritingTerm, operation.Holder, &write.keys), true
 }
@@ -146,5 +156,5 @@ func (current *server) proposeWrite(ctx context.Context, command state.Command, 
 		return nil, err
 	}
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return write.grant.AppendTo(write.Response), nil
+	return write.buildResponse(), nil
 }

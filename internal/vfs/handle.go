@@ -74,7 +74,6 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 	h := &Handle{fs: s.fs, inode: n, options: options}
 	h.countReader(1)
 	n.isBeingOpened.Store(true)
-	n.hasCreationLock.Store(true)
 	raiseTo(&n.linkedRevision, s.Client.GetRevision())
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()

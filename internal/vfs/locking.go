@@ -33,6 +33,9 @@ var (
 // setMode requires the inode's mutex. A change to unlocked drops everything cached.
 func (s *session) setMode(n *inode, mode lockMode) {
 	previous := lockMode(n.mode.Swap(uint32(mode)))
+	if mode != exclusive {
+		n.hasCreationLock.Store(false)
+	}
 	switch {
 	case previous == unlocked && mode != unlocked:
 		s.lockCount.Add(1)

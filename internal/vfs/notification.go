@@ -9,6 +9,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // notifier tracks this node's changes to a file's size or permissions of which subscribers may not know.
@@ -16,10 +17,17 @@ import (
 // Such a change first tries to commit on the condition that there is no subscriber. If there is one, it commits
 // anyway, and the call that promises its visibility waits for the acknowledgements. That wait holds none of
 // the inode's mutexes, and a refresh never waits for a call that is in it, so two nodes can notify each other.
+//
+// A node that has deferred its subscription under a read lease may have stalled. So the commit also asks the store for
+// the recent holders of leases on the file, and they are notified like subscribers.
 type notifier struct {
 	// A notification is due until rounds has reached changedRevision.
 	changedRevision atomic.Int64
 	rounds          sharedTask
+	// formerHolders has the readlease.Groups for the next round. The leases on versions before reportedRevision are
+	// in it, or were in an earlier round.
+	formerHolders    atomic.Uint64
+	reportedRevision atomic.Int64
 	// publishedSize is the size in this node's last commit. Another node may have died before its notification of any other.
 	publishedSize atomic.Uint64
 	isRunning     atomic.Bool
@@ -60,6 +68,9 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 				ownID = s.ID
 			}
 			lock.RequireNoOtherSubscriber(operation, n.number, ownID)
+			if !n.hasCreationLock.Load() { // No subscription is deferred for a file with a writer.
+				operation.AskForFormerHolders(n.number, n.kernel.notifier.reportedRevision.Load())
+			}
 		}
 	}
 	revision, err = s.Committer.Commit(operation)
@@ -67,24 +78,27 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 	if mayHaveSubscribers {
 		operation.TruncateConditions(conditionCount)
 		revision, err = s.Committer.Commit(operation)
-	} else if err == nil && operation.CountConditions() > conditionCount && operation.MayHaveBeenHidden() {
-		// A reader may have subscribed later, within its lease. The empty commit follows that in the log, so the
-		// notification finds the key. If it fails, the operation has still taken effect.
-		mayHaveSubscribers = true
-		_, _ = s.Committer.Commit(&kv.Operation{})
 	}
 	if err != nil {
 		return 0, err
 	}
 	for _, change := range changes {
-		if change.affectsKernels && mayHaveSubscribers {
-			raiseTo(&change.inode.kernel.notifier.changedRevision, revision)
+		if change.affectsKernels {
+			change.inode.kernel.notifier.noteChange(revision, mayHaveSubscribers, operation.GetFormerHolders())
 		}
 	}
 	for _, n := range subscribed {
 		s.noteSubscription(n, revision)
 	}
 	return revision, nil
+}
+
+func (o *notifier) noteChange(revision int64, mayHaveSubscribers bool, formerHolders readlease.Groups) {
+	if mayHaveSubscribers || formerHolders != 0 {
+		o.formerHolders.Or(uint64(formerHolders))
+		raiseTo(&o.changedRevision, revision)
+	}
+	raiseTo(&o.reportedRevision, revision)
 }
 
 // commitPublication is commitChanges for the next version of a file that is locked exclusively or being folded.
@@ -109,7 +123,12 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 	}
 	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
 		revision := o.changedRevision.Load()
-		return revision, s.locks.NotifySubscribers(ctx, n.number)
+		formerHolders := o.formerHolders.Swap(0)
+		err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders))
+		if err != nil {
+			o.formerHolders.Or(formerHolders)
+		}
+		return revision, err
 	})
 }
 

@@ -92,7 +92,7 @@ func (s *session) renewLease(ctx context.Context, n *inode, leased *leasedEntry)
 // for a lease, because a rename or stat often follows. The result, unless it is nil, is for keepClosingLease. Both
 // require the inode's mutex, which excludes this node's other writes of the entry.
 func (s *session) askForClosingLease(operation *kv.Operation, n *inode, record *meta.Inode) *leasedEntry {
-	if record.Writer != 0 || !n.hasCreationLock.Swap(false) || record.Name == "" || record.SharedAppend || n.recallCount.Load() > 0 {
+	if record.Writer != 0 || !n.hasCreationLock.Load() || record.Name == "" || record.SharedAppend || n.recallCount.Load() > 0 {
 		return nil
 	}
 	leased := &leasedEntry{view: view{record: record}, entryLease: entryLease{key: meta.EntryKey(record.Parent, record.Name), expiresAt: s.Now()}}

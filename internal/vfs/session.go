@@ -43,6 +43,8 @@ type session struct {
 	writer    *chunkio.Writer
 	reclaimer *reclaim.Reclaimer
 	tasks     wait.Pool
+	// A read lease that was requested before startedAt is recorded for another incarnation.
+	startedAt time.Duration
 
 	locks      *lock.Manager
 	advisories *lock.AdvisoryTable
@@ -73,7 +75,8 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	if err := incarnation.WaitUntilValid(ctx); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
-	s := &session{Incarnation: incarnation, fs: fs, replaced: make(chan struct{})}
+	incarnation.Client.SetMember(incarnation.ID)
+	s := &session{Incarnation: incarnation, fs: fs, startedAt: incarnation.Now(), replaced: make(chan struct{})}
 	context.AfterFunc(s.Lifetime, s.tasks.Close)
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)

@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -180,6 +182,57 @@ func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
 		require.EqualValues(f.t, 1, f.kernel.size.Load(), "the size after the rejoin")
 		f.requireAppendReachesKernel()
 	})
+}
+
+// openAndCutOffReader leaves the reader with a deferred subscription that it cannot commit for duration.
+func (f *subscriptionFixture) openAndCutOffReader(duration time.Duration) {
+	f.openFile(f.reader, vfs.OpenOptions{})
+	f.isReaderCutOff.Store(true)
+	time.AfterFunc(duration, func() { f.isReaderCutOff.Store(false) })
+	f.requireNoSubscription()
+}
+
+func TestChangeWaitsForAReaderWhoseSubscriptionIsLate(t *testing.T) {
+	for _, changeDelay := range []time.Duration{0, 200 * time.Millisecond} {
+		runWithSubscriptionFixture(t, fmt.Sprint("append after ", changeDelay), func(f *subscriptionFixture) {
+			f.lookUpFile()
+			f.openAndCutOffReader(300 * time.Millisecond)
+			time.Sleep(changeDelay)
+			f.requireAppendReachesKernel()
+		})
+	}
+	runWithSubscriptionFixture(t, "second append", func(f *subscriptionFixture) {
+		handle := f.openFile(f.writer, writeOnly)
+		f.appendAndFlush(handle)
+		handle.Close()
+		f.lookUpFile()
+		f.openAndCutOffReader(300 * time.Millisecond)
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "open under a closing lease", func(f *subscriptionFixture) {
+		handle, attributes, err := f.reader.Create(f.t.Context(), describeFile("created"), writeOnly)
+		require.NoError(f.t, err)
+		f.inode = attributes.Inode
+		f.appendAndFlush(handle)
+		handle.Close()
+		f.openAndCutOffReader(300 * time.Millisecond)
+		f.requireAppendReachesKernel()
+	})
+}
+
+func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
+	for changeDelay, expected := range map[time.Duration]time.Duration{2 * time.Second: readlease.HistoryDuration, 3 * time.Second: 0} {
+		runWithSubscriptionFixture(t, fmt.Sprint("append after ", changeDelay), func(f *subscriptionFixture) {
+			f.lookUpFile()
+			f.isReaderCutOff.Store(true)
+			defer f.isReaderCutOff.Store(false)
+			time.Sleep(changeDelay)
+			start := time.Now()
+			f.appendAndFlush(f.openFile(f.writer, writeOnly))
+			require.InDelta(f.t, expected.Seconds(), time.Since(start).Seconds(), 0.1)
+		})
+	}
+	require.Greater(t, readlease.HistoryDuration, (membership.ValidityWindow+readlease.MaxDuration)*11/10)
 }
 
 func TestSubscriptionPrecedesTheEndOfEveryReadLease(t *testing.T) {

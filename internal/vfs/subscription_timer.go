@@ -85,10 +85,10 @@ func (s *session) serveLeasedReaders() {
 	}
 }
 
-// deferSubscriptionForOpen is deferSubscription after the renewal of a lease that is about to end, or just has.
+// deferSubscriptionForOpen is deferSubscription after the renewal of a lease that is about to end, just has, or is not recorded.
 func (s *session) deferSubscriptionForOpen(ctx context.Context, n *inode) (isDeferred bool, err error) {
 	leased, timing := n.leased.Load(), s.Client.GetTiming()
-	if leased != nil && leased.expiresAt-s.Now() < min(getRenewalLeadTime(timing), timing.LeaseDuration/2) && s.isRenewable(leased) {
+	if leased != nil && (!leased.IsRecorded || leased.expiresAt-s.Now() < min(getRenewalLeadTime(timing), timing.LeaseDuration/2)) && s.isRenewable(leased) {
 		if _, err := s.renewLease(ctx, n, leased); err != nil {
 			return false, err
 		}
@@ -101,6 +101,10 @@ func (s *session) deferSubscription(n *inode) bool {
 	leased, now := s.getLeasedEntry(n), s.Now()
 	// A writer that has the lock already could commit at the instant at which the lease expires.
 	if leased == nil || leased.record.Writer != 0 || leased.expiresAt-subscriptionLeadTime <= now {
+		return false
+	}
+	// If the subscription is late, a writer must learn of this incarnation from the store's record of the lease.
+	if !leased.IsRecorded || leased.expiresAt-leased.Duration < s.startedAt {
 		return false
 	}
 	timing, dueAt := s.Client.GetTiming(), leased.expiresAt-subscriptionLeadTime

@@ -295,6 +295,9 @@ func (t *transaction) commit() error {
 	}
 	for _, edit := range t.edits {
 		n, record := edit.inode, edit.record
+		if record.Revision == 0 && record.Writer == s.ID {
+			n.hasCreationLock.Store(true)
+		}
 		record.Revision = revision
 		s.fs.observe(n, record, revision)
 		n.unstoredOutcome.CompareAndSwap(edit.outcome, nil)

@@ -27,6 +27,7 @@ type Follower struct {
 	minIndex  uint64
 	pending   []pendingEntry
 	holds     []localHold
+	reports   []Hold
 }
 
 // Admission lets a read be answered in Session from a state that includes Index.
@@ -61,9 +62,9 @@ func (follower *Follower) BlockCommand(now time.Duration, id CommandID, request 
 // BuildAcknowledgement covers all entries that were passed to BlockCommand.
 func (follower *Follower) BuildAcknowledgement(now time.Duration) Acknowledgement {
 	follower.holds = slices.DeleteFunc(follower.holds, func(hold localHold) bool { return hold.endsAt <= now })
-	acknowledgement := Acknowledgement{Session: follower.Session}
+	acknowledgement := Acknowledgement{Session: follower.Session, Holds: slices.Clone(follower.reports)}
 	for _, hold := range follower.holds {
-		acknowledgement.Holds = append(acknowledgement.Holds, Hold{hold.CommandID, hold.endsAt - now})
+		acknowledgement.Holds = append(acknowledgement.Holds, Hold{CommandID: hold.CommandID, Remaining: hold.endsAt - now})
 	}
 	return acknowledgement
 }
@@ -71,6 +72,7 @@ func (follower *Follower) BuildAcknowledgement(now time.Duration) Acknowledgemen
 // UnblockEntries forgets the entries up to appliedIndex.
 func (follower *Follower) UnblockEntries(appliedIndex uint64) {
 	follower.pending = slices.DeleteFunc(follower.pending, func(entry pendingEntry) bool { return entry.index <= appliedIndex })
+	follower.reports = slices.DeleteFunc(follower.reports, func(report Hold) bool { return report.Index <= appliedIndex })
 }
 
 // HasLease reports whether the leader waits for this follower.

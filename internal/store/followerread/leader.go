@@ -47,6 +47,9 @@ type Leader struct {
 	sessions []*session
 	holds    []localHold
 	hidden   []hiddenCommand
+
+	reports           []Hold
+	reportsCompleteAt time.Duration
 }
 
 func (leader *Leader) findSession(id SessionID) *session {
@@ -58,6 +61,7 @@ func (leader *Leader) findSession(id SessionID) *session {
 
 // HandleRequest takes a request of the current term.
 func (leader *Leader) HandleRequest(now time.Duration, request Request, progress Progress) (grant Grant, isGranted bool) {
+	leader.noteExpiredLeases(now)
 	leader.sessions = slices.DeleteFunc(leader.sessions, func(other *session) bool { return other.requestedAt+LeaseDuration < now })
 	current := leader.findSession(request.Session)
 	if current == nil {
@@ -88,7 +92,11 @@ func (leader *Leader) HandleAcknowledgement(now time.Duration, index uint64, ack
 		return
 	}
 	for _, hold := range acknowledgement.Holds {
-		if hold.Index > current.blockedIndex && hold.Index <= index {
+		switch {
+		case hold.Index <= current.blockedIndex || hold.Index > index:
+		case hold.FormerHolders != 0:
+			leader.reports = append(leader.reports, hold)
+		default:
 			leader.holds = append(leader.holds, localHold{hold.CommandID, now + addDrift(hold.Remaining)})
 		}
 	}

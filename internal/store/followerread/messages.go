@@ -17,6 +17,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // SessionID is random. It names a period in which one process has followed one leader without a snapshot.
@@ -38,10 +40,11 @@ type Grant struct {
 // CommandID is a log index and the position of a command in that entry.
 type CommandID struct{ Index, Position uint64 }
 
-// Hold says that a command writes a key whose read lease lasts for Remaining.
+// Hold says that a command writes a key whose read lease lasts for Remaining, or answers its queries for FormerHolders.
 type Hold struct {
 	CommandID
-	Remaining time.Duration
+	Remaining     time.Duration
+	FormerHolders readlease.Groups
 }
 
 // Acknowledgement accompanies Raft's response to an append. It repeats all current holds, because messages can be lost.

@@ -200,7 +200,7 @@ func TestLaggingFollowerLosesItsLease(t *testing.T) {
 
 func TestHoldDelaysOnlyDependentCommands(t *testing.T) {
 	leader := Leader{sessions: []*session{{id: 1, expiresAt: LeaseDuration}}}
-	leader.HandleAcknowledgement(0, 2, Acknowledgement{1, []Hold{{CommandID{1, 0}, 8 * time.Millisecond}}})
+	leader.HandleAcknowledgement(0, 2, Acknowledgement{1, []Hold{{CommandID: CommandID{1, 0}, Remaining: 8 * time.Millisecond}}})
 	require.EqualValues(t, 2, leader.GetApplyLimit(0))
 	require.Equal(t, 9*time.Millisecond, leader.HideCommand(0, CommandID{1, 0}, command{0, 1, 1}.buildRequest()))
 	require.Zero(t, leader.HideCommand(0, CommandID{1, 1}, command{0, 2, 2}.buildRequest()))

@@ -68,7 +68,8 @@ type shard struct {
 // granted only under the leader's own lease, which is before any later leader is elected, and every
 // leader delays its first write until a lease of MaxDuration has expired.
 type Table struct {
-	writes *WriteTracker
+	writes  *WriteTracker
+	history history
 
 	// All times count from start.
 	start  time.Time
@@ -98,7 +99,11 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 	}
 	var bitmap [maxLeasedQueries / 8]byte
 	duration, byteCount, isPartial := getDuration(request), 0, false
-	for index, exists := range wire.ListLeasableQueries(request, buffer[offset:]) {
+	for index, pair := range wire.ListLeasableQueries(request, buffer[offset:]) {
+		exists := pair != ""
+		if exists {
+			table.recordLease(request.Holder, pair)
+		}
 		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists}, request.Success[index].Key, mark, duration) {
 			bitmap[index/8] |= 1 << (index % 8)
 			byteCount = index/8 + 1

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/store/followerread"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/state"
 	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -95,7 +96,7 @@ func (reads *followerReads) hideCommands(entries []state.Entry) map[*state.Resul
 	reads.mutex.Lock()
 	defer reads.mutex.Unlock()
 	now := wait.GetBootTime()
-	if !reads.leader.IsHiding(now) {
+	if reads.attachReports(now, entries); !reads.leader.IsHiding(now) {
 		return nil
 	}
 	delays := map[*state.Result]time.Duration{}
@@ -109,13 +110,32 @@ func (reads *followerReads) hideCommands(entries []state.Entry) map[*state.Resul
 	return delays
 }
 
+// attachReports sets the FormerHolders of each result. It requires mutex.
+func (reads *followerReads) attachReports(now time.Duration, entries []state.Entry) {
+	reports, isComplete := reads.leader.TakeReports(now, entries[len(entries)-1].Index)
+	if isComplete && len(reports) == 0 {
+		return
+	}
+	for _, entry := range entries {
+		for position, result := range entry.Results {
+			if !isComplete {
+				result.FormerHolders = readlease.AllGroups
+			}
+			for _, report := range reports {
+				if report.Index == entry.Index && report.Position == uint64(position) {
+					result.FormerHolders |= report.FormerHolders
+				}
+			}
+		}
+	}
+}
+
 // deferHiddenProposals finishes the proposals in delays later, and returns the others.
 func deferHiddenProposals(proposals []*Proposal, delays map[*state.Result]time.Duration) []*Proposal {
 	return slices.DeleteFunc(proposals, func(proposal *Proposal) bool {
 		delay := delays[&proposal.Result]
 		if delay > 0 {
 			hiddenWrites.Inc()
-			proposal.Response = wire.MarkHidden(proposal.Response)
 			time.AfterFunc(delay, func() { flushResponses(finishProposals([]*Proposal{proposal})) })
 		}
 		return delay > 0

@@ -92,7 +92,9 @@ func (replica *Replica) blockEntries(ready *raft.Ready) {
 				keys.AddWrites(request)
 				leaseDelay, reads.pendingWrites = table.BeginWrite(0, request.Holder, keys), append(reads.pendingWrites, pendingWrite{entry.GetIndex(), keys})
 			}
-			reads.follower.BlockCommand(wait.GetBootTime(), followerread.CommandID{Index: entry.GetIndex(), Position: position}, request, leaseDelay)
+			id := followerread.CommandID{Index: entry.GetIndex(), Position: position}
+			reads.follower.BlockCommand(wait.GetBootTime(), id, request, leaseDelay)
+			reads.follower.ReportFormerHolders(id, table.FindFormerHolders(request.Holder, []byte(request.HolderQueries)))
 		}
 	}
 }

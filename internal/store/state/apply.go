@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -53,6 +54,8 @@ type Result struct {
 	Err      error
 	// Request, if the proposer sets it, is the parsed command. Apply then does not parse it again.
 	Request *wire.Operation
+	// FormerHolders has the followers' answers to the command's holder queries. Apply does not use it.
+	FormerHolders readlease.Groups
 }
 
 // Entry is a committed log entry.

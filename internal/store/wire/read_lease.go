@@ -13,15 +13,15 @@ const (
 	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
 	// FieldLeaseDuration. Replicas of 0.3.0 do not send it.
 	FieldLeasedQueries = 14
-	// FieldWasHidden is 1 in the TxnResponse to a write that was applied before a follower's read lease had ended.
-	FieldWasHidden = 13
+	// FieldFormerHolders has queries for the holders of recent leases in a TxnRequest that writes, and their groups
+	// in its TxnResponse.
+	FieldFormerHolders = 13
 )
 
-// MarkHidden adds FieldWasHidden to an encoded response.
-func MarkHidden(response []byte) []byte {
-	encoder := Encoder{Buffer: response}
-	encoder.AppendInteger(FieldWasHidden, 1)
-	return encoder.Buffer
+// DecodeSubject returns the varint with which the value of an encoded KeyValue begins, and its revision.
+func DecodeSubject(pair string) (subject uint64, modRevision int64) {
+	value := FieldReader{Remaining: findField(pair, fieldValue).Bytes}
+	return value.readVarint(), findField(pair, fieldModRevision).Integer
 }
 
 // LeaseScope tells in which case a key is to be leased.
@@ -36,16 +36,18 @@ const (
 
 // Field numbers of TxnResponse, RangeResponse and KeyValue.
 const (
-	fieldResponses  = 3
-	fieldPairs      = 2
-	fieldAttachedTo = 6
+	fieldResponses   = 3
+	fieldPairs       = 2
+	fieldModRevision = 3
+	fieldValue       = 5
+	fieldAttachedTo  = 6
 )
 
 // ListLeasableQueries yields the index in request.Success of each query whose LeaseScope applies to the encoded
-// response, and whether its key exists. It yields none for a transaction with comparisons, and skips a key that is
+// response, and its KeyValue or "". It yields none for a transaction with comparisons, and skips a key that is
 // attached to an etcd lease, whose end deletes it without a request.
-func ListLeasableQueries(request *Operation, response []byte) iter.Seq2[int, bool] {
-	return func(yield func(int, bool) bool) {
+func ListLeasableQueries(request *Operation, response []byte) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
 		index := 0
 		for field := (FieldReader{Remaining: ViewAsString(response)}); len(request.Compares) == 0 && index < len(request.Success) && field.ReadNext(); {
 			if field.Number != fieldResponses {
@@ -55,7 +57,7 @@ func ListLeasableQueries(request *Operation, response []byte) iter.Seq2[int, boo
 				pair := findField(findField(field.Bytes, uint64(KindRange)).Bytes, fieldPairs).Bytes
 				isAbsent := pair == "" && !query.CountOnly && query.Selection == nil
 				isLeasable := (isAbsent && query.LeaseScope == LeaseAlways) || (pair != "" && findField(pair, fieldAttachedTo).Integer == 0)
-				if isLeasable && !yield(index, !isAbsent) {
+				if isLeasable && !yield(index, pair) {
 					return
 				}
 			}

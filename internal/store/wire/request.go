@@ -73,6 +73,8 @@ type Operation struct {
 	// Holder and LeaseDuration belong to a transaction, and LeaseScope to a range or put. See FieldReadLease.
 	Holder        uint64
 	LeaseDuration time.Duration
+	// HolderQueries is the transaction's FieldFormerHolders.
+	HolderQueries string
 	LeaseScope    LeaseScope
 
 	Kind                                      Kind
@@ -298,6 +300,8 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			err, failure = parser.parseRequestOp(&failure[0], field.Bytes, depth), failure[1:]
 		case FieldReadLease:
 			txn.Holder = uint64(field.Integer)
+		case FieldFormerHolders:
+			txn.HolderQueries = field.Bytes
 		case FieldLeaseDuration:
 			txn.LeaseDuration = time.Duration(field.Integer)
 		}

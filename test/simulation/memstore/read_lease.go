@@ -32,9 +32,8 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	}
 	mark := s.readLeases.GetMark()
 	var response *pb.TxnResponse
-	var hiddenDelay time.Duration
 	if s.HasFollowerLeases {
-		hiddenDelay = s.hidden.applyRequest(operation, parser.HasWrites, delay, func() { response, err = s.Txn(request) })
+		hiddenDelay := s.hidden.applyRequest(operation, parser.HasWrites, delay, func() { response, err = s.Txn(request) })
 		defer time.Sleep(hiddenDelay)
 	} else {
 		time.Sleep(delay)
@@ -46,8 +45,7 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	encodedResponse, err := proto.Marshal(response)
 	if err == nil && !parser.HasWrites {
 		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
-	} else if hiddenDelay > 0 {
-		encodedResponse = wire.MarkHidden(encodedResponse)
 	}
+	encodedResponse = s.readLeases.AppendFormerHolders(encodedResponse, operation.Holder, []byte(operation.HolderQueries), 0)
 	return writeGrant.AppendTo(encodedResponse), err
 }

@@ -19,7 +19,7 @@ faster, but the pin can belong to another node, so the scan would be needed as w
 ## A killed caller without a quorum
 
 An interrupt cancels a wait, but a handler whose commit is in flight must learn its outcome. Of 12 killed callers, 3 were
-still there after 45 s. Now all had exited after 1.1 s, in a run that killed them 1 s after the store stopped.
+still there after 45 s. Now all had exited after 3.0 s, in a run that killed them 1 s after the store stopped.
 
 | Option | Outcome |
 |---|---|
@@ -31,3 +31,7 @@ The early reply makes the kernel unlock the directory and close the files. A loc
 before its rename commits, so later requests wait for the handler. The handler's own reply may hold a file handle or a lookup
 count, which is released. The FLUSH of an exiting thread no longer has SIGKILL pending, so `PF_SIGNALED` counts too;
 `PF_EXITING` would also match a normal exit, whose parent relies on the data.
+
+A first version started a goroutine and a timer for every interrupt. With both builds in one cluster under `bench publish`, its
+CPU time for each file differed by -3 to +21% (nine runs, median +3%). Now a healthy node looks only at requests
+that outlast the 3 s delay: -4 to +2% (six runs, median 0%).

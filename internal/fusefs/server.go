@@ -134,7 +134,9 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	case transport.OpInterrupt:
 		unique := transport.CastPrefix[fuse.InterruptIn](r).Unique
 		s.forwardInterrupt(unique)
-		go s.watchForKill(unique)
+		if s.operations.fs.CheckHealth() != nil {
+			go s.watchForKill(unique)
+		}
 		return false
 	}
 	s.lookups.noteRequest(header)
@@ -145,10 +147,12 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 
 // forwardInterrupt cancels a blocking lock request at once, and any other request after a delay.
 func (s *Server) forwardInterrupt(unique uint64) {
-	if !s.device.Interrupt(unique, func(opcode uint32) bool { return opcode == transport.OpSetLockWait }) {
+	s.device.Interrupt(unique, func(opcode uint32) bool { return opcode == transport.OpSetLockWait })
+	if _, isRunning := s.device.FindCaller(unique); !isRunning {
 		return
 	}
 	time.AfterFunc(interruptDelay, func() {
+		s.watchForKill(unique)
 		isUnhealthy := s.operations.fs.CheckHealth() != nil
 		if s.device.Interrupt(unique, func(uint32) bool { return isUnhealthy }) {
 			time.AfterFunc(healthyInterruptDelay-interruptDelay, func() { s.device.Interrupt(unique, func(uint32) bool { return true }) })

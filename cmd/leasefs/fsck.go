@@ -75,6 +75,9 @@ func printFsckReport(output io.Writer, report fsck.Report) error {
 		fmt.Fprintln(output, "repaired", violation)
 	}
 	printFindings(output, report.Findings)
+	if report.SnapshotCount > 0 {
+		fmt.Fprintf(output, "Snapshots: %s\n", describeSnapshotSpace(report.SnapshotCount, report.SnapshotBlocks*disk.BlockSize))
+	}
 	if report.UndecidedBlocks > 0 {
 		fmt.Fprintf(output, "%d blocks were not checked for leaks, because their areas kept changing.\n", report.UndecidedBlocks)
 	}

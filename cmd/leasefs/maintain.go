@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -100,6 +101,16 @@ func newRecoverCommand() *cobra.Command {
 			"ids that were issued since, and runs fsck. With --checksums it names the files whose blocks were reused.",
 		Args: cobra.NoArgs,
 	}
+	return runAsRecovery(command, func(ctx context.Context, config membership.Config, device *disk.Device, options fsck.Options) (fsck.Report, error) {
+		if err := admin.RecoverVolume(ctx, config); err != nil {
+			return fsck.Report{}, err
+		}
+		return fsck.Check(ctx, config.Client, device, options)
+	})
+}
+
+// runAsRecovery makes command call recoverVolume with the means to fence members, and print its report.
+func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, membership.Config, *disk.Device, fsck.Options) (fsck.Report, error)) *cobra.Command {
 	volume, fenceSettings, isJSON := addVolumeFlags(command), addFenceFlags(command), addJSONFlag(command)
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
@@ -119,12 +130,9 @@ func newRecoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = admin.RecoverVolume(ctx, membership.Config{Client: client, Fence: method, Disk: device, Now: wait.GetBootTime})
+			report, err := recoverVolume(ctx, membership.Config{Client: client, Fence: method, Disk: device, Now: wait.GetBootTime}, device, *options)
+			progress.finish()
 			if err := errors.Join(err, method.Close()); err != nil {
-				return err
-			}
-			report, err := fsck.Check(ctx, client, device, *options)
-			if progress.finish(); err != nil {
 				return err
 			}
 			return errors.Join(printResult(command, *isJSON, report, printFsckReport), report.Err())

@@ -38,10 +38,16 @@ func newMountCommand() *cobra.Command {
 	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included")
 	flags.StringSliceVarP(&config.MountOptions, "options", "o", nil, "mount `options`, such as ro, noexec, suid or dev (default: nosuid,nodev)")
 	flags.BoolVar(&allowOther, "allow-other", os.Geteuid() == 0, "let all users access the mount, subject to file permissions; on by default for root")
+	flags.StringVar(&config.Snapshot, "snapshot", "", "serve the snapshot with this `name` read-only, without joining the volume")
 	flags.BoolVar(&detach, detachFlagName, false, "return when the mount serves, and leave the node running")
 	flags.StringVar(&logFile, "log-file", "/var/log/leasefs.log", "`file` that receives the log with --detach")
 
-	command.PreRunE = func(*cobra.Command, []string) error { return config.Validate() }
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("snapshot") && config.Snapshot == "" {
+			return errors.New("--snapshot is empty, expected a name from 'leasefs snapshot list'")
+		}
+		return config.Validate()
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		target, err := volume.resolveWithDisk()
 		if err != nil {
@@ -65,6 +71,9 @@ func newMountCommand() *cobra.Command {
 			config.MountOptions = append(config.MountOptions, "allow_other")
 		}
 		config.Store, config.Disk = target.getStoreConfig(), target.Disk
+		if config.Snapshot != "" {
+			*monitoringConfig = monitoring.Config{} // The configured address belongs to this machine's node.
+		}
 		return runNode(handleDaemonSignals(command.Context()), config, *monitoringConfig)
 	}
 	return command

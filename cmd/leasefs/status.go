@@ -74,6 +74,7 @@ func printStatus(output io.Writer, status admin.Status) error {
 		}
 		fmt.Fprintf(table, "\nVolume:\t%s, format version %d\n", volume.UUID, volume.FormatVersion)
 		fmt.Fprintf(table, "Space:\t%s used of %s\n", humanize.IBytes(volume.UsedBytes), humanize.IBytes(volume.TotalBytes))
+		fmt.Fprintf(table, "Snapshots:\t%s\n", describeSnapshotSpace(volume.SnapshotCount, volume.SnapshotBytes))
 		if volume.FileCount != nil {
 			fmt.Fprintf(table, "Inodes:\t%d files, %d directories\n", *volume.FileCount, *volume.DirectoryCount)
 		}

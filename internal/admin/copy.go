@@ -33,18 +33,26 @@ type copier struct {
 	ordered map[meta.Class][]kv.Pair
 }
 
-func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision int64, progress func(string, int)) error {
+// scanFunction passes the pairs of span to visit, as records.Scan does.
+type scanFunction func(span kv.Span, visit func([]kv.Pair) error) error
+
+func copyRecords(ctx context.Context, scanSource scanFunction, target *kv.Client, volumeRevision int64, progress func(string, int)) error {
 	c := &copier{target: target, volumeRevision: volumeRevision, ordered: map[meta.Class][]kv.Pair{}, lateChanges: map[uint64]kv.Pair{}}
-	for pair, err := range source.Scan(ctx, kv.Prefix(meta.ClassLateChange.Key())) {
-		if err != nil {
-			return err
+	err := scanSource(meta.ClassLateChange.GetSpan(), func(pairs []kv.Pair) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, pair := range pairs {
+			c.lateChanges[meta.GetKeyNumber(pair.Key, 0)] = pair
 		}
-		c.lateChanges[meta.GetKeyNumber(pair.Key, 0)] = pair
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	// Entries come first, because the write of an inode also writes its entry.
 	inodes := meta.ClassInode.Key()
 	for _, span := range []kv.Span{{Start: allKeys.Start, End: inodes}, {Start: inodes, End: allKeys.End}} {
-		err := records.Scan(ctx, source, kv.Query{Span: span}, func(pairs []kv.Pair) error {
+		err := scanSource(span, func(pairs []kv.Pair) error {
 			progress("copy: keys", len(pairs))
 			return c.writePairs(ctx, slices.DeleteFunc(pairs, c.withholdPair))
 		})
@@ -65,7 +73,7 @@ func copyRecords(ctx context.Context, source, target *kv.Client, volumeRevision 
 // withholdPair reports whether pair must not be written in the order of the scan.
 func (c *copier) withholdPair(pair kv.Pair) bool {
 	switch class := records.GetClass(pair.Key); class {
-	case meta.ClassVolume, meta.ClassPendingFence, meta.ClassLateChange:
+	case meta.ClassVolume, meta.ClassPendingFence, meta.ClassSnapshotCreator, meta.ClassLateChange:
 		return true
 	case meta.ClassEntry:
 		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.

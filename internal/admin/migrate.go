@@ -71,7 +71,10 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 	if err != nil {
 		return 0, err
 	}
-	if err := copyRecords(ctx, source, target, targetRevision, progress); err != nil {
+	scanSource := func(span kv.Span, visit func([]kv.Pair) error) error {
+		return records.Scan(ctx, source, kv.Query{Span: span}, visit)
+	}
+	if err := copyRecords(ctx, scanSource, target, targetRevision, progress); err != nil {
 		return 0, fmt.Errorf("copy the volume: %w", err)
 	}
 	actual, err := fsck.Check(ctx, target, nil, fsck.Options{Progress: progress})

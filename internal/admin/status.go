@@ -18,6 +18,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
 const quorumTimeout = 5 * time.Second
@@ -39,6 +40,9 @@ type VolumeStatus struct {
 	FormatVersion uint32    `json:"format_version"`
 	TotalBytes    uint64    `json:"total_bytes"`
 	UsedBytes     uint64    `json:"used_bytes"`
+	SnapshotCount int       `json:"snapshot_count"`
+	// SnapshotBytes is the part of UsedBytes that only snapshots refer to.
+	SnapshotBytes uint64 `json:"snapshot_bytes"`
 	// FileCount counts the inodes that are not directories, including orphans. Both counts are nil
 	// if they were not requested.
 	FileCount      *int64 `json:"file_count,omitempty"`
@@ -100,6 +104,11 @@ func readVolumeStatus(ctx context.Context, client *kv.Client) (*VolumeStatus, er
 	if status.PendingWork, err = fsck.CountPendingWork(ctx, client); err != nil {
 		return nil, err
 	}
+	snapshots, err := snapshot.List(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	status.SnapshotCount, status.SnapshotBytes = len(snapshots), usage.HeldBlocks*disk.BlockSize
 	members, err := membership.ListMembers(ctx, client)
 	for _, member := range members {
 		status.Members = append(status.Members, describeMember(member))

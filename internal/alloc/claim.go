@@ -112,14 +112,16 @@ func (a *Allocator) takeOwnership(index uint64) error {
 }
 
 func (a *Allocator) loadFreeRuns(area *ownedArea) error {
-	pair, err := a.incarnation.Client.ReadKey(a.incarnation.Lifetime, meta.ClassAreaBitmap.Key(area.index))
+	snapshot, err := a.incarnation.Client.Read(a.incarnation.Lifetime,
+		kv.Get(meta.ClassAreaBitmap.Key(area.index)), kv.List(meta.ClassSnapshotHold.Key(area.index)))
 	if err != nil {
 		return err
 	}
-	bitmap, err := a.volume.DecodeBitmap(pair)
+	bitmap, err := a.volume.DecodeBitmap(snapshot.Results[0].GetFirst())
 	if err != nil {
 		return err
 	}
+	bitmap = a.volume.AddHolds(bitmap, snapshot.Results[1].Pairs)
 	for index := range a.volume.AreaBlocks {
 		if bitmap.IsUsed(index) {
 			continue

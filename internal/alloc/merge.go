@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -31,7 +32,8 @@ const (
 // allocations, and only then raises the bound. Every transaction requires and rewrites the merge
 // state, so a pass that overlaps another fails with kv.ErrConflict.
 type merge struct {
-	incarnation      *membership.Incarnation
+	client           *kv.Client
+	commitOperation  func(*kv.Operation) (int64, error)
 	volume           meta.Volume
 	state            meta.MergeState
 	stateRevision    int64
@@ -44,6 +46,8 @@ type Merger struct {
 	volume      meta.Volume
 	// nextFreeAt is the boot time before which no further frees are merged.
 	nextFreeAt time.Duration
+	// drainedBound is a revision up to which the free log is empty.
+	drainedBound int64
 }
 
 // NewMerger returns a Merger that commits as incarnation.
@@ -59,12 +63,17 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 		return err
 	}
 	snapshot, err := incarnation.Client.Read(ctx, kv.Get(meta.ClassMergeState.Key()), kv.List(meta.ClassAreaOwner.Key()),
-		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
+		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}, kv.List(meta.ClassSnapshotCreator.Key()))
 	if err != nil {
 		return err
 	}
+	for _, creator := range snapshot.Results[3].Pairs {
+		if len(creator.Value) == 0 && !hook.IsSet(hook.SkipReadHorizon) {
+			safeRevision = min(safeRevision, creator.ModRevision)
+		}
+	}
 	statePair := snapshot.Results[0].GetFirst()
-	m := &merge{incarnation: incarnation, volume: merger.volume, stateRevision: statePair.ModRevision}
+	m := &merge{client: incarnation.Client, commitOperation: incarnation.Committer.Commit, volume: merger.volume, stateRevision: statePair.ModRevision}
 	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
 		return err
 	}
@@ -72,9 +81,13 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hasLaterFrees, err := m.drainLog(ctx, meta.ClassFreeLog, m.state.FreeBound)
-	if err != nil {
-		return err
+	// While the bound cannot rise, the free log grows, and another scan would find nothing to merge.
+	hasLaterFrees := false
+	if merger.drainedBound != m.state.FreeBound || safeRevision > m.state.FreeBound {
+		if hasLaterFrees, err = m.drainLog(ctx, meta.ClassFreeLog, m.state.FreeBound); err != nil {
+			return err
+		}
+		merger.drainedBound = m.state.FreeBound
 	}
 	merger.nextFreeAt = max(merger.nextFreeAt, start+min(time.Duration(m.bitmapWriteCount)*freeDelayPerBitmap, maxFreeDelay))
 	if _, err := m.drainLog(ctx, meta.ClassAllocationLog, snapshot.Revision); err != nil {
@@ -116,7 +129,7 @@ func findFinishedOwners(owners, members []kv.Pair) (finished []kv.Pair, err erro
 func (m *merge) commit(operation *kv.Operation) (err error) {
 	operation.RequireRevision(meta.ClassMergeState.Key(), m.stateRevision)
 	operation.Put(meta.ClassMergeState.Key(), m.state.Encode())
-	m.stateRevision, err = m.incarnation.Committer.Commit(operation)
+	m.stateRevision, err = m.commitOperation(operation)
 	return err
 }
 
@@ -131,7 +144,7 @@ type logStep struct {
 // saw later ones.
 func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (hasLater bool, err error) {
 	step := logStep{runsByArea: map[uint64][]meta.Run{}}
-	for pair, err := range m.incarnation.Client.Scan(ctx, kv.Prefix(class.Key())) {
+	for pair, err := range m.client.Scan(ctx, kv.Prefix(class.Key())) {
 		if err != nil {
 			return false, err
 		}
@@ -160,7 +173,18 @@ func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (ha
 
 func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) error {
 	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), areasPerOperation) {
-		if err := m.updateBitmaps(ctx, areas, step.runsByArea, class == meta.ClassAllocationLog); err != nil {
+		m.bitmapWriteCount += len(areas)
+		err := m.updateAreas(ctx, areas, func(operation *kv.Operation, area *areaRecords) {
+			for _, run := range step.runsByArea[area.index] {
+				area.bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area.index), run.Count, class == meta.ClassAllocationLog)
+			}
+			if area.bitmap.CountUsed() == 0 {
+				operation.Delete(meta.ClassAreaBitmap.Key(area.index))
+			} else {
+				operation.Put(meta.ClassAreaBitmap.Key(area.index), area.bitmap)
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -172,56 +196,9 @@ func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) e
 	return nil
 }
 
-func (m *merge) updateBitmaps(ctx context.Context, areas []uint64, runsByArea map[uint64][]meta.Run, isUsed bool) error {
-	m.bitmapWriteCount += len(areas)
-	var queries []kv.Query
-	for _, area := range areas {
-		queries = append(queries, kv.Get(meta.ClassAreaBitmap.Key(area)))
-	}
-	usageIndexes := map[uint64]int{}
-	for _, area := range areas {
-		if pageIndex := area / meta.AreasPerUsagePage; usageIndexes[pageIndex] == 0 {
-			usageIndexes[pageIndex] = len(queries)
-			queries = append(queries, kv.Get(meta.ClassAreaUsage.Key(pageIndex)))
-		}
-	}
-	snapshot, err := m.incarnation.Client.ReadAlone(ctx, queries...)
-	if err != nil {
-		return err
-	}
-	var operation kv.Operation
-	usagePages := map[uint64]meta.UsagePage{}
-	for pageIndex, resultIndex := range usageIndexes {
-		if usagePages[pageIndex], err = meta.DecodeUsagePage(snapshot.Results[resultIndex].GetFirst()); err != nil {
-			return err
-		}
-	}
-	for index, area := range areas {
-		bitmap, err := m.volume.DecodeBitmap(snapshot.Results[index].GetFirst())
-		if err != nil {
-			return err
-		}
-		m.state.UsedBlocks -= bitmap.CountUsed()
-		for _, run := range runsByArea[area] {
-			bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area), run.Count, isUsed)
-		}
-		usedBlocks := bitmap.CountUsed()
-		m.state.UsedBlocks += usedBlocks
-		usagePages[area/meta.AreasPerUsagePage].SetUsed(area, usedBlocks)
-		if usedBlocks == 0 {
-			operation.Delete(meta.ClassAreaBitmap.Key(area))
-		} else {
-			operation.Put(meta.ClassAreaBitmap.Key(area), bitmap)
-		}
-	}
-	for pageIndex, page := range usagePages {
-		operation.Put(meta.ClassAreaUsage.Key(pageIndex), page)
-	}
-	return m.commit(&operation)
-}
-
-// Usage is the capacity and use of a volume in blocks, as of the last merge.
-type Usage struct{ TotalBlocks, UsedBlocks uint64 }
+// Usage is the capacity and use of a volume in blocks, as of the last merge. HeldBlocks is the part of
+// UsedBlocks that only snapshots refer to.
+type Usage struct{ TotalBlocks, UsedBlocks, HeldBlocks uint64 }
 
 // ReadUsage returns the current Usage.
 func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
@@ -234,5 +211,5 @@ func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
 		return Usage{}, err
 	}
 	state, err := meta.DecodeMergeState(snapshot.Results[1].GetFirst())
-	return Usage{volume.CountBlocks(), state.UsedBlocks}, err
+	return Usage{volume.CountBlocks(), state.UsedBlocks, state.HeldBlocks}, err
 }

@@ -3,7 +3,9 @@ package fsck
 import (
 	"context"
 	"fmt"
+	"maps"
 
+	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -53,6 +55,20 @@ func (s blockSet) countBlocks() (blockCount uint64) {
 	return blockCount
 }
 
+// addHolds returns the union of s and the snapshot holds in span, and their number. It shares the unchanged bitmaps with s.
+func (s blockSet) addHolds(ctx context.Context, client *kv.Client, span kv.Span) (union blockSet, holdCount uint64, err error) {
+	union = blockSet{s.volume, maps.Clone(s.bitmaps)}
+	for pair, err := range client.Scan(ctx, span) {
+		if err != nil {
+			return blockSet{}, 0, err
+		}
+		area := meta.GetKeyNumber(pair.Key, 0)
+		union.bitmaps[area] = s.volume.AddHolds(union.bitmaps[area], []kv.Pair{pair})
+		holdCount++
+	}
+	return union, holdCount, nil
+}
+
 // intersectBitmap clears the bits of bitmap that are not set in other, which may be nil.
 func intersectBitmap(bitmap, other meta.Bitmap) {
 	for index := range bitmap {
@@ -70,6 +86,9 @@ type allocationState struct {
 	// versions has a number for each area with used blocks. It changes whenever a free is merged
 	// into that area, which must happen before a block is reused.
 	versions map[uint64]int64
+	// holdCount and heldBlocks are as in meta.MergeState, whose key had mergeRevision after they were counted.
+	holdCount, heldBlocks uint64
+	mergeRevision         int64
 }
 
 // readAllocationState combines bitmaps and logs as meta.MergeState describes, and checks the usage page.
@@ -78,18 +97,33 @@ func (c *checker) readAllocationState(ctx context.Context, volume meta.Volume, p
 	snapshot, err := c.client.ReadAlone(ctx,
 		kv.Query{Span: kv.Span{Start: meta.ClassAreaBitmap.Key(firstArea), End: meta.ClassAreaBitmap.Key(endArea)}},
 		kv.Get(meta.ClassAreaUsage.Key(pageIndex)), kv.Get(meta.ClassMergeState.Key()),
-		kv.List(meta.ClassFreeLog.Key()), kv.List(meta.ClassAllocationLog.Key()), kv.List(meta.ClassSequence.Key()))
+		kv.List(meta.ClassFreeLog.Key()), kv.List(meta.ClassAllocationLog.Key()), kv.List(meta.ClassSequence.Key()),
+		kv.Query{Span: meta.ClassSnapshotHold.GetSpan(), Limit: 1, KeysOnly: true})
 	if err != nil {
 		return allocationState{}, err
 	}
-	state := allocationState{newBlockSet(volume), map[uint64]int64{}}
+	state := allocationState{used: newBlockSet(volume), versions: map[uint64]int64{}}
 	for _, pair := range snapshot.Results[0].Pairs {
 		if bitmap, err := volume.DecodeBitmap(pair); c.checkDecoded(pair, err) {
 			area := meta.GetKeyNumber(pair.Key, 0)
 			state.used.bitmaps[area], state.versions[area] = bitmap, pair.ModRevision
 		}
 	}
-	c.checkUsagePage(pageIndex, snapshot.Results[1].GetFirst(), state.used)
+	// The holds can exceed the size of one response. Each change to them rewrites the usage page.
+	occupied, holdCount, err := state.used.addHolds(ctx, c.client, kv.Span{Start: meta.ClassSnapshotHold.Key(firstArea), End: meta.ClassSnapshotHold.Key(endArea)})
+	if err != nil {
+		return allocationState{}, err
+	}
+	later, err := records.ReadKeys(ctx, c.client, meta.ClassAreaUsage.Key(pageIndex), meta.ClassMergeState.Key())
+	if err != nil {
+		return allocationState{}, err
+	}
+	state.holdCount, state.heldBlocks, state.mergeRevision = holdCount, occupied.countBlocks()-state.used.countBlocks(), later[1].ModRevision
+	if usagePair := snapshot.Results[1].GetFirst(); len(snapshot.Results[6].Pairs) == 0 {
+		c.checkUsagePage(pageIndex, usagePair, state.used)
+	} else if usagePair.ModRevision == later[0].ModRevision {
+		c.checkUsagePage(pageIndex, usagePair, occupied)
+	}
 	mergePair := snapshot.Results[2].GetFirst()
 	mergeState, _ := meta.DecodeMergeState(mergePair) // checkUsageTotal reports an error.
 	var earlyFrees, lateFrees []kv.Pair

@@ -36,7 +36,7 @@ func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.
 // controlClasses are the classes whose values no other part of the check decodes.
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
-	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassFolder, meta.ClassFencedHost, meta.ClassPreallocation,
+	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassFolder, meta.ClassFencedHost, meta.ClassPreallocation, meta.ClassSnapshot,
 }
 
 // checkControlKeys checks the records of members and their locks.

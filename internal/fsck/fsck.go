@@ -62,6 +62,8 @@ func Check(ctx context.Context, client *kv.Client, device chunkio.Disk, options 
 	if options.Checksums {
 		if report.VerifiedBytes, err = verifyData(ctx, client, device, c.findings, ScrubOptions{Progress: options.Progress}); err != nil {
 			return Report{}, err
+		} else if err := c.verifySnapshots(ctx, device, &report); err != nil {
+			return Report{}, err
 		}
 	}
 	if report.PendingWork, err = CountPendingWork(ctx, client); err != nil {
@@ -90,6 +92,10 @@ func (c *checker) checkMetadata(ctx context.Context, report *Report) error {
 		}
 		if number == 1 {
 			report.Totals = Totals{c.fileCount.Load(), c.directoryCount.Load(), space.referencedBlocks.Load()}
+			report.SnapshotBlocks = space.holdTotals.HeldBlocks
+			if err := c.checkSnapshots(ctx, space.volume, report); err != nil {
+				return err
+			}
 		}
 		report.UndecidedBlocks = space.undecided.countBlocks()
 		switch {

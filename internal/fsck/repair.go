@@ -34,6 +34,7 @@ var repairStages = []repairStage{
 		KindInvalidInode, KindEntryMismatch, KindLinkCount, KindUnreachable, KindCycle, KindDirectoryTime, KindExtentMap,
 		KindAppendState, KindBlockCount, KindMissingOrphanKey,
 	}, (*repairer).repairInodes},
+	{[]Kind{KindSnapshotHold}, (*repairer).repairHolds},
 	{[]Kind{KindOverlap, KindUnallocated, KindLeak, KindUsage}, (*repairer).repairSpace},
 }
 
@@ -61,10 +62,17 @@ func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options
 	if err != nil {
 		return Report{}, err
 	}
-	r := &repairer{client: client, device: device, offline: offline, isAttempted: map[string]bool{}}
+	return newRepairer(client, device, offline).repairAll(ctx, options)
+}
+
+func newRepairer(client *kv.Client, device WritableDisk, offline *records.Offline) *repairer {
+	return &repairer{client: client, device: device, offline: offline, isAttempted: map[string]bool{}}
+}
+
+func (r *repairer) repairAll(ctx context.Context, options Options) (Report, error) {
 	var repaired []Violation
 	for {
-		report, err := Check(ctx, client, device, Options{Progress: options.Progress})
+		report, err := Check(ctx, r.client, r.device, Options{Progress: options.Progress})
 		if err != nil {
 			return Report{}, err
 		}
@@ -81,7 +89,7 @@ func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options
 			continue
 		}
 		if options.Checksums || r.incarnation != 0 {
-			report, err = Check(ctx, client, device, options)
+			report, err = Check(ctx, r.client, r.device, options)
 		}
 		remains := collectIDs(report.Violations)
 		report.Repaired = slices.DeleteFunc(repaired, func(violation Violation) bool { return remains[violation.getID()] })

@@ -43,7 +43,9 @@ func (r *repairer) repairSpace(ctx context.Context, _ []Violation) error {
 			used.setRun(run, true)
 		}
 	}
-	if err := reserveDestinations(used, relocations); err != nil {
+	if occupied, _, err := used.addHolds(ctx, r.client, meta.ClassSnapshotHold.GetSpan()); err != nil {
+		return err
+	} else if err := reserveDestinations(used, occupied, relocations); err != nil {
 		return err
 	}
 	if err := r.rewriteBitmaps(ctx, used); err != nil {
@@ -128,7 +130,8 @@ func countRunBlocks(runs []meta.Run) (blockCount uint64) {
 	return blockCount
 }
 
-func reserveDestinations(used blockSet, relocations []relocation) error {
+// reserveDestinations adds blocks that are not in occupied to used.
+func reserveDestinations(used, occupied blockSet, relocations []relocation) error {
 	var free []meta.Run
 	nextArea := uint64(0)
 	for index := range relocations {
@@ -137,7 +140,7 @@ func reserveDestinations(used blockSet, relocations []relocation) error {
 			if nextArea == used.volume.AreaCount {
 				return fmt.Errorf("copy %d chunks that are used twice: %w; grow the volume", len(relocations), syscall.ENOSPC)
 			}
-			free = used.listRuns(nextArea, false)
+			free = occupied.listRuns(nextArea, false)
 		}
 		move.destination, free = takeBlocks(free, move.chunk.CountBlocks())
 		for _, run := range move.destination {
@@ -150,12 +153,16 @@ func reserveDestinations(used blockSet, relocations []relocation) error {
 // rewriteBitmaps replaces all space records. The logs go last, because applying them again to the new
 // bitmaps frees no block that the old ones had as used.
 func (r *repairer) rewriteBitmaps(ctx context.Context, used blockSet) error {
+	occupied, holdCount, err := used.addHolds(ctx, r.client, meta.ClassSnapshotHold.GetSpan())
+	if err != nil {
+		return err
+	}
 	final := &kv.Operation{}
 	for pageIndex := uint64(0); pageIndex*meta.AreasPerUsagePage < used.volume.AreaCount; pageIndex++ {
 		page, _ := meta.DecodeUsagePage(kv.Pair{})
 		operation := &kv.Operation{}
 		for area := pageIndex * meta.AreasPerUsagePage; area < (pageIndex+1)*meta.AreasPerUsagePage; area++ {
-			if page.SetUsed(area, used.bitmaps[area].CountUsed()); page.GetUsed(area) > 0 {
+			if page.SetUsed(area, occupied.bitmaps[area].CountUsed()); used.bitmaps[area].CountUsed() > 0 {
 				operation.Put(meta.ClassAreaBitmap.Key(area), used.bitmaps[area])
 			} else {
 				operation.Delete(meta.ClassAreaBitmap.Key(area))
@@ -175,7 +182,8 @@ func (r *repairer) rewriteBitmaps(ctx context.Context, used blockSet) error {
 	for _, class := range []meta.Class{meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassAreaOwner} {
 		final.DeleteSpan(kv.Prefix(class.Key()))
 	}
-	final.Put(meta.ClassMergeState.Key(), meta.MergeState{UsedBlocks: used.countBlocks()}.Encode())
+	state := meta.MergeState{UsedBlocks: occupied.countBlocks(), HoldCount: holdCount, HeldBlocks: occupied.countBlocks() - used.countBlocks()}
+	final.Put(meta.ClassMergeState.Key(), state.Encode())
 	return r.offline.Commit(ctx, final)
 }
 

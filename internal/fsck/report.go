@@ -42,6 +42,8 @@ const (
 	KindUsage              Kind = "usage"
 	KindIncarnationCounter Kind = "incarnation-counter"
 	KindDamagedData        Kind = "damaged-data"
+	KindSnapshotHold       Kind = "snapshot-hold"
+	KindDamagedSnapshot    Kind = "damaged-snapshot"
 )
 
 // Violation is an inconsistency that existed at some revision during the check.
@@ -88,6 +90,9 @@ type Report struct {
 	Findings
 	Totals
 	PendingWork
+	SnapshotCount int `json:"snapshot_count"`
+	// SnapshotBlocks counts the blocks that only snapshots refer to.
+	SnapshotBlocks uint64 `json:"snapshot_blocks"`
 	// Repaired lists the violations that Repair has removed.
 	Repaired []Violation `json:"repaired,omitempty"`
 	// VerifiedBytes counts the data that was read and compared with its checksums.

@@ -24,6 +24,8 @@ type spacePass struct {
 	revision        int64
 	lastIncarnation uint64
 	versions        map[uint64]int64
+	// holdTotals has the HoldCount and HeldBlocks of the stored bitmaps and holds.
+	holdTotals meta.MergeState
 	// previous is the preceding pass, or nil. Its conflicts and undecided blocks are this pass's suspects.
 	previous         *spacePass
 	referencedBlocks atomic.Uint64
@@ -59,6 +61,7 @@ func startSpacePass(ctx context.Context, c *checker, previous *spacePass) (*spac
 	}
 	s.lastIncarnation, _ = decodeNumber(snapshot.Results[1].GetFirst()) // checkControlKeys reports an error.
 	c.checkUsageTotal(snapshot.Results[2].GetFirst(), snapshot.Results[3].Pairs)
+	mergePair, isUnchanged := snapshot.Results[2].GetFirst(), true
 	for pageIndex := uint64(0); pageIndex*meta.AreasPerUsagePage < volume.AreaCount; pageIndex++ {
 		state, err := c.readAllocationState(ctx, volume, pageIndex)
 		if err != nil {
@@ -66,6 +69,12 @@ func startSpacePass(ctx context.Context, c *checker, previous *spacePass) (*spac
 		}
 		maps.Copy(s.unreferenced.bitmaps, state.used.bitmaps)
 		maps.Copy(s.versions, state.versions)
+		s.holdTotals.HoldCount += state.holdCount
+		s.holdTotals.HeldBlocks += state.heldBlocks
+		isUnchanged = state.mergeRevision == mergePair.ModRevision
+	}
+	if isUnchanged {
+		c.checkHoldTotals(mergePair, s.holdTotals)
 	}
 	if previous != nil {
 		for area := range previous.conflicts.bitmaps {

@@ -57,7 +57,7 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	} else if strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("store endpoint %q needs TLS, but no certificates are configured", endpoint)
 	}
-	return grpc.NewClient("passthrough:///"+getAddress(endpoint),
+	return grpc.NewClient("passthrough:///"+GetAddress(endpoint),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return rawio.Dial(ctx, address) }),
 		grpc.WithDisableRetry(),
@@ -72,7 +72,8 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	)
 }
 
-func getAddress(endpoint string) string {
+// GetAddress returns the host and port of an endpoint.
+func GetAddress(endpoint string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://")
 }
 
@@ -89,7 +90,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 			return nil, err
 		}
 		backend.connections = append(backend.connections, connection)
-		backend.transports[connection] = newTransport(getAddress(endpoint), config.TLS)
+		backend.transports[connection] = newTransport(GetAddress(endpoint), config.TLS)
 	}
 	backend.shuffleReadEndpoints()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

@@ -35,7 +35,8 @@ func ReadStamp(ctx context.Context, device DiskReader, volume meta.Volume) (meta
 	}
 }
 
-// CheckNotRestored returns ErrStoreRestored if the volume needs the recover command.
+// CheckNotRestored returns ErrStoreRestored if the volume needs the recover command. It also fails
+// during the restore of a snapshot.
 func CheckNotRestored(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) error {
 	_, _, err := readGeneration(ctx, client, device, volume)
 	return err
@@ -64,7 +65,9 @@ func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, v
 	generation := snapshot.Results[1].GetFirst()
 	stored.Generation, _ = meta.DecodeNumber(generation.Value)
 	stored.LastIncarnation, _ = meta.DecodeNumber(snapshot.Results[2].GetFirst().Value)
-	if restoreRevision > snapshot.Results[0].GetFirst().ModRevision {
+	if current, _ := meta.DecodeVolume(snapshot.Results[0].GetFirst()); current.RestoringSnapshot != "" {
+		err = current.CheckRestoreComplete()
+	} else if restoreRevision > snapshot.Results[0].GetFirst().ModRevision {
 		err = fmt.Errorf("%w: it records a restore at revision %d; %s", ErrStoreRestored, restoreRevision, advice)
 	} else if stamp.Generation > stored.Generation {
 		err = fmt.Errorf("%w: it has generation %d, but the disk has %d; %s", ErrStoreRestored, stored.Generation, stamp.Generation, advice)

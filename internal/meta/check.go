@@ -26,6 +26,8 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeAreaOwner(pair)
 	case ClassAreaUsage:
 		_, err = DecodeUsagePage(pair)
+	case ClassSnapshot:
+		_, err = DecodeSnapshot(pair)
 	case ClassMergeState:
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:

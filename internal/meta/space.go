@@ -42,11 +42,13 @@ func DecodeAreaOwner(pair kv.Pair) (AreaOwner, error) {
 // The used blocks of a volume are its bitmaps with these log records applied in order: the frees
 // whose revision is at most FreeBound, all allocations, and the remaining frees.
 type MergeState struct {
-	// UsedBlocks is the number of set bits in all bitmaps.
+	// UsedBlocks is the number of blocks that are in a bitmap or in the hold of a snapshot.
 	UsedBlocks uint64
 	// FreeBound is a revision that every read horizon has passed, and up to which all allocations
 	// are merged.
 	FreeBound int64
+	// HoldCount is the number of ClassSnapshotHold keys, and HeldBlocks the part of UsedBlocks that is in no bitmap.
+	HoldCount, HeldBlocks uint64
 }
 
 // Encode returns the stored form of the record.
@@ -54,6 +56,10 @@ func (s MergeState) Encode() []byte {
 	var e encoder
 	e.writeUint(s.UsedBlocks)
 	e.writeInt(s.FreeBound)
+	if s.HoldCount > 0 {
+		e.writeUint(s.HoldCount)
+		e.writeUint(s.HeldBlocks)
+	}
 	return e
 }
 
@@ -64,6 +70,10 @@ func DecodeMergeState(pair kv.Pair) (MergeState, error) {
 	}
 	d := decoder{data: pair.Value}
 	state := MergeState{UsedBlocks: d.readUint(), FreeBound: d.readInt()}
+	if len(d.data) > 0 {
+		state.HoldCount, state.HeldBlocks = d.readUint(), d.readUint()
+		d.require(state.HoldCount > 0)
+	}
 	if err := d.finish(); err != nil {
 		return MergeState{}, fmt.Errorf("merge state: %w", err)
 	}
@@ -137,7 +147,7 @@ func (b Bitmap) CountUsed() (blockCount uint64) {
 	return blockCount
 }
 
-// UsagePage has the Bitmap.CountUsed of AreasPerUsagePage areas, so that a node can find free space
+// UsagePage counts the used or held blocks of AreasPerUsagePage areas, so that a node can find free space
 // without reading bitmaps. It is its own stored form.
 type UsagePage []byte
 

@@ -40,6 +40,8 @@ type Volume struct {
 	AreaCount  uint64 `json:"area_count"`
 	// RecoveryID is a random token that each run of the recover command replaces.
 	RecoveryID string `json:"recovery_id,omitempty"`
+	// RestoringSnapshot is the name of a snapshot whose restore has begun, but not finished.
+	RestoringSnapshot string `json:"restoring_snapshot,omitempty"`
 }
 
 // NewVolume returns the record of a new volume on a disk of diskSize bytes.
@@ -140,7 +142,7 @@ func checkFormatVersion(location string, version uint32) error {
 	return nil
 }
 
-func encodeJSON[Record Volume | Member](record Record) []byte {
+func encodeJSON[Record Volume | Member | Snapshot](record Record) []byte {
 	value, err := json.Marshal(record)
 	if err != nil {
 		panic(err) // These types have no field that can fail to marshal.

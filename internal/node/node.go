@@ -41,6 +41,8 @@ type Config struct {
 	MemoryLimit int64
 	// MountOptions are allow_other and generic options such as ro, suid and dev.
 	MountOptions []string
+	// Snapshot, if set, names a snapshot to serve read-only, without joining the volume.
+	Snapshot string
 	// Version is that of leasefs.
 	Version string
 	// Ready, if set, is called once the mount serves.
@@ -55,14 +57,24 @@ func (c *Config) Validate() error {
 	return transport.CheckMountOptions(c.MountOptions)
 }
 
-// Node is a mount that is being served.
+// Node is a mount that is being served. That of a snapshot has no fs.
 type Node struct{ fs *vfs.FileSystem }
 
 // CheckHealth returns an error unless the node is a member with a recent heartbeat.
-func (n *Node) CheckHealth() error { return n.fs.CheckHealth() }
+func (n *Node) CheckHealth() error {
+	if n.fs == nil {
+		return nil
+	}
+	return n.fs.CheckHealth()
+}
 
 // ListHotInodes returns the inodes with the most requests among those in use.
-func (n *Node) ListHotInodes() []vfs.HotInode { return n.fs.ListHotInodes(hotInodeCount) }
+func (n *Node) ListHotInodes() []vfs.HotInode {
+	if n.fs == nil {
+		return nil
+	}
+	return n.fs.ListHotInodes(hotInodeCount)
+}
 
 // Run serves a mount until ctx ends or it is unmounted, then leaves the volume cleanly.
 func Run(ctx context.Context, config Config) (err error) {
@@ -86,6 +98,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	volume, err := meta.LoadVolume(joinContext, client, device)
 	if err != nil {
 		return err
+	}
+	if config.Snapshot != "" {
+		return serveSnapshot(ctx, config, client, device)
 	}
 	method, err := fence.New(config.Fence, device, volume.UUID)
 	if err != nil {

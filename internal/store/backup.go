@@ -43,11 +43,12 @@ func (current *server) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_Sna
 		_, err := output.Write(digest.Sum(nil))
 		return errors.Join(err, output.Flush())
 	}, func(ctx context.Context, leader *grpc.ClientConn) error {
-		return copySnapshot(ctx, leader, snapshotWriter{stream})
+		return StreamBackup(ctx, leader, snapshotWriter{stream})
 	})
 }
 
-func copySnapshot(ctx context.Context, connection *grpc.ClientConn, output io.Writer) error {
+// StreamBackup writes a backup of the bundled store, or of etcd, to output.
+func StreamBackup(ctx context.Context, connection *grpc.ClientConn, output io.Writer) error {
 	stream, err := pb.NewMaintenanceClient(connection).Snapshot(ctx, &pb.SnapshotRequest{})
 	for err == nil {
 		var response *pb.SnapshotResponse
@@ -66,8 +67,8 @@ func SaveBackup(ctx context.Context, connection *grpc.ClientConn, path string) e
 	if err != nil {
 		return err
 	}
-	if err = copySnapshot(ctx, connection, file); err == nil {
-		_, err = verifyBackup(file)
+	if err = StreamBackup(ctx, connection, file); err == nil {
+		_, err = VerifyBackup(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
@@ -75,8 +76,8 @@ func SaveBackup(ctx context.Context, connection *grpc.ClientConn, path string) e
 	return durable.Rename(file.Name(), path)
 }
 
-// verifyBackup checks the digest of file and returns its archive.
-func verifyBackup(file *os.File) (io.Reader, error) {
+// VerifyBackup checks the digest of file and returns its archive.
+func VerifyBackup(file *os.File) (*io.SectionReader, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func RestoreBackup(path, directory string, initialCluster map[string]string) (in
 		return 0, err
 	}
 	defer file.Close()
-	archive, err := verifyBackup(file)
+	archive, err := VerifyBackup(file)
 	if err != nil {
 		return 0, err
 	}

@@ -89,6 +89,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
 	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, alloc.NewMerger(incarnation, fs.config.Volume).MergeLogs)
+	s.repeatAsJanitor("sweep snapshots", sweepInterval, alloc.HoldEditor{Client: s.Client, Volume: fs.config.Volume, Commit: s.Committer.Commit}.SweepSnapshots)
 	s.repeatAsJanitor("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
 	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
 		return s.SweepDepartures(ctx, func(ctx context.Context) error {

@@ -42,7 +42,8 @@ func StartOffline(ctx context.Context, client *kv.Client) (*Offline, error) {
 	return &Offline{LastIncarnation: lastIncarnation, client: client, revision: counter.ModRevision}, nil
 }
 
-// Commit applies operation, which must leave room for two conditions and two writes.
+// Commit applies operation, which must leave room for two conditions and two writes. It aborts the
+// creation of snapshots, because an offline change can free blocks at once.
 func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) error {
 	if err := operation.CheckValues(meta.CheckRecord); err != nil {
 		return err
@@ -52,6 +53,7 @@ func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) error {
 	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 	operation.Put(meta.ClassIncarnation.Key(), meta.EncodeNumber(o.LastIncarnation))
 	operation.Put(meta.ClassCommitToken.Key(), []byte(token))
+	operation.DeleteSpan(meta.ClassSnapshotCreator.GetSpan())
 	revision, err := o.client.Apply(ctx, operation)
 	if errors.Is(err, kv.ErrConflict) {
 		revision, err = o.findCommit(ctx, token)
@@ -61,6 +63,9 @@ func (o *Offline) Commit(ctx context.Context, operation *kv.Operation) error {
 	}
 	return err
 }
+
+// GetRevision returns the revision of the last commit.
+func (o *Offline) GetRevision() int64 { return o.revision }
 
 // findCommit returns the revision of the commit that stored token, or ErrVolumeInUse.
 func (o *Offline) findCommit(ctx context.Context, token string) (revision int64, err error) {

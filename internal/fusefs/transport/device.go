@@ -51,7 +51,7 @@ type Device struct {
 // Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
 // about memoryLimit bytes at most.
 func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Device, error) {
-	descriptor, err := mount(source, mountPoint, options)
+	descriptor, err := MountDescriptor(source, mountPoint, options)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 }
 
 // Unmount detaches the mount. Files that are still open keep working until Close.
-func (d *Device) Unmount() error { return unmount(d.mountPoint) }
+func (d *Device) Unmount() error { return UnmountPath(d.mountPoint) }
 
 // Close ends Serve and fails every later call on the mount.
 func (d *Device) Close() error {

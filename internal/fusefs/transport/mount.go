@@ -51,9 +51,9 @@ func CheckMountOptions(options []string) error {
 	return nil
 }
 
-// mount returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
+// MountDescriptor returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
 // The defaults are nosuid and nodev.
-func mount(source, mountPoint string, options []string) (int, error) {
+func MountDescriptor(source, mountPoint string, options []string) (int, error) {
 	if err := CheckMountOptions(options); err != nil {
 		return 0, err
 	}
@@ -171,7 +171,8 @@ func runHelper(helper *exec.Cmd) error {
 	return nil
 }
 
-func unmount(mountPoint string) error {
+// UnmountPath detaches a mount, even a busy one.
+func UnmountPath(mountPoint string) error {
 	if os.Geteuid() != 0 {
 		return runHelper(exec.Command("fusermount3", "-u", "-z", "--", mountPoint)) //nolint:noctx // A lazy unmount does not block.
 	}

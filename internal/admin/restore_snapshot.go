@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/snapshot"
+)
+
+const (
+	restoreConcurrency = 16
+	pairsPerBatch      = 2048
+)
+
+// transientClasses refer to inodes, but are in no snapshot.
+var transientClasses = []meta.Class{
+	meta.ClassAppendGate, meta.ClassAppender, meta.ClassOrphanLog, meta.ClassSequence, meta.ClassPreallocation,
+}
+
+// restorer is the state of one RestoreSnapshot.
+//
+// The volume record names the snapshot from the first deletion to the end, which stops every join. Each phase
+// rewrites the record and its concurrent writes require that revision, so a delayed one has no effect.
+type restorer struct {
+	client         *kv.Client
+	offline        *records.Offline
+	volume         meta.Volume
+	volumeRevision int64
+	progress       func(phase string, count int)
+}
+
+// RestoreSnapshot replaces all files of a volume that has no live member by those of a snapshot, and returns
+// a check of the result. It includes RecoverVolume, and keeps all snapshots. It can be interrupted and run again.
+func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (fsck.Report, error) {
+	reader, err := snapshot.Open(ctx, config.Client, name)
+	if err != nil {
+		return fsck.Report{}, err
+	}
+	r := &restorer{client: config.Client, progress: options.Progress}
+	if err := r.prepareVolume(ctx, config, reader); err != nil {
+		return fsck.Report{}, err
+	} else if err := r.deleteFiles(ctx); err != nil {
+		return fsck.Report{}, fmt.Errorf("delete the current files: %w", err)
+	} else if err := r.copyFiles(ctx, reader); err != nil {
+		return fsck.Report{}, fmt.Errorf("copy the files of the snapshot: %w", err)
+	}
+	hook.Pause(hook.AfterRestoreCopy)
+	report, err := fsck.Rebuild(ctx, r.client, device, r.offline, options)
+	if err != nil {
+		return fsck.Report{}, err
+	}
+	hook.Pause(hook.BeforeRestoreCompletion)
+	r.volume.RestoringSnapshot = ""
+	return report, r.writeVolume(ctx)
+}
+
+func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) (err error) {
+	if err := reader.VerifySegments(ctx); err != nil {
+		return err
+	} else if err := RecoverVolume(ctx, config); err != nil {
+		return err
+	}
+	if r.offline, err = records.StartOffline(ctx, r.client); err != nil {
+		return err
+	} else if r.volume, r.volumeRevision, err = readVolume(ctx, r.client); err != nil {
+		return err
+	}
+	r.volume.RestoringSnapshot = reader.Record.Name
+	return reader.CheckExists(ctx) // A later deletion fails the next offline commit, or is refused.
+}
+
+func (r *restorer) writeVolume(ctx context.Context) error {
+	var operation kv.Operation
+	operation.RequireRevision(meta.ClassVolume.Key(), r.volumeRevision)
+	operation.Put(meta.ClassVolume.Key(), r.volume.Encode())
+	err := r.offline.Commit(ctx, &operation)
+	r.volumeRevision = r.offline.GetRevision()
+	return err
+}
+
+func (r *restorer) deleteFiles(ctx context.Context) error {
+	if err := r.writeVolume(ctx); err != nil {
+		return err
+	}
+	for _, class := range slices.Concat(meta.FileClasses, transientClasses) {
+		err := records.Scan(ctx, r.client, kv.Query{Span: class.GetSpan(), KeysOnly: true}, func(pairs []kv.Pair) error {
+			if len(pairs) == 0 {
+				return nil
+			}
+			r.progress("delete: keys", len(pairs))
+			var operation kv.Operation
+			operation.RequireRevision(meta.ClassVolume.Key(), r.volumeRevision)
+			operation.DeleteSpan(kv.Span{Start: pairs[0].Key, End: pairs[len(pairs)-1].Key + "\x00"})
+			_, err := r.client.Apply(ctx, &operation)
+			hook.Pause(hook.AfterRestoreDeletion)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restorer) copyFiles(ctx context.Context, reader *snapshot.Reader) error {
+	if err := r.writeVolume(ctx); err != nil {
+		return err
+	}
+	return copyRecords(ctx, func(span kv.Span, visit func([]kv.Pair) error) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(restoreConcurrency)
+		group.Go(func() error {
+			var batch []kv.Pair
+			for pair, err := range reader.Scan(ctx, span) {
+				if err != nil {
+					return err
+				} else if batch = append(batch, pair); len(batch) == pairsPerBatch {
+					fullBatch := batch
+					group.Go(func() error { return visit(fullBatch) })
+					batch = nil
+				}
+			}
+			return visit(batch)
+		})
+		return group.Wait()
+	}, r.client, r.volumeRevision, r.progress)
+}

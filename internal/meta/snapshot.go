@@ -1,0 +1,157 @@
+package meta
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+// The key classes of snapshots.
+const (
+	ClassSnapshot        Class = "J" // snapshot: Snapshot.
+	ClassSnapshotCreator Class = "j" // snapshot: with the creator's lease. No later free is merged while it is empty.
+	ClassSnapshotSegment Class = "z" // snapshot, last key: the result of EncodeSegment.
+	ClassSnapshotHold    Class = "h" // area, snapshot: the result of EncodeHold.
+)
+
+const maxDecompressedBytes = 64 << 20
+
+// FileClasses are the classes that a snapshot copies, in key order. The first number of each key is an inode.
+var FileClasses = []Class{ClassOrphan, ClassAppend, ClassEntry, ClassFolder, ClassInode, ClassPage, ClassDirectoryTime, ClassLateChange, ClassAppender}
+
+// Snapshot describes a copy of the FileClasses at one revision. If it is not complete and has no
+// ClassSnapshotCreator key, it stays so, and anyone may remove its keys.
+type Snapshot struct {
+	// ID comes from the key.
+	ID         uint64    `json:"-"`
+	Name       string    `json:"name"`
+	CreatedAt  time.Time `json:"created_at"`
+	IsComplete bool      `json:"complete"`
+	InodeCount uint64    `json:"inode_count"`
+	// ReferencedBytes is the size of the blocks in its holds, and MetadataBytes that of its segments.
+	ReferencedBytes uint64 `json:"referenced_bytes"`
+	MetadataBytes   uint64 `json:"metadata_bytes"`
+	SegmentCount    int    `json:"segment_count"`
+}
+
+// Encode returns the stored form of the record.
+func (s Snapshot) Encode() []byte { return encodeJSON(s) }
+
+// DecodeSnapshot decodes a pair of ClassSnapshot that exists.
+func DecodeSnapshot(pair kv.Pair) (Snapshot, error) {
+	snapshot := Snapshot{ID: GetKeyNumber(pair.Key, 0)}
+	if err := json.Unmarshal(pair.Value, &snapshot); err != nil {
+		return Snapshot{}, fmt.Errorf("snapshot %x: %w: %w", snapshot.ID, ErrCorrupt, err)
+	}
+	return snapshot, nil
+}
+
+// PartitionSnapshots takes all pairs of ClassSnapshot and ClassSnapshotCreator at one revision. It returns the snapshots
+// that are complete or being created, and the others. It skips the records that do not decode.
+func PartitionSnapshots(pairs, creators []kv.Pair) (active, abandoned []Snapshot) {
+	for _, pair := range pairs {
+		snapshot, err := DecodeSnapshot(pair)
+		if err != nil {
+			continue
+		} else if snapshot.IsComplete || slices.ContainsFunc(creators, func(creator kv.Pair) bool { return GetKeyNumber(creator.Key, 0) == snapshot.ID }) {
+			active = append(active, snapshot)
+		} else {
+			abandoned = append(abandoned, snapshot)
+		}
+	}
+	return active, abandoned
+}
+
+// CheckRestoreComplete fails while the files of the volume are being replaced by those of a snapshot.
+func (v Volume) CheckRestoreComplete() error {
+	if v.RestoringSnapshot == "" {
+		return nil
+	}
+	return fmt.Errorf("the restore of a snapshot has not finished; wait for it, or run 'leasefs snapshot restore %s' again", v.RestoringSnapshot)
+}
+
+// The constructors fail only for invalid options.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return compressor
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecompressedBytes))
+		return decompressor
+	})
+)
+
+// EncodeHold returns the stored form of the blocks of one area that a snapshot refers to.
+func EncodeHold(bitmap Bitmap) []byte { return getCompressor().EncodeAll(bitmap, nil) }
+
+// AddHolds returns the union of used, which may be nil, and the ClassSnapshotHold pairs of the same area.
+// A value that does not decode holds the whole area.
+func (v Volume) AddHolds(used Bitmap, holds []kv.Pair) Bitmap {
+	if len(holds) == 0 {
+		return used
+	}
+	union := make(Bitmap, v.AreaBlocks/8)
+	copy(union, used)
+	buffer := make([]byte, 0, len(union))
+	for _, pair := range holds {
+		held, err := getDecompressor().DecodeAll(pair.Value, buffer)
+		if err != nil || len(held) != len(union) {
+			return bytes.Repeat([]byte{0xff}, len(union))
+		}
+		for index, bits := range held {
+			union[index] |= bits
+		}
+	}
+	return union
+}
+
+// EncodeSegment returns the stored form of pairs, which are in key order. It omits CreateRevision.
+func EncodeSegment(pairs []kv.Pair) []byte {
+	var e encoder
+	var previousKey string
+	for _, pair := range pairs {
+		sharedLength := 0
+		for sharedLength < min(len(previousKey), len(pair.Key)) && previousKey[sharedLength] == pair.Key[sharedLength] {
+			sharedLength++
+		}
+		e.writeUint(uint64(sharedLength))
+		e.writeString(pair.Key[sharedLength:])
+		e.writeString(string(pair.Value))
+		e.writeInt(pair.ModRevision)
+		previousKey = pair.Key
+	}
+	return getCompressor().EncodeAll(e, nil)
+}
+
+// DecodeSegment decodes a pair of ClassSnapshotSegment.
+func DecodeSegment(segment kv.Pair) (pairs []kv.Pair, err error) {
+	data, err := getDecompressor().DecodeAll(segment.Value, nil)
+	d := decoder{data: data}
+	d.require(err == nil)
+	var key string
+	for len(d.data) > 0 {
+		key = key[:d.readBounded(uint64(len(key)))] + d.readString()
+		pairs = append(pairs, kv.Pair{Key: key, Value: []byte(d.readString()), ModRevision: d.readInt()})
+	}
+	d.require(key != "" && segment.Key == ClassSnapshotSegment.Key(GetKeyNumber(segment.Key, 0))+key)
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("snapshot segment %q: %w", segment.Key, err)
+	}
+	return pairs, nil
+}
+
+// TrimEntry returns the value of an entry without its copy of the inode.
+func TrimEntry(value []byte) []byte {
+	d := decoder{data: value}
+	d.readUint()
+	d.readUint()
+	return value[:len(value)-len(d.data)]
+}

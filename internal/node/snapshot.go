@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/snapshot"
+	"github.com/leasefs/leasefs/internal/snapshot/snapshotfs"
+)
+
+// serveSnapshot serves a read-only mount of config.Snapshot until ctx ends or it is unmounted.
+func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device *disk.Device) error {
+	reader, err := snapshot.Open(ctx, client, config.Snapshot)
+	if err != nil {
+		return err
+	}
+	descriptor, err := transport.MountDescriptor(config.Disk, config.MountPoint, append(slices.Clone(config.MountOptions), "ro"))
+	if err != nil {
+		return err
+	}
+	server, err := snapshotfs.NewServer(ctx, reader, device, descriptor)
+	if err != nil {
+		return errors.Join(err, transport.UnmountPath(config.MountPoint))
+	}
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		server.Serve()
+	}()
+	if slog.Info("serving", "mount", config.MountPoint, "snapshot", config.Snapshot); config.Ready != nil {
+		config.Ready(&Node{})
+	}
+	select {
+	case <-served:
+		return nil
+	case <-ctx.Done():
+		return transport.UnmountPath(config.MountPoint)
+	}
+}

@@ -1,0 +1,119 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	cachedSegmentCount = 512
+	segmentKeysPerRead = 256
+)
+
+// Reader is the Source of a stored snapshot. It is safe for concurrent use.
+type Reader struct {
+	Record meta.Snapshot
+
+	client      *kv.Client
+	segmentKeys []string
+	// cache is direct-mapped by the index in segmentKeys.
+	cache [cachedSegmentCount]atomic.Pointer[segment]
+}
+
+type segment struct {
+	index int
+	pairs []kv.Pair
+}
+
+// Open returns a Reader of the complete snapshot with that name.
+func Open(ctx context.Context, client *kv.Client, name string) (*Reader, error) {
+	c, err := readCatalog(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{client: client}
+	if r.Record, err = c.findComplete(name); err != nil {
+		return nil, err
+	}
+	for remaining, hasMore := meta.ClassSnapshotSegment.GetSpan(r.Record.ID), true; hasMore; {
+		state, err := client.ReadAlone(ctx, kv.Query{Span: remaining, Limit: segmentKeysPerRead, KeysOnly: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, pair := range state.Results[0].Pairs {
+			r.segmentKeys, remaining = append(r.segmentKeys, pair.Key), remaining.After(pair.Key)
+		}
+		hasMore = state.Results[0].More
+	}
+	if len(r.segmentKeys) != r.Record.SegmentCount {
+		return nil, cmp.Or(r.CheckExists(ctx), fmt.Errorf("snapshot %q has %d segments, expected %d: %w", name, len(r.segmentKeys), r.Record.SegmentCount, meta.ErrCorrupt))
+	}
+	return r, nil
+}
+
+// CheckExists returns nil if the snapshot's blocks were held at least until the call.
+func (r *Reader) CheckExists(ctx context.Context) error {
+	return checkComplete(ctx, r.client, r.Record)
+}
+
+func checkComplete(ctx context.Context, client *kv.Client, record meta.Snapshot) error {
+	pair, err := client.ReadKey(ctx, meta.ClassSnapshot.Key(record.ID))
+	if current, _ := meta.DecodeSnapshot(pair); err == nil && !current.IsComplete {
+		return fmt.Errorf("snapshot %q was deleted: %w", record.Name, ErrNotFound)
+	}
+	return err
+}
+
+// Scan implements Source. The values must not be modified.
+func (r *Reader) Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, error] {
+	return func(yield func(kv.Pair, error) bool) {
+		for index, _ := slices.BinarySearch(r.segmentKeys, meta.ClassSnapshotSegment.Key(r.Record.ID)+span.Start); index < len(r.segmentKeys); index++ {
+			pairs, err := r.readSegment(ctx, index)
+			if err != nil {
+				yield(kv.Pair{}, err)
+				return
+			}
+			first, _ := slices.BinarySearchFunc(pairs, span.Start, func(pair kv.Pair, key string) int { return strings.Compare(pair.Key, key) })
+			for _, pair := range pairs[first:] {
+				if pair.Key >= span.End || !yield(pair, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// VerifySegments returns meta.ErrCorrupt if any segment fails its checksum.
+func (r *Reader) VerifySegments(ctx context.Context) error {
+	for index := range r.segmentKeys {
+		if _, err := r.readSegment(ctx, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) readSegment(ctx context.Context, index int) ([]kv.Pair, error) {
+	slot := &r.cache[index%cachedSegmentCount]
+	if cached := slot.Load(); cached != nil && cached.index == index {
+		return cached.pairs, nil
+	}
+	stored, err := r.client.ReadKey(ctx, r.segmentKeys[index])
+	if err != nil {
+		return nil, err
+	}
+	pairs, err := meta.DecodeSegment(stored)
+	if err != nil {
+		return nil, cmp.Or(r.CheckExists(ctx), err)
+	}
+	slot.Store(&segment{index, pairs})
+	return pairs, nil
+}

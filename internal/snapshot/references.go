@@ -1,0 +1,86 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/leasefs/leasefs/internal/fsck/records"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// Source is a set of keys that does not change.
+type Source interface {
+	// Scan yields the pairs of span, which has an End, in key order.
+	Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, error]
+}
+
+// ReadKey returns the pair of one key.
+func ReadKey(ctx context.Context, source Source, key string) (kv.Pair, error) {
+	for pair, err := range source.Scan(ctx, kv.Span{Start: key, End: key + "\x00"}) {
+		return pair, err
+	}
+	return kv.Pair{}, nil
+}
+
+// References are the blocks of the linked files of a Source. They come from the extent maps and appends,
+// so they do not depend on which space logs were merged.
+type References struct {
+	// Bitmaps has the blocks by area.
+	Bitmaps map[uint64]meta.Bitmap
+
+	volume     meta.Volume
+	isUnlinked map[uint64]bool
+	inodeCount uint64
+}
+
+// FindReferences decodes every inode, page and append of source.
+func FindReferences(ctx context.Context, source Source, volume meta.Volume) (*References, error) {
+	r := &References{Bitmaps: map[uint64]meta.Bitmap{}, volume: volume, isUnlinked: map[uint64]bool{}}
+	for _, class := range []meta.Class{meta.ClassInode, meta.ClassPage, meta.ClassAppend} {
+		for pair, err := range source.Scan(ctx, class.GetSpan()) {
+			if err != nil {
+				return nil, err
+			} else if err := r.addPair(pair); err != nil {
+				return nil, fmt.Errorf("%w; run 'leasefs fsck'", err)
+			}
+		}
+	}
+	return r, nil
+}
+
+func (r *References) addPair(pair kv.Pair) error {
+	number := meta.GetKeyNumber(pair.Key, 0)
+	if records.GetClass(pair.Key) != meta.ClassInode {
+		chunks, err := records.DecodeChunks(pair)
+		if err != nil || r.isUnlinked[number] {
+			return err
+		}
+		return r.addChunks(chunks)
+	}
+	inode, err := meta.DecodeInode(pair)
+	if err != nil {
+		return err
+	} else if inode.Links == 0 {
+		r.isUnlinked[number] = true
+		return nil
+	}
+	r.inodeCount++
+	return r.addChunks(inode.FirstPage)
+}
+
+func (r *References) addChunks(chunks []meta.Chunk) error {
+	for _, chunk := range chunks {
+		for _, run := range chunk.Runs {
+			area := r.volume.GetArea(run.Block)
+			if run.Block < meta.FirstDataBlock || area != r.volume.GetArea(run.GetEnd()-1) {
+				return fmt.Errorf("the %d blocks from %d are not within one area: %w", run.Count, run.Block, meta.ErrCorrupt)
+			} else if r.Bitmaps[area] == nil {
+				r.Bitmaps[area] = make(meta.Bitmap, r.volume.AreaBlocks/8)
+			}
+			r.Bitmaps[area].SetUsed(run.Block-r.volume.GetFirstBlock(area), run.Count, true)
+		}
+	}
+	return nil
+}

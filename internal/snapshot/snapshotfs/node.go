@@ -1,0 +1,188 @@
+// Package snapshotfs serves a snapshot through FUSE. A snapshot never changes, so the kernel caches
+// everything, and the server needs no membership and no locks.
+package snapshotfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/snapshot"
+)
+
+const cacheTimeout = time.Hour
+
+// volume is what all nodes of a mount share.
+type volume struct {
+	// lifetime replaces the context of a request, which any signal to the caller cancels.
+	lifetime context.Context
+	reader   *snapshot.Reader
+	device   chunkio.Disk
+}
+
+// node is an immutable inode.
+type node struct {
+	fs.Inode
+	*volume
+	// record has the times of a directory's entries and of a file's appends.
+	record *meta.Inode
+	// appends follow record.Size, up to size.
+	appends []extent
+	size    uint64
+}
+
+// NewServer returns the server for the FUSE connection of descriptor. Requests fail once ctx has ended.
+func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk, descriptor int) (*fuse.Server, error) {
+	root, err := (&volume{ctx, reader, device}).loadNode(meta.RootInode)
+	if err != nil {
+		return nil, err
+	}
+	options := &fs.Options{
+		MountOptions: fuse.MountOptions{MaxWrite: transport.MaxTransferBytes, EnableAcl: true},
+		EntryTimeout: new(cacheTimeout), AttrTimeout: new(cacheTimeout), NegativeTimeout: new(cacheTimeout),
+		NullPermissions: true, RootStableAttr: &fs.StableAttr{Ino: meta.RootInode},
+	}
+	return fuse.NewServer(fs.NewNodeFS(root, options), fmt.Sprint("/dev/fd/", descriptor), &options.MountOptions)
+}
+
+func (v *volume) loadNode(number uint64) (*node, error) {
+	pair, err := snapshot.ReadKey(v.lifetime, v.reader, meta.ClassInode.Key(number))
+	if err != nil {
+		return nil, err
+	}
+	record, err := meta.DecodeInode(pair)
+	if record == nil {
+		return nil, errors.Join(fmt.Errorf("the snapshot has no valid record of inode %d", number), err)
+	}
+	n := &node{volume: v, record: record, size: record.Size}
+	if record.IsDirectory() {
+		err = n.loadDirectoryTimes()
+	} else if record.SharedAppend {
+		err = n.loadAppends()
+	}
+	return n, err
+}
+
+func (n *node) loadDirectoryTimes() error {
+	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassDirectoryTime.Key(n.record.Number))
+	if err != nil {
+		return err
+	}
+	lateChange, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassLateChange.Key(n.record.Number))
+	if err != nil {
+		return err
+	}
+	times, err := meta.DecodeDirectoryTime(pair, lateChange)
+	n.record.ModifyTime, n.record.ChangeTime = times.ModifyTime, max(n.record.ChangeTime, times.ChangeTime)
+	return err
+}
+
+func (n *node) reportError(err error) syscall.Errno {
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return syscall.ESTALE
+	}
+	slog.Warn("cannot read from the snapshot", "path", "/"+n.Path(nil), "error", err)
+	return syscall.EIO
+}
+
+func (n *node) getAttributes() fuse.Attr {
+	record, blockCount := n.record, n.record.Blocks
+	for _, appended := range n.appends {
+		blockCount += appended.chunk.CountBlocks()
+	}
+	attributes := fuse.Attr{
+		Ino: record.Number, Size: n.size, Blocks: blockCount * disk.BlockSize / 512, Blksize: meta.ChunkSize,
+		Mode: record.Mode, Nlink: record.Links, Owner: fuse.Owner{Uid: record.UID, Gid: record.GID}, Rdev: record.Device,
+	}
+	attributes.SetTimes(new(time.Unix(0, record.AccessTime)), new(time.Unix(0, record.ModifyTime)), new(time.Unix(0, record.ChangeTime)))
+	return attributes
+}
+
+func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	out.Attr = n.getAttributes()
+	return 0
+}
+
+func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.EntryKey(n.record.Number, name))
+	if err != nil {
+		return nil, n.reportError(err)
+	} else if !pair.Exists() {
+		return nil, syscall.ENOENT
+	}
+	entry, err := meta.DecodeEntry(pair)
+	if err != nil {
+		return nil, n.reportError(err)
+	}
+	child, err := n.loadNode(entry.Number)
+	if err != nil {
+		return nil, n.reportError(err)
+	}
+	out.Attr = child.getAttributes()
+	return n.NewInode(ctx, child, fs.StableAttr{Mode: entry.Type, Ino: entry.Number}), 0
+}
+
+func (n *node) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
+	entries := []fuse.DirEntry{
+		{Name: ".", Ino: n.record.Number, Mode: syscall.S_IFDIR}, {Name: "..", Ino: max(n.record.Parent, meta.RootInode), Mode: syscall.S_IFDIR},
+	}
+	for pair, err := range n.reader.Scan(n.lifetime, meta.ClassEntry.GetSpan(n.record.Number)) {
+		if err != nil {
+			return nil, n.reportError(err)
+		}
+		entry, err := meta.DecodeEntry(pair)
+		if err != nil {
+			return nil, n.reportError(err)
+		}
+		entries = append(entries, fuse.DirEntry{Name: entry.Name, Ino: entry.Number, Mode: entry.Type})
+	}
+	return fs.NewListDirStream(entries), 0
+}
+
+func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) { return []byte(n.record.Target), 0 }
+
+func (n *node) Getxattr(_ context.Context, name string, destination []byte) (uint32, syscall.Errno) {
+	value, exists := n.record.GetXattr(name)
+	if !exists {
+		return 0, syscall.ENODATA
+	}
+	return copyXattr(destination, value)
+}
+
+func (n *node) Listxattr(ctx context.Context, destination []byte) (uint32, syscall.Errno) {
+	caller, _ := fuse.FromContext(ctx)
+	var names strings.Builder
+	for _, xattr := range n.record.Xattrs {
+		if caller.Uid == 0 || !strings.HasPrefix(xattr.Name, "trusted.") {
+			names.WriteString(xattr.Name + "\x00")
+		}
+	}
+	return copyXattr(destination, names.String())
+}
+
+func copyXattr(destination []byte, value string) (uint32, syscall.Errno) {
+	if copy(destination, value) < len(value) {
+		return uint32(len(value)), syscall.ERANGE
+	}
+	return uint32(len(value)), 0
+}
+
+func (n *node) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+	record := n.reader.Record
+	*out = fuse.StatfsOut{
+		Blocks: record.ReferencedBytes / disk.BlockSize, Files: record.InodeCount,
+		Bsize: disk.BlockSize, Frsize: disk.BlockSize, NameLen: meta.MaxNameLength,
+	}
+	return 0
+}

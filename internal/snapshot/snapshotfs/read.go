@@ -1,0 +1,115 @@
+package snapshotfs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/snapshot"
+)
+
+// extent is a chunk at its offset in the file.
+type extent struct {
+	offset uint64
+	chunk  meta.Chunk
+}
+
+func (n *node) loadAppends() error {
+	var appends []meta.Append
+	for pair, err := range n.reader.Scan(n.lifetime, meta.ClassAppend.GetSpan(n.record.Number)) {
+		if err != nil {
+			return err
+		}
+		appended, err := meta.DecodeAppend(pair)
+		if err != nil {
+			return err
+		}
+		appends = append(appends, appended)
+	}
+	slices.SortStableFunc(appends, func(x, y meta.Append) int { return cmp.Compare(x.Revision, y.Revision) })
+	for _, appended := range appends {
+		n.record.ModifyTime, n.record.ChangeTime = max(n.record.ModifyTime, appended.Time), max(n.record.ChangeTime, appended.Time)
+		for _, chunk := range appended.Chunks {
+			n.appends = append(n.appends, extent{n.size, chunk})
+			n.size += uint64(chunk.ValidLength)
+		}
+	}
+	return nil
+}
+
+func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		return nil, 0, syscall.EROFS
+	}
+	return nil, fuse.FOPEN_KEEP_CACHE, 0
+}
+
+func (n *node) Read(_ context.Context, _ fs.FileHandle, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	start := min(uint64(offset), n.size)
+	destination = destination[:min(uint64(len(destination)), n.size-start)]
+	if err := n.readRange(destination, start); err != nil {
+		return nil, n.reportError(err)
+	}
+	return fuse.ReadResultData(destination), 0
+}
+
+func (n *node) readRange(destination []byte, start uint64) error {
+	clear(destination)
+	extents, err := n.listExtents(start, start+uint64(len(destination)))
+	if err != nil || len(extents) == 0 {
+		return err
+	}
+	chunks := make([]meta.Chunk, len(extents))
+	for index, current := range extents {
+		chunks[index] = current.chunk
+	}
+	contents, err := chunkio.Read(n.device, chunks)
+	if err == nil {
+		for index, current := range extents {
+			first := max(start, current.offset)
+			copy(destination[first-start:], contents.Data[index][first-current.offset:])
+		}
+		contents.Release()
+	}
+	// The blocks of a deleted snapshot may have been reused, so this check follows the read.
+	return cmp.Or(n.reader.CheckExists(n.lifetime), err)
+}
+
+// listExtents returns those that have valid data from start to end.
+func (n *node) listExtents(start, end uint64) (extents []extent, err error) {
+	addIfOverlapping := func(candidate extent) {
+		if max(start, candidate.offset) < min(end, candidate.offset+uint64(candidate.chunk.ValidLength)) {
+			extents = append(extents, candidate)
+		}
+	}
+	for index := start / meta.PageSize; index*meta.PageSize < min(end, n.record.Size); index++ {
+		page, err := n.readPage(index)
+		if err != nil {
+			return nil, err
+		}
+		for position, chunk := range page {
+			addIfOverlapping(extent{index*meta.PageSize + uint64(position)*meta.ChunkSize, chunk})
+		}
+	}
+	for _, appended := range n.appends {
+		addIfOverlapping(appended)
+	}
+	return extents, nil
+}
+
+func (n *node) readPage(index uint64) (meta.Page, error) {
+	if index == 0 {
+		return n.record.FirstPage, nil
+	}
+	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassPage.Key(n.record.Number, index))
+	if err != nil || !pair.Exists() {
+		return nil, err
+	}
+	return meta.DecodePage(pair)
+}

@@ -1,0 +1,112 @@
+// Package storeimage reads all keys of a volume at one revision, from a backup stream of the bundled store or of etcd.
+package storeimage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/store"
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+const (
+	// downloadBytesPerSecond leaves most of the leader's network and disk to the nodes.
+	downloadBytesPerSecond = 128 << 20
+	downloadBurstBytes     = 1 << 20
+)
+
+// Image is a backup in an unlinked temporary file.
+type Image struct {
+	file   *os.File
+	prefix string
+	reader backupReader
+}
+
+type backupReader interface {
+	Scan(start, end string, visit func(key, value string, modRevision int64) bool) error
+	io.Closer
+}
+
+// pacedWriter starts the writeback of each write at once, because a burst would delay other programs' syncs.
+type pacedWriter struct {
+	file *os.File
+	wait func(byteCount int) error
+}
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.file.Write(data)
+	_ = unix.SyncFileRange(int(w.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The file need not be durable.
+	return byteCount, errors.Join(err, w.wait(min(byteCount, downloadBurstBytes)))
+}
+
+// Download saves a backup from the store's leader in $TMPDIR, or else in /var/tmp.
+func Download(ctx context.Context, config kv.Config) (*Image, error) {
+	directory := cmp.Or(os.Getenv("TMPDIR"), "/var/tmp")
+	file, err := os.CreateTemp(directory, "leasefs-snapshot-")
+	if err != nil {
+		return nil, fmt.Errorf("create a temporary file (TMPDIR selects the directory): %w", err)
+	}
+	image := &Image{file: file, prefix: kv.GetVolumePrefix(config.Volume)}
+	if err = os.Remove(file.Name()); err == nil {
+		err = image.load(ctx, config)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy the key store to %q: %w", directory, err), file.Close())
+	}
+	return image, nil
+}
+
+func (i *Image) load(ctx context.Context, config kv.Config) error {
+	endpoints := make([]string, len(config.Endpoints))
+	for index, endpoint := range config.Endpoints {
+		endpoints[index] = kv.GetAddress(endpoint)
+	}
+	leader, err := store.FindLeader(ctx, endpoints, config.TLS)
+	if err != nil {
+		return err
+	}
+	connection, err := kv.DialEndpoint(config, leader)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	limiter := rate.NewLimiter(downloadBytesPerSecond, downloadBurstBytes)
+	if err := store.StreamBackup(ctx, connection, pacedWriter{i.file, func(byteCount int) error { return limiter.WaitN(ctx, byteCount) }}); err != nil {
+		return err
+	}
+	content, err := store.VerifyBackup(i.file)
+	if err != nil {
+		return err
+	} else if isEtcdBackup(content) {
+		i.reader, err = readEtcdBackup(i.file, i.prefix)
+	} else {
+		i.reader, err = state.OpenArchive(content)
+	}
+	return err
+}
+
+// Scan yields the pairs of span in key order.
+func (i *Image) Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, error] {
+	return func(yield func(kv.Pair, error) bool) {
+		continues := true
+		err := i.reader.Scan(i.prefix+span.Start, i.prefix+span.End, func(key, value string, modRevision int64) bool {
+			continues = yield(kv.Pair{Key: key[len(i.prefix):], Value: []byte(value), ModRevision: modRevision}, ctx.Err())
+			return continues
+		})
+		if err != nil && continues {
+			yield(kv.Pair{}, err)
+		}
+	}
+}
+
+// Close frees the temporary file.
+func (i *Image) Close() error { return errors.Join(i.reader.Close(), i.file.Close()) }

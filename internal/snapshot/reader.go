@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -16,6 +17,8 @@ import (
 const (
 	cachedSegmentCount = 512
 	segmentKeysPerRead = 256
+	// readTimeout ends the wait for a quorum, during which the caller of a mount cannot be killed.
+	readTimeout = 30 * time.Second
 )
 
 // Reader is the Source of a stored snapshot. It is safe for concurrent use.
@@ -65,11 +68,17 @@ func (r *Reader) CheckExists(ctx context.Context) error {
 }
 
 func checkComplete(ctx context.Context, client *kv.Client, record meta.Snapshot) error {
-	pair, err := client.ReadKey(ctx, meta.ClassSnapshot.Key(record.ID))
+	pair, err := readStoredKey(ctx, client, meta.ClassSnapshot.Key(record.ID))
 	if current, _ := meta.DecodeSnapshot(pair); err == nil && !current.IsComplete {
 		return fmt.Errorf("snapshot %q was deleted: %w", record.Name, ErrNotFound)
 	}
 	return err
+}
+
+func readStoredKey(ctx context.Context, client *kv.Client, key string) (kv.Pair, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return client.ReadKey(ctx, key)
 }
 
 // Scan implements Source. The values must not be modified.
@@ -106,7 +115,7 @@ func (r *Reader) readSegment(ctx context.Context, index int) ([]kv.Pair, error) 
 	if cached := slot.Load(); cached != nil && cached.index == index {
 		return cached.pairs, nil
 	}
-	stored, err := r.client.ReadKey(ctx, r.segmentKeys[index])
+	stored, err := readStoredKey(ctx, r.client, r.segmentKeys[index])
 	if err != nil {
 		return nil, err
 	}

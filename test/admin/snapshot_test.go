@@ -2,9 +2,12 @@ package admin
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -203,6 +206,50 @@ func TestSnapshotNamesAndPruning(t *testing.T) {
 	cluster.Run("snapshot", "restore", "manual").RequireFailure(t, "unmount all nodes")
 	require.Equal(t, "Deleted hourly-c, hourly-b.\n", cluster.Run("snapshot", "prune", "hourly-", "--keep", "1").RequireSuccess(t))
 	require.Regexp(t, `^NAME.*\nmanual .* 5.0 MiB .*\nhourly-a .*\n$`, cluster.Run("snapshot", "list").RequireSuccess(t))
+}
+
+func TestSnapshotMountListsManySegmentsAndChecksPermissions(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, "")
+	directory := testfs.MakeDirectory(t, cluster.GetMount(0, "large"))
+	for index := range 600 {
+		writeFile(t, fmt.Sprintf("%s/%0250d", directory, index), nil)
+	}
+	require.NoError(t, os.Chmod(cluster.GetMount(0, "held"), 0))
+	require.Greater(t, runJSON[meta.Snapshot](t, cluster, "snapshot", "create", "large").SegmentCount, 4)
+	mount := mountSnapshot(t, "large", "--dir", cluster.Directory)
+	listing := openFile(t, mount+"/large", os.O_RDONLY)
+	for range 2 {
+		names, err := listing.Readdirnames(0)
+		require.NoError(t, err)
+		require.Equal(t, testfs.ListNames(t, directory), names)
+		_, err = listing.Seek(0, io.SeekStart)
+		require.NoError(t, err)
+	}
+	reader := exec.Command("cat", mount+"/held")
+	if os.Geteuid() == 0 {
+		reader.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1001, Gid: 1001}}
+	}
+	output, _ := reader.CombinedOutput()
+	require.Contains(t, string(output), "Permission denied")
+}
+
+func TestBackupServiceKeepsTheLatestSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster, stateDirectory := startSmallCluster(t, localcluster.StoreBuiltin), t.TempDir()
+	unit, err := os.ReadFile(harness.GetModuleRoot(t) + "/packaging/systemd/leasefs-backup.service")
+	require.NoError(t, err)
+	script := strings.NewReplacer("$$", "$", "%%", "%", "/usr/bin/leasefs", harness.GetBinary(t)).
+		Replace(regexp.MustCompile(`ExecStart=/bin/sh -c '([^']*)'`).FindStringSubmatch(string(unit))[1])
+	runService := func(temporaryDirectory string) harness.Result {
+		env := []string{"SNAPSHOT_COUNT=1", "STATE_DIRECTORY=" + stateDirectory, "TMPDIR=" + temporaryDirectory, "LEASEFS_ENDPOINTS=" + cluster.GetState().Endpoints[0]}
+		return harness.RunProgram(t, env, "/bin/sh", "-c", script)
+	}
+	cluster.Run("snapshot", "create", "hourly-old").RequireSuccess(t)
+	runService(stateDirectory+"/absent").RequireFailure(t, "TMPDIR")
+	require.Len(t, testfs.ListNames(t, stateDirectory), 1)
+	runService(stateDirectory).RequireSuccess(t)
+	require.Regexp(t, `^NAME.*\nhourly-2.*\n$`, cluster.Run("snapshot", "list").RequireSuccess(t))
 }
 
 // The store is lost after the files of its backup were deleted, and all free blocks were overwritten.

@@ -133,23 +133,6 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	return n.NewInode(ctx, child, fs.StableAttr{Mode: entry.Type, Ino: entry.Number}), 0
 }
 
-func (n *node) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
-	entries := []fuse.DirEntry{
-		{Name: ".", Ino: n.record.Number, Mode: syscall.S_IFDIR}, {Name: "..", Ino: max(n.record.Parent, meta.RootInode), Mode: syscall.S_IFDIR},
-	}
-	for pair, err := range n.reader.Scan(n.lifetime, meta.ClassEntry.GetSpan(n.record.Number)) {
-		if err != nil {
-			return nil, n.reportError(err)
-		}
-		entry, err := meta.DecodeEntry(pair)
-		if err != nil {
-			return nil, n.reportError(err)
-		}
-		entries = append(entries, fuse.DirEntry{Name: entry.Name, Ino: entry.Number, Mode: entry.Type})
-	}
-	return fs.NewListDirStream(entries), 0
-}
-
 func (n *node) Readlink(context.Context) ([]byte, syscall.Errno) { return []byte(n.record.Target), 0 }
 
 func (n *node) Getxattr(_ context.Context, name string, destination []byte) (uint32, syscall.Errno) {

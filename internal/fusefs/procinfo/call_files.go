@@ -73,11 +73,13 @@ func (r *Reader) hasExited(thread uint32) bool {
 // read makes a raw system call, for the reason that package rawio gives, only if the thread awaits a reply. Any other
 // can be in execve(2), which blocks the read until this process has answered its asynchronous I/O, and on older kernels a FLUSH.
 func (f callFile) read(line []byte, awaitsReply bool) (int, error) {
-	if !awaitsReply {
-		length, err := unix.Pread(f.descriptor, line, 0)
-		return max(length, 0), err
+	var length uintptr
+	var errno unix.Errno
+	if awaitsReply {
+		length, _, errno = unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line)), 0, 0, 0)
+	} else {
+		length, _, errno = unix.Syscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line)), 0, 0, 0)
 	}
-	length, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&line[0])), uintptr(len(line)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -38,8 +38,9 @@ type Committer struct {
 	CheckInlineLog func(entries []byte) error
 	PlanSpill      func(spill *Operation, entries []byte)
 
-	ctx   context.Context
-	lanes []*lane
+	ctx    context.Context
+	client *Client
+	lanes  []*lane
 	// running counts the lanes in use, and 1 until the committer has stopped.
 	running  sync.WaitGroup
 	deferral *time.Timer
@@ -78,7 +79,7 @@ func newCommitWaiter() *commitWaiter {
 // NewCommitter starts a committer that keeps its sequence keys under sequencePrefix, which must be
 // new. It runs until ctx ends, and calls onFenced if it learns that it cannot continue.
 func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix string, onFenced func()) *Committer {
-	c := &Committer{ctx: ctx}
+	c := &Committer{ctx: ctx, client: client}
 	c.deferral = time.AfterFunc(time.Hour, c.sendDeferred)
 	c.deferral.Stop()
 	for index := range byte(laneCount) {
@@ -175,7 +176,7 @@ func (c *Committer) sendQueue() {
 
 // maySend reports whether the queue may use one of freeLaneCount lanes. It requires mutex.
 func (c *Committer) maySend(freeLaneCount int) bool {
-	return c.isUrgent && (freeLaneCount > laneCount-ordinaryLaneCount || (freeLaneCount > 0 && c.expeditedCount > 0))
+	return c.isUrgent && (freeLaneCount > laneCount-c.client.getOrdinaryLaneCount() || (freeLaneCount > 0 && c.expeditedCount > 0))
 }
 
 // startBatch fills l from the queue, and has it served by a caller that waits for the batch anyway, or else by a new

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/store/wire"
@@ -18,9 +17,6 @@ const (
 	// connection share system calls without waiting.
 	readConcurrency            = 2
 	multiplexedReadConcurrency = 16
-	// readLatencyBudget, divided by the latency of a read, also limits those requests. A congested store thus gets
-	// fewer packets, which shortens its commits too; see journal/network-limits.md.
-	readLatencyBudget = 8 * time.Millisecond
 
 	scanPageSize = 1024
 )
@@ -88,16 +84,6 @@ type readQueue struct {
 	// senderCount is the number of requests in flight. It is positive while pending is not empty.
 	senderCount int
 	idleBuffers [][]byte
-}
-
-// multiplexer is a Backend that may send concurrent requests on one connection.
-type multiplexer interface{ isMultiplexed() bool }
-
-func (c *Client) getReadConcurrency() int {
-	if backend, isMultiplexer := c.backend.(multiplexer); isMultiplexer && backend.isMultiplexed() {
-		return max(1, int(readLatencyBudget/max(c.GetTiming().ReadLatency, readLatencyBudget/multiplexedReadConcurrency)))
-	}
-	return readConcurrency
 }
 
 // Read answers up to MaxWidth queries atomically, in a request that concurrent callers may share.

@@ -12,8 +12,8 @@ import (
 const (
 	writeBucketCount = 1024
 	// leasedRoundTrips is how many round trips a lease covers beyond readlease.MinDuration: its own request,
-	// and a commit or a read of the disk.
-	leasedRoundTrips = 3
+	// and a commit or a read of the disk, each after a wait for the one in flight.
+	leasedRoundTrips = 6
 	// latencySmoothing is the inverse of a sample's weight in a latencyAverage.
 	latencySmoothing = 8
 )

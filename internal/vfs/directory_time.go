@@ -126,7 +126,8 @@ func (t *transaction) touch(directory uint64) {
 	// t.now can predate the read of the directory's record.
 	now := max(t.now, n.record.Load().ChangeTime)
 	meta.TouchDirectory(&t.Operation, n.getDirectoryKeys().touch, now, t.session.Client.GetRevision())
-	if t.touched = append(t.touched, n); !t.isDeferred && (t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) || n.lookups.Load().hasWaiters()) {
+	mayGetWaiters := t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) && !t.session.Client.IsCongested()
+	if t.touched = append(t.touched, n); !t.isDeferred && (mayGetWaiters || n.lookups.Load().hasWaiters()) {
 		t.Expedite()
 	}
 }

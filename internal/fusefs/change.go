@@ -18,6 +18,9 @@ func (o *operations) runChange(cancel <-chan struct{}, c retry.Change, apply fun
 // changeInode is runChange for the attributes of the request's inode.
 func (o *operations) changeInode(cancel <-chan struct{}, header *fuse.InHeader, hasRetry func(procinfo.Call) bool, apply func(ctx context.Context, inode uint64) error) fuse.Status {
 	inode := o.getInode(header.NodeId)
+	if inode == header.NodeId { // A second node id has a lock of its own.
+		o.fs.NoteInodeLockHolder(inode)
+	}
 	if o.server.directories.HasNode(header.NodeId) {
 		// The kernel would cache an ACL that it reads between the withdrawal and the commit.
 		defer o.server.xattrBarriers.Add(inode, 0, func() {}).Remove()

@@ -94,7 +94,9 @@ func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status
 }
 
 func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return toStatus(o.files.get(in.Fh).Sync(interruption(cancel)))
+	file := o.files.get(in.Fh)
+	file.NoteInodeLockHolder()
+	return toStatus(file.Sync(interruption(cancel)))
 }
 
 func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { o.files.remove(in.Fh).Close() }
@@ -105,6 +107,7 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 		return fuse.ENOTSUP
 	}
 	file := o.files.get(in.Fh)
+	file.NoteInodeLockHolder()
 	file.TryStartInvalidatingCall(in.Pid) // The request has no fallback, so an update of permissions waits for it.
 	defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
 	return toStatus(file.Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{

@@ -26,9 +26,14 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 			return path, func() {}
 		}
 	}
+	return s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
+}
+
+// openOnIsolatedThread is findInodePath for the descriptor that open returns.
+func (s *Server) openOnIsolatedThread(ctx context.Context, inode uint64, open func() (int, error)) (path string, release func()) {
 	var opened string
 	release, err := runOnIsolatedThread(ctx, func() error {
-		descriptor, err := s.openByNodeID(inode)
+		descriptor, err := open()
 		opened = procinfo.Host.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
 		return err
 	})

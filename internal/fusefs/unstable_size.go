@@ -2,10 +2,7 @@ package fusefs
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -33,17 +30,12 @@ func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uin
 	}
 }
 
-// hasReleasedInodeLock waits for the kernel's lock of a file, with a setxattr(2) that cannot succeed. If this process
+// hasReleasedInodeLock waits for the kernel's lock of a file. If this process
 // cannot reach the file, it reports whether thread has run on or cannot be watched.
 func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
 	ctx := context.Background()
-	path, release := s.findInodePath(ctx, thread, inode)
-	defer release()
-	if path != "" {
-		exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(path, "system.leasefs", nil, 0) })
-		if exit(); errors.Is(err, unix.EOPNOTSUPP) { // Other errors, such as EROFS, can precede the lock.
-			return s.isPathOf(path, inode)
-		}
+	if s.tryTakeInodeLock(ctx, thread, inode) {
+		return true
 	}
 	_, state := procinfo.Host.PollCall(ctx, thread, returnRunTime)
 	return state != procinfo.BlockedInCall

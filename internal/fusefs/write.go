@@ -39,7 +39,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			return err
 		}
 	}
-	handle.StartInvalidatingCall(in.Pid)
+	handle.StartWriteRequest(in.Pid)
 	options := vfs.WriteOptions{
 		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,

@@ -45,6 +45,8 @@ type Kernel interface {
 	// RefreshAttributes makes one attempt to give the kernel the size and permissions of file, or newer ones.
 	// The thread opener has opened it.
 	RefreshAttributes(ctx context.Context, opener uint32, file *Attributes) (isApplied bool)
+	// ProbeInodeLock returns after a call of NoteInodeLockHolder for a file, or if it cannot reach the file. thread may have it open.
+	ProbeInodeLock(ctx context.Context, thread uint32, inode uint64)
 	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an
 	// advisory lock, and that a program had closed before the call.
 	WaitForCloses(ctx context.Context, inode uint64) error

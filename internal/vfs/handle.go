@@ -153,6 +153,7 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 // Close publishes pages that were written back after the last Flush, and releases the handle's locks.
 func (h *Handle) Close() {
 	n, s := h.inode, h.fs.session.Load()
+	h.endOwnAppend()
 	_ = s.waitForCreation(n)
 	if h.options.IsWritable && n.hasUnpublishedWrites() {
 		_ = s.sync(s.Lifetime, n, keepLock) // Nobody is left to report a failure to, except the log.

@@ -17,6 +17,8 @@ type kernelAttributes struct {
 	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
 	mayBeStale atomic.Bool
 	refreshes  sharedTask
+	// lastReply is nil if unknown, because the inode may have been evicted after a reply.
+	lastReply atomic.Pointer[attributeReply]
 	// appendEnd is the size that the kernel has assumed after the last append, or 0.
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
@@ -82,13 +84,16 @@ func (s *session) refreshKernelCopy(ctx context.Context, n *inode, minRevision i
 // tryRefreshKernelCopy can delay this node's writes, because the kernel ignores the replies that overlap their ends.
 func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uint32, delaysWrites bool) (isApplied bool, err error) {
 	k := &n.kernel
-	if delaysWrites && k.updating.TryLock() {
-		defer k.updating.Unlock()
-	}
 	finishedTruncations := k.finishedTruncations.Load()
 	attributes, err := s.getAttributes(ctx, n)
+	if err == nil {
+		err = s.waitForAttributeReply(ctx, n, opener)
+	}
 	if err != nil {
 		return false, err
+	}
+	if delaysWrites && k.updating.TryLock() {
+		defer k.updating.Unlock()
 	}
 	isApplied = s.fs.config.Kernel.RefreshAttributes(ctx, opener, &attributes)
 	// The kernel ignores replies during a truncation, which may be waiting for the node that waits for

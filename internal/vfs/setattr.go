@@ -35,6 +35,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	if err := s.setAttributes(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}
+	n.kernel.lastReply.Store(&attributeReply{change.Caller.PID})
 	return s.getAttributesAfterChange(n)
 }
 

@@ -14,9 +14,6 @@ const (
 	// splitAppendTimeout for all of them. The latter is below the deadline for a recall.
 	pieceTimeout       = 5 * time.Second
 	splitAppendTimeout = 20 * time.Second
-	piecePoll          = time.Millisecond
-	// optionalPieceTimeout replaces pieceTimeout if the call may have ended.
-	optionalPieceTimeout = 500 * time.Millisecond
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
@@ -36,27 +33,43 @@ type AppendCall struct {
 // the exclusive lock meanwhile, but for a limited time, because the caller may have stopped or
 // failed. A piece that would then follow another node's data fails, which makes the call a short write.
 type splitAppend struct {
+	handle *Handle
 	callID uint64
 	// nextOffset is the kernel's offset of the next piece, and size is the file's size before it.
 	nextOffset, size uint64
 	remainingBytes   uint64
 	expiresAt        time.Duration
-	// mayBeComplete means that the next piece can be a new call, so it must not fail.
+	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
 }
 
-// getSplitAppend returns the append that a write continues, or nil.
-func (n *inode) getSplitAppend(offset uint64, call AppendCall) *splitAppend {
-	if previous := n.open.splitAppend.Load(); previous != nil && previous.callID == call.ID && previous.nextOffset == offset {
+// continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
+func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *splitAppend {
+	if options.MayBeAppend {
+		return nil
+	} else if previous := n.open.splitAppend.Load(); previous == nil || (previous.callID == options.Call.ID && previous.nextOffset == offset) {
 		return previous
 	}
+	n.open.splitAppend.Store(nil)
 	return nil
+}
+
+func (h *Handle) endOwnAppend() {
+	if pending := h.inode.open.splitAppend.Load(); pending != nil && pending.handle == h {
+		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+	}
+}
+
+// isPieceDue reports whether an append of known length is incomplete, and has not timed out.
+func (s *session) isPieceDue(n *inode) bool {
+	pending := n.open.splitAppend.Load()
+	return pending != nil && !pending.mayBeComplete && s.Now() < pending.expiresAt
 }
 
 // isAwaitingPiece reports whether the exclusive lock must be kept for the rest of an append.
 func (s *session) isAwaitingPiece(n *inode) bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && s.Now() < pending.expiresAt
+	return pending != nil && (pending.mayBeComplete || s.Now() < pending.expiresAt)
 }
 
 // appendPiece appends data under the exclusive lock. previous is nil for the first piece of a call.
@@ -83,20 +96,17 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	size, remainingBytes, length := n.getWorkingRecord().Size, options.Call.Length, uint64(len(data))
 	if err := h.getFailure(); err != nil {
 		return err
-	} else if previous != nil && previous.size != size && !previous.mayBeComplete {
+	} else if previous != nil && previous.size != size {
 		return syscall.EINTR
 	}
-	timeout := pieceTimeout
-	if remainingBytes == UnboundedLength {
-		timeout = optionalPieceTimeout
-	} else if previous != nil {
+	if previous != nil && remainingBytes != UnboundedLength {
 		remainingBytes = min(remainingBytes, previous.remainingBytes)
 	}
 	options.Acknowledge = nil // The next piece looks for this one before it takes the mutex.
 	if err = s.bufferWrite(ctx, n, size, data, options); err == nil && remainingBytes > length {
 		n.open.splitAppend.Store(&splitAppend{
-			callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, expiresAt: s.Now() + timeout, mayBeComplete: remainingBytes == UnboundedLength,
+			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
+			remainingBytes: remainingBytes - length, expiresAt: s.Now() + pieceTimeout, mayBeComplete: remainingBytes == UnboundedLength,
 		})
 	}
 	return err
@@ -104,12 +114,19 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 
 // lockInodeForRelease is lockInodeWithoutPages at an instant between two append calls.
 func (s *session) lockInodeForRelease(n *inode) error {
-	for deadline := s.Now() + splitAppendTimeout; ; {
-		if err := s.lockInodeWithoutPages(n); err != nil || !s.isAwaitingPiece(n) || s.Now() >= deadline {
+	for start, isProbing := s.Now(), false; ; {
+		if err := s.lockInodeWithoutPages(n); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
-		n.mutex.Unlock()
-		if err := wait.Sleep(s.Lifetime, piecePoll); err != nil {
+		pending := n.open.splitAppend.Load()
+		if pending == nil || s.Now() >= min(max(pending.expiresAt, start+pieceTimeout), start+splitAppendTimeout) {
+			return nil
+		}
+		if n.mutex.Unlock(); pending.mayBeComplete && !isProbing {
+			isProbing = true
+			s.startInodeLockProbe(s.Lifetime, n, pending.handle.options.PID)
+		}
+		if err := wait.Sleep(s.Lifetime, inodeLockPollInterval); err != nil {
 			return err
 		}
 	}

@@ -256,3 +256,5 @@ func TestSlowCreateIsPinnedBeforeItCommits(t *testing.T) {
 
 // RefreshAttributes implements vfs.Kernel.
 func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
+
+func (cachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

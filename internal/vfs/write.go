@@ -51,13 +51,13 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	h.hasChangedFile.Store(true)
-	if options.MayBeAppend && s.isAwaitingPiece(h.inode) {
+	if options.MayBeAppend && s.isPieceDue(h.inode) {
 		return ErrAmbiguousOffset
 	}
 	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
 		return err
 	}
-	if previous := h.inode.getSplitAppend(offset, options.Call); previous != nil || options.Call.Length > uint64(len(data)) {
+	if previous := h.inode.continueOrEndAppend(offset, &options); previous != nil || options.Call.Length > uint64(len(data)) {
 		err = s.appendPiece(ctx, h, previous, offset, data, options)
 	} else {
 		err = s.writeWhole(ctx, h, offset, data, options)

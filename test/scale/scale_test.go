@@ -172,3 +172,5 @@ func verifyFile(ctx context.Context, node *vfs.FileSystem, file vfs.NewInode) er
 
 // RefreshAttributes implements vfs.Kernel.
 func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
+
+func (cachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

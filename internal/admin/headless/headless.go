@@ -106,3 +106,5 @@ func (n *Node) CreateFile(ctx context.Context, parent uint64, name string, conte
 
 // RefreshAttributes implements vfs.Kernel.
 func (absentKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
+
+func (absentKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

@@ -14,8 +14,9 @@ const (
 	maxBackground                = 1024
 
 	// capabilities lacks READDIRPLUS. Attributes in a listing would have zero timeouts, so the kernel could not use them.
+	// With ATOMIC_O_TRUNC, the kernel would set its size to 0 at a time after the OPEN that no request or lock reveals.
 	capabilities = fuse.CAP_INIT_EXT | fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_MAX_PAGES |
-		fuse.CAP_FLOCK_LOCKS | fuse.CAP_POSIX_LOCKS | fuse.CAP_POSIX_ACL | fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_ATOMIC_O_TRUNC |
+		fuse.CAP_FLOCK_LOCKS | fuse.CAP_POSIX_LOCKS | fuse.CAP_POSIX_ACL | fuse.CAP_EXPLICIT_INVAL_DATA |
 		fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
 )
 

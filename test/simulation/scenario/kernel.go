@@ -141,6 +141,8 @@ func (k *kernel) InvalidateAttributes(directory uint64) {
 
 func (k *kernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
 
+func (k *kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
+
 func (k *kernel) InvalidateDirectory(inode uint64) {
 	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 100*time.Millisecond))
 	k.mutex.Lock()

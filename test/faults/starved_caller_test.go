@@ -1,0 +1,126 @@
+package faults
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
+	"github.com/leasefs/leasefs/test/faults/proxy"
+)
+
+// startStarvableCall runs call at the lowest priority on one CPU. The result starves it with a real-time busy loop, or
+// an ordinary one if that is not permitted, for a duration.
+func startStarvableCall(t *testing.T, call func() error) (_ *pendingCall, starveFor func(time.Duration)) {
+	var allowed, chosen unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu := os.Getpid(); chosen.Count() == 0; cpu++ {
+		if allowed.IsSet(cpu % 1024) {
+			chosen.Set(cpu % 1024)
+		}
+	}
+	starveFor = func(duration time.Duration) {
+		loop := exec.CommandContext(t.Context(), "sh", "-c", "ulimit -t 5; while :; do :; done")
+		require.NoError(t, loop.Start())
+		require.NoError(t, unix.SchedSetaffinity(loop.Process.Pid, &chosen))
+		_ = unix.SchedSetAttr(loop.Process.Pid, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
+		time.AfterFunc(duration, func() { _, _ = loop.Process.Kill(), loop.Wait() })
+	}
+	return startCall(func() error {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		return cmp.Or(unix.SchedSetaffinity(0, &chosen), unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0), call())
+	}), starveFor
+}
+
+// starveAfterCommit starts call, and starves it for duration from before n learns of the first commit that isSelected accepts.
+func (c *cluster) starveAfterCommit(n *node, isSelected func(*pb.TxnRequest) bool, duration time.Duration, call func() error) *pendingCall {
+	var hasCommitted atomic.Bool
+	responseAllowed := make(chan struct{})
+	defer n.proxy.InterceptCommits(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		response, err := send(ctx)
+		if isSelected(request) {
+			hasCommitted.Store(true)
+			<-responseAllowed
+		}
+		return response, err
+	})()
+	defer close(responseAllowed)
+	pending, starveFor := startStarvableCall(c.t, call)
+	require.NoError(c.t, waitUntil("the call's commit", waitTimeout, hasCommitted.Load))
+	starveFor(duration)
+	return pending
+}
+
+// The kernel copies the size from the reply to a SETATTR when the caller runs again, even over a newer one.
+func TestLateReturnOfAnAttributeChangeKeepsARemoteAppend(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b := c.nodes[0], c.nodes[1]
+	for description, change := range map[string]func(path string) error{
+		"chmod":    func(path string) error { return os.Chmod(path, 0o600) },
+		"truncate": func(path string) error { return os.Truncate(path, 0) },
+		"O_TRUNC":  func(path string) error { return os.WriteFile(path, nil, 0) },
+	} {
+		name := newFileName()
+		require.NoError(t, os.WriteFile(b.getPath(name), []byte("12345"), 0o644))
+		file, err := os.Open(a.getPath(name))
+		require.NoError(t, err)
+		isChanged := func(*pb.TxnRequest) bool {
+			info, err := os.Stat(b.getPath(name))
+			return err == nil && (info.Size() == 0 || info.Mode() == 0o600)
+		}
+		changing := c.starveAfterCommit(a, isChanged, 400*time.Millisecond, func() error { return change(a.getPath(name)) })
+		time.Sleep(100 * time.Millisecond) // The reply should precede the append.
+		changed, err := os.Stat(b.getPath(name))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(appendByte(b.getPath(name)), changing.wait()))
+		size, err := unix.IoctlGetInt(int(file.Fd()), unix.TIOCINQ)
+		require.NoError(t, errors.Join(err, file.Close()))
+		assert.EqualValues(t, changed.Size()+1, size, "FIONREAD after %s", description)
+	}
+}
+
+// The node does not know the length of an append through io_uring.
+func TestStalledRingAppendStaysWhole(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	ring, err := uring.Open()
+	if errors.Is(err, uring.ErrUnavailable) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	defer ring.Close()
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	a, b, name, record := c.nodes[0], c.nodes[1], newFileName(), bytes.Repeat([]byte("r"), 3<<20)
+	require.NoError(t, os.WriteFile(b.getPath(name), nil, 0o644))
+	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	takesLock := func(request *pb.TxnRequest) bool { return strings.Contains(request.String(), name) }
+	appending := c.starveAfterCommit(a, takesLock, 1500*time.Millisecond, func() error {
+		const opWrite = 23
+		address := uint64(uintptr(unsafe.Pointer(&record[0])))
+		_, err := ring.Run(uring.Entry{Opcode: opWrite, Descriptor: uint32(file.Fd()), Buffer: address, Length: uint32(len(record))}, nil)
+		return err
+	})
+	require.NoError(t, errors.Join(appendByte(b.getPath(name)), appending.wait(), file.Close()))
+	content, err := os.ReadFile(b.getPath(name))
+	require.NoError(t, err)
+	require.Equal(t, len(record), bytes.IndexByte(content, 'x'), "offset of the other node's append")
+}

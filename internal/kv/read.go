@@ -127,6 +127,11 @@ func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, err
 	return c.sendQueries(ctx, queries, new([]byte), false)
 }
 
+// ReadWithoutQueue is Read in a request of its own.
+func (c *Client) ReadWithoutQueue(ctx context.Context, queries ...Query) (Snapshot, error) {
+	return c.sendQueries(ctx, queries, new([]byte), true)
+}
+
 // Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
 func (c *Client) Scan(ctx context.Context, span Span) iter.Seq2[Pair, error] {
 	return func(yield func(Pair, error) bool) {

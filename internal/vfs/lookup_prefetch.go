@@ -154,13 +154,15 @@ func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (directoryNa
 }
 
 // hasWaiters accepts a nil queue.
-func (q *lookupQueue) hasWaiters() bool {
+func (q *lookupQueue) hasWaiters() bool { return q.hasOtherWaiters(nil) }
+
+func (q *lookupQueue) hasOtherWaiters(excluded []*queuedName) bool {
 	if q == nil {
 		return false
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 })
+	return slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 && !slices.Contains(excluded, name) })
 }
 
 // PrefetchNames follows NotePathCall with the names that the call will look up in the directory. Unless many calls
@@ -253,8 +255,11 @@ func (s *session) readQueuedNames(ctx context.Context, q *lookupQueue, names []*
 	for index, name := range names {
 		queries[index] = kv.Query{Span: kv.Key(nameKey{q.directory, name.Name}.getEntryKey()), LeaseScope: name.Use.getLeaseScope()}
 	}
-	start := s.Now()
-	snapshot, err := s.Client.Read(ctx, queries...)
+	start, read := s.Now(), s.Client.Read
+	if q.hasOtherWaiters(names) {
+		read = s.Client.ReadWithoutQueue // A wait for other reads would delay them all, and use up the lease.
+	}
+	snapshot, err := read(ctx, queries...)
 	metrics.PrefetchedNames.Add(float64(len(names)))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -53,7 +53,8 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 	}
 	// The stamp covers the ids that were issued after an earlier recovery from the same backup.
 	offline.LastIncarnation = max(offline.LastIncarnation, stamp.LastIncarnation) + skippedIncarnations
-	volume.RecoveryID = rand.Text()
+	// Older nodes would ignore RecoveryID and the generation.
+	volume.RecoveryID, volume.FormatVersion = rand.Text(), meta.FormatVersion
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassVolume.Key(), revision)
 	operation.Put(meta.ClassVolume.Key(), volume.Encode())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
@@ -50,6 +51,14 @@ func requireFormatVersion(t *testing.T, v *memvolume.Volume, expected uint32) {
 	volume, err := meta.DecodeVolume(pair)
 	require.NoError(t, err)
 	require.Equal(t, expected, volume.FormatVersion)
+}
+
+func TestRecoveryRaisesTheFormatVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := formatVersion1(t)
+		require.NoError(t, admin.RecoverVolume(t.Context(), v.NewConfig(nil, nil)))
+		requireFormatVersion(t, v, meta.FormatVersion)
+	})
 }
 
 func TestUpgradeIsRefusedWhileAnOlderMemberIsAlive(t *testing.T) {

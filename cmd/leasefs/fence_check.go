@@ -14,10 +14,13 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 func newFenceCheckCommand() *cobra.Command {
-	var diskPath, nodeName, victimToken string
+	var nodeName, victimToken string
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "check",
@@ -26,18 +29,18 @@ func newFenceCheckCommand() *cobra.Command {
 			"The check attaches, writes until it is fenced, and attaches again. It only rewrites block 0 with\n" +
 			"its current content, so other hosts may have the volume mounted. The file fence is checked in one\n" +
 			"step. For the other methods the command prints a token, which you pass to --victim on a second\n" +
-			"host. If the fence agent controls power, that switches the first host off.",
+			"host. If the fence agent controls power, that switches the first host off. With reservations,\n" +
+			"a disk that holds a volume also needs --endpoints.",
 		Args: cobra.NoArgs,
 	}
-	fenceSettings := addFenceFlags(command)
+	volumeSettings, fenceSettings := addVolumeFlags(command), addFenceFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&diskPath, "disk", "", "`path` of the shared block device or disk file")
 	flags.StringVar(&nodeName, "node-name", "", "`name` by which the fence agent knows this host (default: the host name)")
 	flags.StringVar(&victimToken, "victim", "", "fence the check on another host that printed this `token`")
 	flags.DurationVar(&timeout, "wait", 10*time.Minute, "how long to wait for the fence")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if diskPath == "" {
+		if volumeSettings.disk == "" {
 			return errors.New("no disk is given: set --disk")
 		}
 		hostname, err := os.Hostname()
@@ -50,7 +53,12 @@ func newFenceCheckCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--wait %s has passed", timeout))
 		defer cancel()
-		return runWithFenceMethod(diskPath, config, func(device *disk.Device, method fence.Method) error {
+		return runWithFenceMethod(volumeSettings.disk, config, func(device *disk.Device, method fence.Method) error {
+			if config.SelectMethod(device) == fence.MethodReservation {
+				if err := checkInitiators(ctx, volumeSettings, device, method); err != nil {
+					return fmt.Errorf("compare this host's initiator names with those of the volume's other hosts: %w", err)
+				}
+			}
 			if victimToken != "" {
 				return fenceCheckVictim(ctx, command.OutOrStdout(), method, victimToken)
 			}
@@ -58,6 +66,19 @@ func newFenceCheckCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// checkInitiators refuses a clone of one of the volume's hosts, whose disk access a registration would restore.
+func checkInitiators(ctx context.Context, volumeSettings *volumeFlags, device *disk.Device, method fence.Method) error {
+	if _, err := device.ReadSuperblock(); errors.Is(err, disk.ErrNoSuperblock) {
+		return nil
+	}
+	return runWithStore(ctx, volumeSettings, func(client *kv.Client) error {
+		if _, err := meta.LoadVolume(ctx, client, device); err != nil {
+			return err
+		}
+		return membership.CheckInitiators(ctx, membership.Config{Client: client, Fence: method})
+	})
 }
 
 func runFenceCheck(ctx context.Context, output io.Writer, method fence.Method, methodName string, device *disk.Device) error {

@@ -31,6 +31,22 @@ func attachToDisk(ctx context.Context, config Config, id uint64) (fence.Writer, 
 	return writer, nil
 }
 
+// CheckInitiators precedes an attach without a join. It fails if another host that is a member, or has been fenced, has
+// an initiator name of this one.
+func CheckInitiators(ctx context.Context, config Config) error {
+	members, err := ListMembers(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if err := checkPeer(config, member); errors.Is(err, fence.ErrSharedInitiator) {
+			return err
+		}
+	}
+	_, err = checkFencedHosts(ctx, config)
+	return err
+}
+
 // checkFencedHosts returns the fenced hosts, or an error if one is another host with an initiator name of this one.
 func checkFencedHosts(ctx context.Context, config Config) ([]meta.Member, error) {
 	hosts, err := listFencedHosts(ctx, config.Client)

@@ -71,6 +71,7 @@ func TestReservationFenceQuiescesNodesAndExcludesClones(t *testing.T) {
 		for _, hostname := range []string{"fencer", "survivor", "victim"} {
 			v.Join(newConfig(hostname))
 		}
+		require.ErrorIs(t, membership.CheckInitiators(t.Context(), newConfig("clone")), fence.ErrSharedInitiator)
 		isCrashed.Store(true)
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 2, quiescedCountAtFence.Load())
@@ -78,6 +79,8 @@ func TestReservationFenceQuiescesNodesAndExcludesClones(t *testing.T) {
 
 		_, err := membership.Join(t.Context(), newConfig("clone"), v.Volume)
 		require.ErrorIs(t, err, fence.ErrSharedInitiator)
+		require.ErrorIs(t, membership.CheckInitiators(t.Context(), newConfig("clone")), fence.ErrSharedInitiator)
+		require.NoError(t, membership.CheckInitiators(t.Context(), newConfig("other")))
 		isCrashed.Store(false)
 		v.Join(newConfig("victim"))
 		require.Zero(t, v.CountKeys(meta.ClassFencedHost))

@@ -55,16 +55,16 @@ func (t *transaction) planShrinking(n *inode, record *meta.Inode, change Attribu
 		return errNoSharedAppend
 	}
 	freed := planAppendCut(&t.Operation, v.appends, size-min(size, record.Size))
-	b := s.newWriteBuffer(record, func(ctx context.Context, index uint64) (meta.Page, error) { return s.loadPageInto(ctx, v, index) })
-	defer b.close()
-	if b.record = record; size <= record.Size {
+	b := s.storage.NewBuffer(record, func(ctx context.Context, index uint64) (meta.Page, error) { return s.loadPageInto(ctx, v, index) })
+	defer b.Close()
+	if b.Record = record; size <= record.Size {
 		record.SharedAppend = false
 		t.Delete(meta.ClassFolder.Key(n.number))
-		if err := b.setSize(t.ctx, size); err != nil {
+		if err := b.SetSize(t.ctx, size); err != nil {
 			return err
 		}
 	}
-	if _, err := b.prepare(t.ctx, &t.Operation, freed); err != nil {
+	if _, err := b.Prepare(t.ctx, &t.Operation, freed); err != nil {
 		return err
 	}
 	s.markModified(record, false)

@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -73,7 +74,7 @@ type FileSystem struct {
 	config Config
 	client *kv.Client
 	table  table
-	cache  dataCache
+	cache  chunkcache.Cache
 	clock  hybridClock
 	// dirtyBytes is the memory in all write buffers.
 	dirtyBytes atomic.Int64
@@ -96,7 +97,7 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 	}
 	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan struct{})}
 	fs.table.initialize()
-	fs.cache.limitBytes = config.MemoryLimit / 4
+	fs.cache.LimitBytes = config.MemoryLimit / 4
 	fs.clock.wallClock = config.WallClock
 	fs.lifetime, fs.stop = context.WithCancel(context.Background())
 	first, err := fs.startSession(ctx)

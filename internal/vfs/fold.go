@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/reclaim"
+	"github.com/leasefs/leasefs/internal/vfs/writeback"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -100,14 +101,14 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	if err != nil || !v.record.SharedAppend || (v.isGateOpen && len(v.appends) == 0) {
 		return v, err
 	}
-	b := s.newWriteBuffer(v.record, func(ctx context.Context, index uint64) (meta.Page, error) {
+	b := s.storage.NewBuffer(v.record, func(ctx context.Context, index uint64) (meta.Page, error) {
 		return s.loadPageInto(ctx, v, index)
 	})
-	defer b.close()
+	defer b.Close()
 	var operation kv.Operation
 	folded, chunks := reclaim.PlanAppendRemoval(&operation, v.appends)
 	if len(chunks) > 0 {
-		err = b.prepareWrite(ctx, b.record.Size, 1) // It reads the last chunk.
+		err = b.PrepareWrite(ctx, b.Record.Size, 1) // It reads the last chunk.
 	}
 	if releaseHold(); err != nil {
 		return nil, err
@@ -119,17 +120,17 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 		}
 		remaining = remaining[count:]
 	}
-	if _, err := b.prepare(ctx, &operation, chunks); err != nil {
+	if _, err := b.Prepare(ctx, &operation, chunks); err != nil {
 		return nil, err
 	}
 	for _, appended := range folded {
-		b.record.ModifyTime, b.record.ChangeTime = max(b.record.ModifyTime, appended.Time), max(b.record.ChangeTime, appended.Time)
+		b.Record.ModifyTime, b.Record.ChangeTime = max(b.Record.ModifyTime, appended.Time), max(b.Record.ChangeTime, appended.Time)
 	}
 	if !v.isGateOpen && len(folded) == len(v.appends) {
-		b.record.SharedAppend = false
+		b.Record.SharedAppend = false
 		operation.Delete(meta.ClassFolder.Key(n.number))
 	}
-	return v, s.commitRecord(n, b.record, &operation)
+	return v, s.commitRecord(n, b.Record, &operation)
 }
 
 // countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.
@@ -158,7 +159,7 @@ func (s *session) holdView(ctx context.Context, v *view) (alloc.Hold, error) {
 }
 
 // copyToEnd holds the horizon only while it reads, because a write may wait for freed space.
-func (s *session) copyToEnd(ctx context.Context, v *view, b *writeBuffer, chunks []meta.Chunk) error {
+func (s *session) copyToEnd(ctx context.Context, v *view, b *writeback.Buffer, chunks []meta.Chunk) error {
 	hold, err := s.holdView(ctx, v)
 	if err != nil {
 		return err
@@ -167,7 +168,7 @@ func (s *session) copyToEnd(ctx context.Context, v *view, b *writeBuffer, chunks
 	s.horizon.Release(hold)
 	defer contents.Release()
 	for index := 0; index < len(contents.Data) && err == nil; index++ {
-		err = b.write(ctx, b.record.Size, contents.Data[index])
+		err = b.Write(ctx, b.Record.Size, contents.Data[index])
 	}
 	return err
 }

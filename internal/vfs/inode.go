@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
+	"github.com/leasefs/leasefs/internal/vfs/writeback"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -52,7 +54,7 @@ type inode struct {
 	bufferedSince  atomic.Int64
 	// Guarded by mutex, and valid only while a lock is held.
 	pages  map[uint64]meta.Page
-	buffer *writeBuffer
+	buffer *writeback.Buffer
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
 	refilledPages map[uint64]bool
 	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
@@ -68,8 +70,8 @@ type inode struct {
 	scan atomic.Pointer[directoryScan]
 	// lookups is set once a path has been resolved through the directory while it was changing.
 	lookups atomic.Pointer[lookupQueue]
-	// cachedChunks is guarded by dataCache.mutex.
-	cachedChunks map[uint64]cachedChunk
+	// cachedFile is guarded by the cache's mutex.
+	cachedFile chunkcache.File
 
 	releasing wait.Mutex
 	// released is non-nil during a release, and closed after it.
@@ -107,7 +109,7 @@ func (n *inode) hasUnpublishedWrites() bool {
 // getWorkingRecord returns the record including buffered changes. It requires mutex and a lock.
 func (n *inode) getWorkingRecord() *meta.Inode {
 	if n.buffer != nil {
-		return n.buffer.record
+		return n.buffer.Record
 	}
 	return n.record.Load()
 }

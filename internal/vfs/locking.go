@@ -46,7 +46,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 		n.refilledPages = nil
 		s.dropPages(n)
 		n.freshReadCount.Store(0)
-		s.fs.cache.dropInode(n)
+		s.fs.cache.DropFile(&n.cachedFile)
 	}
 }
 

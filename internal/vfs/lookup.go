@@ -220,7 +220,7 @@ func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
 	record := n.getWorkingRecord()
 	attributes := getAttributesOf(record)
 	if n.buffer != nil {
-		attributes.Blocks = n.buffer.estimateBlocks()
+		attributes.Blocks = n.buffer.EstimateBlocks()
 	}
 	n.addWritablePages(&attributes)
 	if record.IsDirectory() && record.Links > 0 {

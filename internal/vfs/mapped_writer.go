@@ -31,7 +31,7 @@ func (s *session) lockForWritablePages(ctx context.Context, n *inode) error {
 		return err
 	}
 	if n.buffer != nil {
-		n.buffer.record.Revision, n.buffer.record.WriterHasPages = record.Revision, true
+		n.buffer.Record.Revision, n.buffer.Record.WriterHasPages = record.Revision, true
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
 )
 
 const (
@@ -80,14 +81,6 @@ func clampToSize(destination []byte, offset, size uint64) []byte {
 	return destination[:min(uint64(len(destination)), size-min(offset, size))]
 }
 
-// getChunkRange returns the indexes of the chunks that length bytes at offset touch.
-func getChunkRange(offset uint64, length int) (first, end uint64) {
-	if length == 0 {
-		return 0, 0
-	}
-	return offset / meta.ChunkSize, (offset+uint64(length)-1)/meta.ChunkSize + 1
-}
-
 // copyOverlap copies the part of source, which lies at sourceOffset in the file, that falls within
 // destination, which lies at offset.
 func copyOverlap(destination []byte, offset uint64, source []byte, sourceOffset uint64) {
@@ -126,7 +119,7 @@ func (s *session) readFromView(ctx context.Context, v *view, offset uint64, dest
 	var chunks []meta.Chunk
 	var chunkOffsets []uint64
 	folded := clampToSize(destination, offset, v.record.Size)
-	first, end := getChunkRange(offset, len(folded))
+	first, end := meta.GetChunkRange(offset, len(folded))
 	for index := first; index < end; index++ {
 		chunk := v.getPage(index / meta.ChunksPerPage).GetChunk(index)
 		if chunk.ValidLength < meta.ChunkSize {
@@ -164,8 +157,8 @@ type cachedRead struct {
 	session *session
 	inode   *inode
 	// sources hold a reference each.
-	sources []cachedChunk
-	loads   []*segment
+	sources []chunkcache.Chunk
+	loads   []*chunkcache.Segment
 	// Segments that end at or below consumedOffset leave the cache after the read.
 	consumedOffset uint64
 }
@@ -183,7 +176,7 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 		r.planReadahead(ctx, offset+uint64(len(destination)), h.advanceReadahead(offset, len(destination), size, r.isReadaheadLate()))
 	}
 	// The only reader of a file that is larger than the cache would evict its own data before it reads it again.
-	if h.sequentialBytes.Load() >= maxReadahead && size > uint64(s.fs.cache.limitBytes) && n.open.countHandles() == 1 {
+	if h.sequentialBytes.Load() >= maxReadahead && size > uint64(s.fs.cache.LimitBytes) && n.open.countHandles() == 1 {
 		r.consumedOffset = offset + uint64(len(destination))
 	}
 	r.startLoads()
@@ -191,13 +184,13 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 		return 0, err
 	}
 	for _, source := range r.sources {
-		if <-source.segment.ready; source.segment.err != nil {
+		if source.Segment.WaitForLoad() != nil {
 			return r.readSourcesAgain(ctx, offset, destination)
 		}
 	}
 	if send == nil || !r.trySend(offset, len(destination), send) {
 		for _, source := range r.sources {
-			copyChunk(destination, offset, source.getData(), source.getIndex())
+			copyChunk(destination, offset, source.GetData(), source.GetIndex())
 		}
 	}
 	return len(destination), nil
@@ -207,7 +200,7 @@ func (s *session) readCachedAndUnlock(ctx context.Context, h *Handle, offset uin
 func (r *cachedRead) readSourcesAgain(ctx context.Context, offset uint64, destination []byte) (int, error) {
 	chunks := make([]meta.Chunk, len(r.sources))
 	for position, source := range r.sources {
-		chunks[position] = source.segment.chunks[source.position]
+		chunks[position] = source.GetStored()
 	}
 	contents, err := r.session.readChunks(ctx, r.inode.number, chunks)
 	if err != nil {
@@ -215,7 +208,7 @@ func (r *cachedRead) readSourcesAgain(ctx context.Context, offset uint64, destin
 	}
 	defer contents.Release()
 	for position, source := range r.sources {
-		copyChunk(destination, offset, contents.Data[position], source.getIndex())
+		copyChunk(destination, offset, contents.Data[position], source.GetIndex())
 	}
 	return len(destination), nil
 }
@@ -224,11 +217,11 @@ func (r *cachedRead) readSourcesAgain(ctx context.Context, offset uint64, destin
 func (r *cachedRead) trySend(offset uint64, length int, send SendFunc) bool {
 	parts, total := make([][]byte, len(r.sources)), 0
 	for position, source := range r.sources {
-		from, to := getChunkBounds(source.getIndex(), offset, offset+uint64(length))
-		if to > len(source.getData()) {
+		from, to := meta.GetChunkBounds(source.GetIndex(), offset, offset+uint64(length))
+		if to > len(source.GetData()) {
 			return false
 		}
-		parts[position], total = source.getData()[from:to], total+to-from
+		parts[position], total = source.GetData()[from:to], total+to-from
 	}
 	return total == length && length > 0 && send(parts)
 }
@@ -236,47 +229,44 @@ func (r *cachedRead) trySend(offset uint64, length int, send SendFunc) bool {
 // planRange fills the buffered chunks and holes of destination, and finds sources for the rest.
 func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination []byte) error {
 	s, n := r.session, r.inode
-	first, end := getChunkRange(offset, len(destination))
+	first, end := meta.GetChunkRange(offset, len(destination))
 	for index := first; index < end; index++ {
-		if n.buffer != nil && n.buffer.findChunk(index) != nil {
-			if err := n.buffer.readChunk(ctx, index, func(data []byte) { copyChunk(destination, offset, data, index) }); err != nil {
+		if n.buffer != nil && n.buffer.HasChunk(index) {
+			if err := n.buffer.ReadChunk(ctx, index, func(data []byte) { copyChunk(destination, offset, data, index) }); err != nil {
 				return err
 			}
-		} else if source, isCached := s.fs.cache.acquire(n, index); isCached {
+		} else if source, isCached := s.fs.cache.Acquire(&n.cachedFile, index); isCached {
 			r.sources = append(r.sources, source)
 		} else if page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage); err != nil {
 			return err
 		} else if chunk := page.GetChunk(index); chunk.IsHole() {
 			copyChunk(destination, offset, nil, index)
 		} else {
-			source := r.addToLoad(index, chunk)
-			source.segment.references++
-			r.sources = append(r.sources, source)
+			r.sources = append(r.sources, r.addToLoad(index, chunk).AcquireLast())
 		}
 	}
 	return nil
 }
 
-func (r *cachedRead) addToLoad(index uint64, chunk meta.Chunk) cachedChunk {
-	if last := len(r.loads) - 1; last < 0 || r.loads[last].indexes[0]/chunksPerSegment != index/chunksPerSegment {
-		r.loads = append(r.loads, &segment{inode: r.inode, ready: make(chan struct{}), references: 1})
+func (r *cachedRead) addToLoad(index uint64, chunk meta.Chunk) *chunkcache.Segment {
+	if last := len(r.loads) - 1; last < 0 || r.loads[last].Indexes[0]/chunksPerSegment != index/chunksPerSegment {
+		r.loads = append(r.loads, chunkcache.NewSegment(&r.inode.cachedFile))
 	}
 	load := r.loads[len(r.loads)-1]
-	load.indexes, load.chunks = append(load.indexes, index), append(load.chunks, chunk)
-	return cachedChunk{load, len(load.chunks) - 1}
+	load.AddChunk(index, chunk)
+	return load
 }
 
 // startLoads releases the inode's mutex. Each load takes its own hold while the lock is still held.
 func (r *cachedRead) startLoads() {
-	s := r.session
+	s, number := r.session, r.inode.number
 	for _, load := range r.loads {
-		s.fs.cache.insert(load)
+		s.fs.cache.Insert(load)
 		hold := s.horizon.Acquire()
 		go func() {
 			defer s.horizon.Release(hold)
-			load.contents, load.err = s.readChunks(s.Lifetime, load.inode.number, load.chunks)
-			s.fs.cache.release(load, load.err != nil)
-			close(load.ready)
+			contents, err := s.readChunks(s.Lifetime, number, load.Chunks)
+			s.fs.cache.FinishLoad(load, contents, err)
 		}()
 	}
 	r.inode.mutex.Unlock()
@@ -284,7 +274,7 @@ func (r *cachedRead) startLoads() {
 
 func (r *cachedRead) releaseSources() {
 	for _, source := range r.sources {
-		lastIndex := source.segment.indexes[len(source.segment.indexes)-1]
-		r.session.fs.cache.release(source.segment, (lastIndex+1)*meta.ChunkSize <= r.consumedOffset)
+		lastIndex := source.Segment.Indexes[len(source.Segment.Indexes)-1]
+		r.session.fs.cache.Release(source.Segment, (lastIndex+1)*meta.ChunkSize <= r.consumedOffset)
 	}
 }

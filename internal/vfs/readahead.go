@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
 )
 
 const maxReadahead = 8 << 20
 
 // isReadaheadLate reports whether the planned range was read ahead, but has not arrived yet.
 func (r *cachedRead) isReadaheadLate() bool {
-	return len(r.loads) == 0 && slices.ContainsFunc(r.sources, func(source cachedChunk) bool { return !isClosed(source.segment.ready) })
+	return len(r.loads) == 0 && slices.ContainsFunc(r.sources, func(source chunkcache.Chunk) bool { return !source.Segment.IsReady() })
 }
 
 // advanceReadahead returns how many bytes to read ahead. That grows with the sequential run, but beyond one
@@ -30,7 +31,7 @@ func (h *Handle) advanceReadahead(offset uint64, length int, size uint64, isLate
 		limit = min(limit+segmentBytes, maxReadahead)
 		h.readaheadLimit.Store(limit)
 	}
-	share := h.fs.cache.limitBytes/2/max(h.fs.streamCount.Load(), 1) - segmentBytes
+	share := h.fs.cache.LimitBytes/2/max(h.fs.streamCount.Load(), 1) - segmentBytes
 	return min(2*h.sequentialBytes.Add(uint64(length)), limit, uint64(max(share, 0)))
 }
 
@@ -45,19 +46,19 @@ func (h *Handle) setStreaming(isStreaming bool) {
 // planReadahead loads whole aligned segments, so that a stream of small reads makes large requests.
 func (r *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
 	s, n := r.session, r.inode
-	first, end := getChunkRange(offset, int(length))
+	first, end := meta.GetChunkRange(offset, int(length))
 	if length >= meta.ChunkSize {
 		end += (chunksPerSegment - end%chunksPerSegment) % chunksPerSegment
 	}
 	end = min(end, (n.record.Load().Size+meta.ChunkSize-1)/meta.ChunkSize)
-	if end <= first || s.fs.cache.contains(n, end-1) {
+	if end <= first || s.fs.cache.Contains(&n.cachedFile, end-1) {
 		return
 	}
 	if count := len(r.loads); count > 0 {
-		first = max(first, r.loads[count-1].indexes[len(r.loads[count-1].indexes)-1]+1)
+		first = max(first, r.loads[count-1].Indexes[len(r.loads[count-1].Indexes)-1]+1)
 	}
 	for index := first; index < end; index++ {
-		if (n.buffer != nil && n.buffer.findChunk(index) != nil) || s.fs.cache.contains(n, index) {
+		if (n.buffer != nil && n.buffer.HasChunk(index)) || s.fs.cache.Contains(&n.cachedFile, index) {
 			continue
 		}
 		page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)

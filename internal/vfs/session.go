@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/vfs/reclaim"
+	"github.com/leasefs/leasefs/internal/vfs/writeback"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -41,6 +42,7 @@ type session struct {
 	allocator *alloc.Allocator
 	horizon   *alloc.Horizon
 	writer    *chunkio.Writer
+	storage   writeback.Storage
 	reclaimer *reclaim.Reclaimer
 	tasks     wait.Pool
 	// A read lease that was requested before startedAt is recorded for another incarnation.
@@ -81,6 +83,9 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.writer = chunkio.NewWriter(incarnation, s.allocator)
+	s.storage = writeback.Storage{
+		Lifetime: s.Lifetime, Writer: s.writer, Allocator: s.allocator, Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks,
+	}
 	s.locks = lock.NewManager(incarnation)
 	s.advisories = lock.NewAdvisoryTable(s.locks, fs.config.Kernel.WaitForCloses)
 	s.reclaimer = reclaim.Start(incarnation, s.allocator, s.trimLinkedFile)

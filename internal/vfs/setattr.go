@@ -112,7 +112,7 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 			return false, nil
 		}
 	}
-	if s.getBuffer(n).record = changed; keepsPermissions {
+	if s.getBuffer(n).Record = changed; keepsPermissions {
 		return true, nil
 	}
 	// A failure is reported to the writers, and the change is then made without their data.

@@ -60,11 +60,11 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 			return err
 		}
 		b := s.getBuffer(n)
-		if err := b.setSize(ctx, size); err != nil {
+		if err := b.SetSize(ctx, size); err != nil {
 			return err
 		}
-		s.markModified(b.record, false)
-		change.apply(b.record, b.record.ChangeTime)
+		s.markModified(b.Record, false)
+		change.apply(b.Record, b.Record.ChangeTime)
 		return nil
 	}
 	resize := func() error {
@@ -89,21 +89,6 @@ func (c AttributeChange) getHandleFailure() error {
 	return c.Handle.getFailure()
 }
 
-// setSize leaves whole pages beyond size to freeExcessPages.
-func (b *writeBuffer) setSize(ctx context.Context, size uint64) error {
-	oldSize := b.record.Size
-	if b.record.Size = size; size == 0 {
-		b.record.LostWrites = meta.LostWrites{}
-	}
-	first, end := getChunkRange(size, int(oldSize-min(size, oldSize)))
-	for index := first; index < min(end, b.record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
-		if err := b.cutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // markExcessPages adds the orphan key by which another node frees the excess pages after a crash.
 func (s *session) markExcessPages(operation *kv.Operation, record *meta.Inode) {
 	if record.HasExcessPages() && record.Links > 0 {
@@ -115,7 +100,7 @@ func (s *session) markExcessPages(operation *kv.Operation, record *meta.Inode) {
 func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 	for n.record.Load().HasExcessPages() {
 		s.dropPages(n)
-		s.fs.cache.dropInode(n)
+		s.fs.cache.DropFile(&n.cachedFile)
 		record := n.record.Load().Clone()
 		var operation kv.Operation
 		if err := s.reclaimer.PlanTrim(ctx, &operation, record); err != nil {
@@ -171,7 +156,7 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		if err != nil {
 			return err
 		}
-		working := s.getBuffer(n).record
+		working := s.getBuffer(n).Record
 		if s.markModified(working, options.ClearsPrivileges); !options.KeepsSize {
 			working.Size = max(working.Size, end)
 		}
@@ -193,16 +178,16 @@ func (s *session) zeroRange(n *inode, offset, end uint64) error {
 		for offset = dataOffset; offset < min(end, (dataOffset/meta.PageSize+1)*meta.PageSize); {
 			index, start := offset/meta.ChunkSize, offset%meta.ChunkSize
 			chunkEnd := (index + 1) * meta.ChunkSize
-			if end >= min(chunkEnd, b.record.Size) {
-				err = b.cutChunk(ctx, index, uint32(start))
+			if end >= min(chunkEnd, b.Record.Size) {
+				err = b.CutChunk(ctx, index, uint32(start))
 			} else {
-				err = b.write(ctx, offset, make([]byte, end-offset))
+				err = b.Write(ctx, offset, make([]byte, end-offset))
 			}
 			if offset = chunkEnd; err != nil {
 				return err
 			}
 		}
-		if b.isFull() {
+		if b.IsFull() {
 			if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
 				return err
 			}

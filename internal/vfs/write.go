@@ -9,6 +9,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/writeback"
 )
 
 // lockRelease tells whether a publication also releases the exclusive lock.
@@ -113,23 +114,26 @@ func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, 
 	if options.IsAppend {
 		return s.bufferWrite(ctx, n, size, data, options)
 	}
-	if options.MayBeAppend && offset != size && (n.buffer == nil || offset >= n.buffer.minKernelSize) {
+	if options.MayBeAppend && offset != size && (n.buffer == nil || offset >= n.buffer.MinKernelSize) {
 		return ErrAmbiguousOffset
 	}
 	err := s.bufferWrite(ctx, n, offset, data, options)
 	if b := n.buffer; b != nil && err == nil {
-		b.minKernelSize = max(b.minKernelSize, offset+uint64(len(data)))
+		b.MinKernelSize = max(b.MinKernelSize, offset+uint64(len(data)))
 	}
 	return err
 }
 
+// dirtyMemoryShare is the inverse of the share of the memory limit that buffered writes can take.
+const dirtyMemoryShare = 8
+
 // getBuffer requires the inode's mutex and the exclusive lock.
-func (s *session) getBuffer(n *inode) *writeBuffer {
+func (s *session) getBuffer(n *inode) *writeback.Buffer {
 	if n.buffer == nil {
-		n.buffer = s.newWriteBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.Page, error) {
+		n.buffer = s.storage.NewBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.Page, error) {
 			return s.getCachedPage(ctx, n, index)
 		})
-		n.buffer.lockedInode = n
+		n.buffer.CachedFile = &n.cachedFile
 		n.bufferedSince.Store(int64(max(s.Now(), 1)))
 	}
 	return n.buffer
@@ -141,22 +145,22 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 		return syscall.EFBIG
 	}
 	b := s.getBuffer(n)
-	err := b.prepareWrite(ctx, offset, len(data))
+	err := b.PrepareWrite(ctx, offset, len(data))
 	if err == nil {
 		if options.Acknowledge != nil && !options.IsSynchronous {
 			options.Acknowledge()
 		}
-		b.hasWrites = true
-		b.applyWrite(offset, data)
-		s.markModified(b.record, options.ClearsPrivileges)
+		b.HasWrites = true
+		b.ApplyWrite(offset, data)
+		s.markModified(b.Record, options.ClearsPrivileges)
 		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/dirtyMemoryShare {
-			_ = b.writeOut() // The error is writeErr.
+			_ = b.WriteOut() // GetWriteError returns the error.
 		}
 	}
-	if b.writeErr != nil {
-		err = b.writeErr
+	if b.GetWriteError() != nil {
+		err = b.GetWriteError()
 		s.discardBuffer(n, err)
-	} else if err == nil && b.isFull() {
+	} else if err == nil && b.IsFull() {
 		err = s.publish(n, keepLock, &kv.Operation{})
 	}
 	return err
@@ -238,8 +242,10 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	var pages map[uint64]meta.Page
 	var err error
 	if b != nil {
-		record, b.keepsWrittenData = b.record, release == keepLock && len(b.chunks) <= maxKeptChunks
-		pages, err = b.prepare(s.Lifetime, operation, nil)
+		if record = b.Record; release == keepLock {
+			b.KeepSmallWrites()
+		}
+		pages, err = b.Prepare(s.Lifetime, operation, nil)
 	} else {
 		record = n.record.Load().Clone()
 	}
@@ -259,7 +265,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		if n.pages != nil {
 			s.cachePages(n, pages)
 		}
-		b.replaceCachedChunks()
+		b.ReplaceCachedChunks()
 		s.closeBuffer(n)
 	}
 	// The record changes under the exclusive lock only when an orphan without handles is reclaimed.
@@ -284,7 +290,7 @@ func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Opera
 }
 
 func (s *session) discardBuffer(n *inode, cause error) {
-	if n.buffer.hasWrites {
+	if n.buffer.HasWrites {
 		s.reportLostWrites(n, cause)
 	} else {
 		reportFailedPublication(n, cause)
@@ -293,7 +299,7 @@ func (s *session) discardBuffer(n *inode, cause error) {
 }
 
 func (s *session) closeBuffer(n *inode) {
-	n.buffer.close()
+	n.buffer.Close()
 	n.buffer = nil
 	n.bufferedSince.Store(0)
 }

@@ -1,4 +1,4 @@
-package vfs
+package writeback
 
 import (
 	"bytes"
@@ -20,25 +20,25 @@ func (c *dirtyChunk) needsStoredContent(from, to int) bool {
 	return c.data == nil && !c.stored.IsHole() && (from > 0 || to < int(c.stored.ValidLength))
 }
 
-func (c *dirtyChunk) hasWaitingPatch() bool { return c.patch.data != nil && c.flight == nil }
+func (c *dirtyChunk) hasWaitingPatch() bool { return c.patch.data != nil && c.request == nil }
 
 // setPatch copies data, which is nil to remove the patch.
-func (b *writeBuffer) setPatch(chunk *dirtyChunk, offset int, data []byte) {
-	b.session.fs.dirtyBytes.Add(int64(len(data) - len(chunk.patch.data)))
+func (b *Buffer) setPatch(chunk *dirtyChunk, offset int, data []byte) {
+	b.storage.DirtyBytes.Add(int64(len(data) - len(chunk.patch.data)))
 	chunk.patch = patch{offset, bytes.Clone(data)}
 }
 
 // prepareOverwrite loads the chunk at index for a write of the bytes [from, to), unless the write
 // replaces all of it or can become its patch.
-func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, to int) error {
+func (b *Buffer) prepareOverwrite(ctx context.Context, index uint64, from, to int) error {
 	chunk := b.findChunk(index)
 	switch {
 	case chunk.patch.data != nil:
 	case !chunk.needsStoredContent(from, to):
 		return nil
-	case b.lockedInode != nil:
+	case b.CachedFile != nil:
 		if !chunk.isStaged {
-			b.session.fs.cache.useLoadedChunk(b.lockedInode, index, func(data []byte) { b.setData(chunk, chunkio.CopyToBuffer(data[:chunk.stored.ValidLength])) })
+			b.storage.Cache.UseLoadedChunk(b.CachedFile, index, func(data []byte) { b.setData(chunk, chunkio.CopyToBuffer(data[:chunk.stored.ValidLength])) })
 		}
 		return nil
 	}
@@ -46,8 +46,8 @@ func (b *writeBuffer) prepareOverwrite(ctx context.Context, index uint64, from, 
 }
 
 // loadChunk reads the stored content of chunk into memory, and applies its patch.
-func (b *writeBuffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
-	contents, err := b.session.readPatched(ctx, b.number, []dirtyChunk{*chunk})
+func (b *Buffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
+	contents, err := b.storage.readPatched(ctx, b.number, []dirtyChunk{*chunk})
 	if err == nil {
 		b.setData(chunk, contents[0])
 		b.setPatch(chunk, 0, nil)
@@ -56,12 +56,12 @@ func (b *writeBuffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
 }
 
 // readPatched returns the stored content of each chunk with its patch applied, in a buffer from chunkio.GetBuffer.
-func (s *session) readPatched(ctx context.Context, number uint64, chunks []dirtyChunk) ([][]byte, error) {
+func (s *Storage) readPatched(ctx context.Context, number uint64, chunks []dirtyChunk) ([][]byte, error) {
 	stored := make([]meta.Chunk, len(chunks))
 	for position, chunk := range chunks {
 		stored[position] = chunk.stored
 	}
-	contents, err := s.readChunks(ctx, number, stored)
+	contents, err := s.ReadChunks(ctx, number, stored)
 	defer contents.Release()
 	patched := make([][]byte, len(contents.Data))
 	for position, data := range contents.Data {

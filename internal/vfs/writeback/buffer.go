@@ -1,0 +1,355 @@
+// Package writeback buffers the next version of a file, writes its chunks to new blocks, and plans their publication.
+//
+// It commits nothing and has no mutex. The caller serializes the use of a Buffer, and keeps the published chunks readable.
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/chunkcache"
+)
+
+const (
+	chunksPerRequest = 16
+	maxRequests      = 8
+	// A buffer is published when it reaches these limits, so that it always fits one transaction. A
+	// chunk that fills a hole with one run frees nothing and has a short record, so only its page counts.
+	maxDirtyChunks = 1024
+	maxDirtyPages  = 64
+	// The whole chunks of a write of at least minRetainedBytes stay in the buffer of its FUSE request.
+	minRetainedBytes = 512 << 10
+	// A publication of up to maxKeptChunks leaves them in the cache, because a database or log rewrites them soon.
+	maxKeptChunks = 8
+)
+
+// dirtyChunk is the new content of a chunk: data if it is in memory, and otherwise stored with
+// patch applied.
+type dirtyChunk struct {
+	index  uint64
+	data   []byte
+	stored meta.Chunk
+	patch  patch
+	// isStaged means that stored was written for this buffer, and is in no extent map yet.
+	isStaged bool
+	// isCompact means that stored has one run and replaces a hole. It is cleared by the next change.
+	isCompact bool
+	// request is the disk write that is using data or patch.
+	request *request
+}
+
+// Storage is what the buffers of one incarnation share.
+type Storage struct {
+	// Lifetime bounds background writes.
+	Lifetime  context.Context
+	Writer    *chunkio.Writer
+	Allocator *alloc.Allocator
+	Cache     *chunkcache.Cache
+	// DirtyBytes counts the memory of all buffers.
+	DirtyBytes *atomic.Int64
+	// ReadChunks reads chunks of the file with an inode number.
+	ReadChunks func(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error)
+}
+
+// Buffer is the next version of a file. Chunks that a sequential writer has filled go to the
+// disk in the background, so that publication has little left to write. It is not safe for
+// concurrent use, and must be discarded after any error from a disk write.
+type Buffer struct {
+	storage *Storage
+	// number is that of Record, for background writes, which must not use Record.
+	number uint64
+	Record *meta.Inode
+	// getPage returns a page of the published version.
+	getPage func(ctx context.Context, index uint64) (meta.Page, error)
+	// CachedFile is set under the exclusive lock, which keeps the published chunks readable and cached.
+	CachedFile *chunkcache.File
+	// MinKernelSize is a lower bound of the size that the kernel has, which it raises after each write.
+	MinKernelSize uint64
+	// keepsWrittenData leaves chunks in memory after their disk write. It is set only for the publication.
+	keepsWrittenData bool
+	// HasWrites is false if the buffer holds only attributes, or the change of a call that waits for its publication.
+	HasWrites bool
+
+	// chunks is ordered by index.
+	chunks         []*dirtyChunk
+	dirtyPageCount int
+	// nextRequest has the chunks that are unlikely to change again: filled ones, and the first patch of a published one.
+	nextRequest []*dirtyChunk
+	requests    []*request
+	// staged has every chunk that was written, for the allocator.
+	staged []meta.Chunk
+	// compactCount is the number of chunks with isCompact.
+	compactCount int
+	writeErr     error
+}
+
+// NewBuffer starts from a copy of published. getPage returns the pages of that version.
+func (s *Storage) NewBuffer(published *meta.Inode, getPage func(context.Context, uint64) (meta.Page, error)) *Buffer {
+	return &Buffer{storage: s, number: published.Number, Record: published.Clone(), getPage: getPage}
+}
+
+// findPosition returns the position in chunks of the first one from index on.
+func (b *Buffer) findPosition(index uint64) int {
+	position, _ := slices.BinarySearchFunc(b.chunks, index, func(chunk *dirtyChunk, index uint64) int { return cmp.Compare(chunk.index, index) })
+	return position
+}
+
+// findChunk returns the dirty chunk at index, or nil.
+func (b *Buffer) findChunk(index uint64) *dirtyChunk {
+	if position := b.findPosition(index); position < len(b.chunks) && b.chunks[position].index == index {
+		return b.chunks[position]
+	}
+	return nil
+}
+
+// HasChunk reports whether the chunk at index is dirty.
+func (b *Buffer) HasChunk(index uint64) bool { return b.findChunk(index) != nil }
+
+// GetWriteError returns the first failure of a disk write, or of the read for a patch.
+func (b *Buffer) GetWriteError() error { return b.writeErr }
+
+// KeepSmallWrites precedes Prepare. It leaves the chunks of a small publication in memory for ReplaceCachedChunks.
+func (b *Buffer) KeepSmallWrites() { b.keepsWrittenData = len(b.chunks) <= maxKeptChunks }
+
+// IsFull reports whether the buffer must be published before the next write.
+func (b *Buffer) IsFull() bool {
+	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || b.dirtyPageCount >= maxDirtyPages
+}
+
+// EstimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
+func (b *Buffer) EstimateBlocks() uint64 {
+	blocksPerChunk := meta.CountBlocks(meta.ChunkSize)
+	return min(b.Record.Blocks+uint64(len(b.chunks))*blocksPerChunk, meta.CountBlocks(int(b.Record.Size)))
+}
+
+func (b *Buffer) setData(chunk *dirtyChunk, data []byte) {
+	b.storage.DirtyBytes.Add(int64(cap(data) - cap(chunk.data)))
+	chunkio.PutBuffer(chunk.data)
+	chunk.data = data
+}
+
+// getChunk returns the dirty chunk at index, with no write in flight. It starts as the published one.
+func (b *Buffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error) {
+	if chunk := b.findChunk(index); chunk != nil {
+		for chunk.request != nil {
+			b.finishOldestRequest()
+		}
+		if chunk.isCompact {
+			chunk.isCompact, b.compactCount = false, b.compactCount-1
+		}
+		return chunk, b.writeErr
+	}
+	page, err := b.getPage(ctx, index/meta.ChunksPerPage)
+	if err != nil {
+		return nil, err
+	}
+	if first := index - index%meta.ChunksPerPage; b.findPosition(first) == b.findPosition(first+meta.ChunksPerPage) {
+		b.dirtyPageCount++
+	}
+	chunk := &dirtyChunk{index: index, stored: page.GetChunk(index)}
+	b.chunks = slices.Insert(b.chunks, b.findPosition(index), chunk)
+	return chunk, nil
+}
+
+// ReadChunk passes the content of a dirty chunk to use.
+func (b *Buffer) ReadChunk(ctx context.Context, index uint64, use func(data []byte)) error {
+	chunk := b.findChunk(index)
+	if chunk.patch.data != nil {
+		if err := b.loadChunk(ctx, chunk); err != nil {
+			return err
+		}
+	}
+	if chunk.data != nil || chunk.stored.IsHole() {
+		use(chunk.data)
+		return nil
+	}
+	contents, err := b.storage.ReadChunks(ctx, b.number, []meta.Chunk{chunk.stored})
+	if err == nil {
+		use(contents.Data[0])
+		contents.Release()
+	}
+	return err
+}
+
+// Write has no effect on the file's content if it fails to read a chunk that it partly covers.
+func (b *Buffer) Write(ctx context.Context, offset uint64, data []byte) error {
+	if err := b.PrepareWrite(ctx, offset, len(data)); err != nil {
+		return err
+	}
+	b.ApplyWrite(offset, data)
+	return b.writeErr
+}
+
+// PrepareWrite does every read that a write needs, and leaves the file's content unchanged.
+func (b *Buffer) PrepareWrite(ctx context.Context, offset uint64, length int) error {
+	first, end := meta.GetChunkRange(offset, length)
+	for index := first; index < end; index++ {
+		_, err := b.getChunk(ctx, index)
+		if from, to := meta.GetChunkBounds(index, offset, offset+uint64(length)); err == nil {
+			err = b.prepareOverwrite(ctx, index, from, to)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ApplyWrite follows PrepareWrite. A failed disk write is left to GetWriteError.
+func (b *Buffer) ApplyWrite(offset uint64, data []byte) {
+	first, end := meta.GetChunkRange(offset, len(data))
+	endOffset, mayRetain := offset+uint64(len(data)), len(data) >= minRetainedBytes
+	for index := first; index < end; index++ {
+		chunk := b.findChunk(index)
+		from, to := meta.GetChunkBounds(index, offset, endOffset)
+		if chunk.needsStoredContent(from, to) {
+			b.setPatch(chunk, from, data[:to-from])
+		} else if mayRetain && to-from == meta.ChunkSize && chunkio.TryRetain(data) {
+			b.setData(chunk, data[:to:to])
+		} else {
+			b.copyToChunk(chunk, from, data[:to-from])
+		}
+		if data = data[to-from:]; to == meta.ChunkSize || (chunk.patch.data != nil && !chunk.isStaged) {
+			b.nextRequest = append(b.nextRequest, chunk)
+		}
+	}
+	if b.Record.Size = max(b.Record.Size, endOffset); len(b.nextRequest) >= chunksPerRequest {
+		count := len(b.nextRequest)
+		if b.nextRequest[count-1].hasWaitingPatch() {
+			count-- // The next write may continue this one.
+		}
+		b.startRequest(b.nextRequest[:count])
+		b.nextRequest = slices.Delete(b.nextRequest, 0, count)
+	}
+}
+
+// copyToChunk writes into the chunk's memory, which it extends with zeros up to from.
+func (b *Buffer) copyToChunk(chunk *dirtyChunk, from int, data []byte) {
+	to := from + len(data)
+	if to > cap(chunk.data) {
+		b.setData(chunk, append(chunkio.GetBuffer(to)[:0], chunk.data...))
+	}
+	if oldLength := len(chunk.data); to > oldLength {
+		chunk.data = chunk.data[:to]
+		clear(chunk.data[oldLength:max(from, oldLength)])
+	}
+	copy(chunk.data[from:], data)
+}
+
+// CutChunk makes the chunk at index read as zeros from validLength on. It does no disk I/O unless the
+// chunk has a patch.
+func (b *Buffer) CutChunk(ctx context.Context, index uint64, validLength uint32) error {
+	chunk, err := b.getChunk(ctx, index)
+	if err == nil && chunk.patch.data != nil {
+		err = b.loadChunk(ctx, chunk)
+	}
+	switch {
+	case err != nil:
+		return err
+	case validLength == 0:
+		b.setData(chunk, nil)
+		chunk.stored, chunk.isStaged = meta.Chunk{}, false
+	case chunk.data != nil:
+		chunk.data = chunk.data[:min(len(chunk.data), int(validLength))]
+	default:
+		chunk.stored.ValidLength = min(chunk.stored.ValidLength, validLength)
+	}
+	return nil
+}
+
+// Prepare makes the data durable, then adds the new extent map and its space accounting to operation,
+// and updates Record. It returns the changed pages other than the first. The caller writes the record.
+func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (pages map[uint64]meta.Page, err error) {
+	if err := b.WriteOut(); err != nil {
+		return nil, err
+	}
+	allocated, freed := make([]meta.Chunk, 0, len(b.chunks)), alsoFreed
+	var end int
+	for first := 0; first < len(b.chunks); first = end {
+		pageIndex := b.chunks[first].index / meta.ChunksPerPage
+		published, err := b.getPage(ctx, pageIndex)
+		if err != nil {
+			return nil, err
+		}
+		end = b.findPosition((pageIndex + 1) * meta.ChunksPerPage)
+		page := make(meta.Page, max(len(published), int(b.chunks[end-1].index%meta.ChunksPerPage)+1))
+		copy(page, published)
+		for _, chunk := range b.chunks[first:end] {
+			replaced := &page[chunk.index%meta.ChunksPerPage]
+			if chunk.isStaged || chunk.stored.IsHole() {
+				if allocated = append(allocated, chunk.stored); !replaced.IsHole() {
+					freed = append(freed, *replaced)
+				}
+				b.Record.Blocks += chunk.stored.CountBlocks() - replaced.CountBlocks()
+			}
+			*replaced = chunk.stored
+		}
+		if page = b.storePage(operation, pageIndex, page); pageIndex > 0 {
+			if pages == nil {
+				pages = map[uint64]meta.Page{}
+			}
+			pages[pageIndex] = page
+		}
+	}
+	b.storage.Allocator.LogAllocated(operation, allocated)
+	b.storage.Allocator.LogFreed(operation, freed)
+	return pages, nil
+}
+
+func (b *Buffer) storePage(operation *kv.Operation, index uint64, page meta.Page) meta.Page {
+	for len(page) > 0 && page[len(page)-1].IsHole() {
+		page = page[:len(page)-1]
+	}
+	switch key := meta.ClassPage.Key(b.Record.Number, index); {
+	case index == 0:
+		b.Record.FirstPage = page
+	case len(page) == 0:
+		operation.Delete(key)
+	default:
+		operation.Put(key, page.Encode())
+		b.Record.PageLimit = max(b.Record.PageLimit, index+1)
+	}
+	return page
+}
+
+// ReplaceCachedChunks follows the publication of a buffer with a CachedFile.
+func (b *Buffer) ReplaceCachedChunks() {
+	for _, chunk := range b.chunks {
+		if b.storage.Cache.DropChunk(b.CachedFile, chunk.index); chunk.data != nil {
+			b.storage.Cache.InsertLoaded(b.CachedFile, chunk.index, chunk.stored, chunkio.CopyToContents(chunk.data))
+		}
+	}
+}
+
+// Close frees the buffer's memory and settles its space, whether or not it was published.
+func (b *Buffer) Close() {
+	for len(b.requests) > 0 {
+		b.finishOldestRequest()
+	}
+	for _, chunk := range b.chunks {
+		b.setData(chunk, nil)
+		b.setPatch(chunk, 0, nil)
+	}
+	b.storage.Allocator.Settle(b.staged)
+}
+
+// SetSize leaves whole pages beyond size to the caller.
+func (b *Buffer) SetSize(ctx context.Context, size uint64) error {
+	oldSize := b.Record.Size
+	if b.Record.Size = size; size == 0 {
+		b.Record.LostWrites = meta.LostWrites{}
+	}
+	first, end := meta.GetChunkRange(size, int(oldSize-min(size, oldSize)))
+	for index := first; index < min(end, b.Record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
+		if err := b.CutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

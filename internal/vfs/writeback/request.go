@@ -1,0 +1,100 @@
+package writeback
+
+import (
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// request is a background disk write. contents, chunks and err are final when done is closed.
+type request struct {
+	// members has first the chunks that were in memory, then those of which patched has copies.
+	members []*dirtyChunk
+	patched []dirtyChunk
+	// contents is in the order of members. The request owns the buffers of the patched ones.
+	contents [][]byte
+	done     chan struct{}
+	chunks   []meta.Chunk
+	err      error
+}
+
+// newRequest claims those candidates that have changes in memory and are not yet being written.
+func newRequest(candidates []*dirtyChunk) *request {
+	r := &request{done: make(chan struct{})}
+	for _, chunk := range candidates {
+		if chunk.data != nil && chunk.request == nil {
+			chunk.request, r.members, r.contents = r, append(r.members, chunk), append(r.contents, chunk.data)
+		}
+	}
+	for _, chunk := range candidates {
+		if chunk.hasWaitingPatch() {
+			chunk.request, r.members, r.patched = r, append(r.members, chunk), append(r.patched, *chunk)
+		}
+	}
+	return r
+}
+
+func (b *Buffer) runRequest(r *request) {
+	s := b.storage
+	if len(r.patched) > 0 {
+		var contents [][]byte
+		contents, r.err = s.readPatched(s.Lifetime, b.number, r.patched)
+		r.contents = append(r.contents, contents...)
+	}
+	if len(r.contents) > 0 && r.err == nil {
+		r.chunks, r.err = s.Writer.Write(s.Lifetime, r.contents)
+	}
+	close(r.done)
+}
+
+func (b *Buffer) startRequest(candidates []*dirtyChunk) {
+	for len(b.requests) >= maxRequests || (len(b.requests) > 0 && wait.IsClosed(b.requests[0].done)) {
+		b.finishOldestRequest()
+	}
+	r := newRequest(candidates)
+	b.requests = append(b.requests, r)
+	go b.runRequest(r)
+}
+
+func (b *Buffer) finishOldestRequest() {
+	r := b.requests[0]
+	b.requests = b.requests[1:]
+	if <-r.done; b.writeErr == nil {
+		b.writeErr = r.err
+	}
+	b.staged = append(b.staged, r.chunks...)
+	for position, chunk := range r.members {
+		if chunk.request = nil; position >= len(r.members)-len(r.patched) && position < len(r.contents) {
+			b.setData(chunk, r.contents[position])
+			b.setPatch(chunk, 0, nil)
+		}
+		if r.err == nil {
+			if !b.keepsWrittenData {
+				b.setData(chunk, nil)
+			}
+			if chunk.isCompact = chunk.stored.IsHole() && len(r.chunks[position].Runs) == 1; chunk.isCompact {
+				b.compactCount++
+			}
+			chunk.stored, chunk.isStaged = r.chunks[position], true
+		}
+	}
+}
+
+// WriteOut returns once every chunk is on the disk.
+func (b *Buffer) WriteOut() error {
+	// Patches grow to whole chunks, so requests of a limited size bound their memory.
+	var patched []*dirtyChunk
+	for _, chunk := range b.chunks {
+		if chunk.hasWaitingPatch() {
+			patched = append(patched, chunk)
+		}
+	}
+	for ; len(patched) > chunksPerRequest; patched = patched[chunksPerRequest:] {
+		b.startRequest(patched[:chunksPerRequest])
+	}
+	r := newRequest(b.chunks)
+	b.requests, b.nextRequest = append(b.requests, r), nil
+	for b.runRequest(r); len(b.requests) > 0; {
+		b.finishOldestRequest()
+	}
+	return b.writeErr
+}

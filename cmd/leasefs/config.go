@@ -21,7 +21,7 @@ const (
 
 // commandLineOnlyFlags are never read from the environment or the configuration file, where a forgotten
 // setting could destroy data.
-var commandLineOnlyFlags = []string{"force", "repair", "accept-data-loss", "help", "version", configFlagName}
+var commandLineOnlyFlags = []string{"force", "repair", "accept-data-loss", "user", "group", "bytes", "inodes", "help", "version", configFlagName}
 
 // volumeAddressFlags name a volume explicitly; --dir is the alternative. Whichever of the two is on the
 // command line hides the other in the environment and the configuration file.

@@ -24,6 +24,7 @@ const (
 // transientClasses refer to inodes, but are in no snapshot.
 var transientClasses = []meta.Class{
 	meta.ClassAppendGate, meta.ClassAppender, meta.ClassOrphanLog, meta.ClassSequence, meta.ClassPreallocation,
+	meta.ClassUsageState, meta.ClassUsageLog, meta.ClassAccountUsage,
 }
 
 // restorer is the state of one RestoreSnapshot.

@@ -37,6 +37,7 @@ func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
 	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassFolder, meta.ClassFencedHost, meta.ClassPreallocation, meta.ClassSnapshot,
+	meta.ClassAccountUsage, meta.ClassUsageLog, meta.ClassUsageState, meta.ClassLimits,
 }
 
 // checkControlKeys checks the records of members and their locks.

@@ -43,6 +43,7 @@ type checker struct {
 	client   *kv.Client
 	options  Options
 	findings *collector
+	accounts accountSums
 
 	fileCount, directoryCount atomic.Uint64
 }
@@ -55,7 +56,7 @@ func Check(ctx context.Context, client *kv.Client, device chunkio.Disk, options 
 	}
 	c := &checker{client: client, options: options, findings: newCollector()}
 	var report Report
-	if err := c.checkMetadata(ctx, &report); err != nil {
+	if err := c.checkMetadataAndUsage(ctx, &report); err != nil {
 		return Report{}, err
 	}
 	var err error
@@ -174,6 +175,7 @@ func (p *pass) visitInodes(ctx context.Context, pairs []kv.Pair) error {
 	switch p.number {
 	case 1:
 		p.names.addInodes(inodes, p.revision)
+		p.accounts.addInodes(inodes)
 		return p.files.checkInodes(ctx, inodes, p.revision, p.space.lastIncarnation)
 	case 2:
 		return p.names.confirmInodes(ctx, inodes)

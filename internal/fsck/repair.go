@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 )
 
 // WritableDisk reads and durably writes whole blocks.
@@ -36,6 +37,7 @@ var repairStages = []repairStage{
 	}, (*repairer).repairInodes},
 	{[]Kind{KindSnapshotHold}, (*repairer).repairHolds},
 	{[]Kind{KindOverlap, KindUnallocated, KindLeak, KindUsage}, (*repairer).repairSpace},
+	{[]Kind{KindAccountUsage}, (*repairer).recountUsage},
 }
 
 // repairer is the state of one Repair. It acts as an incarnation that has already departed, so the
@@ -137,6 +139,7 @@ func (r *repairer) issueIncarnation(ctx context.Context) error {
 	r.incarnation = r.offline.LastIncarnation
 	var operation kv.Operation
 	operation.Put(meta.ClassDeparture.Key(r.incarnation), nil)
+	quota.PlanRecount(&operation) // Repairs do not log their usage changes.
 	return r.offline.Commit(ctx, &operation)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -106,9 +107,14 @@ func joinTime(seconds uint64, nanoseconds uint32, isNow bool) int64 {
 
 func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	usage, err := o.fs.GetUsage(interruption(cancel))
+	if err != nil {
+		return toStatus(err)
+	}
+	inodeCount, err := o.fs.CountInodes(interruption(cancel))
 	freeBlocks := usage.TotalBlocks - usage.UsedBlocks
 	*out = fuse.StatfsOut{
-		Blocks: usage.TotalBlocks, Bfree: freeBlocks, Bavail: freeBlocks, Files: inodeCapacity, Ffree: inodeCapacity,
+		Blocks: usage.TotalBlocks, Bfree: freeBlocks, Bavail: freeBlocks - min(freeBlocks, quota.GetReservedBlocks(usage.TotalBlocks)),
+		Files: inodeCapacity, Ffree: inodeCapacity - inodeCount,
 		Bsize: disk.BlockSize, Frsize: disk.BlockSize, NameLen: meta.MaxNameLength,
 	}
 	return toStatus(err)

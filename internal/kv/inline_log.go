@@ -14,7 +14,7 @@ const (
 	// spillThreshold is the number of committed bytes from which the next batch spills. Each batch repeats them.
 	spillThreshold = 160
 	// maxSpillWrites bounds the writes of Committer.PlanSpill.
-	maxSpillWrites = 2
+	maxSpillWrites = 3
 	// committedIndex replaces the operation index in the section with the entries of earlier batches.
 	committedIndex = 0xff
 )
@@ -33,11 +33,20 @@ type inlineLog struct {
 	// The goroutine that serves the lane owns the other fields.
 	committed, value []byte
 	isSpilling       bool
+	combine          func(log, entries []byte) []byte
 }
 
 // AppendInlineLog adds entries that are stored if the operation commits, without a key write. Only a Committer
 // stores them. The concatenation of the entries of several operations must decode.
 func (o *Operation) AppendInlineLog(entries []byte) { o.inlineLog = append(o.inlineLog, entries...) }
+
+// SetInlineLogCombiner must precede the first operation. combine appends committed entries to log, and may shorten
+// the result to equivalent entries.
+func (c *Committer) SetInlineLogCombiner(combine func(log, entries []byte) []byte) {
+	for _, l := range c.lanes {
+		l.inlineLog.combine = combine
+	}
+}
 
 // encodeSequenceValue returns the value of the sequence key after the lane's batch.
 func (l *lane) encodeSequenceValue(sequenceNumber []byte) []byte {
@@ -81,7 +90,11 @@ func (l *lane) recordOutcome(conflicts map[int]bool, err error) {
 		log.minRevision.Store(l.sequenceRevision)
 	}
 	for index, s := range l.batch.submissions {
-		if !conflicts[index] {
+		switch {
+		case conflicts[index]:
+		case log.combine != nil:
+			log.committed = log.combine(log.committed, s.operation.inlineLog)
+		default:
 			log.committed = append(log.committed, s.operation.inlineLog...)
 		}
 	}

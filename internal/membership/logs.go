@@ -31,6 +31,7 @@ func (i *Incarnation) NewLogKey(class meta.Class) string {
 func (i *Incarnation) startLogs() {
 	i.logSequences.byClass = map[meta.Class]uint64{}
 	i.Committer.CheckInlineLog = i.volume.CheckInlineLog
+	i.Committer.SetInlineLogCombiner(meta.CombineInlineLogs)
 	i.Committer.PlanSpill = func(operation *kv.Operation, entries []byte) {
 		var log meta.InlineLog
 		_ = log.AddEntries(entries) // They have passed CheckInlineLog.
@@ -55,7 +56,7 @@ func planFinalSpill(ctx context.Context, client *kv.Client, operation *kv.Operat
 		log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, departureSequence) })
 	}
 	operation.RequireNoneNewer(sequenceKeys, snapshot.Revision)
-	if len(log.Allocations)+len(log.Orphans)+len(corruptKeys) > 0 {
+	if len(log.Allocations)+len(log.Orphans)+len(log.UsageChanges)+len(corruptKeys) > 0 {
 		operation.DeleteSpan(sequenceKeys)
 	}
 	return true, nil

@@ -18,6 +18,12 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeAppend(pair)
 	case ClassOrphanLog:
 		_, err = DecodeOrphanLog(pair)
+	case ClassAccountUsage:
+		_, _, err = DecodeAccountUsage(pair)
+	case ClassUsageLog:
+		_, err = DecodeUsageLog(pair)
+	case ClassLimits:
+		_, _, err = DecodeLimits(pair)
 	case ClassDirectoryTime:
 		_, err = DecodeDirectoryTime(pair, kv.Pair{})
 	case ClassAdvisory, ClassAdvisoryWait:
@@ -32,7 +38,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
-	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder, ClassPreallocation:
+	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder, ClassPreallocation, ClassUsageState:
 		_, err = DecodeNumber(pair.Value)
 	}
 	return err

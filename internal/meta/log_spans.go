@@ -25,14 +25,22 @@ func (s *LogSpans) Add(key string) {
 	s.spans = append(s.spans, logSpan{key, key})
 }
 
+// CountSpans returns the number of writes that PlanDeletion adds.
+func (s *LogSpans) CountSpans() int { return len(s.spans) }
+
+// PlanDeletion adds the deletion of all keys to operation.
+func (s *LogSpans) PlanDeletion(operation *kv.Operation) {
+	for _, span := range s.spans {
+		operation.DeleteSpan(kv.Span{Start: span.firstKey, End: span.lastKey + "\x00"})
+	}
+}
+
 // PlanDeletions yields operations that together delete the keys. Each has room for one more write.
 func (s *LogSpans) PlanDeletions() iter.Seq[*kv.Operation] {
 	return func(yield func(*kv.Operation) bool) {
 		for spans := range slices.Chunk(s.spans, kv.MaxWidth-1) {
 			var operation kv.Operation
-			for _, span := range spans {
-				operation.DeleteSpan(kv.Span{Start: span.firstKey, End: span.lastKey + "\x00"})
-			}
+			(&LogSpans{spans}).PlanDeletion(&operation)
 			if !yield(&operation) {
 				return
 			}

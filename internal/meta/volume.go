@@ -132,6 +132,7 @@ func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
 	operation.Put(ClassVolume.Key(), volume.Encode())
 	PutInode(operation, root)
 	PutDirectoryTime(operation, root)
+	putInitialUsage(operation, root)
 	return operation
 }
 

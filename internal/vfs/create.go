@@ -45,7 +45,7 @@ func (s *session) waitForCreation(n *inode) error {
 
 // Make creates a directory, symbolic link, special file, or regular file that is not opened.
 func (fs *FileSystem) Make(ctx context.Context, request NewInode) (Attributes, error) {
-	s, n, err := fs.startCreate(ctx)
+	s, n, err := fs.startCreate(ctx, request)
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -56,7 +56,7 @@ func (fs *FileSystem) Make(ctx context.Context, request NewInode) (Attributes, e
 
 // Create creates and opens a regular file. It returns syscall.EEXIST if the name exists.
 func (fs *FileSystem) Create(ctx context.Context, request NewInode, options OpenOptions) (*Handle, Attributes, error) {
-	s, n, err := fs.startCreate(ctx)
+	s, n, err := fs.startCreate(ctx, request)
 	if err != nil {
 		return nil, Attributes{}, err
 	}
@@ -77,7 +77,7 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	if err := checkName(request.Name); err != nil {
 		return nil, Attributes{}, err
 	}
-	s, n, err := fs.startCreate(ctx)
+	s, n, err := fs.startCreate(ctx, request)
 	if err != nil {
 		return nil, Attributes{}, err
 	}
@@ -110,9 +110,12 @@ func (s *session) getInitialWriter(options OpenOptions) uint64 {
 }
 
 // startCreate returns a referenced inode with a new number and its mutex held.
-func (fs *FileSystem) startCreate(ctx context.Context) (*session, *inode, error) {
+func (fs *FileSystem) startCreate(ctx context.Context, request NewInode) (*session, *inode, error) {
 	s, err := fs.getSession(ctx)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.admitCreate(ctx, request); err != nil {
 		return nil, nil, err
 	}
 	sequence := s.inodeSequence.Add(1)

@@ -47,6 +47,10 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		pages.lastFillAt.Store(int64(s.Now()))
 		pages.runningFillCount.Add(-1)
 	}()
+	if err := s.admitPageFill(ctx, h, offset, len(destination)); err != nil {
+		n.mutex.Unlock()
+		return 0, err
+	}
 	// A hold during the wait would keep the lock's holder from finding space on a full volume.
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)

@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs/reclaim"
 	"github.com/leasefs/leasefs/internal/vfs/writeback"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -44,6 +45,7 @@ type session struct {
 	writer    *chunkio.Writer
 	storage   writeback.Storage
 	reclaimer *reclaim.Reclaimer
+	quotas    *quota.Tracker
 	tasks     wait.Pool
 	// A read lease that was requested before startedAt is recorded for another incarnation.
 	startedAt time.Duration
@@ -79,6 +81,9 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	}
 	incarnation.Client.SetMember(incarnation.ID)
 	s := &session{Incarnation: incarnation, fs: fs, startedAt: incarnation.Now(), replaced: make(chan struct{})}
+	if s.quotas, err = quota.Start(ctx, incarnation, s.publishInodes); err != nil {
+		return nil, errors.Join(err, incarnation.Close(ctx))
+	}
 	context.AfterFunc(s.Lifetime, s.tasks.Close)
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
@@ -88,13 +93,15 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	}
 	s.locks = lock.NewManager(incarnation)
 	s.advisories = lock.NewAdvisoryTable(s.locks, fs.config.Kernel.WaitForCloses)
-	s.reclaimer = reclaim.Start(incarnation, s.allocator, s.trimLinkedFile)
+	s.reclaimer = reclaim.Start(incarnation, s.allocator, s.quotas, s.trimLinkedFile)
 	s.locks.FollowRecalls(s.serveRecall, s.isReleaseDelayed)
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
 	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, alloc.NewMerger(incarnation, fs.config.Volume).MergeLogs)
 	s.repeatAsJanitor("sweep snapshots", sweepInterval, alloc.HoldEditor{Client: s.Client, Volume: fs.config.Volume, Commit: s.Committer.Commit}.SweepSnapshots)
+	usageMerger := quota.Merger{Client: s.Client, Commit: s.Committer.Commit, NewLogKey: s.NewLogKey}
+	s.repeatAsJanitor("merge usage logs", quota.MergeInterval, usageMerger.Merge)
 	s.repeatAsJanitor("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
 	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
 		return s.SweepDepartures(ctx, func(ctx context.Context) error {

@@ -32,6 +32,9 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
+	if err := s.admitOwnerChange(ctx, n, change); err != nil {
+		return Attributes{}, err
+	}
 	if err := s.setAttributes(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}

@@ -24,6 +24,8 @@ type editedInode struct {
 	inode *inode
 	// record is written at commit. A directory with no links is deleted instead.
 	record *meta.Inode
+	// previous is the version that record replaces, or nil.
+	previous *meta.Inode
 	// outcome is the inode's unstoredOutcome that record includes.
 	outcome *bufferOutcome
 }
@@ -208,7 +210,7 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 		}
 		meta.RequireUnchanged(&t.Operation, record)
 		records[index] = record.Clone()
-		t.edits = append(t.edits, editedInode{inode: n, record: records[index], outcome: n.updateLostWrites(records[index])})
+		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, outcome: n.updateLostWrites(records[index])})
 	}
 	t.now = t.session.fs.clock.getNext()
 	return records, nil
@@ -281,8 +283,10 @@ func (t *transaction) commit() error {
 		if changes = append(changes, edit.inode.describeChange(edit.record)); edit.record.IsDirectory() && edit.record.Links == 0 {
 			t.Delete(meta.ClassInode.Key(edit.inode.number))
 			meta.DeleteDirectoryTime(&t.Operation, edit.inode.number)
+			s.quotas.LogChange(&t.Operation, edit.previous, nil)
 		} else {
 			meta.PutInode(&t.Operation, edit.record)
+			s.quotas.LogChange(&t.Operation, edit.previous, edit.record)
 		}
 	}
 	if t.orphaned != nil {

@@ -145,6 +145,11 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 	if end > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
+	if !options.Zeroes {
+		if err := s.admitPreallocation(ctx, n, length); err != nil {
+			return err
+		}
+	}
 	h.hasChangedFile.Store(true)
 	return s.modify(ctx, n, func() error {
 		record := n.record.Load()

@@ -55,6 +55,9 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if options.MayBeAppend && s.isPieceDue(h.inode) {
 		return ErrAmbiguousOffset
 	}
+	if err := s.admitWrite(ctx, h.inode, offset, len(data), options.IsAppend); err != nil {
+		return err
+	}
 	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
 		return err
 	}
@@ -278,6 +281,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 // commitRecord writes the next version of an inode that no other node can have locked.
 func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Operation) error {
 	meta.RequireUnchanged(operation, record)
+	s.quotas.LogChange(operation, n.record.Load(), record) // If the remembered version is a later one, the commit fails.
 	meta.PutInode(operation, record)
 	leased := s.askForClosingLease(operation, n, record)
 	revision, err := s.commitPublication(operation, n, record)

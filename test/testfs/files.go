@@ -182,7 +182,7 @@ func GetFreeBytes(t testing.TB, path string) int64 {
 	t.Helper()
 	var stat unix.Statfs_t
 	require.NoError(t, unix.Statfs(path, &stat))
-	return int64(stat.Bavail) * stat.Frsize
+	return int64(stat.Bfree) * stat.Frsize
 }
 
 // MapFile maps size bytes of file for reading and writing, until the test ends.

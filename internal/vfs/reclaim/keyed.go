@@ -51,6 +51,7 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 	var operation kv.Operation
 	meta.RequireUnchanged(&operation, record)
 	operation.RequireEmpty(pins)
+	previous := record.Clone()
 	// A step that keeps the inode clears its type, so that it cannot be opened again.
 	record.Mode, record.Size = 0, 0
 	switch {
@@ -68,7 +69,10 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 		operation.Delete(meta.ClassFolder.Key(number))
 		r.allocator.LogFreed(&operation, record.FirstPage)
 	}
-	if !isDone {
+	if isDone {
+		r.quotas.LogChange(&operation, previous, nil)
+	} else {
+		r.quotas.LogChange(&operation, previous, record)
 		meta.PutInode(&operation, record)
 	}
 	if err == nil {

@@ -62,6 +62,7 @@ func (r *Reclaimer) deleteUnchanged(ctx context.Context, records []*meta.Inode) 
 		key := meta.ClassInode.Key(record.Number)
 		operation.RequireRevision(key, record.Revision)
 		operation.Delete(key)
+		r.quotas.LogChange(&operation, record, nil)
 		freed = append(freed, record.FirstPage...)
 	}
 	if len(unpinned) == 0 {

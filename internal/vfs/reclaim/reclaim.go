@@ -21,6 +21,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 )
 
 const (
@@ -40,6 +41,7 @@ type keyedOrphan struct {
 type Reclaimer struct {
 	incarnation *membership.Incarnation
 	allocator   *alloc.Allocator
+	quotas      *quota.Tracker
 	// trimLinkedFile frees the excess pages of a file under its exclusive lock.
 	trimLinkedFile func(ctx context.Context, number uint64) error
 
@@ -58,8 +60,8 @@ type Reclaimer struct {
 }
 
 // Start returns a Reclaimer that runs until the incarnation ends.
-func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, trimLinkedFile func(ctx context.Context, number uint64) error) *Reclaimer {
-	r := &Reclaimer{incarnation: incarnation, allocator: allocator, trimLinkedFile: trimLinkedFile}
+func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, quotas *quota.Tracker, trimLinkedFile func(ctx context.Context, number uint64) error) *Reclaimer {
+	r := &Reclaimer{incarnation: incarnation, allocator: allocator, quotas: quotas, trimLinkedFile: trimLinkedFile}
 	incarnation.Repeat("reclaim orphans", alloc.HorizonInterval/2, r.runPass)
 	return r
 }

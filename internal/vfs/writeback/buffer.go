@@ -111,6 +111,12 @@ func (b *Buffer) findChunk(index uint64) *dirtyChunk {
 // HasChunk reports whether the chunk at index is dirty.
 func (b *Buffer) HasChunk(index uint64) bool { return b.findChunk(index) != nil }
 
+// GetChunkLength returns how many bytes a publication would store for a chunk for which HasChunk is true.
+func (b *Buffer) GetChunkLength(index uint64) int {
+	chunk := b.findChunk(index)
+	return max(len(chunk.data), int(chunk.stored.Length), chunk.patch.offset+len(chunk.patch.data))
+}
+
 // GetWriteError returns the first failure of a disk write, or of the read for a patch.
 func (b *Buffer) GetWriteError() error { return b.writeErr }
 

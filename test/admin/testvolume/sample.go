@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/admin/headless"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -129,5 +130,6 @@ func (v *Volume) addPendingWork() {
 		operation.Put(meta.ClassAllocationLog.Key(departed, 100), meta.EncodeRuns(append(reused, late...)))
 		operation.Put(meta.ClassFreeLog.Key(departed, 101), meta.EncodeRuns(late))
 		operation.Put(meta.ClassDeparture.Key(departed), nil)
+		quota.PlanRecount(operation)
 	})
 }

@@ -280,7 +280,7 @@ func (c *client) changeMode() {
 	if inode := c.drawInode(); inode != 0 {
 		mode := c.random.Uint32N(0o1000)
 		c.callNamespace(&model.NameOperation{Kind: model.Chmod, Inode: inode, Mode: mode}, func(ctx context.Context, fs *vfs.FileSystem) error {
-			_, err := fs.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: &mode})
+			_, err := fs.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: &mode, GID: new(mode % groupCount)})
 			return err
 		})
 	}

@@ -82,6 +82,7 @@ func (s *simulation) run() {
 	administrator := s.connect()
 	_, err := administrator.Apply(context.Background(), meta.PlanFormat(s.volume, 0, 0, time.Now().UnixNano()))
 	s.requireNoError(err, "format")
+	s.setQuota(administrator)
 	for index := range s.nodeCount {
 		s.nodes = append(s.nodes, &node{simulation: s, index: index})
 		s.nodes[index].start()
@@ -99,6 +100,7 @@ func (s *simulation) run() {
 	}
 	s.waitUntil(s.describeLeftoverKeys)
 	s.checkVolume(administrator, true)
+	s.checkUsage(administrator)
 	for _, n := range s.nodes {
 		s.runUntilDone("leaving the volume", func() { s.requireNoError(n.leave(), "leave") })
 	}

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/admin/headless"
+	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/test/admin/testvolume"
+	"github.com/leasefs/leasefs/test/harness"
+)
+
+func TestQuotaLimitsWritesOnAllMounts(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	uid := uint32(os.Geteuid())
+	user := strconv.Itoa(int(uid))
+	cluster.Run("quota", "set", "--user", user, "--bytes", "1MiB").RequireSuccess(t)
+	cluster.Run("quota", "set", "--user", user, "--inodes", "3").RequireSuccess(t)
+	writeFile(t, cluster.GetMount(0, "first"), make([]byte, limit))
+	require.ErrorIs(t, os.WriteFile(cluster.GetMount(1, "second"), []byte("x"), 0o644), unix.EDQUOT)
+	require.ErrorIs(t, os.WriteFile(cluster.GetMount(1, "third"), nil, 0o644), unix.EDQUOT)
+	require.ErrorIs(t, os.Mkdir(cluster.GetMount(0, "directory"), 0o755), unix.EDQUOT)
+	require.Equal(t, []quota.AccountReport{{ID: uid, Bytes: limit, ByteLimit: limit, Inodes: 3, InodeLimit: 3}},
+		runJSON[quota.Report](t, cluster, "quota", "list").Users)
+	require.Regexp(t, `user +`+user+` +1.0 MiB +1.0 MiB +3 +3 +0 B`, cluster.Run("quota", "list").RequireSuccess(t))
+	harness.WaitUntil(t, "statfs counts 3 inodes", func() bool {
+		var stat unix.Statfs_t
+		require.NoError(t, unix.Statfs(cluster.GetMount(1), &stat))
+		return stat.Files-stat.Ffree == 3
+	})
+	require.NoError(t, os.Remove(cluster.GetMount(0, "first")))
+	writeFile(t, cluster.GetMount(1, "third"), make([]byte, limit))
+
+	cluster.Run("quota", "set", "--bytes", "1").RequireFailure(t, "user group")
+	cluster.Run("quota", "set", "--user", "1", "--group", "1", "--bytes", "1").RequireFailure(t, "user group")
+	cluster.Run("quota", "set", "--user", "1").RequireFailure(t, "bytes inodes")
+	cluster.Run("quota", "set", "--user", "1", "--inodes", "-1").RequireFailure(t, "--inodes is -1")
+	cluster.Run("quota", "set", "--user", "1", "--inodes", "1", "--volume", "absent").RequireFailure(t, "no such volume")
+}
+
+func TestRepairRecountsWrongUsage(t *testing.T) {
+	t.Parallel()
+	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
+	readUsage := func() quota.Usage {
+		usage, err := quota.ReadUsage(t.Context(), v.Client)
+		require.NoError(t, err)
+		return usage
+	}
+	v.Use(func(*headless.Node) {
+		harness.WaitUntil(t, "the usage is complete", func() bool { return readUsage().IsComplete })
+	})
+	owner, unused := meta.Account{Kind: meta.AccountUser, ID: 54321}, meta.Account{Kind: meta.AccountGroup, ID: 54321}
+	v.EditInode("/", func(inode *meta.Inode) { inode.UID = owner.ID })
+	v.Put(unused.GetKey(meta.ClassAccountUsage), meta.AccountUsage{Blocks: 1}.Encode())
+	violations := v.Check().Violations
+	require.Len(t, violations, 3)
+	require.Equal(t, fsck.KindAccountUsage, violations[0].Kind)
+
+	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	usage := readUsage()
+	require.True(t, usage.IsComplete)
+	require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[owner].AccountUsage)
+	require.Zero(t, usage.Counters[unused])
+}

@@ -223,11 +223,17 @@ func TestSnapshotSurvivesMaintenance(t *testing.T) {
 			repairVolume(*v, fsck.KindSnapshotHold)
 		},
 		"repair that copies chunks": func(v *sampleVolume) {
-			nested := v.GetInode("/outer/inner/nested")
+			v.Use(v.overwriteFreeBlocks)
+			chunks := v.GetInode("/filler").FirstPage[:2]
 			v.EditInode("/empty", func(inode *meta.Inode) {
-				inode.FirstPage, inode.Size, inode.Blocks = nested.FirstPage, nested.Size, nested.Blocks
+				inode.FirstPage, inode.Size, inode.Blocks = chunks, 2*meta.ChunkSize, meta.CountBlocks(2*meta.ChunkSize)
 			})
+			v.runCommand("fsck", "--repair").RequireFailure(v.t, "grow the volume")
+			v.runCommand("grow", "--new-size", "20MiB").RequireSuccess(v.t)
 			repairVolume(*v, fsck.KindOverlap)
+			v.Use(func(member *headless.Node) {
+				require.NoError(v.t, member.Remove(v.t.Context(), meta.RootInode, "filler", false))
+			})
 		},
 	} {
 		runWithSample(name, func(t *testing.T, v sampleVolume) {

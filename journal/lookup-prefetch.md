@@ -63,8 +63,4 @@ An `open` used to return with its subscription still in flight if its lease had 
 is cut off after the `open` still misses the end of the lease. With 100 ms of lost requests, another node's `close` returned while this kernel had the old size, which it
 corrected afterwards.
 
-| Remedy | Why it is not built |
-|---|---|
-| Subscribe during each `open` | Two more committed operations for each file, and a commit in the reader's latency |
-| A lease that lasts until its holder confirms its end | A paused node would block the whole batches of others, and a new leader does not know the leases |
-| The leader reports unconfirmed expired leases to the writer, which notifies those holders | The most promising. It must follow renames, and after a change of leader the writer must notify every member that has not confirmed |
+[late-subscriptions.md](late-subscriptions.md) has the fix.

@@ -79,6 +79,5 @@ permissions, would spare the shared log but not the published file. Not built.
 | Case | Why |
 |---|---|
 | The reader's node is fenced | Its kernel answers without it |
-| It stalls between the open and its subscription | The price of no commit for each open. It refreshes after the late commit |
-| A local SETATTR's caller runs only after a refresh | `fuse_do_setattr` writes the reply's size regardless of `attr_version`. A refresh could wait for the kernel's inode lock, but its holder can be waiting for the other node's refresh. Not built |
+| It stalls for over 2 s between the open and its subscription | Writers wait for [shorter stalls](late-subscriptions.md) |
 | A `stat` as a local truncation starts | `fuse_do_setattr` sets `FUSE_I_SIZE_UNSTABLE` before it sends the request |

@@ -21,6 +21,10 @@ const (
 	maxFollowerApplyBytes = 2 << 20
 )
 
+// maxInlineResponses is how many clients the goroutine that has applied their requests answers itself. A larger group
+// means that apply is busy, and the next one would wait for the socket writes.
+const maxInlineResponses = 24
+
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
 	limitBytes := maxFollowerApplyBytes
 	if replica.GetStatus().Serving {
@@ -90,7 +94,11 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	} else if hidden != nil {
 		proposals = deferHiddenProposals(proposals, hidden)
 	}
-	defer flushResponses(finishProposals(proposals)) // the socket writes overlap the next apply
+	if len(proposals) > maxInlineResponses {
+		defer func() { go func() { flushResponses(finishProposals(proposals)) }() }()
+	} else {
+		defer flushResponses(finishProposals(proposals)) // the socket writes overlap the next apply
+	}
 	applySeconds.Observe(time.Since(start).Seconds())
 	last := entries[len(entries)-1]
 	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes || last.Index > replica.checkpointIndex.Load()+checkpointEntryCount {

@@ -140,7 +140,11 @@ func compareRecord(compare *wire.Compare, item *record) bool {
 	case pb.Compare_LEASE:
 		order = cmp.Compare(item.lease, compare.Number)
 	}
-	switch compare.Result {
+	return matchesOrder(compare.Result, order)
+}
+
+func matchesOrder(expected pb.Compare_CompareResult, order int) bool {
+	switch expected {
 	case pb.Compare_EQUAL:
 		return order == 0
 	case pb.Compare_NOT_EQUAL:

@@ -16,16 +16,18 @@ const (
 
 // parallelApplier applies a window of consecutive commands on several cores, with the results of serial execution.
 //
-// It assumes that all compares hold, which fixes each command's writes and revision in advance. Each
+// It predicts the compares of conditional puts, and assumes that all others hold. That fixes each
+// command's writes and revision in advance. Each
 // partition of the key space then runs its own compares and writes in log order, without waiting for
-// another. Up to the first command with a false compare, every partition has seen the state of serial
+// another. Up to the first command with a mispredicted compare, every partition has seen the state of serial
 // execution. The writes from that command on are reverted, and it runs serially. So does a command that
 // involves a lease, reads a range, has no put, or has a span that crosses partitions.
 //
 // Engine.mutex guards it. In each phase, a segment or partition belongs to one worker.
 type parallelApplier struct {
-	partitions partitionSet
-	segments   [2 * maxWorkerCount]segment
+	partitions      partitionSet
+	segments        [2 * maxWorkerCount]segment
+	predictedValues map[string]string
 	// windowFactor follows the distance between commands that run serially, which bounds the reverted work.
 	windowFactor int
 	// appliedCount counts the commands that were applied here, and fallbackCount those that ended a window.
@@ -116,6 +118,7 @@ func (engine *Engine) applyWindow(window []pendingCommand, workerCount int) int 
 		segments[index].resetTo(window[start:end], firstRevision+int64(start))
 		segments[index].routeCommands(partitions, &limit)
 	})
+	engine.parallel.predictBranches(segments)
 	runTasks(workerCount, len(partitions.active), func(route int) {
 		for index := range segments {
 			segments[index].lists[route].executeSteps(partitions.active[route], &limit)

@@ -50,7 +50,19 @@ func (generator *commandGenerator) generateCompare() *pb.Compare {
 	return &pb.Compare{Key: []byte(span.Key), RangeEnd: []byte(span.End), Result: pb.Compare_LESS, TargetUnion: &pb.Compare_Version{Version: versionLimit}}
 }
 
+func buildConditionalPut(key, markerKey string, value []byte) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_VALUE, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_Value{Value: value}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(markerKey), PrevKv: true}}}},
+	}
+}
+
 func (generator *commandGenerator) generateOperation(depth int) *pb.RequestOp {
+	if generator.IntN(12) == 0 {
+		txn := buildConditionalPut(generator.generateSpan(false).Key, generateSpan(generator.Rand, false).Key, fmt.Append(nil, generator.Int()))
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
+	}
 	if depth < 2 && generator.IntN(4) == 0 {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: generator.generateTxn(depth + 1)}}
 	}
@@ -127,6 +139,30 @@ func (engine observedEngine) applyAndObserve(t *testing.T, entry Entry, resultCo
 	require.NoError(t, err)
 	_, leaseKeys := engine.GetLease(testLeaseID, true)
 	return entry.Results, append(leaseKeys, encodedEvents, encodedKeys)
+}
+
+func TestConditionalPutsStayParallel(t *testing.T) {
+	const keyCount, commandCount = 20, 400
+	random, entries := rand.New(rand.NewPCG(1, 1)), []Entry{{Index: 1}, {Index: 20}}
+	for index := range keyCount {
+		entries[0].Commands = append(entries[0].Commands, encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, "t", index), Value: []byte("5")})...)
+	}
+	for index := range commandCount {
+		txn := buildConditionalPut(fmt.Sprint("t", index%keyCount), fmt.Sprint("u", index%keyCount), fmt.Append(nil, random.Int()))
+		entries[1].Commands = append(entries[1].Commands, encodeCommand(t, wire.KindTxn, txn)...)
+	}
+	applyEntries := func(workerBytes int) ([]*Result, [][]byte, Statistics) {
+		engine := openObservedEngine(t, Options{Directory: t.TempDir(), BlockCacheBytes: 1 << 20, HistoryBytes: 16 << 20, WorkerBytes: workerBytes}, entries[:1])
+		defer engine.Close()
+		results, state := engine.applyAndObserve(t, entries[1], commandCount)
+		return results, state, engine.GetStatistics()
+	}
+	expectedResults, expectedState, _ := applyEntries(0)
+	results, state, statistics := applyEntries(200)
+	require.Equal(t, expectedResults, results)
+	require.Equal(t, expectedState, state)
+	require.Zero(t, statistics.FallbackCount)
+	require.Greater(t, int(statistics.ParallelCount), commandCount*9/10)
 }
 
 // Checkpoints and evictions run concurrently. Each round ends with a crash, and the next replays the log in one call.

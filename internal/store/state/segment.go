@@ -12,6 +12,14 @@ type step struct {
 	write    *wire.Operation
 	key      string
 	revision int64
+	// branch tells whether compare is expected to hold, or whether write runs.
+	branch
+}
+
+// writeRoute is the partition of a write.
+type writeRoute struct {
+	branch
+	partition uint8
 }
 
 // writeOutput is the lengths of a stepList's events and responses after one write.
@@ -37,9 +45,11 @@ func (list *stepList) executeSteps(partition *writer, limit *revisionLimit) {
 			break
 		}
 		if next.compare != nil {
-			if !current.evaluateCompare(next.compare) {
+			if current.evaluateCompare(next.compare) != next.isTaken() {
 				limit.lowerTo(next.revision)
 			}
+			continue
+		} else if !next.isTaken() {
 			continue
 		}
 		eventStart := len(partition.events)
@@ -56,12 +66,12 @@ func (list *stepList) executeSteps(partition *writer, limit *revisionLimit) {
 type segment struct {
 	commands []pendingCommand
 	// firstRevision is the revision that commands[0] is expected to create. Each command adds 1.
-	firstRevision int64
-	parser        wire.Parser
-	requests      []*wire.Operation
-	lists         [partitionCount]stepList
+	firstRevision             int64
+	parser                    wire.Parser
+	requests, conditionalPuts []*wire.Operation
+	lists                     [partitionCount]stepList
 	// routes has the partition of each write, in log order. replayedCount of them have been replayed.
-	routes        []uint8
+	routes        []writeRoute
 	replayedCount int
 	events        []event
 }
@@ -97,14 +107,17 @@ func (current *segment) routeCompares(partitions *partitionSet, operation *wire.
 	if operation.Kind != wire.KindTxn {
 		return true
 	}
-	operation.Succeeded = true
+	var expected branch
+	if operation.Succeeded = true; isConditionalPut(operation) {
+		expected, current.conditionalPuts = branch{operation, true}, append(current.conditionalPuts, operation)
+	}
 	for index := range operation.Compares {
 		compare := &operation.Compares[index]
 		route, isContained := partitions.findPartition(compare.Span)
 		if !isContained {
 			return false
 		}
-		current.lists[route].steps = append(current.lists[route].steps, step{compare: compare, key: compare.Key, revision: revision})
+		current.lists[route].steps = append(current.lists[route].steps, step{compare: compare, key: compare.Key, revision: revision, branch: expected})
 	}
 	for index := range operation.Success {
 		if !current.routeCompares(partitions, &operation.Success[index], revision) {
@@ -115,7 +128,10 @@ func (current *segment) routeCompares(partitions *partitionSet, operation *wire.
 }
 
 func (current *segment) routeWrites(partitions *partitionSet, operation *wire.Operation, revision int64) bool {
-	if operation.Kind == wire.KindTxn {
+	if isConditionalPut(operation) {
+		return current.routeWrite(partitions, &operation.Success[0], revision, branch{operation, true}) &&
+			current.routeWrite(partitions, &operation.Failure[0], revision, branch{operation, false})
+	} else if operation.Kind == wire.KindTxn {
 		for index := range operation.Success {
 			if !current.routeWrites(partitions, &operation.Success[index], revision) {
 				return false
@@ -123,12 +139,16 @@ func (current *segment) routeWrites(partitions *partitionSet, operation *wire.Op
 		}
 		return true
 	}
+	return current.routeWrite(partitions, operation, revision, branch{})
+}
+
+func (current *segment) routeWrite(partitions *partitionSet, operation *wire.Operation, revision int64, condition branch) bool {
 	route, isContained := partitions.findPartition(operation.Span)
 	if !isContained || operation.Kind == wire.KindRange || operation.Lease != 0 {
 		return false
 	}
-	current.lists[route].steps = append(current.lists[route].steps, step{write: operation, key: operation.Key, revision: revision})
-	current.routes = append(current.routes, uint8(route))
+	current.lists[route].steps = append(current.lists[route].steps, step{write: operation, key: operation.Key, revision: revision, branch: condition})
+	current.routes = append(current.routes, writeRoute{condition, uint8(route)})
 	return true
 }
 
@@ -152,7 +172,10 @@ func (current *segment) collectOutputs(endRevision int64) {
 
 // replayWrite takes the events of the next write, and returns its response and whether it changed a key.
 func (current *segment) replayWrite() (response []byte, hasEvents bool) {
-	list := &current.lists[current.routes[current.replayedCount]]
+	for !current.routes[current.replayedCount].isTaken() {
+		current.replayedCount++
+	}
+	list := &current.lists[current.routes[current.replayedCount].partition]
 	start, end := list.outputs[list.replayedCount], list.outputs[list.replayedCount+1]
 	current.replayedCount++
 	list.replayedCount++
@@ -164,6 +187,7 @@ func (current *segment) replayWrite() (response []byte, hasEvents bool) {
 func (current *segment) resetTo(commands []pendingCommand, firstRevision int64) {
 	current.commands, current.firstRevision, current.replayedCount = commands, firstRevision, 0
 	current.requests, current.routes, current.events = current.requests[:0], current.routes[:0], current.events[:0]
+	current.conditionalPuts = current.conditionalPuts[:0]
 	for index := range current.lists {
 		list := &current.lists[index]
 		*list = stepList{steps: list.steps[:0], events: list.events[:0], responses: list.responses[:0], outputs: list.outputs}

@@ -22,6 +22,7 @@ const (
 	// maxOvertakeCount is how many later lookups under the exclusive lock show that a name's own will not come.
 	maxOvertakeCount = 16
 	maxQueuedNames   = 512
+	longQueueLength  = 5
 	// holdTimeSmoothing is the inverse of a sample's weight in an average.
 	holdTimeSmoothing = 8
 	// After maxRefusalCount consecutive reads without a lease, as on etcd, prefetching pauses for refusalTimeout.
@@ -154,15 +155,17 @@ func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (directoryNa
 }
 
 // hasWaiters accepts a nil queue.
-func (q *lookupQueue) hasWaiters() bool { return q.hasOtherWaiters(nil) }
+func (q *lookupQueue) hasWaiters() bool { return q != nil && q.countWaiters() > 0 }
 
-func (q *lookupQueue) hasOtherWaiters(excluded []*queuedName) bool {
-	if q == nil {
-		return false
-	}
+func (q *lookupQueue) countWaiters() (count int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.lookedUpAt == 0 && !slices.Contains(excluded, name) })
+	for _, name := range q.names {
+		if name.lookedUpAt == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // PrefetchNames follows NotePathCall with the names that the call will look up in the directory. Unless many calls
@@ -256,7 +259,7 @@ func (s *session) readQueuedNames(ctx context.Context, q *lookupQueue, names []*
 		queries[index] = kv.Query{Span: kv.Key(nameKey{q.directory, name.Name}.getEntryKey()), LeaseScope: name.Use.getLeaseScope()}
 	}
 	start, read := s.Now(), s.Client.Read
-	if q.hasOtherWaiters(names) {
+	if q.countWaiters() >= longQueueLength {
 		read = s.Client.ReadWithoutQueue // A wait for other reads would delay them all, and use up the lease.
 	}
 	snapshot, err := read(ctx, queries...)

@@ -168,13 +168,13 @@ func (t *Tracker) renewAndDebit(ctx context.Context, key creditKey, c *credit, r
 	if err := t.publishAdmitted(ctx, c); err != nil {
 		return err
 	}
-	for {
+	for deadline := t.incarnation.Now() + reclaimTimeout; ; {
 		logs, err := readLogs(ctx, t.incarnation.Client, getCounterQuery(key.account), kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true})
 		if err != nil {
 			return err
 		}
 		usage, memberCount := logs.sumCounters()[key.account].AccountUsage, max(logs.results[1].Count, 1)
-		if mustWait, err := t.applyRenewal(key, request, usage, memberCount); !mustWait {
+		if mustWait, err := t.applyRenewal(key, request, usage, memberCount); !mustWait || t.incarnation.Now() >= deadline {
 			return err
 		} else if err := wait.Sleep(ctx, reclaimPoll); err != nil {
 			return err

@@ -23,7 +23,7 @@ const (
 
 // maxInlineResponses is how many clients the goroutine that has applied their requests answers itself. A larger group
 // means that apply is busy, and the next one would wait for the socket writes.
-const maxInlineResponses = 24
+const maxInlineResponses = 2
 
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
 	limitBytes := maxFollowerApplyBytes

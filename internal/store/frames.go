@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"net"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -39,7 +40,8 @@ func (current *server) serveFrame(ctx context.Context, request frame.Message) fr
 	} else if request.Kind != frame.KindTxn {
 		return frame.NewErrorMessage(status.Errorf(codes.Unimplemented, "leasefs store: message kind %d is not supported", request.Kind))
 	}
-	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: request.Payload})
+	// gRPC can still be sending a forwarded request after its call has failed, when the next request reuses the payload.
+	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: slices.Clone(request.Payload)})
 	if err != nil {
 		response = &rawMessage{}
 	}

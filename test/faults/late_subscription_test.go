@@ -37,6 +37,7 @@ func (c *cluster) openAndPauseReader(writer, reader *node) (name string, descrip
 	require.NoError(c.t, waitUntil("an open without a commit", waitTimeout, func() bool {
 		name = newFileName()
 		require.NoError(c.t, os.WriteFile(writer.getPath(name), nil, 0o644))
+		time.Sleep(100 * time.Millisecond) // A follower grants no lease on a key whose write it has yet to apply.
 		unblock = commits.Block()
 		open := startCall(func() (err error) {
 			descriptor, err = unix.Open(reader.getPath(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)

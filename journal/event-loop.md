@@ -11,13 +11,13 @@ one (9 mounts, one run on a busy machine), because each goroutine that becomes r
 
 | Option | Verdict |
 |---|---|
-| Callbacks, as in the floor | Every operation would be written twice, or all of `vfs` rewritten, and the simulation depends on its blocking style |
+| Callbacks, as in that program | Every operation would be written twice, or all of `vfs` rewritten, and the simulation depends on its blocking style |
 | Coroutines (`iter.Pull`) that yield at store and disk calls | No scheduler at all, with any number of processors. But a wait on any other channel or mutex stops the loop |
 | The loop answers, and a standby goroutine takes over if it blocks | The standby has to be runnable or woken, which costs the switch that it saves. An earlier trial of inline answers gained nothing |
 | The runtime's poller, as before | Edge-triggered, so each request needs a second `read`, and each sleep two `epoll_wait` calls |
 | **An own level-triggered poll that keeps the only Go processor while it sleeps** | Chosen. A request runs on a reused goroutine, on the same thread |
 
-So the design's "no goroutine hand-off" is not met to the letter. The two switches and the channel are about 2.5% of a node's profile.
+So each request is still handed to a goroutine. The two switches and the channel are about 2.5% of a node's profile.
 
 ## What keeping the processor costs
 

@@ -5,7 +5,7 @@ flight below the kernel for any time. A fence must stop the first and wait for t
 
 ## File fence: where the buffers live
 
-The design's starting point was a buffer file per incarnation on tmpfs, which the fencer truncates.
+The starting point was a buffer file per incarnation on tmpfs, which the fencer truncates.
 
 | Option | Outcome |
 |---|---|
@@ -31,7 +31,7 @@ because in the 6.1 source its own `write_iter` and `fallocate` both hold the ove
 
 ## Reservations: PREEMPT AND ABORT does not drain on LIO
 
-The design assumed that `IOC_PR_PREEMPT_ABORT` drains. In Linux 6.1, `target_scsi3_pr_reservation_check`
+The first design assumed that `IOC_PR_PREEMPT_ABORT` drains. In Linux 6.1, `target_scsi3_pr_reservation_check`
 tags each command with the key of the reservation *holder*, and the abort selects commands by the preempted
 key. With a write held in the backstore:
 

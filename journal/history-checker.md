@@ -173,7 +173,7 @@ passed with their mechanism removed from the product:
 
 ## The hour runs on 1ee25e7
 
-A model that had written none of the code ran four of them, once each, and all passed. [Testing](../docs/testing.md#results) has the figures.
+A model that had written none of the code ran four of them, once each, and all passed. [Earlier measurements](earlier-measurements.md#fault-runs) has the figures.
 Seeds 1 and 4 had found bugs in earlier commits, and seed 8317 was new. The logs show two limits of such a run:
 
 - **No check bounds a wait.** Of 138 takeovers of a stopped node's lock, 60 took over 10 s. Each of those 60 probes overlapped a fault of the

@@ -57,7 +57,7 @@ its memory whatever the kernel caches. Moved directories later needed second ids
 
 ## Shared append without a lock
 
-The design gave each appender an append lock. An append has no position until it commits, so there is
+The first design gave each appender an append lock. An append has no position until it commits, so there is
 nothing to recall: one gate key that every append requires does the same job. Whoever needs the file
 deletes the gate and folds what is left.
 

@@ -69,4 +69,5 @@ The interval is two standard errors of the mean logarithm of the pairs' ratios.
 | e691cb3 | 73 | 2,212 (1,301-3,521) | 2,289 (1,363-3,320) | 1.022 (0.995-1.049) |
 | 36753ff | 70 | 2,518 (1,911-2,957) | 2,473 (1,776-2,865) | 0.985 (0.963-1.008) |
 
-Both exclude a loss of 5%.
+Both exclude a loss of 5%. Each run had 8 nodes and 3 replicas on the 8-core VM, with
+`leasefs bench publish --dir D --warmup 2s --retention 2s --duration 4s --workers 16`.

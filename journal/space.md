@@ -12,14 +12,14 @@ With a grid of 64 KiB chunks, a page of the map never has more than 64 entries, 
 owner. A chunk keeps its stored length apart from its valid length, so truncation needs no disk I/O and
 works on a full volume. The price is that a 4 KiB overwrite reads and writes 64 KiB.
 
-The design staged maps that are too large for one transaction. Publishing whenever a buffer reaches
+The first design staged maps that are too large for one transaction. Publishing whenever a buffer reaches
 1,024 chunks or 64 pages removes that case: each publication is still a state that the file had. Only
 truncation can touch any number of pages. It publishes the size at once, and frees the pages afterwards
 under an orphan key that survives a crash.
 
 ## Logs and one merger
 
-The design had each area's owner merge the frees into its bitmap.
+The first design had each area's owner merge the frees into its bitmap.
 
 | Option | Cost at 30,000 files/s |
 |---|---|

@@ -40,27 +40,39 @@ func getAcknowledgementTopic(lockNumber, recipient uint64) topic {
 	return topic{lockNumber, 1}
 }
 
-// NotifySubscribers returns once each other subscriber of inode has acknowledged a notification that was
-// written during the call, or is void. So has each member in formerHolders, unless it has not answered for longer than
-// its validity lasts. An incarnation must make one call at a time for each inode.
-func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups) error {
-	queries := []kv.Query{{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true}}
+// PlanNotifications has operation notify recipients of a change to inode, on the condition that they are members.
+func (m *Manager) PlanNotifications(operation *kv.Operation, inode uint64, recipients []uint64) {
+	n := notification{m.incarnation, inode, recipients}
+	n.planKeys(operation)
+}
+
+// NotifySubscribers returns the other subscribers of inode, once each has acknowledged a notification or is void. So has
+// each member in formerHolders, unless it has not answered for longer than its validity lasts. It writes the notifications,
+// except for the subscribers in notified, for which this incarnation's last change has committed PlanNotifications.
+// An incarnation must make one call at a time for each inode.
+func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups, notified []uint64) ([]uint64, error) {
+	acknowledgements := m.addListener(getAcknowledgementTopic(inode, 0))
+	defer acknowledgements.close()
+	sent := notification{m.incarnation, inode, notified}
+	queries := append(sent.listQueries(), kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
 	if formerHolders != 0 {
 		queries = append(queries, kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
 	}
 	snapshot, err := m.incarnation.Client.Read(ctx, queries...)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	sent.updatePending(snapshot.Results[:len(notified)])
+	listings := snapshot.Results[len(notified):]
 	var subscribers []uint64
-	for _, pair := range snapshot.Results[0].Pairs {
+	for _, pair := range listings[0].Pairs {
 		if id := meta.GetKeyNumber(pair.Key, 1); id != m.incarnation.ID {
 			subscribers = append(subscribers, id)
 		}
 	}
 	var holders []uint64
-	for index := 0; formerHolders != 0 && index < len(snapshot.Results[1].Pairs); index++ {
-		id := meta.GetKeyNumber(snapshot.Results[1].Pairs[index].Key, 0)
+	for index := 0; formerHolders != 0 && index < len(listings[1].Pairs); index++ {
+		id := meta.GetKeyNumber(listings[1].Pairs[index].Key, 0)
 		if formerHolders.HasMember(id) && id != m.incarnation.ID && !slices.Contains(subscribers, id) {
 			holders = append(holders, id)
 		}
@@ -69,15 +81,20 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 		limited, cancel := context.WithTimeout(ctx, readlease.HistoryDuration)
 		err := m.notifyMembers(limited, inode, pending)
 		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
-			return err
+			return nil, err
 		}
 	}
-	for pending := range slices.Chunk(subscribers, kv.MaxWidth) {
+	unnotified := slices.DeleteFunc(slices.Clone(subscribers), func(id uint64) bool { return slices.Contains(notified, id) })
+	for pending := range slices.Chunk(unnotified, kv.MaxWidth) {
 		if err := m.notifyMembers(ctx, inode, pending); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	sent.pending = slices.DeleteFunc(sent.pending, func(id uint64) bool { return !slices.Contains(subscribers, id) })
+	if err := sent.waitForAcknowledgements(ctx, acknowledgements); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(subscribers, m.incarnation.IsKnownVoid), nil
 }
 
 // notifyMembers returns once each of recipients, which must share their acknowledgement topic, has acknowledged or is void.
@@ -108,13 +125,34 @@ func (n *notification) dropVoidSubscribers() bool {
 	return len(n.pending) > 0
 }
 
+func (n *notification) planKeys(operation *kv.Operation) {
+	for _, id := range n.pending {
+		operation.RequirePresent(meta.ClassMember.Key(id))
+		operation.Put(n.getKey(id), nil)
+	}
+}
+
+func (n *notification) listQueries() (queries []kv.Query) {
+	for _, id := range n.pending {
+		queries = append(queries, kv.Get(n.getKey(id)))
+	}
+	return queries
+}
+
+// updatePending takes the results of listQueries.
+func (n *notification) updatePending(results []kv.Result) {
+	n.pending = nil
+	for _, result := range results {
+		if pair := result.GetFirst(); pair.Exists() {
+			n.pending = append(n.pending, meta.GetKeyNumber(pair.Key, 0))
+		}
+	}
+}
+
 func (n *notification) send(ctx context.Context) error {
 	for n.dropVoidSubscribers() {
 		var operation kv.Operation
-		for _, id := range n.pending {
-			operation.RequirePresent(meta.ClassMember.Key(id))
-			operation.Put(n.getKey(id), nil)
-		}
+		n.planKeys(&operation)
 		if _, err := n.sender.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
@@ -130,20 +168,11 @@ func (n *notification) waitForAcknowledgements(ctx context.Context, acknowledgem
 		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, n.pending); err != nil {
 			return err
 		}
-		var queries []kv.Query
-		for _, id := range n.pending {
-			queries = append(queries, kv.Get(n.getKey(id)))
-		}
-		snapshot, err := n.sender.Client.Read(ctx, queries...)
+		snapshot, err := n.sender.Client.Read(ctx, n.listQueries()...)
 		if err != nil {
 			return err
 		}
-		n.pending = nil
-		for _, result := range snapshot.Results {
-			if pair := result.GetFirst(); pair.Exists() {
-				n.pending = append(n.pending, meta.GetKeyNumber(pair.Key, 0))
-			}
-		}
+		n.updatePending(snapshot.Results)
 	}
 	return nil
 }

@@ -16,7 +16,9 @@ type kernelAttributes struct {
 	changedPermissions atomic.Pointer[meta.Inode]
 	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
 	mayBeStale atomic.Bool
-	refreshes  sharedTask
+	// refreshes uses refreshRequestCount as its revision.
+	refreshes           sharedTask
+	refreshRequestCount atomic.Int64
 	// lastReply is nil if unknown, because the inode may have been evicted after a reply.
 	lastReply atomic.Pointer[attributeReply]
 	// appendEnd is the size that the kernel has assumed after the last append, or 0.
@@ -60,16 +62,17 @@ func hasSamePermissions(x, y *meta.Inode) bool {
 	return x.Mode == y.Mode && x.UID == y.UID && x.GID == y.GID && xACL == yACL
 }
 
-// refreshKernelCopy returns once the kernel's size and permissions of a file are from minRevision or later.
-func (s *session) refreshKernelCopy(ctx context.Context, n *inode, minRevision int64) error {
+// refreshKernelCopy returns once the kernel's size and permissions of a file are from after the start of the call.
+// The client's revision cannot identify such a refresh, because it can be above that of a write which the store still hides.
+func (s *session) refreshKernelCopy(ctx context.Context, n *inode) error {
 	k := &n.kernel
-	return k.refreshes.runUntil(ctx, minRevision, func() (int64, error) {
+	return k.refreshes.runUntil(ctx, k.refreshRequestCount.Add(1), func() (int64, error) {
 		for attempt := 0; ; attempt++ {
-			revision := s.Client.GetRevision()
+			requestCount := k.refreshRequestCount.Load()
 			k.mayBeStale.Store(false)
 			isApplied, err := s.tryRefreshKernelCopy(ctx, n, k.subscription.getOpener(), attempt > 0)
 			if isGone(err) || (err == nil && isApplied) {
-				return revision, nil
+				return requestCount, nil
 			} else if err == nil {
 				err = wait.Backoff(ctx, attempt)
 			}

@@ -12,11 +12,15 @@ import (
 	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
+// maxInlineWidth limits a commit with notifications. The read that checks them has two more queries.
+const maxInlineWidth = kv.MaxWidth - 2
+
 // notifier tracks this node's changes to a file's size or permissions of which subscribers may not know.
 //
 // Such a change first tries to commit on the condition that there is no subscriber. If there is one, it commits
 // anyway, and the call that promises its visibility waits for the acknowledgements. That wait holds none of
 // the inode's mutexes, and a refresh never waits for a call that is in it, so two nodes can notify each other.
+// If the last round has found subscribers, the next change has no such condition, and its commit carries their notifications.
 //
 // A node that has deferred its subscription under a read lease may have stalled. So the commit also asks the store for
 // the recent holders of leases on the file, and they are notified like subscribers.
@@ -31,6 +35,23 @@ type notifier struct {
 	// publishedSize is the size in this node's last commit. Another node may have died before its notification of any other.
 	publishedSize atomic.Uint64
 	isRunning     atomic.Bool
+	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
+	knownSubscribers atomic.Pointer[[]uint64]
+	lastInline       atomic.Pointer[inlineNotifications]
+}
+
+// inlineNotifications describes the notifications that sender has committed together with the change at revision.
+type inlineNotifications struct {
+	sender     uint64
+	revision   int64
+	recipients []uint64
+}
+
+func (o *notifier) getKnownSubscribers() []uint64 {
+	if subscribers := o.knownSubscribers.Load(); subscribers != nil {
+		return *subscribers
+	}
+	return nil
 }
 
 // inodeChange describes what a commit does to one inode.
@@ -60,6 +81,49 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 			subscribed = append(subscribed, n)
 		}
 	}
+	if len(changes) == 1 && changes[0].affectsKernels && len(changes[0].inode.kernel.notifier.getKnownSubscribers()) > 0 {
+		revision, err = s.commitWithSubscribers(operation, changes[0].inode)
+	} else {
+		revision, err = s.commitAndDetectSubscribers(operation, changes)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, n := range subscribed {
+		s.noteSubscription(n, revision)
+	}
+	return revision, nil
+}
+
+func (n *inode) askForFormerHolders(operation *kv.Operation) {
+	if !n.hasCreationLock.Load() { // No subscription is deferred for a file with a writer.
+		operation.AskForFormerHolders(n.number, n.kernel.notifier.reportedRevision.Load())
+	}
+}
+
+// commitWithSubscribers commits a change of the size or permissions of n, which is expected to have subscribers.
+func (s *session) commitWithSubscribers(operation *kv.Operation, n *inode) (revision int64, err error) {
+	o := &n.kernel.notifier
+	n.askForFormerHolders(operation)
+	commit := func(operation *kv.Operation, recipients []uint64) {
+		s.locks.PlanNotifications(operation, n.number, recipients)
+		if revision, err = s.Committer.Commit(operation); err == nil {
+			o.lastInline.Store(&inlineNotifications{s.ID, revision, recipients})
+			o.noteChange(revision, true, operation.GetFormerHolders())
+		}
+	}
+	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
+	if recipients := o.getKnownSubscribers(); !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
+		if commit(operation.Clone(), recipients); !errors.Is(err, kv.ErrConflict) { // A recipient may have left.
+			return revision, err
+		}
+	}
+	commit(operation, nil)
+	return revision, err
+}
+
+// commitAndDetectSubscribers needs a second commit if a change affects the kernel of another subscriber.
+func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []inodeChange) (revision int64, err error) {
 	conditionCount := operation.CountConditions()
 	for _, change := range changes {
 		if n := change.inode; change.affectsKernels {
@@ -68,9 +132,7 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 				ownID = s.ID
 			}
 			lock.RequireNoOtherSubscriber(operation, n.number, ownID)
-			if !n.hasCreationLock.Load() { // No subscription is deferred for a file with a writer.
-				operation.AskForFormerHolders(n.number, n.kernel.notifier.reportedRevision.Load())
-			}
+			n.askForFormerHolders(operation)
 		}
 	}
 	revision, err = s.Committer.Commit(operation)
@@ -86,9 +148,6 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 		if change.affectsKernels {
 			change.inode.kernel.notifier.noteChange(revision, mayHaveSubscribers, operation.GetFormerHolders())
 		}
-	}
-	for _, n := range subscribed {
-		s.noteSubscription(n, revision)
 	}
 	return revision, nil
 }
@@ -124,8 +183,12 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
 		revision := o.changedRevision.Load()
 		formerHolders := o.formerHolders.Swap(0)
-		err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders))
-		if err != nil {
+		var notified []uint64
+		if inline := o.lastInline.Load(); inline != nil && inline.sender == s.ID && inline.revision == revision {
+			notified = inline.recipients
+		}
+		subscribers, err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders), notified)
+		if o.knownSubscribers.Store(&subscribers); err != nil {
 			o.formerHolders.Or(formerHolders)
 		}
 		return revision, err
@@ -157,7 +220,7 @@ func (s *session) notifyInBackground(n *inode) {
 func (s *session) serveNotification(notification kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(notification.Key, 1))
 	defer s.fs.table.release(n)
-	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.refreshKernelCopy(s.Lifetime, n, notification.ModRevision) != nil {
+	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.refreshKernelCopy(s.Lifetime, n) != nil {
 		return
 	}
 	var operation kv.Operation

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// sharedTask runs a task that brings some state up to a store revision. One run at a time serves all waiting callers.
+// sharedTask runs a task that brings some state up to a revision. One run at a time serves all waiting callers.
 type sharedTask struct {
 	revision atomic.Int64
 	// done is non-nil during a run, and closed after it.

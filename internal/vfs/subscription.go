@@ -168,7 +168,7 @@ func (s *session) subscribeAndRefresh(ctx context.Context, n *inode) error {
 	if err := s.subscribe(ctx, n); err != nil || !n.kernel.mayBeStale.Load() {
 		return err
 	}
-	return s.refreshKernelCopy(ctx, n, s.Client.GetRevision())
+	return s.refreshKernelCopy(ctx, n)
 }
 
 // subscribe writes the key if the file needs one. A full store is no error, because it admits no change either.

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFirstAppendsOfManyNodesDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount, roundTrip = 32, 10 * time.Millisecond
 		v := memvolume.Format(t, 256)

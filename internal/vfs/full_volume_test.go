@@ -18,6 +18,7 @@ import (
 )
 
 func TestWritersOnAFullVolumeShareOneWait(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 16)
 		nodes := []*vfs.FileSystem{startNode(t, v, nil), startNode(t, v, nil), startNode(t, v, nil)}
@@ -41,6 +42,7 @@ func TestWritersOnAFullVolumeShareOneWait(t *testing.T) {
 }
 
 func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const recordBytes = meta.ChunkSize + 1000
 		v, ctx := memvolume.Format(t, 64), t.Context()
@@ -75,6 +77,7 @@ func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
 }
 
 func TestFallocateDoesNotPromiseSpaceTwice(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const percent = memvolume.AreaBlocks * 4096
 		v, ctx := memvolume.Format(t, 100), t.Context()

@@ -55,6 +55,7 @@ func publishSmallFile(t *testing.T, fs *vfs.FileSystem, name string) uint64 {
 }
 
 func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
+	t.Parallel()
 	const fileCount = 1024
 	for _, limits := range []struct {
 		workerCount            int
@@ -94,6 +95,7 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 }
 
 func TestRemovalOfAnOldFileOfAnotherNodeTakesTwoStoreRequests(t *testing.T) {
+	t.Parallel()
 	const fileCount = 200
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 16)

@@ -43,6 +43,7 @@ func renameLog(t *testing.T, fs *vfs.FileSystem) error {
 }
 
 func TestRenamePublishesAnotherNodesSharedAppends(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		renamer := startNode(t, v, nil)
@@ -55,6 +56,7 @@ func TestRenamePublishesAnotherNodesSharedAppends(t *testing.T) {
 }
 
 func TestContinuousAppendsDoNotStarveARename(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		renamer, renamed := startNode(t, v, nil), make(chan error, 1)
@@ -70,6 +72,7 @@ func TestContinuousAppendsDoNotStarveARename(t *testing.T) {
 }
 
 func TestRenameFailsIfADiskErrorLosesSharedAppends(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
 		v := memvolume.Format(t, 8)
@@ -81,6 +84,7 @@ func TestRenameFailsIfADiskErrorLosesSharedAppends(t *testing.T) {
 }
 
 func TestRenameFailsAfterTheDeathOfASharedAppender(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"before the fence": 0, "after the sweep": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -98,6 +102,7 @@ func TestRenameFailsAfterTheDeathOfASharedAppender(t *testing.T) {
 }
 
 func TestFailedAllocateDoesNotMarkTheFile(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
 		fs := startNodeWithFailingDisk(t, memvolume.Format(t, 8), &isFailing)

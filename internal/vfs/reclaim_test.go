@@ -33,6 +33,7 @@ func requireOnlyFiles(t *testing.T, v *memvolume.Volume, fs *vfs.FileSystem, fil
 }
 
 func TestFenceSpillsTheInlineLogs(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		fs := startNode(t, v, nil)
@@ -48,6 +49,7 @@ func TestFenceSpillsTheInlineLogs(t *testing.T) {
 
 // Every other file stays open. The larger count has more pins between two orphans than one read lists.
 func TestOnlyUnpinnedOrphansAreReclaimed(t *testing.T) {
+	t.Parallel()
 	for _, pinsBetweenOrphans := range []int{0, 40} {
 		synctest.Test(t, func(t *testing.T) {
 			const orphanCount = 8
@@ -80,6 +82,7 @@ func TestOnlyUnpinnedOrphansAreReclaimed(t *testing.T) {
 }
 
 func TestOrphanThatWasWrittenAfterItsUnlinkLeaksNoBlock(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		remover, writer := startNode(t, v, nil), startNode(t, v, nil)

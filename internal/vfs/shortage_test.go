@@ -46,6 +46,7 @@ func startNodeWithStalledFrees(t *testing.T, v *memvolume.Volume, duration time.
 }
 
 func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 8), t.Context()
 		writer, other := startNode(t, v, nil), startNode(t, v, nil)
@@ -64,6 +65,7 @@ func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 }
 
 func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		fs := startNodeWithStalledFrees(t, v, 10*time.Minute)
@@ -90,6 +92,7 @@ func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 }
 
 func TestStreamOfSmallWritesIsInterruptedWhileItWaitsForSpace(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		fs := startNodeWithStalledFrees(t, v, 2*time.Minute)
@@ -107,6 +110,7 @@ func TestStreamOfSmallWritesIsInterruptedWhileItWaitsForSpace(t *testing.T) {
 }
 
 func TestFullVolumeFailsPromptlyBesideAnOpenOrphanAndAStalledHorizon(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		fs := startNode(t, v, nil)

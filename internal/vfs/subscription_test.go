@@ -94,6 +94,7 @@ func (f *subscriptionFixture) requireNoSubscription() {
 }
 
 func TestFlushWaitsForTheKernelOfEachReader(t *testing.T) {
+	t.Parallel()
 	runWithSubscriptionFixture(t, "no lease", func(f *subscriptionFixture) {
 		f.openFile(f.reader, vfs.OpenOptions{})
 		f.requireAppendReachesKernel()
@@ -133,6 +134,7 @@ func TestFlushWaitsForTheKernelOfEachReader(t *testing.T) {
 
 // The kernel raises its size to the end of a write by the offset that it sent, which can predate another node's append.
 func TestFlushRaisesTheSizeAfterAnAppendWithAnOldOffset(t *testing.T) {
+	t.Parallel()
 	runWithSubscriptionFixture(t, "offset 0", func(f *subscriptionFixture) {
 		handle := f.openFile(f.reader, writable)
 		f.requireAppendReachesKernel()
@@ -142,6 +144,7 @@ func TestFlushRaisesTheSizeAfterAnAppendWithAnOldOffset(t *testing.T) {
 }
 
 func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
+	t.Parallel()
 	runWithSubscriptionFixture(t, "open within a read lease", func(f *subscriptionFixture) {
 		f.lookUpFile()
 		handle := f.openFile(f.reader, vfs.OpenOptions{})
@@ -161,6 +164,7 @@ func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
 }
 
 func TestSubscriptionToAnUnchangedFileNeedsNoRefresh(t *testing.T) {
+	t.Parallel()
 	runWithSubscriptionFixture(t, "open beyond a read lease", func(f *subscriptionFixture) {
 		f.lookUpFile()
 		f.openFile(f.reader, vfs.OpenOptions{})
@@ -171,6 +175,7 @@ func TestSubscriptionToAnUnchangedFileNeedsNoRefresh(t *testing.T) {
 }
 
 func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
+	t.Parallel()
 	runWithSubscriptionFixture(t, "cut off", func(f *subscriptionFixture) {
 		f.openFile(f.reader, vfs.OpenOptions{})
 		f.isReaderCutOff.Store(true)
@@ -193,6 +198,7 @@ func (f *subscriptionFixture) openAndCutOffReader(duration time.Duration) {
 }
 
 func TestChangeWaitsForAReaderWhoseSubscriptionIsLate(t *testing.T) {
+	t.Parallel()
 	for _, changeDelay := range []time.Duration{0, 200 * time.Millisecond} {
 		runWithSubscriptionFixture(t, fmt.Sprint("append after ", changeDelay), func(f *subscriptionFixture) {
 			f.lookUpFile()
@@ -221,6 +227,7 @@ func TestChangeWaitsForAReaderWhoseSubscriptionIsLate(t *testing.T) {
 }
 
 func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
+	t.Parallel()
 	for changeDelay, expected := range map[time.Duration]time.Duration{2 * time.Second: readlease.HistoryDuration, 3 * time.Second: 0} {
 		runWithSubscriptionFixture(t, fmt.Sprint("append after ", changeDelay), func(f *subscriptionFixture) {
 			f.lookUpFile()
@@ -236,6 +243,7 @@ func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
 }
 
 func TestSubscriptionPrecedesTheEndOfEveryReadLease(t *testing.T) {
+	t.Parallel()
 	for _, openDelay := range []int{0, 12, 19, 25} {
 		for changeDelay := 0; changeDelay < 90; changeDelay += 7 {
 			runWithSubscriptionFixture(t, fmt.Sprintf("open after %d ms, change after %d ms", openDelay, changeDelay), func(f *subscriptionFixture) {

@@ -52,6 +52,7 @@ func makeFile(t *testing.T, fs *vfs.FileSystem, name string) {
 }
 
 func TestChangingDirectoryCostsNoFurtherRoundTrip(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
@@ -67,6 +68,7 @@ func TestChangingDirectoryCostsNoFurtherRoundTrip(t *testing.T) {
 }
 
 func TestDirectoryWithRegularChangesDoesNotFlap(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		var grantCount atomic.Int32
@@ -90,6 +92,7 @@ func TestDirectoryWithRegularChangesDoesNotFlap(t *testing.T) {
 }
 
 func TestChangesWaitOnlyForTheExpiryOfADeadNodesTimeLease(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		writer := startNode(t, v, nil)
@@ -110,6 +113,7 @@ func TestChangesWaitOnlyForTheExpiryOfADeadNodesTimeLease(t *testing.T) {
 }
 
 func TestDirectoryTimesIncreaseBesideAClockThatIsAhead(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		behind := startNode(t, v, nil)
@@ -147,6 +151,7 @@ func TestDirectoryTimesIncreaseBesideAClockThatIsAhead(t *testing.T) {
 }
 
 func TestChangeDoesNotConflictWithItsOwnNodesProbe(t *testing.T) {
+	t.Parallel()
 	const failureMarkerLength = 11
 	for useCount := range 40 {
 		synctest.Test(t, func(t *testing.T) {

@@ -60,6 +60,7 @@ func TestCheckpointsKeepTheCacheWithinItsBudget(t *testing.T) {
 }
 
 func TestParallelEvictionKeepsAllKeysAndRemovesRedundantTombstones(t *testing.T) {
+	t.Parallel()
 	for _, budgetBytes := range []int{1 << 20, 1 << 30} {
 		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20, WorkerBytes: 1 << 20})
 		require.NoError(t, err)

@@ -65,8 +65,10 @@ func generateSpan(random *rand.Rand, isRange bool) wire.Span {
 // Checkpoints and evictions run concurrently with writes. Each round ends with a crash, after which
 // the log is applied again from its start, and the next round runs on the recovered engine.
 func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
+	t.Parallel()
 	for _, cacheBytes := range []int{0, 100 << 10, 1 << 30} {
 		t.Run(fmt.Sprint("cache=", cacheBytes), func(t *testing.T) {
+			t.Parallel()
 			options := Options{Directory: t.TempDir(), RecordCacheBytes: cacheBytes, BlockCacheBytes: 1 << 20}
 			random, model := rand.New(rand.NewPCG(uint64(cacheBytes), 0)), map[string]string{}
 			var log []Entry
@@ -112,6 +114,7 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 }
 
 func TestLargeTransactionsMatchModel(t *testing.T) {
+	t.Parallel()
 	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 100 << 10, BlockCacheBytes: 1 << 20})
 	require.NoError(t, err)
 	random, model := rand.New(rand.NewPCG(1, 0)), map[string]string{}

@@ -107,6 +107,7 @@ func TestOverlappingColdRangesOfOneEntryAreLoaded(t *testing.T) {
 }
 
 func TestDelayedLoadsDoNotChangeTheState(t *testing.T) {
+	t.Parallel()
 	engine := openColdEngine(t)
 	var delayed []storedRange
 	runStep := func() {

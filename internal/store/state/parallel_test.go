@@ -167,6 +167,7 @@ func TestConditionalPutsStayParallel(t *testing.T) {
 
 // Checkpoints and evictions run concurrently. Each round ends with a crash, and the next replays the log in one call.
 func TestParallelApplyEqualsSerialApply(t *testing.T) {
+	t.Parallel()
 	for _, cacheBytes := range []int{0, 100 << 10, 1 << 30} {
 		t.Run(fmt.Sprint("cache=", cacheBytes), func(t *testing.T) {
 			t.Parallel()

@@ -45,6 +45,7 @@ func countNodes(root *node) int {
 }
 
 func TestRepeatedSplitsKeepTheTreeCompactAndSnapshotsUnchanged(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	var whole cache
 	var partitions partitionSet

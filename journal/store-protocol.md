@@ -55,7 +55,7 @@ with output queued. Twelve saturated mounts on a loaded machine, all variants in
 | 300 µs | 2.9; 3.0 | 1,114; 1,292 |
 | 1,000 µs | 2.4; 3.1 | 1,108; 1,247 |
 
-The limit is 200 µs, because a lookup waits for it under the kernel's directory lock.
+The first limit was 200 µs, because a lookup waits for it under the kernel's directory lock. [A later experiment](tuning.md) raised it to 600.
 
 ## The client
 

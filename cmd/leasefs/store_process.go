@@ -19,7 +19,7 @@ func tuneStoreRuntime(configuredBytes int64) []byte {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6) + 4) // the readers of two peers, the appender and the applier keep theirs while they wait
 	}
-	eventloop.AddDedicated(min(1+runtime.NumCPU()/4, 3))
+	eventloop.AddDedicated(min(1+runtime.NumCPU()/4, 6))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(150)
 	}

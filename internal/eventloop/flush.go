@@ -11,7 +11,7 @@ import (
 )
 
 // maxFlushDelay is how long output waits for that of other events; see journal/store-protocol.md.
-const maxFlushDelay = 200 * time.Microsecond
+const maxFlushDelay = 600 * time.Microsecond
 
 // Flusher has output that several goroutines add to.
 type Flusher interface {

@@ -214,7 +214,7 @@ func (t *Tracker) applyRenewal(key creditKey, request Request, usage meta.Accoun
 	if usage.OrphanBlocks != c.awaitedOrphans {
 		c.awaitedOrphans, c.reclaimDeadline = usage.OrphanBlocks, now+reclaimTimeout
 	}
-	mustWait = remaining+usage.OrphanBlocks >= request.Amount && now < c.reclaimDeadline
+	mustWait = key.resource == Blocks && remaining+usage.OrphanBlocks >= request.Amount && now < c.reclaimDeadline
 	return mustWait, key.getErrno()
 }
 

@@ -80,7 +80,7 @@ func (t *Tracker) logDelta(operation *kv.Operation, inode *meta.Inode, delta met
 func (t *Tracker) poll(ctx context.Context) error {
 	client := t.incarnation.Client
 	snapshot, err := client.Read(ctx, kv.Get(meta.ClassUsageState.Key()), kv.Get(meta.ClassLimits.Key()),
-		kv.Get(meta.ClassVolume.Key()), getCounterQuery(meta.Account{}))
+		kv.Get(meta.ClassVolume.Key()), getCounterQuery(meta.Account{}), kv.Get(meta.ClassMergeState.Key()))
 	if err != nil {
 		return err
 	}
@@ -96,22 +96,25 @@ func (t *Tracker) poll(ctx context.Context) error {
 		}
 		t.limitsRevision = revision
 	}
-	t.updateLimits(changedLimits, volume.CountBlocks(), decodeCounters(snapshot.Results[3])[meta.Account{}].Blocks)
+	space, _ := meta.DecodeMergeState(snapshot.Results[4].GetFirst())
+	t.updateLimits(changedLimits, volume.CountBlocks(), int64(space.HeldBlocks), decodeCounters(snapshot.Results[3])[meta.Account{}].Blocks)
 	if changedLimits != nil {
 		t.expireCredits(t.incarnation.Now())
 	}
 	return t.reduceCredits(ctx)
 }
 
-// updateLimits keeps the limits of users and groups if changedLimits is nil.
-func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, totalBlocks uint64, usedBlocks int64) {
+// updateLimits keeps the limits of users and groups if changedLimits is nil. heldBlocks are those that only
+// snapshots refer to, which usedBlocks omits.
+func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, totalBlocks uint64, heldBlocks, usedBlocks int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if changedLimits != nil {
 		t.limits = changedLimits
 	}
-	if int64(totalBlocks)-usedBlocks < max(int64(totalBlocks)/reserveMarginShare, minReserveMargin) {
-		t.limits[meta.Account{}] = meta.Limits{Bytes: int64(totalBlocks-GetReservedBlocks(totalBlocks)) * disk.BlockSize}
+	if int64(totalBlocks)-heldBlocks-usedBlocks < max(int64(totalBlocks)/reserveMarginShare, minReserveMargin) {
+		blockLimit := max(int64(totalBlocks-GetReservedBlocks(totalBlocks))-heldBlocks, 1) // 0 would mean no limit.
+		t.limits[meta.Account{}] = meta.Limits{Bytes: blockLimit * disk.BlockSize}
 	} else {
 		delete(t.limits, meta.Account{})
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/internal/snapshot"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -214,6 +215,48 @@ func TestOnlyFilesOfRootUseTheReserve(t *testing.T) {
 		require.EqualValues(t, 99*memvolume.AreaBlocks*disk.BlockSize, writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC))
 		handle, _ = createFile(t, fs, "root")
 		require.NoError(t, handle.Write(t.Context(), 0, make([]byte, memvolume.AreaBlocks*disk.BlockSize), vfs.WriteOptions{IsSynchronous: true}))
+	})
+}
+
+// idleVolumeImage is the snapshot.Image of a volume whose files do not change.
+type idleVolumeImage struct{ *kv.Client }
+
+func (idleVolumeImage) Close() error { return nil }
+
+func TestBlocksOfSnapshotsDoNotReduceTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const areaBytes = memvolume.AreaBlocks * disk.BlockSize
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		fs := startNode(t, v, nil)
+		handle, _ := createFile(t, fs, "held")
+		require.NoError(t, handle.Write(ctx, 0, make([]byte, 2*areaBytes), vfs.WriteOptions{IsSynchronous: true}))
+		handle.Close()
+		_, err := snapshot.Create(ctx, v.Client, "snapshot", func() (snapshot.Image, error) { return idleVolumeImage{v.Client}, nil })
+		require.NoError(t, err)
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "held", false))
+		time.Sleep(time.Minute)
+
+		handle, _ = createUserFile(t, fs, "user")
+		require.EqualValues(t, 97*areaBytes, writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC))
+		handle, _ = createFile(t, fs, "root")
+		require.NoError(t, handle.Write(ctx, 0, make([]byte, areaBytes), vfs.WriteOptions{IsSynchronous: true}))
+	})
+}
+
+// The kernel locks the directory during a create, so a wait would stall other users.
+func TestCreateAtTheInodeLimitWaitsForNoReclamation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		fs := startNode(t, v, nil)
+		setLimits(t, v, testUser, meta.Limits{Inodes: 1})
+		unlinked, _ := createUserFile(t, fs, "unlinked")
+		require.NoError(t, unlinked.Write(ctx, 0, []byte("data"), vfs.WriteOptions{IsSynchronous: true}))
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "unlinked", false))
+		createUserFile(t, fs, "admitted")
+		start := time.Now()
+		_, err := fs.Make(ctx, describeUserFile("refused"))
+		require.Equal(t, syscall.EDQUOT, err)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
 	})
 }
 

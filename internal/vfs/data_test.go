@@ -220,6 +220,10 @@ func TestSharedLogCanBeShrunkAndEmptiedOnAFullVolume(t *testing.T) {
 		shrunk, err := second.GetAttributes(ctx, inode)
 		require.NoError(t, err)
 		require.Equal(t, size, shrunk.Size)
+		tail := make([]byte, 100)
+		byteCount, err := openFile(t, second, inode, vfs.OpenOptions{}).Read(ctx, foldedSize-10, tail)
+		require.NoError(t, err)
+		require.Equal(t, append(model.GetData(1, foldedSize)[foldedSize-10:], 'r'), tail[:byteCount])
 
 		before, err := first.GetUsage(ctx)
 		require.NoError(t, err)

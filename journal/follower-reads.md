@@ -50,4 +50,18 @@ The slowest call in ms, in the setup of [failover.md](failover.md):
 | SIGTERM of a follower | Not run | 160, 49 |
 | Leader killed, paused or cut off | 416-1,012 | 475-881 |
 
-One host cannot show a gain in throughput, because there the replicas share their cores. The flag stays off until separate machines show one.
+One host cannot show a gain in throughput, because there the replicas share their cores.
+
+## On separate machines
+
+The cluster is that of [network-limits.md](network-limits.md). Saturated files/s:
+
+| Load | Off | On |
+|---|---|---|
+| 48 nodes, default directories, alternating | 14,468; 11,998; 14,192 | 13,302; 14,574; 11,353 |
+| 48 nodes, `--task-share 1`, single runs on earlier commits | 20,600 to 24,969 | 16,106 |
+| 128 nodes, the same | 18,828 to 21,704 | 15,805; 14,200; 11,609 |
+
+The leader's packets halve and its round trip falls by about 1 ms, but a commit takes 12 ms inside it instead of 9, so the busiest directory gains nothing.
+In one second on 128 nodes, a follower's goroutines waited 16.5 s in `WaitForAdmission`, and 12 s for `followerReads.mutex`, which also delayed
+its acknowledgements. That mutex is the first thing to fix. With a slow follower the rate halves; see [Scaling](../docs/scaling.md#failures). So the flag stays off.

@@ -182,3 +182,155 @@ locks, and the slowest write after a node's death fell from 4.6 s to 0.7 s.
 it mounts again, and for that moment paths resolve in the empty mount point. To test that, a regular file with the
 benchmark directory's name was put beneath each mount point, which turns exactly those answers into ENOTDIR. Four kills
 gave 183 wrong answers without the file and 0 with it. The soak and the 256 mounts ran on 6b50fcf.
+
+## The figures of 0.3.0
+
+[network-limits.md](network-limits.md) continues from here.
+
+### Test cluster
+
+| Role | Machines |
+|---|---|
+| Nodes | 48 or 128 VMs with 2 cores and 8 GiB |
+| Bundled store | 5 VMs with 8 cores |
+| Disk | 1 VM with 8 cores, exported as in [Fencing](../docs/fencing.md#a-disk-server-with-nbd), with the NBD fence agent. The disk file is on ext4 for fault tests and on tmpfs for throughput |
+
+All are AMD EPYC with Linux 7.3. **The network is a user-space tunnel** with a round trip of at least 2 ms and an MTU of
+60,000, which runs on the VMs' own cores. Speed differs by up to 2x between VMs, and the leader's lost up to 1.6 cores to its
+host. The figures show the shape of the curve, not what a LAN gives.
+
+### Throughput
+
+```sh
+leasefs bench publish /mnt/volume --peers ... --peer-index I --seed S --json --keep \
+    --workers 16 --warmup 6s --retention 5s --duration 10s
+```
+
+Closed loop, so latency includes queueing. The first three rows are from commit 628a49d, with 48 nodes mounted. The others are from
+167408a, with 128 mounted, on other VMs. Each row has three runs, and latencies are from the first. The share of linear scaling compares the
+means with that of three nodes on the same commit. No run had an error or a wrong answer.
+
+| Setup | Nodes | Files/s | Share of linear | Write p50/p99, ms | Read p50/p99, ms |
+|---|---|---|---|---|---|
+| A: as above | 3 | 631, 467, 505 | | 37 / 132 | 12 / 51 |
+| | 12 | 1,919, 1,691, 1,647 | 82% | 45 / 188 | 15 / 86 |
+| | 48 | 3,290, 3,510, 3,818 | 41% | 105 / 393 | 44 / 198 |
+| | 128 | 4,334, 2,780, 4,141 | 16% | 229 / 774 | 114 / 317 |
+| B: `--skew 0 --workers 128`, and the disk striped over 12 servers | 3 | 968, 1,234, 995 | | 131 / 446 | 155 / 487 |
+| | 12 | 4,149, 4,226, 4,364 | 100% | 131 / 420 | 133 / 430 |
+| | 48 | 13,046, 12,343, 14,707 | 78% | 190 / 557 | 104 / 840 |
+| | 128 | 14,611, 11,182, 14,480 | 30% | 502 / 1,106 | 188 / 709 |
+| C: B, with 8 relays that merge the nodes' store connections | 128 | 16,302, 16,633, 18,553 | 38% | 393 / 1,286 | 186 / 1,384 |
+
+**The goal of 60,000 files/s is missed** by a factor of 14, or of 3 with evenly used directories, and no run meets a p99 of 25 ms.
+The striping client and the relays only served to find the limits, and are not part of leasefs.
+
+| Setup | Limit | Evidence | Belongs to |
+|---|---|---|---|
+| A | The busiest directory, times the store's latency | It gets 16% of the files, and each mount's kernel locks it across store round trips. A file takes 5.2 requests, and at 20,000 a second a commit takes 17 ms instead of 8, with half of the leader's VM idle. More workers, smaller files and more disk servers do not help reliably | The round trips to leasefs, their length to this network |
+| B | The traffic of the leader's VM | It sends 112 to 137 MB/s. A write takes 90 to 140 ms there, of which the log's sync is 2 to 3. The apply loop is under 50% busy | This network |
+| C | The store's apply loop, which had one core in that commit | 80 to 92% busy | leasefs |
+
+### Slowest requests during a failure
+
+Setup A in an open loop, with `--workers 32 --duration 56s`. Write latency counts from the scheduled arrival. Each cell has the
+slowest call in the 10 s after its event, in seconds, as the range of three runs.
+
+| Event | 1,500 files/s on 47 nodes: write | Read | Delete | 2,800 files/s on 48: write | Read | Delete |
+|---|---|---|---|---|---|---|
+| Start, without a failure | 0.5 to 0.7 | 0.3 to 0.4 | 0.4 to 0.7 | 1.2 to 4.7 | 0.9 to 2.0 | 0.8 to 1.9 |
+| Leader killed | 0.6 to 0.9 | 0.5 | 0.5 to 0.8 | 3.2 to 4.8 | 1.3 to 2.4 | 1.2 to 2.3 |
+| Leader stopped for 10 s | 1.1 to 1.4 | 0.8 to 1.4 | 0.9 to 1.4 | 2.6 to 6.8 | 1.3 to 2.2 | 1.2 to 2.1 |
+| One node killed | 0.2 to 4.3 | 0.2 to 0.4 | 0.2 to 7.3 | 2.3 to 10.5 | 1.0 to 2.2 | 1.9 to 3.7 |
+
+The lower rate ran on commit b37f07a and the higher on 167408a, where each election took 0.3 to 0.5 s. At 2,800 files/s, 75% of the
+plateau, some mounts fall behind even without a failure. Errors began with the node's death, at that node's share of the load.
+In two runs at the lower rate, deletes on about 20 nodes and writes on 3 to 5 waited for its fence, probably renames and removals in a
+directory whose children lock it held.
+
+### Promises on separate machines
+
+The nodes ran the [history recorder](../docs/testing.md#recording-on-separate-machines) at `--rate 2`. Each round ended with an audit and
+`history check` against the recorded faults, so an error had to have a cause, and P5 was checked for each outage.
+
+| Faults, on commit 628a49d with 48 nodes | Operations |
+|---|---|
+| Power loss of a node, of one replica, of all five, and of everything with the disk server. Pauses of 30 s of a machine, a mount and the leader. Nodes cut off from the store while they reach the disk, in both directions and in each one; a node cut off from the disk. Replicas split without a majority, and one-way. Loss, jitter and reordering. Disks limited to 100 or 200 operations/s. Clocks moved by 1 hour | 858,251 |
+| A node and a replica replaced by empty machines, then a pause of the leader. The new node made the audit. No call failed | 458,165 |
+
+Neither round had a violation, and `fsck --checksums` after the second was clean. With 5 and 2 minutes, they are too short to show races
+as rare as those that the [16-mount runs](../docs/testing.md#results) find.
+
+P4 has no disk trace here. Instead, on an earlier commit, a write was held in a node's stopped NBD client until another node had taken the file's lock. The
+disk server rejected it, and its data was nowhere on the disk. The same write of a node that was not fenced did arrive.
+
+### One machine
+
+Each run had a VM with 8 cores and 32 GiB to itself, with three replicas of the bundled store.
+
+[Testing](../docs/testing.md#results) has the runs with mixed faults on 16 mounts.
+
+**Soak.** `go test ./test/soak -v -timeout 2h -soak.duration 61m` runs `bench publish --rate 1500 --retention 5s` on 8 mounts
+and a 2 GiB volume, alternately for 20 s without faults and for 25 s with two: a node or replica killed, or stopped for 9 s.
+
+On commit 1ee25e7 it passed, with 140 faults and over 100 GiB written, 50 times the capacity. There was no wrong answer, and no
+error without a fault. `fsck --checksums` was clean and all space came back. Each cell is the median (and the highest) of 14 rounds.
+
+| Minutes | Node RSS, MiB | Replica RSS, MiB | Largest replica directory, MiB | Write p99 without faults, ms | Steal time, % |
+|---|---|---|---|---|---|
+| 0 to 12 | 126 (132) | 511 (558) | 89 (97) | 68 (142) | 3.2 (7.1) |
+| 12 to 24 | 129 (150) | 535 (550) | 91 (95) | 50 (87) | 1.6 (3.4) |
+| 24 to 37 | 132 (154) | 551 (599) | 93 (111) | 38 (61) | 0.6 (1.8) |
+| 37 to 49 | 135 (162) | 562 (595) | 97 (105) | 44 (138) | 0.4 (3.5) |
+| 49 to 61 | 137 (154) | 577 (601) | 96 (124) | 78 (177) | 2.3 (4.6) |
+
+RSS is that of processes that were never killed. From the second period to the last it rises by 6% and 8%, and the directory by 5%; the test
+allows 15%. RSS rises in every period, so one hour does not show that it levels off. Nearly all of the directory is the store's [log](../docs/store.md#memory).
+
+**Latency is not flat,** and the test does not check it. Only 3 of the 70 rounds had a p99 within 25 ms. It rises with steal time, but three
+rounds between minutes 47 and 52 had 99 to 177 ms with under 1% of it. A new volume on the same VM had 11 to 109 ms in ten rounds.
+
+**Many mounts.** `leasefs up --nodes N`, then `bench publish --workers 1 --duration 20s`, on commit 167408a for 128, 628a49d for 256, and cee67c8 or
+33abcec for 500. An idle node takes 37 to 40 MiB.
+
+| Mounts | Start | Idle: cores of all nodes; of the leader | Under load |
+|---|---|---|---|
+| 128 | 1.7 s | 0.6; 0.4 | Not run |
+| 256 | 2.6 s | 0.8; 0.4 | 1,388, 1,194 and 905 files/s in three runs, a write p99 of 380 to 590 ms, and a slowest read of 8.5 s. No node lost its lease, and `fsck` was clean |
+| 500 | 8 to 12 s | 2.1 to 2.7; 1.0 to 1.3 | 405 to 590 files/s in four runs, with the cores saturated. No node lost its lease, and `fsck` was clean. The slowest reads took 30 s, but most of the load generator's workers were waiting for its own runtime, not for a mount |
+
+**Many leases ending at once.** Every second one of 500 mounts got SIGSTOP, and SIGCONT once all 250 were fenced and 12 s had passed.
+The load is `bench publish --workers 1 --duration 30s`. Three runs on commit 33abcec, each with a clean `fsck`:
+
+| | All 250 fenced after | Fences | All joined again, after SIGCONT | Other nodes that had to rejoin |
+|---|---|---|---|---|
+| Idle | 7.5 s | 250 | 5.1 to 6.2 s | 0 |
+| Under load | 7.6 to 8.2 s | 250 | 9.5 to 14.6 s | 0 |
+
+### At 500 nodes and 400 million files
+
+Ten times the design's peak is 150,000 files/s, or 300 on each node. `go test ./test/scale -v -nodes 500` runs that load for one
+simulated second on real nodes without FUSE, against a store of unlimited speed with a round trip of 1 ms:
+
+| Nodes | Requests for each file | Bytes sent; received | From create to verified: median; longest | Requests/s of an idle node |
+|---|---|---|---|---|
+| 48 | 5.3 | 1,750; 387 | 5.6 ms; 24 ms | 7.7 |
+| 500 | 5.3 | 1,759; 532 | 5.6 ms; 55 ms | 7.2 |
+
+So nodes do not slow each other down, but the store would have to answer 800,000 requests/s. The limits below are estimates from
+these counts, the code and measured costs, in the order in which they are reached. No volume of 400 million files was run or simulated.
+
+| Limit | Cost | Reached at |
+|---|---|---|
+| 1. The leader's request rate | About 45 µs of CPU for each request with a native network stack, and 70 to 90 µs in setup A | About 4,000 files/s for each core that serves requests. Beyond that, batches grow and latency with them: in setup C a file takes one request |
+| 2. The store's apply | [Up to 6 cores](../docs/store.md#parallel-apply) on each replica, and more replicas do not help. On one core a file takes 33 µs in setup B and 50 µs in C. Several cores give [the store's own benchmark](../docs/store.md#performance) 1.3 to 1.6 times the rate | **About 30,000 to 45,000 files/s at this speed per core**; not measured on separate machines. Only several volumes, each with its own store, go further |
+| 3. The store's cache | 400 million files take about 50 GB on each replica, against a default cache of 768 MiB. A write to an uncached key reads the disk inside the apply loop | At 100 µs for each read, 10,000 such keys/s. Deleting old files is the worst case. Refilling a replica takes over 2 minutes |
+| 4. The log merger | One node merges all space logs, 48 areas for each read and commit in sequence, and rewrites a 4 KiB bitmap for each area | At 5 ms for each step, about 10,000 areas/s and 40 MB/s of Raft log. New files touch few areas. Deletes scattered over a full 16 TiB volume (131,072 areas) touch one each, so a pass grows to about 14 s, and freed space returns that late |
+| 5. Heartbeats and horizons | An idle node makes 5.2 reads, 2 writes and 2.5 lease renewals a second. All nodes together count the members about 12 times a second, and list the horizons at most 200 times | 4,900 requests/s: 1.2 cores of the leader, measured with 500 idle mounts. The cost is linear in the node count |
+
+Three effects have no threshold:
+
+- A joining node checks that it can fence each member, so the work of a simultaneous start grows with the square of the node count.
+- All nodes claim areas from the same 32 candidates, so claims conflict more often when hundreds start to write at once.
+- One dead or paused node holds back the reuse of all freed space until its fence, which happens ten times as often with ten
+  times the nodes.

@@ -69,7 +69,7 @@ The load is about 75% of what 8 cores carry, which magnifies that. This is the l
 
 ## The hour on 1ee25e7
 
-It passed with all checks unchanged; [Scaling](../docs/scaling.md#one-machine) has the table. Three things remain open.
+It passed with all checks unchanged; [separate-machines.md](separate-machines.md#one-machine) has the table. Three things remain open.
 
 **The last period was the slowest again.** Seven consecutive rounds, from minute 47 to 53, had a p99 of 99 to 177 ms at 0.6 to 3.5% steal
 time. The next round had 18 ms, the best of the run, so the slowdown does not accumulate. The memory probe took 193 to 256 ns in those rounds

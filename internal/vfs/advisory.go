@@ -14,7 +14,7 @@ import (
 
 const (
 	criticalSectionTimeout = 100 * time.Millisecond
-	criticalSectionPoll    = 10 * time.Millisecond
+	criticalSectionPoll    = time.Millisecond
 )
 
 var errAdvisoryLockLost = errors.New("an advisory lock was lost with the node's lease")
@@ -31,6 +31,7 @@ func (s *session) waitForCriticalSection(n *inode) {
 		if wait.Sleep(s.Lifetime, criticalSectionPoll) != nil {
 			return
 		}
+		s.waitForPageUse(n)
 	}
 }
 
@@ -70,7 +71,13 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	if isBlocking {
 		return advisory.Lock(ctx, request)
 	}
-	return advisory.TryLock(ctx, request)
+	finishPageUse := s.startPageUse(h.inode.kernelPages.Load())
+	if err := advisory.TryLock(ctx, request); err != nil {
+		finishPageUse(0) // The holder may need the pages.
+		return err
+	}
+	finishPageUse(lockUseTime)
+	return nil
 }
 
 // commitGrant calls commit, and then moves the range of request to h from the other handles of its owner.
@@ -124,6 +131,7 @@ func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
 	o.changingLocks.MustLock()
 	defer o.changingLocks.Unlock()
 	s, ranges := h.fs.session.Load(), listRanges()
+	defer s.startPageUse(h.inode.kernelPages.Load())(lockUseTime)
 	var syncErr error
 	// The next holder is likely to write, and then needs no recall.
 	publish := func(hasRemoteWaiter bool) {

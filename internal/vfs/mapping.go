@@ -15,6 +15,9 @@ const (
 	// that waited for them can use them, but for no longer than maxPageHoldTime after the first.
 	pageUseTime     = time.Millisecond
 	maxPageHoldTime = 50 * time.Millisecond
+	// lockUseTime is pageUseTime after the grant or release of an advisory lock. A database accesses its mapped index
+	// between those calls, and would otherwise lose the pages several times in each transaction.
+	lockUseTime = 5 * time.Millisecond
 )
 
 var errStalePage = errors.New("a mapped page was filled under a lock that has been lost")
@@ -23,8 +26,8 @@ var errStalePage = errors.New("a mapped page was filled under a lock that has be
 type kernelPages struct {
 	pageset.Set
 	firstFillAt      time.Duration
-	lastFillAt       atomic.Int64
-	runningFillCount atomic.Int32
+	usedUntil        atomic.Int64
+	runningCallCount atomic.Int32
 }
 
 func (n *inode) hasKernelPages() bool { return n.kernelPages.Load() != nil }
@@ -42,11 +45,7 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 	if err != nil {
 		return 0, err
 	}
-	pages.runningFillCount.Add(1)
-	defer func() {
-		pages.lastFillAt.Store(int64(s.Now()))
-		pages.runningFillCount.Add(-1)
-	}()
+	defer s.startPageUse(pages)(pageUseTime)
 	if err := s.admitPageFill(ctx, h, offset, len(destination)); err != nil {
 		n.mutex.Unlock()
 		return 0, err
@@ -97,12 +96,24 @@ func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
 	return s.lockForWritablePages(ctx, n)
 }
 
+// startPageUse delays the recall of pages, which may be nil, until useTime after the call of finish.
+func (s *session) startPageUse(pages *kernelPages) (finish func(useTime time.Duration)) {
+	if pages == nil {
+		return func(time.Duration) {}
+	}
+	pages.runningCallCount.Add(1)
+	return func(useTime time.Duration) {
+		raiseTo(&pages.usedUntil, int64(s.Now()+useTime))
+		pages.runningCallCount.Add(-1)
+	}
+}
+
 // waitForPageUse delays a recall, so that each node makes progress when several map a file in conflict.
 func (s *session) waitForPageUse(n *inode) {
 	for pages := n.kernelPages.Load(); pages != nil && s.Now() < pages.firstFillAt+maxPageHoldTime; {
 		delay := pageUseTime
-		if pages.runningFillCount.Load() == 0 {
-			delay += time.Duration(pages.lastFillAt.Load()) - s.Now()
+		if pages.runningCallCount.Load() == 0 {
+			delay = time.Duration(pages.usedUntil.Load()) - s.Now()
 		}
 		if delay <= 0 || wait.Sleep(s.Lifetime, delay) != nil {
 			return

@@ -45,7 +45,7 @@ Six writers on three mounts make 300 transactions in WAL mode. Loaded, with 0.3.
 
 The refusals were the wrong guess. The wait for closes includes the file's page faults, so each recall of a delegation waited for the
 mapped index to move. On the idle VM the last build takes 4.5 to 5.1 s against 2.3 to 3.4, and with a rollback journal 4.3 to 4.8 s for both.
-Loaded, its fsyncs sum to 2.2 to 2.5 s against 0.9, probably because they notify subscribers.
+Loaded, its fsyncs sum to 2.2 to 2.5 s against 0.9, because they [notify subscribers](notification-cost.md).
 
 One caller gets about 500 refusals of a flock a second, against 3,800 on 0.3.0, and 32 callers get 6,400 to 7,200 against 35,000 to 40,000.
 A process's `fcntl` lock is refused as fast as before.

@@ -45,6 +45,7 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		remover, rival := startNode(t, v, nil), startNode(t, v, nil)
 		_, file := createFile(t, holder, "file")
 		isPartitioned.Store(true)
+		defer isPartitioned.Store(false) // The cleanup after a failure needs the store.
 		start, name := time.Now(), vfs.Name{Parent: meta.RootInode, Name: "file"}
 		err := remover.Remove(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: 50 * time.Millisecond}), name.Parent, name.Name, false)
 		require.ErrorIs(t, err, vfs.ErrStalled)

@@ -29,7 +29,7 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 	}
 	var growth Growth
 	for {
-		volume, revision, err := readVolume(ctx, client)
+		volume, revision, err := meta.ReadVolume(ctx, client)
 		if err != nil {
 			return Growth{}, err
 		}

@@ -33,7 +33,7 @@ var lossCauses = map[meta.LossState]string{meta.PossibleLoss: "writer-died", met
 
 // ListIncompleteFiles scans all inodes, and returns the incomplete files in the order of their paths.
 func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFile, error) {
-	if _, _, err := readVolume(ctx, client); err != nil {
+	if _, _, err := meta.ReadVolume(ctx, client); err != nil {
 		return nil, err
 	}
 	keys, err := findWrittenInodeKeys(ctx, client)

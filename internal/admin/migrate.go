@@ -24,11 +24,11 @@ func Migrate(ctx context.Context, source, target *kv.Client, device *disk.Device
 	if err != nil {
 		return err
 	}
-	volume, _, err := readVolume(ctx, source)
+	volume, _, err := meta.ReadVolume(ctx, source)
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	copied, revision, err := readVolume(ctx, target)
+	copied, revision, err := meta.ReadVolume(ctx, target)
 	if err != nil || copied.UUID != volume.UUID || volume.UUID == superblock.UUID {
 		if revision, err = copyAndRetire(ctx, source, target, device, progress); err != nil {
 			return err
@@ -51,7 +51,7 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 	if err != nil {
 		return 0, err
 	}
-	_, sourceRevision, err := readVolume(ctx, source)
+	_, sourceRevision, err := meta.ReadVolume(ctx, source)
 	if err != nil {
 		return 0, err
 	}
@@ -97,7 +97,7 @@ func claimTarget(ctx context.Context, target *kv.Client, volume meta.Volume) (in
 	if _, err := target.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return 0, err
 	}
-	stored, revision, err := readVolume(ctx, target)
+	stored, revision, err := meta.ReadVolume(ctx, target)
 	if (err == nil && stored.UUID != volume.UUID) || errors.Is(err, meta.ErrNoVolume) {
 		err = errors.New("the target store already has keys of a volume of this name; use an empty store or another --to-volume")
 	}

@@ -40,7 +40,7 @@ func GetVolumePath(argument string) (string, error) {
 
 // resolvePath returns the inode at a path from the root of the volume. It follows no symbolic link.
 func resolvePath(ctx context.Context, client *kv.Client, volumePath string) (uint64, error) {
-	if _, _, err := readVolume(ctx, client); err != nil {
+	if _, _, err := meta.ReadVolume(ctx, client); err != nil {
 		return 0, err
 	}
 	entry := meta.Entry{Number: meta.RootInode, Type: syscall.S_IFDIR}

@@ -43,7 +43,7 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 	if err != nil {
 		return err
 	}
-	volume, revision, err := readVolume(ctx, config.Client)
+	volume, revision, err := meta.ReadVolume(ctx, config.Client)
 	if err != nil {
 		return err
 	}

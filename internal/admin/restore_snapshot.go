@@ -72,7 +72,7 @@ func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, 
 	}
 	if r.offline, err = records.StartOffline(ctx, r.client); err != nil {
 		return err
-	} else if r.volume, r.volumeRevision, err = readVolume(ctx, r.client); err != nil {
+	} else if r.volume, r.volumeRevision, err = meta.ReadVolume(ctx, r.client); err != nil {
 		return err
 	}
 	r.volume.RestoringSnapshot = reader.Record.Name

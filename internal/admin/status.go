@@ -80,16 +80,8 @@ func ReadStatus(ctx context.Context, config kv.Config, countsFiles bool) (Status
 	return status, err
 }
 
-func readVolume(ctx context.Context, client *kv.Client) (volume meta.Volume, revision int64, err error) {
-	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err == nil {
-		volume, err = meta.DecodeVolume(pair)
-	}
-	return volume, pair.ModRevision, err
-}
-
 func readVolumeStatus(ctx context.Context, client *kv.Client) (*VolumeStatus, error) {
-	volume, _, err := readVolume(ctx, client)
+	volume, _, err := meta.ReadVolume(ctx, client)
 	if err != nil {
 		return nil, err
 	}

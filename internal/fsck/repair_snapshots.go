@@ -12,7 +12,7 @@ import (
 // Rebuild derives the space records from files that offline has just replaced, and then continues as Repair.
 func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offline *records.Offline, options Options) (Report, error) {
 	r := newRepairer(client, device, offline)
-	volume, err := r.readVolume(ctx)
+	volume, _, err := meta.ReadVolume(ctx, r.client)
 	if err != nil {
 		return Report{}, err
 	}
@@ -27,17 +27,9 @@ func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offlin
 	return r.repairAll(ctx, options)
 }
 
-func (r *repairer) readVolume(ctx context.Context) (meta.Volume, error) {
-	pair, err := r.client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err != nil {
-		return meta.Volume{}, err
-	}
-	return meta.DecodeVolume(pair)
-}
-
 // repairHolds derives the holds of each snapshot from its segments. It leaves the usage counts to repairSpace.
 func (r *repairer) repairHolds(ctx context.Context, violations []Violation) error {
-	volume, err := r.readVolume(ctx)
+	volume, _, err := meta.ReadVolume(ctx, r.client)
 	if err != nil {
 		return err
 	}

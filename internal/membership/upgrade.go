@@ -15,11 +15,7 @@ var ErrOlderMember = errors.New("it runs leasefs 0.3 or older; unmount every suc
 // readVolume returns the current volume record and its revision. It fails unless that record continues
 // expected, because the node's caches and open files outlive its incarnations.
 func readVolume(ctx context.Context, client *kv.Client, expected meta.Volume) (meta.Volume, int64, error) {
-	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err != nil {
-		return meta.Volume{}, 0, err
-	}
-	volume, err := meta.DecodeVolume(pair)
+	volume, revision, err := meta.ReadVolume(ctx, client)
 	switch {
 	case err != nil:
 	case volume.UUID != expected.UUID:
@@ -27,7 +23,7 @@ func readVolume(ctx context.Context, client *kv.Client, expected meta.Volume) (m
 	case volume.RecoveryID != expected.RecoveryID:
 		err = fmt.Errorf("%w since this node was mounted; mount it again", ErrStoreRestored)
 	}
-	return volume, pair.ModRevision, err
+	return volume, revision, err
 }
 
 // planUpgrade makes a join raise the format version of a volume that has an older one.

@@ -94,6 +94,15 @@ func DecodeVolume(pair kv.Pair) (Volume, error) {
 	return volume, nil
 }
 
+// ReadVolume returns the current volume record and its revision.
+func ReadVolume(ctx context.Context, client *kv.Client) (volume Volume, revision int64, err error) {
+	pair, err := client.ReadKey(ctx, ClassVolume.Key())
+	if err == nil {
+		volume, err = DecodeVolume(pair)
+	}
+	return volume, pair.ModRevision, err
+}
+
 // LoadVolume reads the volume record and checks that device is that volume's disk.
 func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Volume, error) {
 	superblock, err := device.ReadSuperblock()
@@ -103,11 +112,7 @@ func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Vo
 	if err := checkFormatVersion("disk", superblock.FormatVersion); err != nil {
 		return Volume{}, err
 	}
-	pair, err := client.ReadKey(ctx, ClassVolume.Key())
-	if err != nil {
-		return Volume{}, err
-	}
-	volume, err := DecodeVolume(pair)
+	volume, _, err := ReadVolume(ctx, client)
 	if err != nil {
 		return Volume{}, err
 	}

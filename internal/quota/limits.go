@@ -22,7 +22,7 @@ func GetReservedBlocks(totalBlocks uint64) uint64 { return totalBlocks / reserve
 
 // SetLimits applies update to the limits of account. It returns after the time in which nodes read them.
 func SetLimits(ctx context.Context, client *kv.Client, account meta.Account, update func(*meta.Limits)) error {
-	if volume, err := readVolume(ctx, client); err != nil {
+	if volume, _, err := meta.ReadVolume(ctx, client); err != nil {
 		return err
 	} else if volume.FormatVersion < meta.FormatVersion {
 		return fmt.Errorf("the volume has format version %d, whose nodes ignore quotas; mount it with this version first", volume.FormatVersion)
@@ -47,14 +47,6 @@ func SetLimits(ctx context.Context, client *kv.Client, account meta.Account, upd
 			return err
 		}
 	}
-}
-
-func readVolume(ctx context.Context, client *kv.Client) (meta.Volume, error) {
-	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err != nil {
-		return meta.Volume{}, err
-	}
-	return meta.DecodeVolume(pair)
 }
 
 func decodeLimits(result kv.Result) map[meta.Account]meta.Limits {
@@ -96,7 +88,7 @@ type Report struct {
 
 // ReadReport returns the current Report.
 func ReadReport(ctx context.Context, client *kv.Client) (Report, error) {
-	if _, err := readVolume(ctx, client); err != nil {
+	if _, _, err := meta.ReadVolume(ctx, client); err != nil {
 		return Report{}, err
 	}
 	usage, err := ReadUsage(ctx, client)

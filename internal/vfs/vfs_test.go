@@ -25,17 +25,7 @@ import (
 
 var writable = vfs.OpenOptions{IsWritable: true}
 
-// cachelessKernel is a kernel that caches nothing.
-type cachelessKernel struct{}
-
-func (cachelessKernel) InvalidateDirectory(uint64)                  {}
-func (cachelessKernel) InvalidateAttributes(uint64)                 {}
-func (cachelessKernel) InvalidateChildren(uint64)                   {}
-func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
-func (cachelessKernel) InvalidateChild(uint64)                      {}
-func (cachelessKernel) InvalidatePages(_, _, _ uint64)              {}
-
-func (cachelessKernel) WaitForWriteback(context.Context, uint64) error { return nil }
+type cachelessKernel = vfs.CachelessKernel
 
 func startNode(t *testing.T, v *memvolume.Volume, planDelivery func() memstore.Delivery) *vfs.FileSystem {
 	return startNodeWithKernel(t, v, planDelivery, cachelessKernel{})
@@ -255,6 +245,3 @@ func TestSlowCreateIsPinnedBeforeItCommits(t *testing.T) {
 }
 
 // RefreshAttributes implements vfs.Kernel.
-func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
-
-func (cachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

@@ -71,17 +71,6 @@ func (b countingBackend) Txn(ctx context.Context, request []byte, timeout time.D
 	return reply, err
 }
 
-type cachelessKernel struct{}
-
-func (cachelessKernel) InvalidateDirectory(uint64)                  {}
-func (cachelessKernel) InvalidateAttributes(uint64)                 {}
-func (cachelessKernel) InvalidateChildren(uint64)                   {}
-func (cachelessKernel) WaitForCloses(context.Context, uint64) error { return nil }
-func (cachelessKernel) InvalidateChild(uint64)                      {}
-func (cachelessKernel) InvalidatePages(_, _, _ uint64)              {}
-
-func (cachelessKernel) WaitForWriteback(context.Context, uint64) error { return nil }
-
 func startNodes(t *testing.T, nodeCount int, counts *traffic) []*vfs.FileSystem {
 	volume := memvolume.Format(t, areaCount)
 	volume.AreaBlocks = areaBlocks
@@ -91,7 +80,7 @@ func startNodes(t *testing.T, nodeCount int, counts *traffic) []*vfs.FileSystem 
 		config.Client = kv.NewClient(countingBackend{&memstore.Connection{Store: volume.Store}, counts}, "")
 		t.Cleanup(config.Client.Close)
 		node, err := vfs.Start(t.Context(), vfs.Config{
-			Membership: config, Volume: volume.Volume, Disk: volume.Disk, Kernel: cachelessKernel{}, WallClock: time.Now,
+			Membership: config, Volume: volume.Volume, Disk: volume.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
 		})
 		require.NoError(t, err)
 		t.Cleanup(func() { assert.NoError(t, node.Close(context.Background())) })
@@ -171,6 +160,3 @@ func verifyFile(ctx context.Context, node *vfs.FileSystem, file vfs.NewInode) er
 }
 
 // RefreshAttributes implements vfs.Kernel.
-func (cachelessKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
-
-func (cachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

@@ -26,18 +26,6 @@ type Node struct {
 	method fence.Method
 }
 
-// absentKernel has no caches to invalidate.
-type absentKernel struct{}
-
-func (absentKernel) InvalidateDirectory(uint64)                  {}
-func (absentKernel) InvalidateAttributes(uint64)                 {}
-func (absentKernel) InvalidateChildren(uint64)                   {}
-func (absentKernel) WaitForCloses(context.Context, uint64) error { return nil }
-func (absentKernel) InvalidateChild(uint64)                      {}
-func (absentKernel) InvalidatePages(_, _, _ uint64)              {}
-
-func (absentKernel) WaitForWriteback(context.Context, uint64) error { return nil }
-
 // Join joins the volume on device, with its own connections to the store.
 func Join(ctx context.Context, store kv.Config, device *disk.Device, fenceConfig fence.Config) (*Node, error) {
 	client, err := kv.Connect(ctx, store)
@@ -62,7 +50,7 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 	}
 	n.FileSystem, err = vfs.Start(ctx, vfs.Config{
 		Membership: membership.Config{Client: n.client, Fence: n.method, NodeName: fenceConfig.NodeName, Now: wait.GetBootTime},
-		Volume:     volume, Disk: device, Kernel: absentKernel{}, WallClock: time.Now,
+		Volume:     volume, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
 	})
 	if err != nil {
 		return errors.Join(err, n.method.Close())
@@ -105,6 +93,3 @@ func (n *Node) CreateFile(ctx context.Context, parent uint64, name string, conte
 }
 
 // RefreshAttributes implements vfs.Kernel.
-func (absentKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
-
-func (absentKernel) ProbeInodeLock(context.Context, uint32, uint64) {}

@@ -1,0 +1,17 @@
+package vfs
+
+import "context"
+
+// CachelessKernel is the Kernel of a FileSystem that is not mounted.
+type CachelessKernel struct{}
+
+func (CachelessKernel) InvalidateDirectory(uint64)                     {}
+func (CachelessKernel) InvalidateAttributes(uint64)                    {}
+func (CachelessKernel) InvalidateChildren(uint64)                      {}
+func (CachelessKernel) InvalidateChild(uint64)                         {}
+func (CachelessKernel) InvalidatePages(_, _, _ uint64)                 {}
+func (CachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}
+
+func (CachelessKernel) RefreshAttributes(context.Context, uint32, *Attributes) bool { return true }
+func (CachelessKernel) WaitForCloses(context.Context, uint64) error                 { return nil }
+func (CachelessKernel) WaitForWriteback(context.Context, uint64) error              { return nil }

@@ -41,7 +41,17 @@ The second build also has the changes of [inode-lock-evidence.md](inode-lock-evi
 With both builds in one cluster at 1,500 files/s, a node took 1,700 and 1,720 µs for each published file, in one run. The replicas' cost
 of recording leases was not measured. If the node that looked the file up has died, the change waits 2.3 s.
 
+## A reader that can read but not commit
+
+Its heartbeats succeed, so it stays valid while its lease leaves the history. Even within 2.3 s only the first append reached it, because the next
+query selects later versions. Ending its validity would not help, because the kernel answers these calls without it.
+
+Such a node now takes a lease on the current entry and then refreshes its kernel: for each notification, and every 0.5 s once two maintenance passes have
+found the commit in progress. It cannot acknowledge, so each change waits 2.3 s. A file that is closed within its lease runs none of this.
+All 12 cases of `TestChangeWaitsForAReaderThatCannotCommit` failed before.
+
 ## What remains
 
-A reader that cannot commit for 2.3 s has the old size until its subscription commits. That includes a node whose heartbeats are answered while its
-commits are not. Ending its validity would not help, because the kernel answers these calls without it.
+- A reader that can neither commit nor read until its last lease has left the history has the old size until it reads again.
+- A file with hard links or no name has no entry that follows its versions, and a shared append does not rewrite the entry. A writer then does not
+  wait for a reader that cannot commit, whose size is old until the next poll.

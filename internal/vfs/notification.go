@@ -220,7 +220,7 @@ func (s *session) notifyInBackground(n *inode) {
 func (s *session) serveNotification(notification kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(notification.Key, 1))
 	defer s.fs.table.release(n)
-	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.refreshKernelCopy(s.Lifetime, n) != nil {
+	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.recordLeaseAndRefresh(s.Lifetime, n) != nil {
 		return
 	}
 	var operation kv.Operation

@@ -171,6 +171,7 @@ func (s *session) maintainInodes(ctx context.Context) error {
 		}
 		s.pinIfLongOpen(n)
 		s.subscribeInBackground(n)
+		s.pollIfSubscriptionIsOverdue(n)
 		s.notifyInBackground(n)
 		s.fs.table.release(n)
 	}

@@ -31,6 +31,8 @@ type subscription struct {
 	timer        *subscriptionTimer
 	childrenLock *inode
 	isRenewing   atomic.Bool
+	// wasCommitting is the state of the key at the last maintenance pass.
+	wasCommitting, isPolling atomic.Bool
 }
 
 // getState reports whether the file has a readable handle, and whether s has written its key.

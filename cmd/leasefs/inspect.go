@@ -85,7 +85,7 @@ func printFileInfo(output io.Writer, info *admin.FileInfo) error {
 	table := newColumnWriter(output)
 	fmt.Fprintf(table, "Path:\t%q\nInode:\t%d at revision %d\n", info.Path, info.Inode, info.Revision)
 	fmt.Fprintf(table, "Type:\t%s, mode %s, uid %d, gid %d, %d links\n", info.Type, info.Mode, info.UID, info.GID, info.Links)
-	fmt.Fprintf(table, "Size:\t%d bytes, %d stored, %d unfolded appends\n", info.Size, info.StoredBytes, info.UnfoldedAppends)
+	fmt.Fprintf(table, "Size:\t%d bytes, %d stored, %d uncompacted appends\n", info.Size, info.StoredBytes, info.UncompactedAppends)
 	fmt.Fprintf(table, "Modified:\t%s\n", info.ModifyTime.Format(time.RFC3339Nano))
 	if info.Target != "" {
 		fmt.Fprintf(table, "Target:\t%q\n", info.Target)

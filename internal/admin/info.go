@@ -32,14 +32,14 @@ type FileInfo struct {
 	UID   uint32 `json:"uid"`
 	GID   uint32 `json:"gid"`
 	Links uint32 `json:"links"`
-	// Size, StoredBytes and Extents include the appends that are not yet folded.
-	Size            uint64    `json:"size"`
-	StoredBytes     uint64    `json:"stored_bytes"`
-	UnfoldedAppends int       `json:"unfolded_appends"`
-	ModifyTime      time.Time `json:"modify_time"`
-	Target          string    `json:"target,omitempty"`
-	XattrNames      []string  `json:"xattr_names,omitempty"`
-	Extents         []Extent  `json:"extents"`
+	// Size, StoredBytes and Extents include the appends that are not yet compacted.
+	Size               uint64    `json:"size"`
+	StoredBytes        uint64    `json:"stored_bytes"`
+	UncompactedAppends int       `json:"unfolded_appends"`
+	ModifyTime         time.Time `json:"modify_time"`
+	Target             string    `json:"target,omitempty"`
+	XattrNames         []string  `json:"xattr_names,omitempty"`
+	Extents            []Extent  `json:"extents"`
 }
 
 // ReadFileInfo describes the inode at a path from the root of the volume.
@@ -73,16 +73,16 @@ func describeFile(ctx context.Context, client *kv.Client, number uint64, volumeP
 	}
 	info := &FileInfo{
 		Path: volumePath, Inode: number, Revision: inode.Revision, Type: typeNames[inode.GetType()], Mode: fmt.Sprintf("%04o", inode.Mode&0o7777),
-		UID: inode.UID, GID: inode.GID, Links: inode.Links, Size: inode.Size, UnfoldedAppends: len(file.Appends), Target: inode.Target, Extents: []Extent{},
+		UID: inode.UID, GID: inode.GID, Links: inode.Links, Size: inode.Size, UncompactedAppends: len(file.Appends), Target: inode.Target, Extents: []Extent{},
 	}
 	for _, xattr := range inode.Xattrs {
 		info.XattrNames = append(info.XattrNames, xattr.Name)
 	}
-	info.addPage(0, inode.FirstPage)
-	err = file.VisitPages(ctx, func(pair kv.Pair) error {
-		page, err := meta.DecodePage(pair)
-		if index := meta.GetKeyNumber(pair.Key, 1); index < inode.GetFirstExcessPage() {
-			info.addPage(index, page)
+	info.addExtentBlock(0, inode.FirstExtentBlock)
+	err = file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
+		extentBlock, err := meta.DecodeExtentBlock(pair)
+		if index := meta.GetKeyNumber(pair.Key, 1); index < inode.GetFirstExcessExtentBlock() {
+			info.addExtentBlock(index, extentBlock)
 		}
 		return err
 	})
@@ -98,9 +98,9 @@ func describeFile(ctx context.Context, client *kv.Client, number uint64, volumeP
 	return info, err
 }
 
-func (i *FileInfo) addPage(index uint64, page meta.Page) {
-	for position, chunk := range page {
-		i.addChunk(index*meta.PageSize+uint64(position)*meta.ChunkSize, chunk)
+func (i *FileInfo) addExtentBlock(index uint64, extentBlock meta.ExtentBlock) {
+	for position, chunk := range extentBlock {
+		i.addChunk(index*meta.ExtentBlockSize+uint64(position)*meta.ChunkSize, chunk)
 	}
 }
 

@@ -28,8 +28,8 @@ type Lock struct {
 	End   uint64 `json:"end"`
 }
 
-// FileLocks lists the locks of an inode: the held ones, then the waiters in queue order. The void
-// locks of departed incarnations are left out.
+// FileLocks lists the locks of an inode: the held ones, then the waiters in queue order. The
+// locks of revoked incarnations are left out.
 type FileLocks struct {
 	Path  string `json:"path"`
 	Inode uint64 `json:"inode"`

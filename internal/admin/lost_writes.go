@@ -20,7 +20,7 @@ type IncompleteFile struct {
 	Inode uint64 `json:"inode"`
 	// Paths start at the root of the volume.
 	Paths []string `json:"paths"`
-	// Cause is writes-lost if a node has discarded writes, and writer-died if it departed while it could buffer them.
+	// Cause is writes-lost if a node has discarded writes, and writer-died if it was revoked while it could buffer them.
 	Cause string `json:"cause"`
 	// Incarnation is the writer, or 0 if there were several.
 	Incarnation uint64    `json:"incarnation"`
@@ -92,7 +92,7 @@ func readIncompleteFiles(ctx context.Context, client *kv.Client, keys []string) 
 				continue
 			}
 			if !slices.ContainsFunc(snapshot.Results[0].Pairs, func(member kv.Pair) bool { return meta.GetKeyNumber(member.Key, 0) == inode.Writer }) {
-				inode.RemoveDepartedWriter()
+				inode.RemoveRevokedWriter()
 			}
 			if mark := inode.LostWrites; mark.State != meta.NoLoss {
 				files = append(files, IncompleteFile{

@@ -41,7 +41,7 @@ func Migrate(ctx context.Context, source, target *kv.Client, device *disk.Device
 	if _, err := target.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
-	_, err = meta.LoadVolume(ctx, target, device) // Settles a conflict, which a retry can also cause.
+	_, err = meta.LoadVolume(ctx, target, device) // Resolves the outcome after a conflict, which a retry can also cause.
 	return err
 }
 

@@ -23,7 +23,7 @@ import (
 
 const quorumTimeout = 5 * time.Second
 
-// Member is the state of one incarnation that has not departed.
+// Member is the state of one incarnation that is not revoked.
 type Member struct {
 	NodeName    string `json:"node_name"`
 	Incarnation uint64 `json:"incarnation"`

@@ -34,10 +34,10 @@ type ownedArea struct {
 	index      uint64
 	free       []meta.Run
 	freeBlocks uint64
-	// unsettledBlocks were allocated, but may still be written or logged, or are being filled with zeros.
-	unsettledBlocks uint64
-	isRetired       bool
-	claimedAt       time.Duration
+	// unfinishedBlocks were allocated, but may still be written or logged, or are being filled with zeros.
+	unfinishedBlocks uint64
+	isRetired        bool
+	claimedAt        time.Duration
 	// firstHole is the block from which the free blocks may be holes of a sparse disk file, or 0 before a search.
 	firstHole uint64
 }
@@ -63,7 +63,7 @@ func (m *demandMeter) add(now time.Duration, blockCount uint64) uint64 {
 
 // Allocator hands out the blocks of one incarnation's areas, each at most once.
 //
-// An area is released only when it is retired and all its allocations are settled, so no write or
+// An area is released only when it is retired and all its allocations are finished, so no write or
 // log record for it follows the release. claiming is taken before mutex.
 type Allocator struct {
 	incarnation *membership.Incarnation
@@ -117,7 +117,7 @@ func (a *Allocator) retireUnusedAreas(ctx context.Context) error {
 	return err
 }
 
-// Allocate returns blockCount blocks, or syscall.ENOSPC. The caller must Settle them.
+// Allocate returns blockCount blocks, or syscall.ENOSPC. The caller must pass them to FinishAllocation.
 // It waits as WaitForSpace does.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
 	for {
@@ -156,21 +156,21 @@ func (a *Allocator) WaitForSpace(ctx context.Context, blockCount uint64, writeSt
 	}
 }
 
-// Settle reports that the chunks' writes have returned, and that they were either logged or never will be.
-func (a *Allocator) Settle(chunks []meta.Chunk) {
+// FinishAllocation reports that the chunks' writes have returned, and that they were either logged or never will be.
+func (a *Allocator) FinishAllocation(chunks []meta.Chunk) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, chunk := range chunks {
 		for _, run := range chunk.Runs {
-			a.settleRun(run)
+			a.finishRunAllocation(run)
 		}
 	}
 }
 
-// settleRun requires mutex.
-func (a *Allocator) settleRun(run meta.Run) {
+// finishRunAllocation requires mutex.
+func (a *Allocator) finishRunAllocation(run meta.Run) {
 	area := a.areas[a.volume.GetArea(run.Block)]
-	area.unsettledBlocks -= run.Count
+	area.unfinishedBlocks -= run.Count
 	a.releaseIfFinished(area)
 }
 
@@ -205,7 +205,7 @@ func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, filled <-cha
 // take appends blockCount of the area's free blocks to runs.
 func (area *ownedArea) take(runs []meta.Run, blockCount uint64) []meta.Run {
 	area.freeBlocks -= blockCount
-	area.unsettledBlocks += blockCount
+	area.unfinishedBlocks += blockCount
 	for blockCount > 0 {
 		nearby := area.free[:min(len(area.free), contiguousSearchLimit)]
 		index := max(slices.IndexFunc(nearby, func(run meta.Run) bool { return run.Count >= blockCount }), 0)
@@ -229,7 +229,7 @@ func (a *Allocator) retireFirstArea() {
 }
 
 func (a *Allocator) releaseIfFinished(area *ownedArea) {
-	if !area.isRetired || area.unsettledBlocks > 0 {
+	if !area.isRetired || area.unfinishedBlocks > 0 {
 		return
 	}
 	delete(a.areas, area.index)

@@ -74,13 +74,13 @@ func (a *Allocator) fillHoles() {
 			continue
 		}
 		f.run, f.done, area.firstHole = run, make(chan struct{}), run.GetEnd()
-		area.unsettledBlocks += run.Count
+		area.unfinishedBlocks += run.Count
 		a.mutex.Unlock()
 		// After an error the blocks stay holes, and the write of their data reports a lasting cause.
 		_ = a.incarnation.Writer.Write(int64(run.Block)*disk.BlockSize, [][]byte{zeros[:run.Count*disk.BlockSize]})
 		a.mutex.Lock()
 		close(f.done)
-		a.settleRun(run)
+		a.finishRunAllocation(run)
 	}
 	f.isRunning = false
 }

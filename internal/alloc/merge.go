@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MergeInterval is the time between the janitor's merges.
+	// MergeInterval is the time between the coordinator's merges.
 	MergeInterval = 250 * time.Millisecond
 
 	areasPerOperation = 48
@@ -55,7 +55,7 @@ func NewMerger(incarnation *membership.Incarnation, volume meta.Volume) *Merger 
 	return &Merger{incarnation: incarnation, volume: volume}
 }
 
-// MergeLogs applies the space logs to the bitmaps, and makes released and void areas claimable.
+// MergeLogs applies the space logs to the bitmaps, and makes released and revoked areas claimable.
 func (merger *Merger) MergeLogs(ctx context.Context) error {
 	incarnation, start := merger.incarnation, merger.incarnation.Now()
 	safeRevision, _, err := ReadSafeRevision(ctx, incarnation.Client)

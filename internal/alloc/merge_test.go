@@ -43,7 +43,7 @@ func (m member) publishBlocks(blockCount uint64) []meta.Chunk {
 	require.NoError(m.t, err)
 	chunks := []meta.Chunk{{Runs: runs}}
 	m.commitLog(m.LogAllocated, chunks)
-	m.Settle(chunks)
+	m.FinishAllocation(chunks)
 	return chunks
 }
 

@@ -59,7 +59,7 @@ func NewWriter(incarnation *membership.Incarnation, allocator *alloc.Allocator) 
 }
 
 // Write stores each element of contents, of 1 to meta.ChunkSize bytes, as a chunk. On success the
-// caller must settle the chunks with the allocator.
+// caller must pass the chunks to FinishAllocation.
 func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, error) {
 	chunks := make([]meta.Chunk, 0, len(contents))
 	pieces := make([]piece, 0, len(contents))
@@ -67,7 +67,7 @@ func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, er
 	for _, data := range contents {
 		runs, err := w.allocator.Allocate(ctx, meta.CountBlocks(len(data)), start)
 		if err != nil {
-			w.allocator.Settle(chunks)
+			w.allocator.FinishAllocation(chunks)
 			return nil, err
 		}
 		chunks = append(chunks, meta.Chunk{Length: uint32(len(data)), ValidLength: uint32(len(data)), Checksum: disk.Checksum(data), Runs: runs})
@@ -82,7 +82,7 @@ func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, er
 		write = w.writePieces
 	}
 	if err := write(pieces); err != nil {
-		w.allocator.Settle(chunks)
+		w.allocator.FinishAllocation(chunks)
 		return nil, err
 	}
 	return chunks, nil

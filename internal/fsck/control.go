@@ -36,7 +36,7 @@ func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.
 // controlClasses are the classes whose values no other part of the check decodes.
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
-	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassFolder, meta.ClassFencedHost, meta.ClassPreallocation, meta.ClassSnapshot,
+	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassCompactionOwner, meta.ClassFencedHost, meta.ClassPreallocation, meta.ClassSnapshot,
 	meta.ClassAccountUsage, meta.ClassUsageLog, meta.ClassUsageState, meta.ClassLimits,
 }
 
@@ -67,7 +67,7 @@ func (c *checker) checkControlKeys(ctx context.Context) error {
 	}
 	for _, pair := range snapshot.Results[1].Pairs {
 		if id := meta.GetKeyNumber(pair.Key, 0); !isMember[id] {
-			c.findings.add(KindStrayKey, pair.Key, 0, fmt.Sprintf("incarnation %d has departed, but its read horizon still holds back all frees", id))
+			c.findings.add(KindStrayKey, pair.Key, 0, fmt.Sprintf("incarnation %d is revoked, but its read horizon still holds back all frees", id))
 		}
 	}
 	return nil

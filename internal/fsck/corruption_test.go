@@ -94,7 +94,7 @@ var corruptions = []corruption{
 		v.Delete(v.GetEntryKey("/outer/second-name"))
 		v.Apply(func(operation *kv.Operation) { meta.PutLink(operation, meta.RootInode, "a/b", v.GetInode("/linked")) })
 	}, kind: fsck.KindCorruptRecord, changed: []string{"/outer/second-name"}},
-	{name: "page bytes", apply: corruptKeyOf(meta.ClassPage, "/sparse", 1), kind: fsck.KindCorruptRecord, path: "/sparse", changed: []string{"/sparse"}},
+	{name: "extent block bytes", apply: corruptKeyOf(meta.ClassExtentBlock, "/sparse", 1), kind: fsck.KindCorruptRecord, path: "/sparse", changed: []string{"/sparse"}},
 	{name: "append bytes", apply: corruptFirstKey(meta.ClassAppend), kind: fsck.KindCorruptRecord, path: "/appended", changed: []string{"/appended"}},
 	{name: "bitmap bytes", apply: corruptFirstKey(meta.ClassAreaBitmap), kind: fsck.KindCorruptRecord},
 	{name: "usage page bytes", apply: corruptFirstKey(meta.ClassAreaUsage), kind: fsck.KindCorruptRecord},
@@ -108,7 +108,7 @@ var corruptions = []corruption{
 	{name: "inode key length", apply: putKey(meta.ClassInode.Key()+"x", nil), kind: fsck.KindCorruptRecord},
 
 	{name: "missing inode", apply: deleteKeyOf(meta.ClassInode, "/medium"), kind: fsck.KindDanglingEntry, path: "/medium"},
-	{name: "missing inode with pages", apply: deleteKeyOf(meta.ClassInode, "/sparse"), kind: fsck.KindDanglingEntry, path: "/sparse"},
+	{name: "missing inode with extent blocks", apply: deleteKeyOf(meta.ClassInode, "/sparse"), kind: fsck.KindDanglingEntry, path: "/sparse"},
 	{name: "missing inode of a hard link", apply: deleteKeyOf(meta.ClassInode, "/linked"), kind: fsck.KindDanglingEntry, path: "/outer/second-name", changed: []string{"/linked", "/outer/second-name"}},
 	{name: "missing root", apply: deleteKeyOf(meta.ClassInode, "/"), kind: fsck.KindMissingDirectory, path: "/"},
 	{name: "missing directory and entry", apply: deleteFile("/outer"), kind: fsck.KindMissingDirectory, moved: outerFiles},
@@ -153,28 +153,30 @@ var corruptions = []corruption{
 	{name: "directory times of a file", apply: corruptKeyOf(meta.ClassDirectoryTime, "/small"), kind: fsck.KindStrayKey, path: "/small"},
 	{name: "orphan key without an inode", apply: putKey(meta.ClassOrphan.Key(absentInode), meta.EncodeNumber(1)), kind: fsck.KindStrayKey},
 	{name: "horizon without a member", apply: putKey(meta.ClassHorizon.Key(1), meta.EncodeNumber(1)), kind: fsck.KindStrayKey},
-	{name: "pages without an inode", apply: deleteFile("/sparse"), kind: fsck.KindStrayKey, changed: []string{"/sparse"}},
+	{name: "extent blocks without an inode", apply: deleteFile("/sparse"), kind: fsck.KindStrayKey, changed: []string{"/sparse"}},
 	{name: "appends without an inode", apply: deleteFile("/appended"), kind: fsck.KindStrayKey, changed: []string{"/appended"}},
-	{name: "page past the limit", apply: editInode("/sparse", func(i *meta.Inode) { i.PageLimit = 2 }), kind: fsck.KindExtentMap, path: "/sparse"},
+	{name: "extent block past the limit", apply: editInode("/sparse", func(i *meta.Inode) { i.ExtentBlockLimit = 2 }), kind: fsck.KindExtentMap, path: "/sparse"},
 	{name: "data past the size", apply: editInode("/medium", func(i *meta.Inode) { i.Size = 10 }), kind: fsck.KindExtentMap, path: "/medium"},
 	{name: "block count", apply: editInode("/medium", func(i *meta.Inode) { i.Blocks++ }), kind: fsck.KindBlockCount, path: "/medium"},
-	{name: "missing page", apply: deleteKeyOf(meta.ClassPage, "/sparse", 3), kind: fsck.KindBlockCount, path: "/sparse", changed: []string{"/sparse"}},
+	{name: "missing extent block", apply: deleteKeyOf(meta.ClassExtentBlock, "/sparse", 3), kind: fsck.KindBlockCount, path: "/sparse", changed: []string{"/sparse"}},
 	{name: "appends outside shared mode", apply: editInode("/appended", func(i *meta.Inode) { i.SharedAppend = false }), kind: fsck.KindAppendState, path: "/appended"},
-	{name: "appends without a folder", apply: deleteKeyOf(meta.ClassFolder, "/appended"), kind: fsck.KindAppendState, path: "/appended"},
+	{name: "appends without a compaction owner", apply: deleteKeyOf(meta.ClassCompactionOwner, "/appended"), kind: fsck.KindAppendState, path: "/appended"},
 	{name: "orphan without a key", apply: func(v *volume) { v.Delete(v.List(meta.ClassOrphan.Key())[0].Key) }, kind: fsck.KindMissingOrphanKey},
-	{name: "excess pages without a key", apply: editInode("/sparse", func(i *meta.Inode) { i.Size = 3000 }), kind: fsck.KindMissingOrphanKey, path: "/sparse"},
+	{name: "excess extent blocks without a key", apply: editInode("/sparse", func(i *meta.Inode) { i.Size = 3000 }), kind: fsck.KindMissingOrphanKey, path: "/sparse"},
 	{name: "incarnation counter", apply: func(v *volume) { v.Delete(meta.ClassIncarnation.Key()) }, kind: fsck.KindIncarnationCounter},
 
 	{name: "overlap of inodes", apply: func(v *volume) {
 		source := v.GetInode("/medium")
-		v.EditInode("/empty", func(i *meta.Inode) { i.FirstPage, i.Size, i.Blocks = source.FirstPage, source.Size, source.Blocks })
+		v.EditInode("/empty", func(i *meta.Inode) {
+			i.FirstExtentBlock, i.Size, i.Blocks = source.FirstExtentBlock, source.Size, source.Blocks
+		})
 	}, kind: fsck.KindOverlap, path: "/medium", changed: []string{"/empty"}},
-	{name: "overlap of pages", apply: func(v *volume) {
+	{name: "overlap of extent blocks", apply: func(v *volume) {
 		number := v.GetInode("/sparse").Number
-		v.Put(meta.ClassPage.Key(number, 2), v.Get(meta.ClassPage.Key(number, 3)).Value)
+		v.Put(meta.ClassExtentBlock.Key(number, 2), v.Get(meta.ClassExtentBlock.Key(number, 3)).Value)
 	}, kind: fsck.KindOverlap, path: "/sparse", changed: []string{"/sparse"}},
 	{name: "referenced blocks in the free log", apply: func(v *volume) {
-		v.Put(meta.ClassFreeLog.Key(1, 200), meta.EncodeRuns(v.GetInode("/medium").FirstPage[1].Runs))
+		v.Put(meta.ClassFreeLog.Key(1, 200), meta.EncodeRuns(v.GetInode("/medium").FirstExtentBlock[1].Runs))
 	}, kind: fsck.KindUnallocated, path: "/medium"},
 	{name: "free on the wrong side of the bound", apply: func(v *volume) {
 		v.Put(meta.ClassFreeLog.Key(1, 102), v.Get(meta.ClassFreeLog.Key(1, 102)).Value)
@@ -212,7 +214,7 @@ func listLostContents(tree map[string]testvolume.File) (contents []string) {
 // collectStoredBlocks returns the content of every block that a record refers to.
 func collectStoredBlocks(t *testing.T, v *volume) map[string]bool {
 	contents, buffer := map[string]bool{}, disk.AllocateAligned(disk.BlockSize)
-	for _, pair := range slices.Concat(v.List(meta.ClassInode.Key()), v.List(meta.ClassPage.Key()), v.List(meta.ClassAppend.Key())) {
+	for _, pair := range slices.Concat(v.List(meta.ClassInode.Key()), v.List(meta.ClassExtentBlock.Key()), v.List(meta.ClassAppend.Key())) {
 		chunks, err := records.DecodeChunks(pair)
 		require.NoError(t, err)
 		for _, chunk := range chunks {
@@ -272,7 +274,7 @@ func TestSampleVolume(t *testing.T) {
 		})
 	}
 	runWithSample("pending work is counted", testPendingWork)
-	runWithSample("leftovers of departed members are no violation", testLeftovers)
+	runWithSample("leftovers of revoked members are no violation", testLeftovers)
 	runWithSample("damaged data", testDamagedData)
 	runWithSample("blocks reused during a scrub", testReuseDuringScrub)
 	runWithSample("damage in a file that keeps changing", testDamageInChangingFile)
@@ -291,12 +293,12 @@ func testPendingWork(t *testing.T, v *volume) {
 	require.Empty(t, repairVolume(t, v).Repaired)
 	require.Equal(t, report, v.Check())
 
-	v.Use(func(*headless.Node) { v.WaitUntilSettled() })
-	settled := v.Check()
+	v.Use(func(*headless.Node) { v.WaitForPendingWork() })
+	finalReport := v.Check()
 	state, err := meta.DecodeMergeState(v.Get(meta.ClassMergeState.Key()))
 	require.NoError(t, err)
-	require.Empty(t, settled.Violations)
-	require.Equal(t, state.UsedBlocks, settled.ReferencedBlocks)
+	require.Empty(t, finalReport.Violations)
+	require.Equal(t, state.UsedBlocks, finalReport.ReferencedBlocks)
 }
 
 func testLeftovers(t *testing.T, v *volume) {
@@ -310,11 +312,11 @@ func testLeftovers(t *testing.T, v *volume) {
 }
 
 func testDamagedData(t *testing.T, v *volume) {
-	page, err := meta.DecodePage(v.Get(meta.ClassPage.Key(v.GetInode("/sparse").Number, 1)))
+	extentBlock, err := meta.DecodeExtentBlock(v.Get(meta.ClassExtentBlock.Key(v.GetInode("/sparse").Number, 1)))
 	require.NoError(t, err)
 	appended, err := meta.DecodeAppend(v.List(meta.ClassAppend.Key())[0])
 	require.NoError(t, err)
-	for _, chunk := range []meta.Chunk{v.GetInode("/linked").FirstPage[0], page[2], appended.Chunks[0]} {
+	for _, chunk := range []meta.Chunk{v.GetInode("/linked").FirstExtentBlock[0], extentBlock[2], appended.Chunks[0]} {
 		v.OverwriteDisk(int64(chunk.Runs[0].Block)*disk.BlockSize, garbage)
 	}
 	metadataOnly, err := fsck.Check(t.Context(), v.Client, nil, fsck.Options{})
@@ -349,7 +351,7 @@ func (d interceptedDisk) ReadAt(buffer []byte, offset int64) error {
 
 // scrubWithEdits damages /small, and edits its inode between the scan and each read of its data.
 func scrubWithEdits(t *testing.T, v *volume, edit func(*meta.Inode)) []fsck.Violation {
-	block := v.GetInode("/small").FirstPage[0].Runs[0].Block
+	block := v.GetInode("/small").FirstExtentBlock[0].Runs[0].Block
 	v.OverwriteDisk(int64(block)*disk.BlockSize, garbage)
 	report, err := fsck.Scrub(t.Context(), v.Client, interceptedDisk{v.Device, block, func() { v.EditInode("/small", edit) }}, fsck.ScrubOptions{})
 	require.NoError(t, err)
@@ -357,7 +359,7 @@ func scrubWithEdits(t *testing.T, v *volume, edit func(*meta.Inode)) []fsck.Viol
 }
 
 func testReuseDuringScrub(t *testing.T, v *volume) {
-	require.Empty(t, scrubWithEdits(t, v, func(inode *meta.Inode) { inode.FirstPage = nil }))
+	require.Empty(t, scrubWithEdits(t, v, func(inode *meta.Inode) { inode.FirstExtentBlock = nil }))
 }
 
 func testDamageInChangingFile(t *testing.T, v *volume) {
@@ -365,7 +367,7 @@ func testDamageInChangingFile(t *testing.T, v *volume) {
 }
 
 func testExtentOutsideVolume(t *testing.T, v *volume) {
-	v.EditInode("/medium", func(inode *meta.Inode) { inode.FirstPage[0].Runs[0].Block += 1 << 30 })
+	v.EditInode("/medium", func(inode *meta.Inode) { inode.FirstExtentBlock[0].Runs[0].Block += 1 << 30 })
 	require.True(t, hasViolation(v.Check().Violations, fsck.KindUnallocated, "/medium"))
 	remaining := repairVolume(t, v).Violations
 	require.Len(t, remaining, 1)
@@ -407,7 +409,9 @@ func (failingDisk) WriteAt([]byte, int64) error { return syscall.EIO }
 
 func testInterruptedRepair(t *testing.T, v *volume) {
 	source := v.GetInode("/medium")
-	v.EditInode("/empty", func(i *meta.Inode) { i.FirstPage, i.Size, i.Blocks = source.FirstPage, source.Size, source.Blocks })
+	v.EditInode("/empty", func(i *meta.Inode) {
+		i.FirstExtentBlock, i.Size, i.Blocks = source.FirstExtentBlock, source.Size, source.Blocks
+	})
 	_, err := fsck.Repair(t.Context(), v.Client, failingDisk{v.Device}, fsck.Options{})
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Empty(t, repairVolume(t, v).Violations)

@@ -47,12 +47,12 @@ func (f *fileChecker) checkInodes(ctx context.Context, inodes []*meta.Inode, rev
 		if problem := describeInvalidFields(inode); problem != "" {
 			f.addForInode(KindInvalidInode, inode, problem)
 		}
-		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.PageLimit > 1 {
+		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.ExtentBlockLimit > 1 {
 			if err := f.checkFile(ctx, inode.Number); err != nil {
 				return err
 			}
 		} else {
-			f.checkBlockCount(inode, f.checkPage(inode, 0, inode.FirstPage))
+			f.checkBlockCount(inode, f.checkExtentBlock(inode, 0, inode.FirstExtentBlock))
 		}
 	}
 	return nil
@@ -73,7 +73,7 @@ func describeInvalidFields(inode *meta.Inode) string {
 		return "the directory records no parent and name"
 	case (inode.Name == "") != (inode.Parent == 0):
 		return fmt.Sprintf("only one of parent %d and name %q is set", inode.Parent, inode.Name)
-	case inode.GetType() != syscall.S_IFREG && !inode.IsReclaimed() && (len(inode.FirstPage) > 0 || inode.PageLimit > 1 || inode.SharedAppend):
+	case inode.GetType() != syscall.S_IFREG && !inode.IsReclaimed() && (len(inode.FirstExtentBlock) > 0 || inode.ExtentBlockLimit > 1 || inode.SharedAppend):
 		return fmt.Sprintf("mode %#o is not a regular file, but the inode has an extent map", inode.Mode)
 	case inode.GetType() == syscall.S_IFLNK && inode.Size != uint64(len(inode.Target)):
 		return fmt.Sprintf("the symbolic link has size %d, but its target has %d bytes", inode.Size, len(inode.Target))
@@ -115,7 +115,7 @@ func (f *fileChecker) checkFile(ctx context.Context, number uint64) error {
 			err = f.checkReclaimable(ctx, inode)
 		}
 		if err == nil {
-			err = f.checkPages(ctx, inode, file)
+			err = f.checkExtentBlocks(ctx, inode, file)
 		}
 	}
 	if errors.Is(err, records.ErrChanged) {
@@ -131,10 +131,10 @@ func (f *fileChecker) reportStrayKeys(ctx context.Context, file *records.File) e
 		}
 		return nil
 	}
-	for _, pair := range append(file.Appends, file.DirectoryTime, file.LateChange, file.Orphan, file.AppendGate, file.Folder) {
+	for _, pair := range append(file.Appends, file.DirectoryTime, file.LateChange, file.Orphan, file.AppendGate, file.CompactionOwner) {
 		_ = report(pair)
 	}
-	return file.VisitPages(ctx, report)
+	return file.VisitExtentBlocks(ctx, report)
 }
 
 func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
@@ -153,24 +153,24 @@ func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
 	if excessCount := len(file.Appends) - countAppendsWithinLimit(inode.Size, file.Appends); excessCount > 0 {
 		f.addForInode(KindAppendState, inode, fmt.Sprintf("%d append records end past the size limit of %d bytes", excessCount, meta.MaxFileSize))
 	}
-	hasAppendKeys := len(file.Appends) > 0 || file.AppendGate.Exists() || file.Folder.Exists()
-	if inode.SharedAppend && !file.Folder.Exists() {
-		f.addForInode(KindAppendState, inode, "the file is in shared append mode, but no incarnation is assigned to fold it")
+	hasAppendKeys := len(file.Appends) > 0 || file.AppendGate.Exists() || file.CompactionOwner.Exists()
+	if inode.SharedAppend && !file.CompactionOwner.Exists() {
+		f.addForInode(KindAppendState, inode, "the file is in shared append mode, but no incarnation is assigned to compact its appends")
 	} else if !inode.SharedAppend && hasAppendKeys {
-		f.addForInode(KindAppendState, inode, fmt.Sprintf("the file is not in shared append mode, but has %d append records (gate: %t, folder: %t)",
-			len(file.Appends), file.AppendGate.Exists(), file.Folder.Exists()))
+		f.addForInode(KindAppendState, inode, fmt.Sprintf("the file is not in shared append mode, but has %d append records (gate: %t, compaction owner: %t)",
+			len(file.Appends), file.AppendGate.Exists(), file.CompactionOwner.Exists()))
 	}
 }
 
-func (f *fileChecker) checkPages(ctx context.Context, inode *meta.Inode, file *records.File) error {
-	blockCount := f.checkPage(inode, 0, inode.FirstPage)
-	err := file.VisitPages(ctx, func(pair kv.Pair) error {
+func (f *fileChecker) checkExtentBlocks(ctx context.Context, inode *meta.Inode, file *records.File) error {
+	blockCount := f.checkExtentBlock(inode, 0, inode.FirstExtentBlock)
+	err := file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
 		index := meta.GetKeyNumber(pair.Key, 1)
-		if index == 0 || index >= inode.PageLimit {
-			f.addForInode(KindExtentMap, inode, fmt.Sprintf("page %d is stored, but the page limit is %d", index, inode.PageLimit))
+		if index == 0 || index >= inode.ExtentBlockLimit {
+			f.addForInode(KindExtentMap, inode, fmt.Sprintf("extent block %d is stored, but the extent block limit is %d", index, inode.ExtentBlockLimit))
 		}
-		page, _ := meta.DecodePage(pair) // The scan of pages reports an error.
-		blockCount += f.checkPage(inode, index, page)
+		extentBlock, _ := meta.DecodeExtentBlock(pair) // The scan of extent blocks reports an error.
+		blockCount += f.checkExtentBlock(inode, index, extentBlock)
 		return nil
 	})
 	if err == nil {
@@ -179,10 +179,10 @@ func (f *fileChecker) checkPages(ctx context.Context, inode *meta.Inode, file *r
 	return err
 }
 
-// checkPage returns the number of blocks in the page.
-func (f *fileChecker) checkPage(inode *meta.Inode, index uint64, page meta.Page) (blockCount uint64) {
-	isReadable := !inode.IsReclaimed() && index < inode.GetFirstExcessPage()
-	for position, chunk := range page {
+// checkExtentBlock returns the number of blocks in the extent block.
+func (f *fileChecker) checkExtentBlock(inode *meta.Inode, index uint64, extentBlock meta.ExtentBlock) (blockCount uint64) {
+	isReadable := !inode.IsReclaimed() && index < inode.GetFirstExcessExtentBlock()
+	for position, chunk := range extentBlock {
 		blockCount += chunk.CountBlocks()
 		if end := getChunkEnd(index, position, chunk); isReadable && end > inode.Size {
 			f.addForInode(KindExtentMap, inode, fmt.Sprintf("a chunk has valid data up to offset %d, but the size is %d", end, inode.Size))
@@ -192,11 +192,11 @@ func (f *fileChecker) checkPage(inode *meta.Inode, index uint64, page meta.Page)
 }
 
 // getChunkEnd returns the file offset at which the valid data of a chunk ends, or 0 if it has none.
-func getChunkEnd(pageIndex uint64, position int, chunk meta.Chunk) uint64 {
+func getChunkEnd(extentBlockIndex uint64, position int, chunk meta.Chunk) uint64 {
 	if chunk.ValidLength == 0 {
 		return 0
 	}
-	return pageIndex*meta.PageSize + uint64(position)*meta.ChunkSize + uint64(chunk.ValidLength)
+	return extentBlockIndex*meta.ExtentBlockSize + uint64(position)*meta.ChunkSize + uint64(chunk.ValidLength)
 }
 
 func (f *fileChecker) checkBlockCount(inode *meta.Inode, blockCount uint64) {

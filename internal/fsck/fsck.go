@@ -5,7 +5,7 @@
 // records existed together. Records that are written during the check may go unchecked.
 //
 // Memory is one bit for each block of a used area, a few words for each directory and each file with
-// more than one page, and a fixed table of sums. It does not grow with the number of small files.
+// more than one extent block, and a fixed table of sums. It does not grow with the number of small files.
 package fsck
 
 import (
@@ -136,13 +136,13 @@ func (p *pass) run(ctx context.Context) error {
 		})
 	}
 	startScan(meta.ClassInode, p.visitInodes)
-	startScan(meta.ClassPage, p.visitExtents)
+	startScan(meta.ClassExtentBlock, p.visitExtents)
 	startScan(meta.ClassAppend, p.visitExtents)
 	if p.number == 1 || (p.number == 2 && p.names.hasSuspects()) {
 		startScan(meta.ClassEntry, p.visitEntries)
 	}
 	if p.number == 1 {
-		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassLateChange, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassFolder} {
+		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassLateChange, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassCompactionOwner} {
 			startScan(class, p.files.checkOwners)
 		}
 	}
@@ -170,7 +170,7 @@ func (p *pass) visitInodes(ctx context.Context, pairs []kv.Pair) error {
 			continue
 		}
 		inodes = append(inodes, inode)
-		p.space.addReferences(pair, inode.FirstPage)
+		p.space.addReferences(pair, inode.FirstExtentBlock)
 	}
 	switch p.number {
 	case 1:

@@ -108,7 +108,7 @@ func (m mutator) changeNamespace(ctx context.Context) (err error) {
 }
 
 func (m mutator) changeFile(ctx context.Context, number uint64, isAppend bool) error {
-	offset := m.random.Uint64N(3 * meta.PageSize)
+	offset := m.random.Uint64N(3 * meta.ExtentBlockSize)
 	if !isAppend && m.random.IntN(4) == 0 {
 		_, err := m.SetAttributes(ctx, number, vfs.AttributeChange{Size: &offset})
 		return err
@@ -196,7 +196,9 @@ func TestLiveVolumeShowsTrueViolations(t *testing.T) {
 			require.NoError(t, err)
 		}
 	})
-	v.EditInode("/unreachable", func(inode *meta.Inode) { inode.FirstPage, inode.Size = v.GetInode("/original").FirstPage, 8 })
+	v.EditInode("/unreachable", func(inode *meta.Inode) {
+		inode.FirstExtentBlock, inode.Size = v.GetInode("/original").FirstExtentBlock, 8
+	})
 	deleteEntries("/unreachable")(v)
 	deleteKeyOf(meta.ClassInode, "/dangling")(v)
 	runUnderLoad(t, v, func() {

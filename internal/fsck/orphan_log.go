@@ -46,13 +46,13 @@ func (l *loggedOrphans) isUnlisted(ctx context.Context, client *kv.Client, inode
 
 // checkReclaimable takes an inode that has no orphan key.
 func (f *fileChecker) checkReclaimable(ctx context.Context, inode *meta.Inode) (err error) {
-	needsKey := inode.HasExcessPages()
+	needsKey := inode.HasExcessExtentBlocks()
 	if inode.Links == 0 {
 		needsKey, err = f.orphans.isUnlisted(ctx, f.client, inode)
 	}
 	if needsKey {
 		f.findings.addForKey(KindMissingOrphanKey, meta.ClassOrphan.Key(inode.Number),
-			fmt.Sprintf("with %d links, size %d and page limit %d the inode has space to reclaim, but no orphan key", inode.Links, inode.Size, inode.PageLimit))
+			fmt.Sprintf("with %d links, size %d and extent block limit %d the inode has space to reclaim, but no orphan key", inode.Links, inode.Size, inode.ExtentBlockLimit))
 	}
 	return err
 }

@@ -40,7 +40,7 @@ var repairStages = []repairStage{
 	{[]Kind{KindAccountUsage}, (*repairer).recountUsage},
 }
 
-// repairer is the state of one Repair. It acts as an incarnation that has already departed, so the
+// repairer is the state of one Repair. It acts as an incarnation that is already revoked, so the
 // next member adopts the deferred work that it assigns to itself.
 type repairer struct {
 	client      *kv.Client
@@ -138,7 +138,7 @@ func (r *repairer) issueIncarnation(ctx context.Context) error {
 	r.offline.LastIncarnation++
 	r.incarnation = r.offline.LastIncarnation
 	var operation kv.Operation
-	operation.Put(meta.ClassDeparture.Key(r.incarnation), nil)
+	operation.Put(meta.ClassTombstone.Key(r.incarnation), nil)
 	quota.PlanRecount(&operation) // Repairs do not log their usage changes.
 	return r.offline.Commit(ctx, &operation)
 }

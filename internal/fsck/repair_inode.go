@@ -47,12 +47,12 @@ func (r *repairer) quarantineSpan(ctx context.Context, span kv.Span) error {
 	return nil
 }
 
-// repairStrayKeys gives pages and appends an inode, and deletes the keys that refer to no data.
+// repairStrayKeys gives extent blocks and appends an inode, and deletes the keys that refer to no data.
 func (r *repairer) repairStrayKeys(ctx context.Context, violations []Violation) error {
 	isCreated := map[uint64]bool{}
 	for _, violation := range violations {
 		var operation kv.Operation
-		if class := records.GetClass(violation.Key); class != meta.ClassPage && class != meta.ClassAppend {
+		if class := records.GetClass(violation.Key); class != meta.ClassExtentBlock && class != meta.ClassAppend {
 			operation.Delete(violation.Key)
 		} else if !isCreated[violation.Inode] {
 			isCreated[violation.Inode] = true
@@ -128,28 +128,28 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 // repairExtents raises the size to cover all stored data, unless an orphan key shows that the data
 // was truncated away.
 func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
-	isTruncated, firstExcessPage := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessPage()
-	inode.Blocks, inode.PageLimit = 0, 0
-	addPage := func(index uint64, page meta.Page) {
-		for position, chunk := range page {
-			if inode.Blocks += chunk.CountBlocks(); !inode.IsReclaimed() && (!isTruncated || index < firstExcessPage) {
+	isTruncated, firstExcessExtentBlock := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessExtentBlock()
+	inode.Blocks, inode.ExtentBlockLimit = 0, 0
+	addExtentBlock := func(index uint64, extentBlock meta.ExtentBlock) {
+		for position, chunk := range extentBlock {
+			if inode.Blocks += chunk.CountBlocks(); !inode.IsReclaimed() && (!isTruncated || index < firstExcessExtentBlock) {
 				inode.Size = max(inode.Size, getChunkEnd(index, position, chunk))
 			}
 		}
 	}
-	addPage(0, inode.FirstPage)
-	err := file.VisitPages(ctx, func(pair kv.Pair) error {
+	addExtentBlock(0, inode.FirstExtentBlock)
+	err := file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
 		index := meta.GetKeyNumber(pair.Key, 1)
-		page, err := meta.DecodePage(pair)
-		if err != nil || index == 0 || index >= meta.CountPages(meta.MaxFileSize) {
+		extentBlock, err := meta.DecodeExtentBlock(pair)
+		if err != nil || index == 0 || index >= meta.CountExtentBlocks(meta.MaxFileSize) {
 			return r.quarantineKey(ctx, pair.Key)
 		}
-		addPage(index, page)
-		inode.PageLimit = index + 1
+		addExtentBlock(index, extentBlock)
+		inode.ExtentBlockLimit = index + 1
 		return nil
 	})
-	if inode.HasExcessPages() && !isTruncated {
-		inode.Size = (inode.PageLimit-1)*meta.PageSize + 1 // The last page has no valid data.
+	if inode.HasExcessExtentBlocks() && !isTruncated {
+		inode.Size = (inode.ExtentBlockLimit-1)*meta.ExtentBlockSize + 1 // The last extent block has no valid data.
 	}
 	appendCount := countAppendsWithinLimit(inode.Size, file.Appends)
 	// In reverse order, so that after an interruption no append follows a gap.
@@ -160,26 +160,26 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 	return err
 }
 
-func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, folder uint64) {
+func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, compactionOwner uint64) {
 	operation.Delete(meta.ClassAppendGate.Key(inode.Number))
-	inode.RemoveDepartedWriter()
+	inode.RemoveRevokedWriter()
 	if inode.SharedAppend = hasAppends; hasAppends {
-		operation.Put(meta.ClassFolder.Key(inode.Number), meta.EncodeNumber(folder))
+		operation.Put(meta.ClassCompactionOwner.Key(inode.Number), meta.EncodeNumber(compactionOwner))
 	} else {
-		operation.Delete(meta.ClassFolder.Key(inode.Number))
+		operation.Delete(meta.ClassCompactionOwner.Key(inode.Number))
 	}
 }
 
 // removeExtents takes an inode that is not a regular file. Its blocks are left to repairSpace.
 func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
-	if len(inode.FirstPage) > 0 {
+	if len(inode.FirstExtentBlock) > 0 {
 		if err := r.saveRecord(ctx, &kv.Operation{}, file.Inode); err != nil {
 			return err
 		}
 	}
-	inode.FirstPage, inode.Blocks, inode.PageLimit, inode.Size = nil, 0, 0, uint64(len(inode.Target))
+	inode.FirstExtentBlock, inode.Blocks, inode.ExtentBlockLimit, inode.Size = nil, 0, 0, uint64(len(inode.Target))
 	planAppendState(operation, inode, false, 0)
-	if err := r.quarantineSpan(ctx, kv.Prefix(meta.ClassPage.Key(inode.Number))); err != nil {
+	if err := r.quarantineSpan(ctx, kv.Prefix(meta.ClassExtentBlock.Key(inode.Number))); err != nil {
 		return err
 	}
 	return r.quarantineSpan(ctx, kv.Prefix(meta.ClassAppend.Key(inode.Number)))

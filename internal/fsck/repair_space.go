@@ -68,7 +68,7 @@ func (r *repairer) repairSpace(ctx context.Context, _ []Violation) error {
 // and never relocated, because rewriting one would move it to the end of its file.
 func (r *repairer) scanReferences(ctx context.Context, referenced, leaked blockSet) (relocations []relocation, err error) {
 	var mutex sync.Mutex
-	for _, class := range []meta.Class{meta.ClassAppend, meta.ClassPage, meta.ClassInode} {
+	for _, class := range []meta.Class{meta.ClassAppend, meta.ClassExtentBlock, meta.ClassInode} {
 		err = errors.Join(err, records.ScanEach(ctx, r.client, kv.List(class.Key()), func(pair kv.Pair) error {
 			chunks, err := records.DecodeChunks(pair)
 			mutex.Lock()
@@ -213,20 +213,20 @@ func (r *repairer) relocateChunk(ctx context.Context, move relocation, volume me
 		return err
 	}
 	var operation kv.Operation
-	if records.GetClass(move.key) == meta.ClassPage {
-		page, err := meta.DecodePage(pair)
-		if err != nil || len(page) <= move.position {
+	if records.GetClass(move.key) == meta.ClassExtentBlock {
+		extentBlock, err := meta.DecodeExtentBlock(pair)
+		if err != nil || len(extentBlock) <= move.position {
 			return errors.Join(records.ErrVolumeInUse, err)
 		}
-		page[move.position].Runs = move.destination
-		operation.Put(move.key, page.Encode())
+		extentBlock[move.position].Runs = move.destination
+		operation.Put(move.key, extentBlock.Encode())
 		return r.offline.Commit(ctx, &operation)
 	}
 	inode, err := meta.DecodeInode(pair)
-	if inode == nil || len(inode.FirstPage) <= move.position {
+	if inode == nil || len(inode.FirstExtentBlock) <= move.position {
 		return errors.Join(records.ErrVolumeInUse, err)
 	}
-	inode.FirstPage[move.position].Runs = move.destination
+	inode.FirstExtentBlock[move.position].Runs = move.destination
 	return r.commitInode(ctx, &operation, inode)
 }
 
@@ -249,11 +249,11 @@ func (r *repairer) saveBlocks(ctx context.Context, runs []meta.Run) error {
 		chunks, inode.Size, inode.Blocks = append(chunks, chunk), inode.Size+uint64(chunk.Length), inode.Blocks+chunk.CountBlocks()
 	}
 	var operation kv.Operation
-	for page := range slices.Chunk(chunks, meta.ChunksPerPage) {
-		if inode.PageLimit++; inode.PageLimit == 1 {
-			inode.FirstPage = page
+	for extentBlock := range slices.Chunk(chunks, meta.ChunksPerExtentBlock) {
+		if inode.ExtentBlockLimit++; inode.ExtentBlockLimit == 1 {
+			inode.FirstExtentBlock = extentBlock
 		} else {
-			operation.Put(meta.ClassPage.Key(inode.Number, inode.PageLimit-1), meta.Page(page).Encode())
+			operation.Put(meta.ClassExtentBlock.Key(inode.Number, inode.ExtentBlockLimit-1), meta.ExtentBlock(extentBlock).Encode())
 		}
 	}
 	if err := r.nameInLostAndFound(ctx, inode, "blocks"); err != nil {

@@ -65,7 +65,7 @@ func verifyData(ctx context.Context, client *kv.Client, device chunkio.Disk, fin
 	if options.BytesPerSecond > 0 {
 		s.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), chunksPerRead*meta.ChunkSize)
 	}
-	for _, class := range []meta.Class{meta.ClassAppend, meta.ClassPage, meta.ClassInode} {
+	for _, class := range []meta.Class{meta.ClassAppend, meta.ClassExtentBlock, meta.ClassInode} {
 		readers, readContext := errgroup.WithContext(ctx)
 		readers.SetLimit(scrubConcurrency)
 		scanErr := records.ScanEach(readContext, client, kv.List(class.Key()), func(pair kv.Pair) error {
@@ -143,9 +143,9 @@ func (s *scrubber) describeDamage(ctx context.Context, key string, chunks []meta
 
 func describeChunk(key string, position int) string {
 	if records.GetClass(key) == meta.ClassAppend {
-		return "in an append that is not yet folded"
+		return "in an append that is not yet compacted"
 	}
-	return fmt.Sprintf("at offset %d", meta.GetKeyNumber(key, 1)*meta.PageSize+uint64(position)*meta.ChunkSize)
+	return fmt.Sprintf("at offset %d", meta.GetKeyNumber(key, 1)*meta.ExtentBlockSize+uint64(position)*meta.ChunkSize)
 }
 
 func (s *scrubber) readChunks(chunks []meta.Chunk) error {

@@ -29,11 +29,11 @@ func TestRepairOfAppendsPastTheSizeLimitIsPermanent(t *testing.T) {
 			require.Empty(t, repairVolume(t, v).Violations)
 			require.Subset(t, slices.Collect(maps.Keys(collectStoredBlocks(t, v))), slices.Collect(maps.Keys(originalBlocks)))
 
-			v.Use(func(*headless.Node) { v.WaitUntilSettled() })
+			v.Use(func(*headless.Node) { v.WaitForPendingWork() })
 			require.Empty(t, v.Check().Violations)
 			repaired := v.GetInode("/appended")
 			require.Equal(t, c.expectedSize, repaired.Size)
-			require.Equal(t, original.FirstPage, repaired.FirstPage)
+			require.Equal(t, original.FirstExtentBlock, repaired.FirstExtentBlock)
 		})
 	}
 }

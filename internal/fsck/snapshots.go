@@ -101,7 +101,7 @@ func (c *checker) verifySnapshots(ctx context.Context, device chunkio.Disk, repo
 
 // verifySnapshotData skips the chunks in verified, and adds the others.
 func (c *checker) verifySnapshotData(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk, verified blockSet, report *Report) error {
-	for _, class := range []meta.Class{meta.ClassInode, meta.ClassPage, meta.ClassAppend} {
+	for _, class := range []meta.Class{meta.ClassInode, meta.ClassExtentBlock, meta.ClassAppend} {
 		for pair, err := range reader.Scan(ctx, class.GetSpan()) {
 			if err != nil {
 				return err

@@ -75,6 +75,6 @@ const (
 	// DiskWritten follows a successful disk write, and DiskWriteStarted precedes each attempt.
 	DiskWriteStarted Name = "disk-write-started"
 	DiskWritten      Name = "disk-written"
-	// FenceRecording precedes the transaction that voids the incarnation's locks.
+	// FenceRecording precedes the transaction that revokes the incarnation's locks.
 	FenceRecording Name = "fence-recording"
 )

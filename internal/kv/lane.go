@@ -55,7 +55,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	holder.writes.Begin(&l.writtenKeys)
 	l.client.appendLeaseHolder(request)
 	b.appendHolderQueries(request)
-	conflicts, err := l.settle(ctx, request, sequenceValue)
+	conflicts, err := l.resolveOutcome(ctx, request, sequenceValue)
 	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
 		holder.replaceID() // An attempt may still commit.
@@ -105,8 +105,8 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte, planSpill func(*Opera
 	return e
 }
 
-// settle sends request until its outcome is known, and returns the indexes of failed operations.
-func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []byte) (map[int]bool, error) {
+// resolveOutcome sends request until its outcome is known, and returns the indexes of failed operations.
+func (l *lane) resolveOutcome(ctx context.Context, request *txnEncoder, sequenceValue []byte) (map[int]bool, error) {
 	var response txnResponse
 	hasUnansweredAttempt := false
 	err := l.client.retry(ctx, func(ctx context.Context, timeout time.Duration) (err error) {
@@ -124,7 +124,7 @@ func (l *lane) settle(ctx context.Context, request *txnEncoder, sequenceValue []
 	case hasUnansweredAttempt && errors.Is(err, ErrStoreFull):
 		err = ErrFenced // Unless that attempt has committed, it still can.
 	case err == nil || ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
-		// The outcome cannot be settled. Ending the incarnation keeps its space and locks until
+		// The outcome cannot be resolved. Ending the incarnation keeps its space and locks until
 		// its alive key is gone, after which no attempt can commit.
 		return nil, fmt.Errorf("%w: %v", ErrFenced, err) //nolint:errorlint // The cause must not match.
 	}

@@ -107,7 +107,7 @@ func selectProbe(probes map[*grpc.ClientConn]probe, endpointCount int) (best pro
 	return best, agreementCount == endpointCount || (isLeader(best.status) && 2*agreementCount > endpointCount), nil
 }
 
-// chooseRoute polls all endpoints until they confirm a route, and settles for an unconfirmed one after statusTimeout.
+// chooseRoute polls all endpoints until they confirm a route, and falls back to an unconfirmed one after statusTimeout.
 func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

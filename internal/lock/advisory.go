@@ -108,7 +108,7 @@ func (a Advisory) decodeHolders(state *advisoryState, pairs []kv.Pair) error {
 		}
 		if holder := meta.GetKeyNumber(pair.Key, 1); holder == a.incarnation.ID {
 			state.own, state.ownRevision = locks, pair.ModRevision
-		} else if !a.incarnation.IsKnownVoid(holder) {
+		} else if !a.incarnation.IsKnownRevoked(holder) {
 			if locks.IsDelegation() {
 				state.delegates = append(state.delegates, holder)
 			}

@@ -28,7 +28,7 @@ func (a Advisory) decodeQueue(pairs []kv.Pair) ([]queuedRequest, error) {
 		if err != nil || len(requests) != 1 {
 			return nil, errors.Join(meta.ErrCorrupt, err)
 		}
-		if id := meta.GetKeyNumber(pair.Key, 1); !a.incarnation.IsKnownVoid(id) {
+		if id := meta.GetKeyNumber(pair.Key, 1); !a.incarnation.IsKnownRevoked(id) {
 			queue = append(queue, queuedRequest{HeldLock{requests[0], id}, pair.Key})
 		}
 	}

@@ -134,7 +134,7 @@ func TestDelegationOfADeadNodeEndsWithItsFence(t *testing.T) {
 		delegate.member.End()
 		require.ErrorIs(t, delegate.TryLock(t.Context(), describeByteLock(1, 1)), kv.ErrFenced)
 		require.NoError(t, other.TryLock(t.Context(), describeByteLock(1, 0)))
-		require.True(t, other.member.IsKnownVoid(delegate.member.ID))
+		require.True(t, other.member.IsKnownRevoked(delegate.member.ID))
 	})
 }
 

@@ -78,7 +78,7 @@ func (m *Manager) wakeListeners(t topic) {
 	}
 }
 
-// sweepWakeUps deletes the wake-ups that were sent after the sweep of their recipient's departure. They have no
+// sweepWakeUps deletes the wake-ups that were sent after the sweep of their recipient's tombstone. They have no
 // condition, because they must not fail the operation that carries them.
 func (m *Manager) sweepWakeUps(ctx context.Context) error {
 	for pair, err := range m.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassRecall.Key())) {
@@ -87,7 +87,7 @@ func (m *Manager) sweepWakeUps(ctx context.Context) error {
 		} else if !isWakeUp(pair.Key) {
 			continue
 		}
-		if isVoid, _ := m.incarnation.IsVoid(ctx, meta.GetKeyNumber(pair.Key, 0)); isVoid {
+		if isRevoked, _ := m.incarnation.IsRevoked(ctx, meta.GetKeyNumber(pair.Key, 0)); isRevoked {
 			var deletion kv.Operation
 			deletion.Delete(pair.Key)
 			m.incarnation.Committer.Defer(&deletion, nil)
@@ -104,7 +104,7 @@ func (m *Manager) commitRelease(operation *kv.Operation) {
 }
 
 func (m *Manager) isOtherMember(id uint64) bool {
-	return id != 0 && id != m.incarnation.ID && !m.incarnation.IsKnownVoid(id)
+	return id != 0 && id != m.incarnation.ID && !m.incarnation.IsKnownRevoked(id)
 }
 
 // translateError returns kv.ErrFenced for a failure after the end of the incarnation.
@@ -170,12 +170,12 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 	return incarnation.WaitUntilValid(ctx)
 }
 
-// checkLiveness updates Incarnation.IsKnownVoid for ids.
+// checkLiveness updates Incarnation.IsKnownRevoked for ids.
 func checkLiveness(ctx context.Context, incarnation *membership.Incarnation, ids []uint64) error {
 	var reads errgroup.Group // Concurrent reads share a request.
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		reads.Go(func() error {
-			_, err := incarnation.IsVoid(ctx, id)
+			_, err := incarnation.IsRevoked(ctx, id)
 			return err
 		})
 	}

@@ -219,14 +219,14 @@ func TestUnusedReservationsDelayOthersOnlyOnce(t *testing.T) {
 	})
 }
 
-func TestWakeUpForADepartedMemberIsDeleted(t *testing.T) {
+func TestWakeUpForARevokedMemberIsDeleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
-		sender, departed := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
+		sender, revoked := v.Join(v.NewConfig(nil, nil)), v.Join(v.NewConfig(nil, nil))
 		startManager(sender)
-		require.NoError(t, departed.Close(t.Context()))
+		require.NoError(t, revoked.Close(t.Context()))
 		var operation kv.Operation
-		lock.PlanWakeUp(&operation, meta.RootInode, departed.ID)
+		lock.PlanWakeUp(&operation, meta.RootInode, revoked.ID)
 		_, err := sender.Committer.Commit(&operation)
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)

@@ -33,7 +33,7 @@ func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() b
 		}
 	})
 	incarnation.Repeat("sweep wake-ups", wakeUpSweepInterval, func(ctx context.Context) error {
-		if !incarnation.IsJanitor() {
+		if !incarnation.IsCoordinator() {
 			return nil
 		}
 		return m.sweepWakeUps(ctx)

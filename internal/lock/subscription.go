@@ -46,7 +46,7 @@ func (m *Manager) PlanNotifications(operation *kv.Operation, inode uint64, recip
 	n.planKeys(operation)
 }
 
-// NotifySubscribers returns the other subscribers of inode, once each has acknowledged a notification or is void. So has
+// NotifySubscribers returns the other subscribers of inode, once each has acknowledged a notification or is revoked. So has
 // each member in formerHolders, unless it has not answered for longer than its validity lasts. It writes the notifications,
 // except for the subscribers in notified, for which this incarnation's last change has committed PlanNotifications.
 // An incarnation must make one call at a time for each inode.
@@ -94,10 +94,10 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 	if err := sent.waitForAcknowledgements(ctx, acknowledgements); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(subscribers, m.incarnation.IsKnownVoid), nil
+	return slices.DeleteFunc(subscribers, m.incarnation.IsKnownRevoked), nil
 }
 
-// notifyMembers returns once each of recipients, which must share their acknowledgement topic, has acknowledged or is void.
+// notifyMembers returns once each of recipients, which must share their acknowledgement topic, has acknowledged or is revoked.
 func (m *Manager) notifyMembers(ctx context.Context, lockNumber uint64, recipients []uint64) error {
 	acknowledgements := m.addListener(getAcknowledgementTopic(lockNumber, recipients[0]))
 	defer acknowledgements.close()
@@ -119,9 +119,9 @@ func (n *notification) getKey(subscriber uint64) string {
 	return meta.ClassRecall.Key(subscriber, n.inode, n.sender.ID)
 }
 
-// dropVoidSubscribers reports whether any subscriber remains.
-func (n *notification) dropVoidSubscribers() bool {
-	n.pending = slices.DeleteFunc(n.pending, n.sender.IsKnownVoid)
+// dropRevokedSubscribers reports whether any subscriber remains.
+func (n *notification) dropRevokedSubscribers() bool {
+	n.pending = slices.DeleteFunc(n.pending, n.sender.IsKnownRevoked)
 	return len(n.pending) > 0
 }
 
@@ -150,7 +150,7 @@ func (n *notification) updatePending(results []kv.Result) {
 }
 
 func (n *notification) send(ctx context.Context) error {
-	for n.dropVoidSubscribers() {
+	for n.dropRevokedSubscribers() {
 		var operation kv.Operation
 		n.planKeys(&operation)
 		if _, err := n.sender.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
@@ -164,7 +164,7 @@ func (n *notification) send(ctx context.Context) error {
 }
 
 func (n *notification) waitForAcknowledgements(ctx context.Context, acknowledgements *listener) error {
-	for n.dropVoidSubscribers() {
+	for n.dropRevokedSubscribers() {
 		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, n.pending); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ func getLockOwner(lockKey kv.Pair) uint64 { return meta.GetKeyNumber(lockKey.Key
 func (m *Manager) splitLockKeys(pairs []kv.Pair) (readers []uint64, waiters []kv.Pair) {
 	for _, pair := range pairs {
 		switch id := getLockOwner(pair); {
-		case m.incarnation.IsKnownVoid(id):
+		case m.incarnation.IsKnownRevoked(id):
 		case meta.GetKeyNumber(pair.Key, 1) == meta.LockShared:
 			readers = append(readers, id)
 		case id != m.incarnation.ID:

@@ -12,7 +12,7 @@ import (
 )
 
 // Ticket is the head of an inode's queue after all conflicting holders have released their locks.
-// While it lasts, no other node is granted a lock or changes the inode, except to fold appends.
+// While it lasts, no other node is granted a lock or changes the inode, except to compact appends.
 // The waiters for a children lock or time lease only keep it from being granted, so they all have tickets at once.
 type Ticket struct {
 	// WasContested means that another node wrote to the inode or was queued ahead.

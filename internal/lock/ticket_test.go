@@ -76,7 +76,7 @@ func TestWaiterThatBecomesTheHolderGetsTheWholeRecallDeadline(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.NoError(t, first.WaitUntilValid(t.Context()))
 
-		// The evicted holder records its own departure, which the waiter learns only by asking.
+		// The evicted holder records its own tombstone, which the waiter learns only by asking.
 		<-first.Lifetime.Done()
 		require.NoError(t, first.Close(t.Context()))
 		require.NoError(t, <-outcome)

@@ -47,7 +47,7 @@ func (p *position) haveLeasesExpired(holders []uint64) bool {
 }
 
 // DeleteExpiredLeases deletes the keys that other incarnations have left of a time lease. While the ticket
-// lasts, all of them have expired or are void.
+// lasts, all of them have expired or are revoked.
 func (t *Ticket) DeleteExpiredLeases() error {
 	var operation kv.Operation
 	for _, span := range t.queue.getForeignSharedSpans() {

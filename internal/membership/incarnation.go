@@ -63,8 +63,8 @@ type Incarnation struct {
 	renewed atomic.Pointer[chan struct{}]
 	// advancing keeps a leave and a periodic AdvanceGeneration from conflicting. No other lock is held when it is taken.
 	advancing wait.Mutex
-	// voided has the ids of members that are known to be gone.
-	voided idSet
+	// revoked has the ids of members that are known to be gone.
+	revoked idSet
 
 	logSequences logSequences
 }
@@ -92,9 +92,9 @@ func (i *Incarnation) WaitUntilValid(ctx context.Context) error {
 	}
 }
 
-// IsJanitor reports whether this is the oldest live incarnation, which does the volume's shared
+// IsCoordinator reports whether this is the oldest live incarnation, which does the volume's shared
 // background work. Two nodes can both believe so, and that work must tolerate it.
-func (i *Incarnation) IsJanitor() bool { return i.rank.Load() == 0 }
+func (i *Incarnation) IsCoordinator() bool { return i.rank.Load() == 0 }
 
 // Repeat runs task in the background every interval until Lifetime ends, and logs its failures.
 // Close waits for it.
@@ -111,7 +111,7 @@ func (i *Incarnation) Repeat(name string, interval time.Duration, task func(cont
 // End gives up the incarnation. Pending and later commits fail.
 func (i *Incarnation) End() { i.end() }
 
-// Close ends the incarnation, waits for its disk writes, and records that it has left, which voids
+// Close ends the incarnation, waits for its disk writes, and records that it has left, which revokes
 // its locks and areas at once. The caller must have stopped answering from its caches.
 func (i *Incarnation) Close(ctx context.Context) error {
 	i.end()
@@ -119,7 +119,7 @@ func (i *Incarnation) Close(ctx context.Context) error {
 	i.tasks.Wait()
 	err := i.Writer.Close()
 	if err == nil {
-		err = recordDeparture(ctx, i.Client, meta.Member{Incarnation: i.ID})
+		err = recordTombstone(ctx, i.Client, meta.Member{Incarnation: i.ID})
 	}
 	return errors.Join(err, i.revokeLeases(ctx))
 }
@@ -167,24 +167,24 @@ func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
 	return nil
 }
 
-// IsVoid reports whether the fence or leave of another incarnation is recorded.
-func (i *Incarnation) IsVoid(ctx context.Context, id uint64) (bool, error) {
+// IsRevoked reports whether the fence or leave of another incarnation is recorded.
+func (i *Incarnation) IsRevoked(ctx context.Context, id uint64) (bool, error) {
 	if id == i.ID {
 		return false, nil
 	}
-	if i.voided.contains(id) {
+	if i.revoked.contains(id) {
 		return true, nil
 	}
 	snapshot, err := i.Client.Read(ctx, kv.Query{Span: kv.Key(meta.ClassMember.Key(id)), KeysOnly: true})
 	if err != nil || snapshot.Results[0].GetFirst().Exists() {
 		return false, err
 	}
-	i.voided.add(id)
+	i.revoked.add(id)
 	return true, nil
 }
 
-// IsKnownVoid is IsVoid without a read: false may be out of date.
-func (i *Incarnation) IsKnownVoid(id uint64) bool { return i.voided.contains(id) }
+// IsKnownRevoked is IsRevoked without a read: false may be out of date.
+func (i *Incarnation) IsKnownRevoked(id uint64) bool { return i.revoked.contains(id) }
 
 type idSet struct {
 	mutex sync.Mutex

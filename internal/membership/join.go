@@ -210,14 +210,14 @@ func (i *Incarnation) register(ctx context.Context) error {
 	}
 }
 
-// commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a departed
-// member: the departure key stops it until its lease is revoked.
+// commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a revoked
+// member: the tombstone key stops it until its lease is revoked.
 func (i *Incarnation) commitJoin(ctx context.Context, volume meta.Volume, volumeRevision int64) error {
 	memberKey := meta.ClassMember.Key(i.ID)
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassVolume.Key(), volumeRevision)
 	operation.RequireRevision(memberKey, 0)
-	operation.RequireRevision(meta.ClassDeparture.Key(i.ID), 0)
+	operation.RequireRevision(meta.ClassTombstone.Key(i.ID), 0)
 	planUpgrade(&operation, volume)
 	i.putMemberKeys(&operation, i.leases.joinLease)
 	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))

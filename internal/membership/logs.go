@@ -11,8 +11,8 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// departureSequence is the sequence number of the log records that a departure writes.
-const departureSequence = math.MaxUint64
+// tombstoneSequence is the sequence number of the log records that are written with a tombstone.
+const tombstoneSequence = math.MaxUint64
 
 // logSequences has the last sequence number of each class of log records.
 type logSequences struct {
@@ -50,10 +50,10 @@ func planFinalSpill(ctx context.Context, client *kv.Client, operation *kv.Operat
 	log, corruptKeys := meta.DecodeInlineLogs(snapshot.Results[1].Pairs)
 	if len(corruptKeys) > 0 {
 		// Allocations may be missing. This record does not decode, so no area is reused until a repair.
-		operation.Put(meta.ClassAllocationLog.Key(id, departureSequence-1), fmt.Appendf([]byte{0, 0}, "%q", corruptKeys))
+		operation.Put(meta.ClassAllocationLog.Key(id, tombstoneSequence-1), fmt.Appendf([]byte{0, 0}, "%q", corruptKeys))
 	}
 	if !hook.IsSet(hook.SkipFinalSpill) {
-		log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, departureSequence) })
+		log.PlanSpill(operation, func(class meta.Class) string { return class.Key(id, tombstoneSequence) })
 	}
 	operation.RequireNoneNewer(sequenceKeys, snapshot.Revision)
 	if len(log.Allocations)+len(log.Orphans)+len(log.UsageChanges)+len(corruptKeys) > 0 {

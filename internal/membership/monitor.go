@@ -26,7 +26,7 @@ const (
 // monitor finds members without a lease and decides which node fences them. Safety does not depend
 // on that choice: concurrent fences are correct, but they disturb a real disk and prolong an overload.
 //
-// The janitor fences every dead member at once, and retries until it succeeds. Any other node makes one
+// The coordinator fences every dead member at once, and retries until it succeeds. Any other node makes one
 // attempt, and only if it wins a takeover, so the attempts per member do not grow with the node count.
 // A check visits all members, so nodes outside the oldest monitorCount share about two checks in each
 // heartbeat interval. They matter when none of the oldest can fence.
@@ -70,23 +70,23 @@ func (m *monitor) checkAfterHeartbeat(ctx context.Context) error {
 // that: a fence can block behind the victim's hung write.
 func (m *monitor) startRecoveries(ctx context.Context) error {
 	members, err := ListMembers(ctx, m.Client)
-	observedAt, isJanitor := m.Now(), m.IsJanitor()
+	observedAt, isCoordinator := m.Now(), m.IsCoordinator()
 	for _, member := range members {
 		switch id := member.Incarnation; {
-		case member.IsAlive || id == m.ID || m.IsKnownVoid(id):
-		case isJanitor && m.fencing.add(id):
-			go m.fenceUntilVoid(ctx, member.Member, observedAt)
-		case !isJanitor && m.awaited.add(id):
+		case member.IsAlive || id == m.ID || m.IsKnownRevoked(id):
+		case isCoordinator && m.fencing.add(id):
+			go m.fenceUntilRevoked(ctx, member.Member, observedAt)
+		case !isCoordinator && m.awaited.add(id):
 			go m.takeOverFence(ctx, member.Member, observedAt)
 		}
 	}
 	return err
 }
 
-func (m *monitor) fenceUntilVoid(ctx context.Context, member meta.Member, observedAt time.Duration) {
+func (m *monitor) fenceUntilRevoked(ctx context.Context, member meta.Member, observedAt time.Duration) {
 	defer m.fencing.remove(member.Incarnation)
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = fenceRetryInterval {
-		if m.fenceUnlessVoid(ctx, member, observedAt) == nil {
+		if m.fenceUnlessRevoked(ctx, member, observedAt) == nil {
 			return
 		}
 	}
@@ -103,19 +103,19 @@ func (m *monitor) takeOverFence(ctx context.Context, member meta.Member, observe
 		latest.TakeoverCount++
 		return latest.TakeoverCount == member.TakeoverCount+1
 	}) == nil
-	hasFailed := isWinner && m.fenceUnlessVoid(ctx, member, observedAt) != nil
+	hasFailed := isWinner && m.fenceUnlessRevoked(ctx, member, observedAt) != nil
 	if m.fencing.remove(id); hasFailed {
 		_ = wait.Sleep(ctx, failedTakeoverDelay)
 	}
 }
 
-func (m *monitor) fenceUnlessVoid(ctx context.Context, member meta.Member, observedAt time.Duration) error {
-	if isVoid, err := m.IsVoid(ctx, member.Incarnation); isVoid || err != nil {
+func (m *monitor) fenceUnlessRevoked(ctx context.Context, member meta.Member, observedAt time.Duration) error {
+	if isRevoked, err := m.IsRevoked(ctx, member.Incarnation); isRevoked || err != nil {
 		return err
 	}
 	err := fenceMember(ctx, m.Config, member, observedAt)
 	if err == nil {
-		m.voided.add(member.Incarnation)
+		m.revoked.add(member.Incarnation)
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 // applyFence cuts a member's access to the disk.
 //
 // A fence of a reusable identity would also cut off the member's successor, if another node recorded
-// the departure meanwhile. That is safe, but fails the successor's writes. So such a fence starts only
+// the tombstone meanwhile. That is safe, but fails the successor's writes. So such a fence starts only
 // while the member exists, and has a key while it runs, for which a successor waits before it attaches.
 // The same key tells the other nodes to quiesce, if the fence method needs that.
 func applyFence(ctx context.Context, config Config, member meta.Member) error {

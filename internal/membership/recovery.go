@@ -51,7 +51,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
 		return err
 	}
-	if err := recordDeparture(ctx, config.Client, member); err != nil {
+	if err := recordTombstone(ctx, config.Client, member); err != nil {
 		return err
 	}
 	log.Info("fenced a member")
@@ -87,18 +87,18 @@ func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*
 	return err
 }
 
-// recordDeparture voids the locks, pins, horizon and areas of an incarnation that can no
+// recordTombstone revokes the locks, pins, horizon and areas of an incarnation that can no
 // longer write to the disk or answer from a cache. member has a fence identity if its process may still run.
-func recordDeparture(ctx context.Context, client *kv.Client, member meta.Member) error {
+func recordTombstone(ctx context.Context, client *kv.Client, member meta.Member) error {
 	hook.Trace(hook.FenceRecording, member.Incarnation)
 	for {
-		if err := tryRecordDeparture(ctx, client, member); !errors.Is(err, kv.ErrConflict) {
+		if err := tryRecordTombstone(ctx, client, member); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
 }
 
-func tryRecordDeparture(ctx context.Context, client *kv.Client, member meta.Member) error {
+func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Member) error {
 	id := member.Incarnation
 	var operation kv.Operation
 	if isMember, err := planFinalSpill(ctx, client, &operation, id); !isMember {
@@ -108,7 +108,7 @@ func tryRecordDeparture(ctx context.Context, client *kv.Client, member meta.Memb
 	operation.Delete(meta.ClassAlive.Key(id))
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
-	operation.Put(meta.ClassDeparture.Key(id), nil)
+	operation.Put(meta.ClassTombstone.Key(id), nil)
 	if member.FenceIdentity.HasInitiators() {
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
 	}

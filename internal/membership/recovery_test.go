@@ -28,14 +28,14 @@ func writeBlock(member *membership.Incarnation) error {
 	return member.Writer.Write(0, [][]byte{{1}})
 }
 
-func TestPartitionedMemberIsVoidWithinTenSeconds(t *testing.T) {
+func TestPartitionedMemberIsRevokedWithinTenSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		victim, survivor := joinAndPartition(v), v.Join(v.NewConfig(nil, nil))
 		time.Sleep(10 * time.Second)
-		isVoid, err := survivor.IsVoid(t.Context(), victim.ID)
+		isRevoked, err := survivor.IsRevoked(t.Context(), victim.ID)
 		require.NoError(t, err)
-		require.True(t, isVoid)
+		require.True(t, isRevoked)
 		require.ErrorIs(t, writeBlock(victim), fence.ErrFenced)
 	})
 }

@@ -17,21 +17,21 @@ var ownerIndexes = []struct {
 	{meta.ClassSubscription, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0},
 }
 
-// SweepDepartures deletes the void keys of departed incarnations, and calls adopt to take over
-// their deferred work. A departure is swept again if its sweeper dies first.
-func (i *Incarnation) SweepDepartures(ctx context.Context, adopt func(context.Context) error) error {
-	snapshot, err := i.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassDeparture.Key()), Limit: kv.MaxWidth})
+// SweepTombstones deletes the keys of revoked incarnations, and calls adopt to take over
+// their deferred work. A tombstone is swept again if its sweeper dies first.
+func (i *Incarnation) SweepTombstones(ctx context.Context, adopt func(context.Context) error) error {
+	snapshot, err := i.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassTombstone.Key()), Limit: kv.MaxWidth})
 	if err != nil || len(snapshot.Results[0].Pairs) == 0 {
 		return err
 	}
 	var completion kv.Operation
-	departed := map[uint64]bool{}
+	revoked := map[uint64]bool{}
 	for _, pair := range snapshot.Results[0].Pairs {
-		departed[meta.GetKeyNumber(pair.Key, 0)] = true
+		revoked[meta.GetKeyNumber(pair.Key, 0)] = true
 		completion.Delete(pair.Key)
 	}
 	for _, owned := range ownerIndexes {
-		if err := i.deleteOwnedKeys(ctx, owned.class, owned.index, departed); err != nil {
+		if err := i.deleteOwnedKeys(ctx, owned.class, owned.index, revoked); err != nil {
 			return err
 		}
 	}
@@ -42,13 +42,13 @@ func (i *Incarnation) SweepDepartures(ctx context.Context, adopt func(context.Co
 	return err
 }
 
-func (i *Incarnation) deleteOwnedKeys(ctx context.Context, class meta.Class, ownerIndex int, departed map[uint64]bool) error {
+func (i *Incarnation) deleteOwnedKeys(ctx context.Context, class meta.Class, ownerIndex int, revoked map[uint64]bool) error {
 	deletion := &kv.Operation{}
 	for pair, err := range i.Client.Scan(ctx, kv.Prefix(class.Key())) {
 		if err != nil {
 			return err
 		}
-		if departed[meta.GetKeyNumber(pair.Key, ownerIndex)] {
+		if revoked[meta.GetKeyNumber(pair.Key, ownerIndex)] {
 			deletion.Delete(pair.Key)
 		}
 		if deletion.GetWidth() == kv.MaxWidth {

@@ -12,8 +12,8 @@ func CheckRecord(pair kv.Pair) (err error) {
 		err = d.readInode(&Inode{Number: GetKeyNumber(pair.Key, 0)})
 	case ClassEntry:
 		_, err = d.readEntry(pair)
-	case ClassPage:
-		_, err = d.readPage(pair.Key)
+	case ClassExtentBlock:
+		_, err = d.readExtentBlock(pair.Key)
 	case ClassAppend:
 		_, err = DecodeAppend(pair)
 	case ClassOrphanLog:
@@ -38,7 +38,7 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
-	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassFolder, ClassPreallocation, ClassUsageState:
+	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassCompactionOwner, ClassPreallocation, ClassUsageState:
 		_, err = DecodeNumber(pair.Value)
 	}
 	return err

@@ -11,7 +11,7 @@ import (
 
 func TestCheckRecordAgreesWithTheDecoders(t *testing.T) {
 	for name, class := range map[string]meta.Class{
-		"inode": meta.ClassInode, "entry": meta.ClassEntry, "page": meta.ClassPage, "append": meta.ClassAppend,
+		"inode": meta.ClassInode, "entry": meta.ClassEntry, "page": meta.ClassExtentBlock, "append": meta.ClassAppend,
 		"directory time": meta.ClassDirectoryTime, "area owner": meta.ClassAreaOwner, "merge state": meta.ClassMergeState,
 		"space log": meta.ClassFreeLog, "advisory locks": meta.ClassAdvisory, "member": meta.ClassMember,
 		"bitmap": meta.ClassAreaBitmap, "usage page": meta.ClassAreaUsage, "number": meta.ClassHorizon,

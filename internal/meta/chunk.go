@@ -8,11 +8,11 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 )
 
-// A file is an array of chunks, and its extent map is an array of pages of chunks.
+// A file is an array of chunks, and its extent map is an array of extent blocks of chunks.
 const (
-	ChunkSize     = 64 << 10
-	ChunksPerPage = 64
-	PageSize      = ChunkSize * ChunksPerPage
+	ChunkSize            = 64 << 10
+	ChunksPerExtentBlock = 64
+	ExtentBlockSize      = ChunkSize * ChunksPerExtentBlock
 
 	maxBlock = 1 << 50
 )
@@ -29,8 +29,8 @@ func (r Run) GetEnd() uint64 { return r.Block + r.Count }
 // CountBlocks returns the number of blocks that hold length bytes.
 func CountBlocks(length int) uint64 { return uint64(length+disk.BlockSize-1) / disk.BlockSize }
 
-// CountPages returns the number of pages that a file of size bytes spans.
-func CountPages(size uint64) uint64 { return (size + PageSize - 1) / PageSize }
+// CountExtentBlocks returns the number of extent blocks that a file of size bytes spans.
+func CountExtentBlocks(size uint64) uint64 { return (size + ExtentBlockSize - 1) / ExtentBlockSize }
 
 // Chunk locates up to ChunkSize bytes of a file, in blocks that nothing else refers to. The zero
 // Chunk is a hole.
@@ -49,36 +49,36 @@ func (c Chunk) IsHole() bool { return c.Length == 0 }
 // CountBlocks returns the number of blocks in the chunk's runs.
 func (c Chunk) CountBlocks() uint64 { return CountBlocks(int(c.Length)) }
 
-// Page is the chunks of PageSize bytes of a file. Chunks past its length are holes.
-type Page []Chunk
+// ExtentBlock is the chunks of ExtentBlockSize bytes of a file. Chunks past its length are holes.
+type ExtentBlock []Chunk
 
-// GetChunk returns the chunk that has chunkIndex in the file, which lies in this page.
-func (p Page) GetChunk(chunkIndex uint64) Chunk {
-	if index := chunkIndex % ChunksPerPage; index < uint64(len(p)) {
+// GetChunk returns the chunk that has chunkIndex in the file, which lies in this extent block.
+func (p ExtentBlock) GetChunk(chunkIndex uint64) Chunk {
+	if index := chunkIndex % ChunksPerExtentBlock; index < uint64(len(p)) {
 		return p[index]
 	}
 	return Chunk{}
 }
 
-// Encode returns the stored form of the page.
-func (p Page) Encode() []byte {
+// Encode returns the stored form of the extent block.
+func (p ExtentBlock) Encode() []byte {
 	e := make(encoder, 0, 12*len(p)+8)
 	e.writeChunks(p)
 	return e
 }
 
-// DecodePage decodes a pair of ClassPage.
-func DecodePage(pair kv.Pair) (Page, error) {
+// DecodeExtentBlock decodes a pair of ClassExtentBlock.
+func DecodeExtentBlock(pair kv.Pair) (ExtentBlock, error) {
 	d := decoder{data: pair.Value}
-	return d.readPage(pair.Key)
+	return d.readExtentBlock(pair.Key)
 }
 
-func (d *decoder) readPage(key string) (Page, error) {
-	page := d.readChunks(ChunksPerPage)
+func (d *decoder) readExtentBlock(key string) (ExtentBlock, error) {
+	extentBlock := d.readChunks(ChunksPerExtentBlock)
 	if err := d.finish(); err != nil {
-		return nil, fmt.Errorf("page %d of inode %d: %w", GetKeyNumber(key, 1), GetKeyNumber(key, 0), err)
+		return nil, fmt.Errorf("extent block %d of inode %d: %w", GetKeyNumber(key, 1), GetKeyNumber(key, 0), err)
 	}
-	return page, nil
+	return extentBlock, nil
 }
 
 // Append is bytes added to a file in shared append mode. The file continues after Inode.Size with

@@ -57,11 +57,11 @@ func encodeEntry(entry meta.Entry) []byte {
 }
 
 var (
-	sampleRuns  = []meta.Run{{Block: 900, Count: 1}, {Block: 300, Count: 2}}
-	samplePage  = meta.Page{{}, {Length: 9000, ValidLength: 8000, Checksum: 0xdeadbeef, Runs: sampleRuns}}
-	sampleInode = &meta.Inode{
+	sampleRuns        = []meta.Run{{Block: 900, Count: 1}, {Block: 300, Count: 2}}
+	sampleExtentBlock = meta.ExtentBlock{{}, {Length: 9000, ValidLength: 8000, Checksum: 0xdeadbeef, Runs: sampleRuns}}
+	sampleInode       = &meta.Inode{
 		Mode: syscall.S_IFREG | 0o644, UID: 1, GID: 2, Links: 1, Size: 73_536, Blocks: 3, ChangeTime: 1 << 60, AccessTime: -5,
-		Parent: 1, Name: "name", Xattrs: []meta.Xattr{{Name: "user.a", Value: "b"}}, FirstPage: samplePage,
+		Parent: 1, Name: "name", Xattrs: []meta.Xattr{{Name: "user.a", Value: "b"}}, FirstExtentBlock: sampleExtentBlock,
 	}
 )
 
@@ -69,8 +69,8 @@ var (
 var binaryCodecs = map[string]codec{
 	"inode":          newCodec(sampleInode, (*meta.Inode).Encode, meta.DecodeInode),
 	"entry":          newCodec(meta.Entry{Number: 5, Type: syscall.S_IFREG, Inode: sampleInode}, encodeEntry, meta.DecodeEntry),
-	"page":           newCodec(samplePage, meta.Page.Encode, meta.DecodePage),
-	"append":         newCodec(meta.Append{Time: 9, Chunks: samplePage[1:]}, meta.Append.Encode, meta.DecodeAppend),
+	"page":           newCodec(sampleExtentBlock, meta.ExtentBlock.Encode, meta.DecodeExtentBlock),
+	"append":         newCodec(meta.Append{Time: 9, Chunks: sampleExtentBlock[1:]}, meta.Append.Encode, meta.DecodeAppend),
 	"directory time": newCodec(meta.DirectoryTime{ModifyTime: 1, ChangeTime: 2}, meta.DirectoryTime.Encode, decodeDirectoryTime),
 	"area owner":     newCodec(meta.AreaOwner{Incarnation: 3, Released: true}, meta.AreaOwner.Encode, meta.DecodeAreaOwner),
 	"merge state":    newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600}, meta.MergeState.Encode, meta.DecodeMergeState),
@@ -139,9 +139,9 @@ func TestInodeRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		inode := rapid.Make[meta.Inode]().Draw(t, "inode")
 		inode.Number, inode.Revision = testNumber, testRevision
-		inode.Size, inode.Blocks, inode.PageLimit = inode.Size%meta.MaxFileSize, inode.Blocks%(1<<50), inode.PageLimit/2
+		inode.Size, inode.Blocks, inode.ExtentBlockLimit = inode.Size%meta.MaxFileSize, inode.Blocks%(1<<50), inode.ExtentBlockLimit/2
 		inode.Xattrs = append([]meta.Xattr(nil), inode.Xattrs...)
-		inode.FirstPage = append(meta.Page(nil), rapid.SliceOfN(rapid.Custom(drawChunk), 0, meta.ChunksPerPage).Draw(t, "chunks")...)
+		inode.FirstExtentBlock = append(meta.ExtentBlock(nil), rapid.SliceOfN(rapid.Custom(drawChunk), 0, meta.ChunksPerExtentBlock).Draw(t, "chunks")...)
 		decoded, err := meta.DecodeInode(buildPair(inode.Encode()))
 		require.NoError(t, err)
 		require.Equal(t, &inode, decoded)
@@ -153,7 +153,7 @@ func TestDecodersRejectInvalidGeometry(t *testing.T) {
 		_, err := testVolume.DecodeRuns(buildPair(meta.EncodeRuns([]meta.Run{run})))
 		require.ErrorIs(t, err, meta.ErrCorrupt, "run %v", run)
 	}
-	_, err := meta.DecodePage(buildPair(make(meta.Page, meta.ChunksPerPage+1).Encode()))
+	_, err := meta.DecodeExtentBlock(buildPair(make(meta.ExtentBlock, meta.ChunksPerExtentBlock+1).Encode()))
 	require.ErrorIs(t, err, meta.ErrCorrupt)
 	for expected, volume := range map[string]meta.Volume{
 		"format version 3": {FormatVersion: 3, AreaBlocks: 64, AreaCount: 1},

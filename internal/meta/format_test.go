@@ -99,7 +99,7 @@ func checkStoredVolume(t *testing.T, endpoints []string, version uint32) {
 	require.Equal(t, stored.Tree, v.ReadTree())
 	requireVersion(meta.FormatVersion)
 
-	v.Use(func(*headless.Node) { v.WaitUntilSettled() })
+	v.Use(func(*headless.Node) { v.WaitForPendingWork() })
 	require.Equal(t, stored.Tree, v.ReadTree())
 	v.Use(func(member *headless.Node) {
 		_, err := member.CreateFile(t.Context(), meta.RootInode, "new", []byte("new"))

@@ -20,7 +20,7 @@ const maxEntryBytes = 1 + 7*binary.MaxVarintLen64
 // InlineLog is the content of ClassSequence values. A spill moves it to ClassAllocationLog, ClassOrphanLog and ClassUsageLog.
 //
 // An entry is spilled before its incarnation's read horizon reaches the entry's revision, before the area of its
-// run is released, and at the latest in the transaction that records the departure. So merges of the space logs
+// run is released, and at the latest in the transaction that records the tombstone. So merges of the space logs
 // need not read it.
 type InlineLog struct {
 	Allocations  []Run

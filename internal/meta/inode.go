@@ -31,7 +31,7 @@ type Xattr struct{ Name, Value string }
 
 // Inode is one version of an inode's record. A decoded Inode is shared, so change only a Clone.
 type Inode struct {
-	// Number and Revision come from the key. Every change to a page also rewrites the inode.
+	// Number and Revision come from the key. Every change to an extent block also rewrites the inode.
 	Number   uint64
 	Revision int64
 
@@ -51,7 +51,7 @@ type Inode struct {
 	WriterHasPages bool
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
-	// LostWrites does not include the loss that a departed Writer implies.
+	// LostWrites does not include the loss that a revoked Writer implies.
 	LostWrites LostWrites
 
 	// Parent and Name locate the inode's only entry. They are zero for the root, an orphan, and a
@@ -61,15 +61,15 @@ type Inode struct {
 
 	Target string
 	Xattrs []Xattr
-	// FirstPage is page 0. No other page at or after PageLimit exists.
-	FirstPage Page
-	PageLimit uint64
+	// FirstExtentBlock is extent block 0. No other extent block at or after ExtentBlockLimit exists.
+	FirstExtentBlock ExtentBlock
+	ExtentBlockLimit uint64
 }
 
 // GetType returns the file type bits of the mode.
 func (i *Inode) GetType() uint32 { return i.Mode & syscall.S_IFMT }
 
-// IsReclaimed reports whether the inode is an orphan whose pages are being freed, and so no longer
+// IsReclaimed reports whether the inode is an orphan whose extent blocks are being freed, and so no longer
 // has a type or a valid extent map.
 func (i *Inode) IsReclaimed() bool { return i.Mode == 0 }
 
@@ -82,11 +82,13 @@ func (i *Inode) Clone() *Inode {
 	return &clone
 }
 
-// GetFirstExcessPage returns the index of the first stored page that lies wholly past Size.
-func (i *Inode) GetFirstExcessPage() uint64 { return max(CountPages(i.Size), 1) }
+// GetFirstExcessExtentBlock returns the index of the first stored extent block that lies wholly past Size.
+func (i *Inode) GetFirstExcessExtentBlock() uint64 { return max(CountExtentBlocks(i.Size), 1) }
 
-// HasExcessPages reports whether a truncation left pages that must be freed before the file grows.
-func (i *Inode) HasExcessPages() bool { return i.PageLimit > i.GetFirstExcessPage() }
+// HasExcessExtentBlocks reports whether a truncation left extent blocks that must be freed before the file grows.
+func (i *Inode) HasExcessExtentBlocks() bool {
+	return i.ExtentBlockLimit > i.GetFirstExcessExtentBlock()
+}
 
 // GetXattr returns the value of an extended attribute, and whether it exists.
 func (i *Inode) GetXattr(name string) (string, bool) {
@@ -136,13 +138,13 @@ func (i *Inode) getFlags() (flags uint64) {
 // Encode returns the stored form of the record.
 func (i *Inode) Encode() []byte { return i.appendTo(make(encoder, 0, i.estimateBytes())) }
 
-func (i *Inode) estimateBytes() int { return 80 + len(i.Name) + 16*len(i.FirstPage) }
+func (i *Inode) estimateBytes() int { return 80 + len(i.Name) + 16*len(i.FirstExtentBlock) }
 
 func (i *Inode) appendTo(e encoder) []byte {
 	for _, field := range [...]uint32{i.Mode, i.UID, i.GID, i.Links, i.Device} {
 		e.writeUint32(field)
 	}
-	for _, field := range [...]uint64{i.Size, i.Blocks, i.Writer, i.Parent, i.PageLimit} {
+	for _, field := range [...]uint64{i.Size, i.Blocks, i.Writer, i.Parent, i.ExtentBlockLimit} {
 		e.writeUint(field)
 	}
 	e.writeInt(i.ChangeTime)
@@ -156,7 +158,7 @@ func (i *Inode) appendTo(e encoder) []byte {
 		e.writeString(xattr.Name)
 		e.writeString(xattr.Value)
 	}
-	e.writeChunks(i.FirstPage)
+	e.writeChunks(i.FirstExtentBlock)
 	e.writeLostWrites(i.LostWrites)
 	return e
 }
@@ -194,7 +196,7 @@ func (d *decoder) readInode(i *Inode) error {
 		Number: i.Number, Revision: i.Revision,
 		Mode: d.readUint32(), UID: d.readUint32(), GID: d.readUint32(), Links: d.readUint32(), Device: d.readUint32(),
 		Size: d.readUint(), Blocks: d.readBounded(maxBlock), Writer: d.readUint(), Parent: d.readUint(),
-		PageLimit: d.readBounded(math.MaxInt64), ChangeTime: d.readInt(),
+		ExtentBlockLimit: d.readBounded(math.MaxInt64), ChangeTime: d.readInt(),
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
@@ -205,7 +207,7 @@ func (d *decoder) readInode(i *Inode) error {
 	for remaining := d.readCount(); remaining > 0 && !d.failed; remaining-- {
 		i.Xattrs = append(i.Xattrs, Xattr{d.readString(), d.readString()})
 	}
-	i.FirstPage = d.readChunks(ChunksPerPage)
+	i.FirstExtentBlock = d.readChunks(ChunksPerExtentBlock)
 	i.LostWrites = d.readLostWrites()
 	if err := d.finish(); err != nil {
 		return fmt.Errorf("inode %d: %w", i.Number, err)

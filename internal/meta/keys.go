@@ -21,24 +21,24 @@ const (
 	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
 	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.
 	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number, and an InlineLog.
-	ClassDeparture   Class = "D" // incarnation: empty, until its leftover keys are swept.
+	ClassTombstone   Class = "D" // incarnation: empty, until its leftover keys are swept.
 
 	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence that other nodes wait for runs.
 	ClassFencedHost   Class = "E" // incarnation: Member, from its fence until its host joins again.
 	ClassGeneration   Class = "g" // A counter that members advance, and then record on the disk in a GenerationStamp.
 	ClassCommitToken  Class = "T" // The random token of the last commit of an offline command.
 
-	ClassInode         Class = "i" // inode: Inode.
-	ClassEntry         Class = "e" // parent, name: Entry.
-	ClassDirectoryTime Class = "t" // inode: DirectoryTime.
-	ClassLateChange    Class = "u" // inode: empty. A change of entries rewrites it if it cannot raise the DirectoryTime.
-	ClassPage          Class = "p" // inode, page index: Page.
-	ClassAppend        Class = "a" // inode, incarnation, sequence: Append.
-	ClassAppendGate    Class = "G" // inode: empty. Appends commit while it exists.
-	ClassFolder        Class = "f" // inode: the incarnation that folds its appends, while Inode.SharedAppend.
-	ClassOrphan        Class = "O" // inode: the incarnation that is to reclaim its space.
-	ClassOrphanLog     Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
-	ClassTopology      Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
+	ClassInode           Class = "i" // inode: Inode.
+	ClassEntry           Class = "e" // parent, name: Entry.
+	ClassDirectoryTime   Class = "t" // inode: DirectoryTime.
+	ClassLateChange      Class = "u" // inode: empty. A change of entries rewrites it if it cannot raise the DirectoryTime.
+	ClassExtentBlock     Class = "p" // inode, extent block index: ExtentBlock.
+	ClassAppend          Class = "a" // inode, incarnation, sequence: Append.
+	ClassAppendGate      Class = "G" // inode: empty. Appends commit while it exists.
+	ClassCompactionOwner Class = "f" // inode: the incarnation that compacts its appends, while Inode.SharedAppend.
+	ClassOrphan          Class = "O" // inode: the incarnation that is to reclaim its space.
+	ClassOrphanLog       Class = "o" // incarnation, sequence: unlinked inodes that need no ClassOrphan key. Some may be reclaimed.
+	ClassTopology        Class = "Z" // Empty. Every move of a directory to another parent rewrites it.
 
 	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
 	ClassPin          Class = "P" // inode, incarnation: empty.

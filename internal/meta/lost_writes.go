@@ -11,7 +11,7 @@ type LossState uint8
 // The states of LostWrites.
 const (
 	NoLoss LossState = iota
-	// PossibleLoss means that an incarnation departed with the exclusive lock, and has not reported on its buffer.
+	// PossibleLoss means that an incarnation was revoked with the exclusive lock, and has not reported on its buffer.
 	PossibleLoss
 	// ConfirmedLoss means that a node has discarded buffered writes.
 	ConfirmedLoss
@@ -32,8 +32,8 @@ func (l *LostWrites) Add(state LossState, writer uint64) {
 	*l = LostWrites{State: max(l.State, state), Writer: writer}
 }
 
-// RemoveDepartedWriter turns the exclusive lock, if any, into a mark. The caller knows that its holder has departed.
-func (i *Inode) RemoveDepartedWriter() {
+// RemoveRevokedWriter turns the exclusive lock, if any, into a mark. The caller knows that its holder is revoked.
+func (i *Inode) RemoveRevokedWriter() {
 	if i.Writer != 0 {
 		i.LostWrites.Add(PossibleLoss, i.Writer)
 		i.Writer = 0

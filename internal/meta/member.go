@@ -9,7 +9,7 @@ import (
 )
 
 // Member describes an incarnation from its join until its fence or clean leave is recorded. The
-// locks, pins and areas of an incarnation without this record are void.
+// locks, pins and areas of an incarnation without this record are revoked.
 type Member struct {
 	Incarnation   uint64         `json:"-"`
 	NodeName      string         `json:"node_name"`

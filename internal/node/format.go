@@ -59,7 +59,7 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	if _, err := client.Apply(ctx, operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
-	_, err = meta.LoadVolume(ctx, client, device) // Settles a conflict, which a retry can also cause.
+	_, err = meta.LoadVolume(ctx, client, device) // Resolves the outcome after a conflict, which a retry can also cause.
 	return err
 }
 

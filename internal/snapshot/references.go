@@ -35,10 +35,10 @@ type References struct {
 	inodeCount uint64
 }
 
-// FindReferences decodes every inode, page and append of source.
+// FindReferences decodes every inode, extent block and append of source.
 func FindReferences(ctx context.Context, source Source, volume meta.Volume) (*References, error) {
 	r := &References{Bitmaps: map[uint64]meta.Bitmap{}, volume: volume, isUnlinked: map[uint64]bool{}}
-	for _, class := range []meta.Class{meta.ClassInode, meta.ClassPage, meta.ClassAppend} {
+	for _, class := range []meta.Class{meta.ClassInode, meta.ClassExtentBlock, meta.ClassAppend} {
 		for pair, err := range source.Scan(ctx, class.GetSpan()) {
 			if err != nil {
 				return nil, err
@@ -67,7 +67,7 @@ func (r *References) addPair(pair kv.Pair) error {
 		return nil
 	}
 	r.inodeCount++
-	return r.addChunks(inode.FirstPage)
+	return r.addChunks(inode.FirstExtentBlock)
 }
 
 func (r *References) addChunks(chunks []meta.Chunk) error {

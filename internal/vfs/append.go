@@ -17,10 +17,10 @@ import (
 
 const (
 	maxBufferedAppendBytes = 1 << 20
-	// An appender counts the unfolded appends after it has added this many chunks, and folds them
-	// itself while there are more than maxUnfoldedAppends.
-	chunksBetweenChecks = 32
-	maxUnfoldedAppends  = 2048
+	// An appender counts the uncompacted appends after it has added this many chunks, and compacts them
+	// itself while there are more than maxUncompactedAppends.
+	chunksBetweenChecks   = 32
+	maxUncompactedAppends = 2048
 	// A shared append has no offset until it commits, so a larger file takes appends only under the lock,
 	// where they fail with EFBIG. Shared appends add no holes, so crossing the margin takes 2 EiB of data.
 	maxSharedAppendSize = meta.MaxFileSize / 2
@@ -34,8 +34,8 @@ var errSharedAppend = errors.New("the file is in shared append mode")
 type appendBuffer struct {
 	// isPending is set from the first append until all of them have committed or failed.
 	isPending atomic.Bool
-	// foldGeneration tells a background folder that a later one has replaced it.
-	foldGeneration atomic.Uint64
+	// compactionGeneration tells a background compaction that a later one has replaced it.
+	compactionGeneration atomic.Uint64
 	// registeredSession has an appender key for the file. It is written under publishing.
 	registeredSession atomic.Pointer[session]
 	// isActive means that an append has come since the last maintenance pass.
@@ -141,11 +141,11 @@ func (s *session) discardAppends(n *inode, cause error) {
 // otherwise under the exclusive lock.
 func (s *session) commitAppends(n *inode, data []byte) error {
 	ctx := s.Lifetime
-	if err := s.limitUnfoldedAppends(ctx, n); err != nil {
+	if err := s.limitUncompactedAppends(ctx, n); err != nil {
 		return err
 	}
 	var chunks []meta.Chunk
-	defer func() { s.allocator.Settle(chunks) }()
+	defer func() { s.allocator.FinishAllocation(chunks) }()
 	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
 		mayShare := !hasPrivileges(n.record.Load())
@@ -169,7 +169,7 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 
 // isGateLikelyOpen requires publishing. Chunks of an append record are not aligned to the file's
 // chunks, so they are written in vain if the gate is closed. It asks the store unless this node has
-// appended so recently that the folder keeps the gate open.
+// appended so recently that the compaction owner keeps the gate open.
 func (s *session) isGateLikelyOpen(ctx context.Context, n *inode) bool {
 	if !n.record.Load().SharedAppend {
 		return false
@@ -209,14 +209,14 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 	return s.publish(n, keepLock, &kv.Operation{})
 }
 
-func (s *session) limitUnfoldedAppends(ctx context.Context, n *inode) error {
+func (s *session) limitUncompactedAppends(ctx context.Context, n *inode) error {
 	for n.appends.uncheckedChunks >= chunksBetweenChecks {
 		snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassAppend.Key(n.number)), CountOnly: true})
-		if err != nil || snapshot.Results[0].Count <= maxUnfoldedAppends {
+		if err != nil || snapshot.Results[0].Count <= maxUncompactedAppends {
 			n.appends.uncheckedChunks = 0
 			return err
 		}
-		if _, err := s.fold(ctx, n); err != nil && !errors.Is(err, kv.ErrConflict) {
+		if _, err := s.compactAppends(ctx, n); err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ func (s *session) shrinkSharedAppend(ctx context.Context, n *inode, change Attri
 		return err
 	}
 	raiseTo(&n.kernel.notifier.changedRevision, n.record.Load().Revision) // The size in the record may be unchanged.
-	if n.record.Load().HasExcessPages() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
+	if n.record.Load().HasExcessExtentBlocks() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
 		s.reclaimer.AddKeyed(n.number, 0)
 	}
 	return nil
@@ -55,11 +55,13 @@ func (t *transaction) planShrinking(n *inode, record *meta.Inode, change Attribu
 		return errNoSharedAppend
 	}
 	freed := planAppendCut(&t.Operation, v.appends, size-min(size, record.Size))
-	b := s.storage.NewBuffer(record, func(ctx context.Context, index uint64) (meta.Page, error) { return s.loadPageInto(ctx, v, index) })
+	b := s.storage.NewBuffer(record, func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
+		return s.loadExtentBlockInto(ctx, v, index)
+	})
 	defer b.Close()
 	if b.Record = record; size <= record.Size {
 		record.SharedAppend = false
-		t.Delete(meta.ClassFolder.Key(n.number))
+		t.Delete(meta.ClassCompactionOwner.Key(n.number))
 		if err := b.SetSize(t.ctx, size); err != nil {
 			return err
 		}
@@ -69,7 +71,7 @@ func (t *transaction) planShrinking(n *inode, record *meta.Inode, change Attribu
 	}
 	s.markModified(record, false)
 	change.apply(record, record.ChangeTime)
-	s.markExcessPages(&t.Operation, record)
+	s.markExcessExtentBlocks(&t.Operation, record)
 	return nil
 }
 

@@ -94,7 +94,7 @@ func (s *session) waitForAppenders(ctx context.Context, number uint64, isStalled
 				continue
 			} else if isWaiting = true; isStalled() {
 				return ErrStalled
-			} else if err := s.markIfAppenderDeparted(ctx, pair.Key); err != nil {
+			} else if err := s.markIfAppenderRevoked(ctx, pair.Key); err != nil {
 				return err
 			}
 		}
@@ -130,11 +130,11 @@ func (t *transaction) requireNoBufferedAppends(n *inode) error {
 	return err
 }
 
-// sweepAppenders marks the files of all departed appenders.
+// sweepAppenders marks the files of all revoked appenders.
 func (s *session) sweepAppenders(ctx context.Context) error {
 	for pair, err := range s.Client.Scan(ctx, kv.Prefix(meta.ClassAppender.Key())) {
 		if err == nil {
-			err = s.markIfAppenderDeparted(ctx, pair.Key)
+			err = s.markIfAppenderRevoked(ctx, pair.Key)
 		}
 		if err != nil {
 			return err
@@ -143,10 +143,10 @@ func (s *session) sweepAppenders(ctx context.Context) error {
 	return nil
 }
 
-// markIfAppenderDeparted replaces the appender key of a departed incarnation with a meta.PossibleLoss.
-func (s *session) markIfAppenderDeparted(ctx context.Context, key string) error {
+// markIfAppenderRevoked replaces the appender key of a revoked incarnation with a meta.PossibleLoss.
+func (s *session) markIfAppenderRevoked(ctx context.Context, key string) error {
 	appender := meta.GetKeyNumber(key, 1)
-	if isVoid, err := s.IsVoid(ctx, appender); !isVoid {
+	if isRevoked, err := s.IsRevoked(ctx, appender); !isRevoked {
 		return err
 	}
 	n := s.fs.table.acquire(meta.GetKeyNumber(key, 0))

@@ -11,7 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// coverage tells whether a children lock keeps an inode's remembered record current.
+// directoryLease tells whether a children lock keeps an inode's remembered record current.
 //
 // No other node replaces a coverable version while this node holds the children lock of its parent.
 // So a coverable record that was current at any revision since the grant is covered: it stays
@@ -21,7 +21,7 @@ import (
 //
 // The lock is an inode without a record in the table, so it is recalled, released and dropped like
 // any shared lock.
-type coverage struct {
+type directoryLease struct {
 	// observedRevision is a revision at which the record, or an older version, was current.
 	observedRevision atomic.Int64
 	// minRevision is not below any version that the table had forgotten when the inode entered it.
@@ -33,7 +33,7 @@ type coverage struct {
 }
 
 // noteObservation follows the update of the record with a version that was current at revision.
-func (c *coverage) noteObservation(revision int64) {
+func (c *directoryLease) noteObservation(revision int64) {
 	if revision >= c.minRevision {
 		raiseTo(&c.observedRevision, revision)
 	}
@@ -48,10 +48,10 @@ func (t *table) findHeldChildrenLock(directory uint64) *inode {
 }
 
 // getCoveredView returns the state of an inode if a children lock makes it current at an instant of
-// the call, or nil. The view has only the first page, and no directory time.
+// the call, or nil. The view has only the first extent block, and no directory time.
 func (s *session) getCoveredView(ctx context.Context, n *inode) *view {
-	revision, observedRevision := s.Client.GetRevision(), n.coverage.observedRevision.Load()
-	if n.coverage.editCount.Load() > 0 {
+	revision, observedRevision := s.Client.GetRevision(), n.directoryLease.observedRevision.Load()
+	if n.directoryLease.editCount.Load() > 0 {
 		return nil
 	}
 	record := n.record.Load()
@@ -65,7 +65,7 @@ func (s *session) getCoveredView(ctx context.Context, n *inode) *view {
 	// The lease is confirmed only if the lock is still the one whose grantRevision is read next.
 	lease := s.offerLease(l)
 	lease.child, lease.childRecord = n, record
-	if observedRevision < l.coverage.grantRevision.Load() || l.getMode() != shared || s.WaitUntilValid(ctx) != nil {
+	if observedRevision < l.directoryLease.grantRevision.Load() || l.getMode() != shared || s.WaitUntilValid(ctx) != nil {
 		return nil
 	}
 	l.markUsed()
@@ -77,7 +77,7 @@ func (s *session) getCoveredView(ctx context.Context, n *inode) *view {
 // reports whether it is held.
 func (s *session) tryLockChildren(ctx context.Context, directory uint64) bool {
 	return s.tryLockWithoutRecord(ctx, meta.GetChildrenLock(directory), &kv.Operation{}, func(l *inode, revision int64) {
-		l.coverage.grantRevision.Store(revision)
+		l.directoryLease.grantRevision.Store(revision)
 	})
 }
 
@@ -110,7 +110,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 		return nil
 	}
 	s, number := t.session, meta.GetChildrenLock(record.Parent)
-	n.coverage.editCount.Add(1)
+	n.directoryLease.editCount.Add(1)
 	t.uncovered = append(t.uncovered, n)
 	l := s.fs.table.find(number)
 	if l != nil && l.isKernelCached.Load() {
@@ -146,7 +146,7 @@ func (t *transaction) requireUncovered(n *inode, record *meta.Inode) error {
 // endUncovering ends an attempt, and returns the recordlessLocks whose tickets the next one needs.
 func (t *transaction) endUncovering() []*inode {
 	for _, n := range t.uncovered {
-		n.coverage.editCount.Add(-1)
+		n.directoryLease.editCount.Add(-1)
 	}
 	locks := slices.Compact(sortInodes(t.recordlessLocks...))
 	t.uncovered, t.recordlessLocks = clearSlice(t.uncovered), nil

@@ -198,13 +198,13 @@ func TestReadaheadGrowsOnlyForAReaderThatWaitsForTheDisk(t *testing.T) {
 
 func TestSharedLogCanBeShrunkAndEmptiedOnAFullVolume(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const foldedSize = meta.PageSize + 2*meta.ChunkSize - 1000
+		const compactedSize = meta.ExtentBlockSize + 2*meta.ChunkSize - 1000
 		v, ctx := memvolume.Format(t, 32), t.Context()
 		first, second := startNode(t, v, nil), startNode(t, v, nil)
 		firstLog, inode := createFile(t, first, "log")
 		secondLog := openFile(t, second, inode, writable)
 		appendOptions := vfs.WriteOptions{IsAppend: true, IsSynchronous: true}
-		require.NoError(t, firstLog.Write(ctx, 0, model.GetData(1, foldedSize), appendOptions))
+		require.NoError(t, firstLog.Write(ctx, 0, model.GetData(1, compactedSize), appendOptions))
 		filler, _ := createFile(t, second, "filler")
 		var err error
 		for err == nil {
@@ -212,18 +212,18 @@ func TestSharedLogCanBeShrunkAndEmptiedOnAFullVolume(t *testing.T) {
 			_ = filler.Write(ctx, 0, make([]byte, meta.ChunkSize), appendOptions)
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
-		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(2 * foldedSize))})
-		require.ErrorIs(t, err, syscall.ENOSPC, "the log has appends that cannot be folded")
-		size := uint64(foldedSize + 1)
+		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(2 * compactedSize))})
+		require.ErrorIs(t, err, syscall.ENOSPC, "the log has appends that cannot be compacted")
+		size := uint64(compactedSize + 1)
 		_, err = first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &size})
 		require.NoError(t, err)
 		shrunk, err := second.GetAttributes(ctx, inode)
 		require.NoError(t, err)
 		require.Equal(t, size, shrunk.Size)
 		tail := make([]byte, 100)
-		byteCount, err := openFile(t, second, inode, vfs.OpenOptions{}).Read(ctx, foldedSize-10, tail)
+		byteCount, err := openFile(t, second, inode, vfs.OpenOptions{}).Read(ctx, compactedSize-10, tail)
 		require.NoError(t, err)
-		require.Equal(t, append(model.GetData(1, foldedSize)[foldedSize-10:], 'r'), tail[:byteCount])
+		require.Equal(t, append(model.GetData(1, compactedSize)[compactedSize-10:], 'r'), tail[:byteCount])
 
 		before, err := first.GetUsage(ctx)
 		require.NoError(t, err)
@@ -236,6 +236,6 @@ func TestSharedLogCanBeShrunkAndEmptiedOnAFullVolume(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		after, err := first.GetUsage(ctx)
 		require.NoError(t, err)
-		require.Greater(t, before.UsedBlocks-after.UsedBlocks, meta.CountBlocks(foldedSize))
+		require.Greater(t, before.UsedBlocks-after.UsedBlocks, meta.CountBlocks(compactedSize))
 	})
 }

@@ -53,8 +53,8 @@ type inode struct {
 	lockedAt       atomic.Int64
 	bufferedSince  atomic.Int64
 	// Guarded by mutex, and valid only while a lock is held.
-	pages  map[uint64]meta.Page
-	buffer *writeback.Buffer
+	extentBlocks map[uint64]meta.ExtentBlock
+	buffer       *writeback.Buffer
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
 	refilledPages map[uint64]bool
 	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
@@ -94,10 +94,10 @@ type inode struct {
 	// hasCreationLock is set from a create until the commit that releases its exclusive lock.
 	hasCreationLock atomic.Bool
 
-	kernel   kernelAttributes
-	coverage coverage
-	open     openState
-	appends  appendBuffer
+	kernel         kernelAttributes
+	directoryLease directoryLease
+	open           openState
+	appends        appendBuffer
 }
 
 func (n *inode) getMode() lockMode { return lockMode(n.mode.Load()) }
@@ -116,7 +116,7 @@ func (n *inode) getWorkingRecord() *meta.Inode {
 
 // observe notes that record was current at revision, and returns the newest version seen.
 func (fs *FileSystem) observe(n *inode, record *meta.Inode, revision int64) *meta.Inode {
-	defer n.coverage.noteObservation(revision)
+	defer n.directoryLease.noteObservation(revision)
 	fs.clock.observe(record.ChangeTime)
 	if record.Links > 0 {
 		raiseTo(&n.linkedRevision, revision)

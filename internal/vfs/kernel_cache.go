@@ -43,7 +43,7 @@ func (l CacheLease) Confirm() (validUntil, lockedAt time.Duration) {
 	if l.inode.released.Load() != nil || l.inode.lockGeneration.Load() != l.generation || l.session.Lifetime.Err() != nil {
 		return 0, 0
 	}
-	if n := l.child; n != nil && (n.coverage.editCount.Load() > 0 || n.record.Load() != l.childRecord || l.session.fs.table.find(n.number) != n) {
+	if n := l.child; n != nil && (n.directoryLease.editCount.Load() > 0 || n.record.Load() != l.childRecord || l.session.fs.table.find(n.number) != n) {
 		return 0, 0
 	}
 	if validUntil = l.session.GetValidUntil(); l.times != nil {

@@ -44,7 +44,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 		s.lockCount.Add(-1)
 		n.lockGeneration.Add(1)
 		n.refilledPages = nil
-		s.dropPages(n)
+		s.dropExtentBlocks(n)
 		n.freshReadCount.Store(0)
 		s.fs.cache.DropFile(&n.cachedFile)
 	}
@@ -63,7 +63,7 @@ func (s *session) isLockIdle(n *inode) bool {
 }
 
 func (s *session) isLockWorthTrying(n *inode, record *meta.Inode) bool {
-	hasWriter := record.Writer != 0 && !s.IsKnownVoid(record.Writer)
+	hasWriter := record.Writer != 0 && !s.IsKnownRevoked(record.Writer)
 	return !record.SharedAppend && s.mayTakeLock(n) && (!hasWriter || n.freshReadCount.Load() >= fileReadsBeforeLock)
 }
 
@@ -100,7 +100,7 @@ func (s *session) commitSharedLock(ctx context.Context, n *inode, ticket *lock.T
 		return errLockBusy
 	}
 	if record.Writer != 0 {
-		if isVoid, err := s.IsVoid(ctx, record.Writer); !isVoid {
+		if isRevoked, err := s.IsRevoked(ctx, record.Writer); !isRevoked {
 			return errors.Join(errLockBusy, err)
 		}
 	}
@@ -157,7 +157,7 @@ func (s *session) lockSharedWithTicket(ctx context.Context, n *inode) error {
 	return err
 }
 
-// lockExclusive returns with the inode's mutex and the exclusive lock held, and no excess pages.
+// lockExclusive returns with the inode's mutex and the exclusive lock held, and no excess extent blocks.
 // If isForAppend and other nodes write to the file too, it returns errSharedAppend instead.
 func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool) error {
 	if isHeld, err := s.lockIfExclusive(ctx, n); err != nil {
@@ -167,7 +167,7 @@ func (s *session) lockExclusive(ctx context.Context, n *inode, isForAppend bool)
 			return err
 		}
 	}
-	if err := s.freeExcessPages(ctx, n); err != nil {
+	if err := s.freeExcessExtentBlocks(ctx, n); err != nil {
 		n.mutex.Unlock()
 		return err
 	}
@@ -216,12 +216,12 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if record.SharedAppend {
 			return t.requestEndOfSharedAppend(n)
 		}
-		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessPages() &&
+		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessExtentBlocks() &&
 			!hasPrivileges(record) && !isTooLargeToShare(record)
 		if startsSharedAppend {
 			record.SharedAppend = true
 			t.Put(meta.ClassAppendGate.Key(n.number), nil)
-			t.Put(meta.ClassFolder.Key(n.number), meta.EncodeNumber(s.ID))
+			t.Put(meta.ClassCompactionOwner.Key(n.number), meta.EncodeNumber(s.ID))
 			return nil
 		}
 		if n.getMode() == shared {
@@ -238,7 +238,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		return nil
 	} else if err == nil && startsSharedAppend {
 		go s.locks.WakeAll(n.number)
-		s.startFolding(n)
+		s.startAppendCompaction(n)
 		return errSharedAppend
 	}
 	return err

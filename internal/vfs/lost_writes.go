@@ -47,7 +47,7 @@ func (o *bufferOutcome) applyTo(record *meta.Inode) {
 // exclusively. It returns the outcome that a commit of record stores.
 func (n *inode) updateLostWrites(record *meta.Inode) *bufferOutcome {
 	if n.getMode() != exclusive {
-		record.RemoveDepartedWriter()
+		record.RemoveRevokedWriter()
 	}
 	outcome := n.unstoredOutcome.Load()
 	outcome.applyTo(record)

@@ -50,8 +50,8 @@ func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attrib
 
 // getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need
 // freed space.
-func (s *session) getViewWithStores(ctx context.Context, n *inode, firstPage, endPage uint64, hold *alloc.Hold) (*view, error) {
-	v, err := s.getView(ctx, n, firstPage, endPage)
+func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*view, error) {
+	v, err := s.getView(ctx, n, firstExtentBlock, endExtentBlock)
 	if err != nil || !s.isOtherMember(v.record.GetMappedWriter()) {
 		return v, err
 	}
@@ -60,10 +60,12 @@ func (s *session) getViewWithStores(ctx context.Context, n *inode, firstPage, en
 	if *hold = s.horizon.Acquire(); err != nil {
 		return nil, err
 	}
-	return s.fs.readView(ctx, n, firstPage, endPage)
+	return s.fs.readView(ctx, n, firstExtentBlock, endExtentBlock)
 }
 
-func (s *session) isOtherMember(id uint64) bool { return id != 0 && id != s.ID && !s.IsKnownVoid(id) }
+func (s *session) isOtherMember(id uint64) bool {
+	return id != 0 && id != s.ID && !s.IsKnownRevoked(id)
+}
 
 // recallMappedWriter returns once the exclusive lock that writer had before the call has ended.
 func (s *session) recallMappedWriter(ctx context.Context, n *inode, writer uint64) error {

@@ -165,7 +165,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		case record.IsDirectory():
 			return syscall.EPERM
 		case record.Links == 0 && n.open.isLinkable.Load():
-			if record.Parent, record.Name = parent, name; !record.HasExcessPages() {
+			if record.Parent, record.Name = parent, name; !record.HasExcessExtentBlocks() {
 				t.Delete(meta.ClassOrphan.Key(number))
 			}
 		case record.Links == 0:

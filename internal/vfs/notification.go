@@ -160,9 +160,9 @@ func (o *notifier) noteChange(revision int64, mayHaveSubscribers bool, formerHol
 	raiseTo(&o.reportedRevision, revision)
 }
 
-// commitPublication is commitChanges for the next version of a file that is locked exclusively or being folded.
+// commitPublication is commitChanges for the next version of a file that is locked exclusively or being compacted.
 func (s *session) commitPublication(operation *kv.Operation, n *inode, next *meta.Inode) (revision int64, err error) {
-	if next.SharedAppend || n.getMode() != exclusive { // A fold leaves the size that programs see unchanged.
+	if next.SharedAppend || n.getMode() != exclusive { // A compaction leaves the size that programs see unchanged.
 		return s.Committer.Commit(operation)
 	}
 	change, publishedSize := n.describeChange(next), &n.kernel.notifier.publishedSize

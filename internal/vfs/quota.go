@@ -27,17 +27,17 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 			group.Go(func() error {
 				n := s.fs.table.acquire(number)
 				defer s.fs.table.release(n)
-				return errors.Join(s.syncInBackground(ctx, n, keepLock), s.foldCommittedAppends(ctx, n))
+				return errors.Join(s.syncInBackground(ctx, n, keepLock), s.compactCommittedAppends(ctx, n))
 			})
 		}
 	}
 	_ = group.Wait() // A failure is reported to the file's writers.
 }
 
-// foldCommittedAppends makes the appends that have committed so far count in the usage.
-func (s *session) foldCommittedAppends(ctx context.Context, n *inode) error {
+// compactCommittedAppends makes the appends that have committed so far count in the usage.
+func (s *session) compactCommittedAppends(ctx context.Context, n *inode) error {
 	for revision := s.Client.GetRevision(); n.prefersSharedAppend(); {
-		v, err := s.fold(ctx, n)
+		v, err := s.compactAppends(ctx, n)
 		if !errors.Is(err, kv.ErrConflict) && (err != nil || len(v.appends) == 0 || v.appends[0].Revision > revision) {
 			return err
 		}
@@ -137,8 +137,8 @@ func (s *session) getChunkLength(ctx context.Context, n *inode, index uint64) (i
 	if n.buffer != nil && n.buffer.HasChunk(index) {
 		return n.buffer.GetChunkLength(index), nil
 	}
-	page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)
-	return int(page.GetChunk(index).Length), err
+	extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock)
+	return int(extentBlock.GetChunk(index).Length), err
 }
 
 // admitPreallocation assumes that all blocks of the file lie in the range of length bytes.

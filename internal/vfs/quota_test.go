@@ -77,13 +77,13 @@ func TestUsageFollowsTheLifeOfAFile(t *testing.T) {
 			checkVolume(t, v)
 		}
 		handle, number := createUserFile(t, fs, "file")
-		for page := range uint64(3) {
-			require.NoError(t, handle.Write(ctx, page*meta.PageSize, []byte("data"), vfs.WriteOptions{}))
+		for extentBlock := range uint64(3) {
+			require.NoError(t, handle.Write(ctx, extentBlock*meta.ExtentBlockSize, []byte("data"), vfs.WriteOptions{}))
 		}
 		_, err := fs.Link(ctx, number, meta.RootInode, "link")
 		require.NoError(t, err)
 		requireUsage(testUser, meta.AccountUsage{Blocks: 3, Inodes: 1})
-		_, err = fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(meta.PageSize + 1)), UID: new(uint32(7))})
+		_, err = fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(meta.ExtentBlockSize + 1)), UID: new(uint32(7))})
 		require.NoError(t, err)
 		require.NoError(t, fs.Remove(ctx, meta.RootInode, "file", false))
 		requireUsage(testUser, meta.AccountUsage{})
@@ -133,7 +133,7 @@ func TestHolesAreNotMappedForWritingBeyondTheByteLimit(t *testing.T) {
 		setLimits(t, v, testUser, meta.Limits{Bytes: disk.BlockSize})
 		fs := startNode(t, v, nil)
 		handle, number := createUserFile(t, fs, "sparse")
-		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(meta.PageSize))})
+		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(meta.ExtentBlockSize))})
 		require.NoError(t, err)
 		_, err = handle.ReadPages(ctx, 0, chunk)
 		require.NoError(t, err)

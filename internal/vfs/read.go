@@ -38,7 +38,7 @@ func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []by
 		hint.Size > offset+maxUnlockedReads*uint64(len(destination)) && s.isLockWorthTrying(n, hint) {
 		s.tryLockShared(ctx, n)
 	}
-	if s.tryReadFolded(ctx, n, offset, destination) {
+	if s.tryReadCompacted(ctx, n, offset, destination) {
 		return len(destination), nil
 	}
 	isCached, err := s.lockIfCached(ctx, n)
@@ -51,7 +51,7 @@ func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []by
 	if isCached {
 		return s.readCachedAndUnlock(ctx, h, offset, destination, send)
 	}
-	v, err := s.getViewWithStores(ctx, n, offset/meta.PageSize, meta.CountPages(offset+uint64(len(destination))), &hold)
+	v, err := s.getViewWithStores(ctx, n, offset/meta.ExtentBlockSize, meta.CountExtentBlocks(offset+uint64(len(destination))), &hold)
 	if err != nil {
 		return 0, err
 	}
@@ -59,18 +59,18 @@ func (h *Handle) ReadOrSend(ctx context.Context, offset uint64, destination []by
 	return s.readFromView(ctx, v, offset, destination)
 }
 
-// tryReadFolded reports whether it filled destination from the folded part of a file in shared append
+// tryReadCompacted reports whether it filled destination from the compacted part of a file in shared append
 // mode. No append changes that part, so it neither publishes nor lists any.
-func (s *session) tryReadFolded(ctx context.Context, n *inode, offset uint64, destination []byte) bool {
+func (s *session) tryReadCompacted(ctx context.Context, n *inode, offset uint64, destination []byte) bool {
 	end := offset + uint64(len(destination))
-	isFolded := func(record *meta.Inode) bool { return record != nil && record.SharedAppend && end <= record.Size }
-	if !isFolded(n.record.Load()) {
+	isCompacted := func(record *meta.Inode) bool { return record != nil && record.SharedAppend && end <= record.Size }
+	if !isCompacted(n.record.Load()) {
 		return false
 	}
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
-	v, err := s.fs.readPartialView(ctx, n, offset/meta.PageSize, meta.CountPages(end), false)
-	if err != nil || !isFolded(v.record) {
+	v, err := s.fs.readPartialView(ctx, n, offset/meta.ExtentBlockSize, meta.CountExtentBlocks(end), false)
+	if err != nil || !isCompacted(v.record) {
 		return false
 	}
 	_, err = s.readFromView(ctx, v, offset, destination)
@@ -118,12 +118,12 @@ func (s *session) readChunks(ctx context.Context, number uint64, chunks []meta.C
 func (s *session) readFromView(ctx context.Context, v *view, offset uint64, destination []byte) (int, error) {
 	var chunks []meta.Chunk
 	var chunkOffsets []uint64
-	folded := clampToSize(destination, offset, v.record.Size)
-	first, end := meta.GetChunkRange(offset, len(folded))
+	compacted := clampToSize(destination, offset, v.record.Size)
+	first, end := meta.GetChunkRange(offset, len(compacted))
 	for index := first; index < end; index++ {
-		chunk := v.getPage(index / meta.ChunksPerPage).GetChunk(index)
+		chunk := v.getExtentBlock(index / meta.ChunksPerExtentBlock).GetChunk(index)
 		if chunk.ValidLength < meta.ChunkSize {
-			copyChunk(folded, offset, nil, index)
+			copyChunk(compacted, offset, nil, index)
 		}
 		if !chunk.IsHole() {
 			chunks, chunkOffsets = append(chunks, chunk), append(chunkOffsets, index*meta.ChunkSize)
@@ -237,9 +237,9 @@ func (r *cachedRead) planRange(ctx context.Context, offset uint64, destination [
 			}
 		} else if source, isCached := s.fs.cache.Acquire(&n.cachedFile, index); isCached {
 			r.sources = append(r.sources, source)
-		} else if page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage); err != nil {
+		} else if extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
 			return err
-		} else if chunk := page.GetChunk(index); chunk.IsHole() {
+		} else if chunk := extentBlock.GetChunk(index); chunk.IsHole() {
 			copyChunk(destination, offset, nil, index)
 		} else {
 			r.sources = append(r.sources, r.addToLoad(index, chunk).AcquireLast())

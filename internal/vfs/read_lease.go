@@ -56,7 +56,7 @@ type leasedEntry struct {
 }
 
 // getLeasedEntry returns the state of a file if a read lease makes it current at this instant, or nil.
-// The view has only the first page.
+// The view has only the first extent block.
 func (s *session) getLeasedEntry(n *inode) *leasedEntry {
 	if leased := n.leased.Load(); leased != nil && s.isLeaseValid(&leased.entryLease) {
 		return leased
@@ -118,16 +118,16 @@ func (s *session) getRememberedView(ctx context.Context, n *inode) *view {
 }
 
 // getView is readView, without a request to the store if getRememberedView suffices.
-func (s *session) getView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
-	hasPages := func(v *view) bool { return min(endPage, meta.CountPages(v.record.Size)) <= 1 }
-	if v := s.getRememberedView(ctx, n); v != nil && hasPages(v) {
+func (s *session) getView(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64) (*view, error) {
+	hasExtentBlocks := func(v *view) bool { return min(endExtentBlock, meta.CountExtentBlocks(v.record.Size)) <= 1 }
+	if v := s.getRememberedView(ctx, n); v != nil && hasExtentBlocks(v) {
 		return v, nil
 	}
 	// A renewal costs the same read, and also serves the next requests.
-	if leased := n.leased.Load(); leased != nil && hasPages(&leased.view) && s.isRenewable(leased) {
+	if leased := n.leased.Load(); leased != nil && hasExtentBlocks(&leased.view) && s.isRenewable(leased) {
 		if v, err := s.renewLease(ctx, n, leased); v != nil || err != nil {
 			return v, err
 		}
 	}
-	return s.fs.readView(ctx, n, firstPage, endPage)
+	return s.fs.readView(ctx, n, firstExtentBlock, endExtentBlock)
 }

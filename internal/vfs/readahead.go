@@ -61,11 +61,11 @@ func (r *cachedRead) planReadahead(ctx context.Context, offset, length uint64) {
 		if (n.buffer != nil && n.buffer.HasChunk(index)) || s.fs.cache.Contains(&n.cachedFile, index) {
 			continue
 		}
-		page, err := s.getCachedPage(ctx, n, index/meta.ChunksPerPage)
+		extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock)
 		if err != nil {
 			return
 		}
-		if chunk := page.GetChunk(index); !chunk.IsHole() {
+		if chunk := extentBlock.GetChunk(index); !chunk.IsHole() {
 			r.addToLoad(index, chunk)
 		}
 	}

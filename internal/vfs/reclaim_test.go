@@ -91,7 +91,7 @@ func TestOrphanThatWasWrittenAfterItsUnlinkLeaksNoBlock(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, remover.Remove(t.Context(), meta.RootInode, "file", false))
 			if index == 3 {
-				require.NoError(t, handle.Write(t.Context(), 2*meta.PageSize, []byte("late"), vfs.WriteOptions{}))
+				require.NoError(t, handle.Write(t.Context(), 2*meta.ExtentBlockSize, []byte("late"), vfs.WriteOptions{}))
 				require.NoError(t, handle.Flush(t.Context(), 0))
 			}
 			handle.Close()

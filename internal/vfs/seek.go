@@ -43,28 +43,28 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 
 // findBoundary returns kv.ErrConflict if record stops being the current version.
 func (s *session) findBoundary(ctx context.Context, record *meta.Inode, offset uint64, seeksData bool) (uint64, error) {
-	pages := []meta.Page{record.FirstPage}
-	pageIndexes := []uint64{0}
+	extentBlocks := []meta.ExtentBlock{record.FirstExtentBlock}
+	extentBlockIndexes := []uint64{0}
 	index, end := offset/meta.ChunkSize, (record.Size+meta.ChunkSize-1)/meta.ChunkSize
 	for index < end {
-		pageIndex := index / meta.ChunksPerPage
-		for len(pages) > 0 && pageIndexes[0] < pageIndex {
-			pages, pageIndexes = pages[1:], pageIndexes[1:]
+		extentBlockIndex := index / meta.ChunksPerExtentBlock
+		for len(extentBlocks) > 0 && extentBlockIndexes[0] < extentBlockIndex {
+			extentBlocks, extentBlockIndexes = extentBlocks[1:], extentBlockIndexes[1:]
 		}
-		if len(pages) == 0 {
+		if len(extentBlocks) == 0 {
 			var err error
-			if pages, pageIndexes, err = s.readNextPages(ctx, record, pageIndex); err != nil {
+			if extentBlocks, extentBlockIndexes, err = s.readNextExtentBlocks(ctx, record, extentBlockIndex); err != nil {
 				return 0, err
 			}
 		}
-		isStored := len(pages) > 0 && pageIndexes[0] == pageIndex
+		isStored := len(extentBlocks) > 0 && extentBlockIndexes[0] == extentBlockIndex
 		switch {
-		case (isStored && !pages[0].GetChunk(index).IsHole()) == seeksData:
+		case (isStored && !extentBlocks[0].GetChunk(index).IsHole()) == seeksData:
 			return max(offset, index*meta.ChunkSize), nil
 		case isStored:
 			index++
-		case len(pages) > 0:
-			index = pageIndexes[0] * meta.ChunksPerPage
+		case len(extentBlocks) > 0:
+			index = extentBlockIndexes[0] * meta.ChunksPerExtentBlock
 		default:
 			index = end
 		}
@@ -75,12 +75,12 @@ func (s *session) findBoundary(ctx context.Context, record *meta.Inode, offset u
 	return record.Size, nil
 }
 
-func (s *session) readNextPages(ctx context.Context, record *meta.Inode, firstPage uint64) (pages []meta.Page, indexes []uint64, err error) {
-	if firstPage >= record.PageLimit {
+func (s *session) readNextExtentBlocks(ctx context.Context, record *meta.Inode, firstExtentBlock uint64) (extentBlocks []meta.ExtentBlock, indexes []uint64, err error) {
+	if firstExtentBlock >= record.ExtentBlockLimit {
 		return nil, nil, nil
 	}
-	query := listPages(record.Number, firstPage, record.PageLimit)
-	query.Limit = 4 * pagesPerRead
+	query := listExtentBlocks(record.Number, firstExtentBlock, record.ExtentBlockLimit)
+	query.Limit = 4 * extentBlocksPerRead
 	snapshot, err := s.Client.Read(ctx, kv.Query{Span: kv.Key(meta.ClassInode.Key(record.Number)), KeysOnly: true}, query)
 	if err != nil {
 		return nil, nil, err
@@ -88,11 +88,11 @@ func (s *session) readNextPages(ctx context.Context, record *meta.Inode, firstPa
 		return nil, nil, kv.ErrConflict
 	}
 	for _, pair := range snapshot.Results[1].Pairs {
-		page, err := meta.DecodePage(pair)
+		extentBlock, err := meta.DecodeExtentBlock(pair)
 		if err != nil {
 			return nil, nil, err
 		}
-		pages, indexes = append(pages, page), append(indexes, meta.GetKeyNumber(pair.Key, 1))
+		extentBlocks, indexes = append(extentBlocks, extentBlock), append(indexes, meta.GetKeyNumber(pair.Key, 1))
 	}
-	return pages, indexes, nil
+	return extentBlocks, indexes, nil
 }

@@ -57,10 +57,10 @@ type session struct {
 	leasedReaders    subscriptionTimer
 	prefetchRefusals [kv.LeaseAlways + 1]refusalCounter
 
-	inodeSequence   atomic.Uint64
-	appendSequence  atomic.Uint64
-	lockCount       atomic.Int64
-	cachedPageCount atomic.Int64
+	inodeSequence          atomic.Uint64
+	appendSequence         atomic.Uint64
+	lockCount              atomic.Int64
+	cachedExtentBlockCount atomic.Int64
 	// hasDroppedPages is set by each invalidation of a release, and cleared by isReleaseDelayed.
 	hasDroppedPages atomic.Bool
 
@@ -98,22 +98,22 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.Repeat("maintain inodes", maintenanceInterval, s.maintainInodes)
 	s.Repeat("renew time leases", membership.HeartbeatInterval, s.renewTimeLeases)
 	s.Repeat("measure usage", usageInterval, s.measureUsage)
-	s.repeatAsJanitor("merge space logs", alloc.MergeInterval, alloc.NewMerger(incarnation, fs.config.Volume).MergeLogs)
-	s.repeatAsJanitor("sweep snapshots", sweepInterval, alloc.HoldEditor{Client: s.Client, Volume: fs.config.Volume, Commit: s.Committer.Commit}.SweepSnapshots)
+	s.repeatAsCoordinator("merge space logs", alloc.MergeInterval, alloc.NewMerger(incarnation, fs.config.Volume).MergeLogs)
+	s.repeatAsCoordinator("sweep snapshots", sweepInterval, alloc.HoldEditor{Client: s.Client, Volume: fs.config.Volume, Commit: s.Committer.Commit}.SweepSnapshots)
 	usageMerger := quota.Merger{Client: s.Client, Commit: s.Committer.Commit, NewLogKey: s.NewLogKey}
-	s.repeatAsJanitor("merge usage logs", quota.MergeInterval, usageMerger.Merge)
-	s.repeatAsJanitor("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
-	s.repeatAsJanitor("sweep departures", sweepInterval, func(ctx context.Context) error {
-		return s.SweepDepartures(ctx, func(ctx context.Context) error {
+	s.repeatAsCoordinator("merge usage logs", quota.MergeInterval, usageMerger.Merge)
+	s.repeatAsCoordinator("advance generation", membership.GenerationInterval, s.AdvanceGeneration)
+	s.repeatAsCoordinator("sweep tombstones", sweepInterval, func(ctx context.Context) error {
+		return s.SweepTombstones(ctx, func(ctx context.Context) error {
 			return errors.Join(s.reclaimer.AdoptOrphans(ctx), s.adoptSharedAppends(ctx), s.sweepAppenders(ctx))
 		})
 	})
 	return s, nil
 }
 
-func (s *session) repeatAsJanitor(name string, interval time.Duration, task func(context.Context) error) {
+func (s *session) repeatAsCoordinator(name string, interval time.Duration, task func(context.Context) error) {
 	s.Repeat(name, interval, func(ctx context.Context) error {
-		if !s.IsJanitor() {
+		if !s.IsCoordinator() {
 			return nil
 		}
 		return task(ctx)
@@ -199,7 +199,7 @@ func (s *session) publishAll(ctx context.Context) error {
 	return group.Wait()
 }
 
-// close drops the session's state and records its departure. It may be called again after a failure.
+// close drops the session's state and records its tombstone. It may be called again after a failure.
 func (s *session) close(ctx context.Context) error {
 	s.End()
 	s.dropOnce.Do(func() {
@@ -207,7 +207,7 @@ func (s *session) close(ctx context.Context) error {
 		for _, n := range s.fs.table.listAll() {
 			s.dropInodeState(n)
 			if n.isKernelCached.Load() {
-				// The departure voids this node's locks without a wait for its validity to run out.
+				// The tombstone revokes this node's locks without a wait for its validity to run out.
 				group.Go(func() { s.invalidateDirectory(n) })
 			}
 		}

@@ -111,7 +111,7 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
 	if n.buffer == nil {
 		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
-		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessPages() || len(current.Xattrs) > 0 {
+		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessExtentBlocks() || len(current.Xattrs) > 0 {
 			return false, nil
 		}
 	}

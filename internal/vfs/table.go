@@ -54,7 +54,7 @@ func (t *table) acquire(number uint64) *inode {
 	n := slot.inode
 	if n == nil {
 		n = &inode{number: number}
-		n.coverage.minRevision, t.inodes[number], slot.inode = t.evictedRevision, n, n
+		n.directoryLease.minRevision, t.inodes[number], slot.inode = t.evictedRevision, n, n
 	}
 	n.references++
 	n.markUsed()

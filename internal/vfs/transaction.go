@@ -67,8 +67,8 @@ type transaction struct {
 	yieldCount int
 	// awaitedAppends has the inodes for which waitForAppenders has succeeded during this call.
 	awaitedAppends []uint64
-	// foldTarget must leave shared append mode before the next attempt.
-	foldTarget *inode
+	// compactionTarget must leave shared append mode before the next attempt.
+	compactionTarget *inode
 
 	// These back the results of resolve, edit and editBound, which are valid until the next call.
 	bindingBuffer             [maxEdits]binding
@@ -263,13 +263,13 @@ func (t *transaction) wasContested() bool {
 	return false
 }
 
-// requestEndOfSharedAppend returns the error with which plan has all appends to n folded. The ticket
+// requestEndOfSharedAppend returns the error with which plan has all appends to n compacted. The ticket
 // keeps appenders from starting shared append mode again before the next attempt.
 func (t *transaction) requestEndOfSharedAppend(n *inode) error {
 	if !t.isFresh {
 		return kv.ErrConflict
 	}
-	t.foldTarget = n
+	t.compactionTarget = n
 	return errNeedsTicket
 }
 
@@ -362,10 +362,10 @@ func (t *transaction) waitForTickets(inodes []*inode) error {
 			t.tickets[n] = ticket
 		}
 		// An appender that was queued behind the one that started shared append mode joins it.
-		t.foldTarget = nil
+		t.compactionTarget = nil
 	}
-	if n := t.foldTarget; n != nil {
-		t.foldTarget = nil
+	if n := t.compactionTarget; n != nil {
+		t.compactionTarget = nil
 		return t.session.endSharedAppend(t.ctx, n)
 	}
 	return nil

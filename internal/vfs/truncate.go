@@ -36,17 +36,17 @@ func (s *session) modify(ctx context.Context, n *inode, change func() error) err
 		}
 		return err
 	}
-	release := lockRelease(n.open.countWriters() == 0 && !n.hasKernelPages() && n.released.Load() == nil && !n.getWorkingRecord().HasExcessPages())
+	release := lockRelease(n.open.countWriters() == 0 && !n.hasKernelPages() && n.released.Load() == nil && !n.getWorkingRecord().HasExcessExtentBlocks())
 	if err := s.publish(n, release, &kv.Operation{}); err != nil || release == dropLock {
 		return err
 	}
-	if s.freeExcessPages(s.Lifetime, n) != nil {
+	if s.freeExcessExtentBlocks(s.Lifetime, n) != nil {
 		s.reclaimer.AddKeyed(n.number, 0) // The change has taken effect.
 	}
 	return nil
 }
 
-// truncate publishes the new size in one transaction. Whole pages past it are freed afterwards.
+// truncate publishes the new size in one transaction. Whole extent blocks past it are freed afterwards.
 func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange) error {
 	size := *change.Size
 	if size > meta.MaxFileSize {
@@ -89,24 +89,24 @@ func (c AttributeChange) getHandleFailure() error {
 	return c.Handle.getFailure()
 }
 
-// markExcessPages adds the orphan key by which another node frees the excess pages after a crash.
-func (s *session) markExcessPages(operation *kv.Operation, record *meta.Inode) {
-	if record.HasExcessPages() && record.Links > 0 {
+// markExcessExtentBlocks adds the orphan key by which another node frees the excess extent blocks after a crash.
+func (s *session) markExcessExtentBlocks(operation *kv.Operation, record *meta.Inode) {
+	if record.HasExcessExtentBlocks() && record.Links > 0 {
 		reclaim.PutOrphanKey(operation, record.Number, s.ID)
 	}
 }
 
-// freeExcessPages requires the inode's mutex and the exclusive lock.
-func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
-	for n.record.Load().HasExcessPages() {
-		s.dropPages(n)
+// freeExcessExtentBlocks requires the inode's mutex and the exclusive lock.
+func (s *session) freeExcessExtentBlocks(ctx context.Context, n *inode) error {
+	for n.record.Load().HasExcessExtentBlocks() {
+		s.dropExtentBlocks(n)
 		s.fs.cache.DropFile(&n.cachedFile)
 		record := n.record.Load().Clone()
 		var operation kv.Operation
 		if err := s.reclaimer.PlanTrim(ctx, &operation, record); err != nil {
 			return err
 		}
-		if !record.HasExcessPages() && record.Links > 0 {
+		if !record.HasExcessExtentBlocks() && record.Links > 0 {
 			operation.Delete(meta.ClassOrphan.Key(n.number))
 		}
 		if err := s.commitRecord(n, record, &operation); err != nil {
@@ -116,7 +116,7 @@ func (s *session) freeExcessPages(ctx context.Context, n *inode) error {
 	return nil
 }
 
-// trimLinkedFile frees the excess pages of a file whose truncation was interrupted.
+// trimLinkedFile frees the excess extent blocks of a file whose truncation was interrupted.
 func (s *session) trimLinkedFile(ctx context.Context, number uint64) error {
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
@@ -180,7 +180,7 @@ func (s *session) zeroRange(n *inode, offset, end uint64) error {
 			return err
 		}
 		b := s.getBuffer(n)
-		for offset = dataOffset; offset < min(end, (dataOffset/meta.PageSize+1)*meta.PageSize); {
+		for offset = dataOffset; offset < min(end, (dataOffset/meta.ExtentBlockSize+1)*meta.ExtentBlockSize); {
 			index, start := offset/meta.ChunkSize, offset%meta.ChunkSize
 			chunkEnd := (index + 1) * meta.ChunkSize
 			if end >= min(chunkEnd, b.Record.Size) {

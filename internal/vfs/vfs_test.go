@@ -114,40 +114,40 @@ func TestFenceFailsOnlyTheHandlesThatLostWrites(t *testing.T) {
 	})
 }
 
-// The simulation's files have few pages. This one needs several publications and trim steps.
-func TestFileWithManyPagesIsPublishedTruncatedAndFreed(t *testing.T) {
+// The simulation's files have few extent blocks. This one needs several publications and trim steps.
+func TestFileWithManyExtentBlocksIsPublishedTruncatedAndFreed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pageCount, keptPageCount, length = 700, 3, 100
+		const extentBlockCount, keptExtentBlockCount, length = 700, 3, 100
 		v, ctx := memvolume.Format(t, 256), t.Context()
 		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
 		output, inode := createFile(t, writer, "sparse")
-		for index := range uint64(pageCount) {
-			require.NoError(t, output.Write(ctx, (index+1)*meta.PageSize-length/2, model.GetData(index, length), vfs.WriteOptions{}))
+		for index := range uint64(extentBlockCount) {
+			require.NoError(t, output.Write(ctx, (index+1)*meta.ExtentBlockSize-length/2, model.GetData(index, length), vfs.WriteOptions{}))
 		}
 		require.NoError(t, output.Sync(ctx))
 		input, err := reader.Open(ctx, inode, vfs.OpenOptions{})
 		require.NoError(t, err)
-		requireDataInPages := func(dataPageCount uint64) {
-			for index := range uint64(pageCount) {
+		requireDataInExtentBlocks := func(dataExtentBlockCount uint64) {
+			for index := range uint64(extentBlockCount) {
 				expected, actual := make([]byte, length), make([]byte, length)
-				if index < dataPageCount {
+				if index < dataExtentBlockCount {
 					expected = model.GetData(index, length)
 				}
-				byteCount, err := input.Read(ctx, (index+1)*meta.PageSize-length/2, actual)
+				byteCount, err := input.Read(ctx, (index+1)*meta.ExtentBlockSize-length/2, actual)
 				require.NoError(t, err)
-				require.Equal(t, expected, actual[:byteCount], "page %d", index)
+				require.Equal(t, expected, actual[:byteCount], "extent block %d", index)
 			}
 		}
-		requireDataInPages(pageCount)
-		for _, size := range []uint64{keptPageCount*meta.PageSize + length, 2 * pageCount * meta.PageSize} {
+		requireDataInExtentBlocks(extentBlockCount)
+		for _, size := range []uint64{keptExtentBlockCount*meta.ExtentBlockSize + length, 2 * extentBlockCount * meta.ExtentBlockSize} {
 			_, err := reader.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &size})
 			require.NoError(t, err)
 		}
-		requireDataInPages(keptPageCount)
+		requireDataInExtentBlocks(keptExtentBlockCount)
 		time.Sleep(10 * time.Second)
 		usage, err := writer.GetUsage(ctx)
 		require.NoError(t, err)
-		require.Equal(t, keptPageCount*(meta.CountBlocks(meta.ChunkSize)+1), usage.UsedBlocks)
+		require.Equal(t, keptExtentBlockCount*(meta.CountBlocks(meta.ChunkSize)+1), usage.UsedBlocks)
 	})
 }
 

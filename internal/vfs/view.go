@@ -20,7 +20,7 @@ func isGone(err error) bool { return errors.Is(err, errGone) }
 type view struct {
 	revision      int64
 	record        *meta.Inode
-	pages         map[uint64]meta.Page
+	extentBlocks  map[uint64]meta.ExtentBlock
 	appends       []meta.Append
 	directoryTime meta.DirectoryTimeVersion
 	// isGateOpen means that more appends can commit.
@@ -29,7 +29,7 @@ type view struct {
 	lease CacheLease
 }
 
-// getSize includes the appends that are not yet folded.
+// getSize includes the appends that are not yet compacted.
 func (v *view) getSize() uint64 {
 	size := v.record.Size
 	for _, appended := range v.appends {
@@ -38,21 +38,21 @@ func (v *view) getSize() uint64 {
 	return size
 }
 
-func (v *view) getPage(index uint64) meta.Page {
+func (v *view) getExtentBlock(index uint64) meta.ExtentBlock {
 	if index == 0 {
-		return v.record.FirstPage
+		return v.record.FirstExtentBlock
 	}
-	return v.pages[index]
+	return v.extentBlocks[index]
 }
 
-// readView reads an inode and its pages from firstPage up to endPage, in one snapshot that begins
+// readView reads an inode and its extent blocks from firstExtentBlock up to endExtentBlock, in one snapshot that begins
 // after the call.
-func (fs *FileSystem) readView(ctx context.Context, n *inode, firstPage, endPage uint64) (*view, error) {
-	return fs.readPartialView(ctx, n, firstPage, endPage, true)
+func (fs *FileSystem) readView(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64) (*view, error) {
+	return fs.readPartialView(ctx, n, firstExtentBlock, endExtentBlock, true)
 }
 
 // readPartialView is readView, without the appends and their gate unless includesAppends.
-func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstPage, endPage uint64, includesAppends bool) (*view, error) {
+func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, includesAppends bool) (*view, error) {
 	for hint := n.record.Load(); ; {
 		readsTime, readsAppends := hint == nil || hint.IsDirectory(), includesAppends && hint != nil && hint.SharedAppend
 		queries := []kv.Query{kv.Get(meta.ClassInode.Key(n.number))}
@@ -62,8 +62,8 @@ func (fs *FileSystem) readPartialView(ctx context.Context, n *inode, firstPage, 
 		if readsAppends {
 			queries = append(queries, kv.List(meta.ClassAppend.Key(n.number)), kv.Get(meta.ClassAppendGate.Key(n.number)))
 		}
-		if endPage > max(firstPage, 1) {
-			queries = append(queries, listPages(n.number, firstPage, endPage))
+		if endExtentBlock > max(firstExtentBlock, 1) {
+			queries = append(queries, listExtentBlocks(n.number, firstExtentBlock, endExtentBlock))
 		}
 		snapshot, err := fs.client.Read(ctx, queries...)
 		if err != nil {
@@ -103,10 +103,10 @@ func (v *view) decodeRelatedKeys(results []kv.Result) (err error) {
 				v.appends = append(v.appends, meta.Append{})
 				v.appends[len(v.appends)-1], err = meta.DecodeAppend(pair)
 			default:
-				if v.pages == nil {
-					v.pages = map[uint64]meta.Page{}
+				if v.extentBlocks == nil {
+					v.extentBlocks = map[uint64]meta.ExtentBlock{}
 				}
-				v.pages[meta.GetKeyNumber(pair.Key, 1)], err = meta.DecodePage(pair)
+				v.extentBlocks[meta.GetKeyNumber(pair.Key, 1)], err = meta.DecodeExtentBlock(pair)
 			}
 			if err != nil {
 				return err
@@ -118,8 +118,8 @@ func (v *view) decodeRelatedKeys(results []kv.Result) (err error) {
 	return nil
 }
 
-func listPages(number, firstPage, endPage uint64) kv.Query {
-	return kv.Query{Span: kv.Span{Start: meta.ClassPage.Key(number, firstPage), End: meta.ClassPage.Key(number, endPage)}}
+func listExtentBlocks(number, firstExtentBlock, endExtentBlock uint64) kv.Query {
+	return kv.Query{Span: kv.Span{Start: meta.ClassExtentBlock.Key(number, firstExtentBlock), End: meta.ClassExtentBlock.Key(number, endExtentBlock)}}
 }
 
 // lockIfCached publishes this node's shared appends. It then reports whether the inode is under a

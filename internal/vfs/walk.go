@@ -25,7 +25,7 @@ func (s *session) noteListing(directory *inode, entries []meta.Entry, revision i
 	scan := &directoryScan{listedAt: max(s.Now(), 1), wasQuiet: len(entries) > 0 && !slices.ContainsFunc(entries, hasJustChanged)}
 	directory.scan.Store(scan)
 	l := s.fs.table.findHeldChildrenLock(directory.number)
-	if l != nil && revision >= l.coverage.grantRevision.Load() {
+	if l != nil && revision >= l.directoryLease.grantRevision.Load() {
 		l.markUsed()
 		batch := entries[:min(len(entries), minReadAheadEntries)]
 		s.rememberEntries(directory, batch, revision)

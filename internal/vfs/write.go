@@ -133,8 +133,8 @@ const dirtyMemoryShare = 8
 // getBuffer requires the inode's mutex and the exclusive lock.
 func (s *session) getBuffer(n *inode) *writeback.Buffer {
 	if n.buffer == nil {
-		n.buffer = s.storage.NewBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.Page, error) {
-			return s.getCachedPage(ctx, n, index)
+		n.buffer = s.storage.NewBuffer(n.record.Load(), func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
+			return s.getCachedExtentBlock(ctx, n, index)
 		})
 		n.buffer.CachedFile = &n.cachedFile
 		n.bufferedSince.Store(int64(max(s.Now(), 1)))
@@ -242,13 +242,13 @@ func (s *session) publishBeforeChange(ctx context.Context, n *inode) error {
 func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation) error {
 	b := n.buffer
 	var record *meta.Inode
-	var pages map[uint64]meta.Page
+	var extentBlocks map[uint64]meta.ExtentBlock
 	var err error
 	if b != nil {
 		if record = b.Record; release == keepLock {
 			b.KeepSmallWrites()
 		}
-		pages, err = b.Prepare(s.Lifetime, operation, nil)
+		extentBlocks, err = b.Prepare(s.Lifetime, operation, nil)
 	} else {
 		record = n.record.Load().Clone()
 	}
@@ -257,7 +257,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		if release == dropLock {
 			record.Writer, record.WriterHasPages = 0, false
 		}
-		s.markExcessPages(operation, record)
+		s.markExcessExtentBlocks(operation, record)
 		if err = s.commitRecord(n, record, operation); err == nil {
 			n.unstoredOutcome.CompareAndSwap(outcome, nil)
 		}
@@ -265,8 +265,8 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	if err != nil && b != nil {
 		s.discardBuffer(n, err)
 	} else if b != nil {
-		if n.pages != nil {
-			s.cachePages(n, pages)
+		if n.extentBlocks != nil {
+			s.cacheExtentBlocks(n, extentBlocks)
 		}
 		b.ReplaceCachedChunks()
 		s.closeBuffer(n)

@@ -52,7 +52,7 @@ func openFile(t *testing.T, path string, flags int) *os.File {
 	return file
 }
 
-func waitUntilSettled(t *testing.T, cluster *harness.Cluster) (volume *admin.VolumeStatus) {
+func waitForPendingWork(t *testing.T, cluster *harness.Cluster) (volume *admin.VolumeStatus) {
 	t.Helper()
 	harness.WaitUntil(t, "no work is pending", func() bool {
 		volume = runJSON[admin.Status](t, cluster, "status").Volume
@@ -73,7 +73,7 @@ func TestStatus(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, DiskSize: 65 << 20})
 	require.NoError(t, os.Mkdir(cluster.GetMount(0, "directory"), 0o755))
 	writeFile(t, cluster.GetMount(0, "directory", "file"), make([]byte, 1<<20))
-	volume := waitUntilSettled(t, cluster)
+	volume := waitForPendingWork(t, cluster)
 	require.Equal(t, []int64{1, 2, 1 << 20, 64 << 20}, []int64{*volume.FileCount, *volume.DirectoryCount, int64(volume.UsedBytes), int64(volume.TotalBytes)})
 	require.Len(t, volume.Members, 1)
 	require.Equal(t, []string{"node0", "alive"}, []string{volume.Members[0].NodeName, volume.Members[0].State})
@@ -143,13 +143,13 @@ func TestLocks(t *testing.T) {
 	go func() { truncated <- os.Truncate(cluster.GetMount(1, name), 0) }()
 	waitForLocks(cluster.GetMount(0, name), "node0 inode exclusive false", "node1 inode  true")
 	require.NoError(t, <-truncated)
-	require.NotContains(t, cluster.Run("locks", name).RequireSuccess(t), "node0", "the locks of a fenced member are void")
+	require.NotContains(t, cluster.Run("locks", name).RequireSuccess(t), "node0", "the locks of a fenced member are revoked")
 }
 
 func TestInfoAndScrub(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	content := testvolume.BuildContent("data", meta.PageSize+12345)
+	content := testvolume.BuildContent("data", meta.ExtentBlockSize+12345)
 	require.NoError(t, os.Mkdir(cluster.GetMount(0, "directory"), 0o755))
 	file := openFile(t, cluster.GetMount(0, "directory", "file"), os.O_WRONLY|os.O_CREATE)
 	_, err := file.WriteAt(content, 1<<30)

@@ -124,7 +124,7 @@ func TestRestore(t *testing.T) {
 	}
 	writeFile(t, cluster.GetMount(0, "after"), []byte("after"))
 	require.Greater(t, runJSON[admin.FileInfo](t, cluster, "info", "after").Inode>>meta.InodeSequenceBits, 100+laterInode>>meta.InodeSequenceBits)
-	waitUntilSettled(t, cluster)
+	waitForPendingWork(t, cluster)
 	cluster.Fsck("--checksums")
 }
 

@@ -47,7 +47,7 @@ func TestMigrate(t *testing.T) {
 		require.Equal(t, expectedTree, target.ReadTree())
 		target.Use(func(member *headless.Node) {
 			require.NoError(t, member.Rename(t.Context(), meta.RootInode, "small", meta.RootInode, "medium", 0))
-			target.WaitUntilSettled()
+			target.WaitForPendingWork()
 		})
 		require.Empty(t, target.Check().Violations)
 		require.Equal(t, testvolume.Digest([]byte(testvolume.AppendedContent)), target.ReadTree()["/appended"].Content)

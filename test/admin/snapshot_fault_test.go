@@ -74,7 +74,7 @@ func (v sampleVolume) createSnapshot() {
 	v.runCommand("snapshot", "create", "sample").RequireSuccess(v.t)
 	v.Use(func(member *headless.Node) {
 		v.removeFiles(member)
-		v.WaitUntilSettled()
+		v.WaitForPendingWork()
 	})
 }
 
@@ -95,7 +95,7 @@ func (v sampleVolume) requireIntactSnapshot() {
 // waitForSweep requires a member.
 func (v sampleVolume) waitForSweep() {
 	harness.WaitUntil(v.t, "the sweep of the snapshot", func() bool { return len(v.List(meta.ClassSnapshot.Key())) == 0 })
-	v.WaitUntilSettled()
+	v.WaitForPendingWork()
 	require.Empty(v.t, slices.Concat(v.List(meta.ClassSnapshotHold.Key()), v.List(meta.ClassSnapshotSegment.Key())))
 	report := v.Check()
 	require.Empty(v.t, report.Violations)
@@ -144,7 +144,7 @@ func TestInterruptedSnapshotCommands(t *testing.T) {
 			v.overwriteFreeBlocks(member)
 			require.NoError(t, os.Remove(hookPath))
 			creator.WaitForExit()
-			v.WaitUntilSettled()
+			v.WaitForPendingWork()
 		})
 		v.requireIntactSnapshot()
 	})
@@ -224,9 +224,9 @@ func TestSnapshotSurvivesMaintenance(t *testing.T) {
 		},
 		"repair that copies chunks": func(v *sampleVolume) {
 			v.Use(v.overwriteFreeBlocks)
-			chunks := v.GetInode("/filler").FirstPage[:2]
+			chunks := v.GetInode("/filler").FirstExtentBlock[:2]
 			v.EditInode("/empty", func(inode *meta.Inode) {
-				inode.FirstPage, inode.Size, inode.Blocks = chunks, 2*meta.ChunkSize, meta.CountBlocks(2*meta.ChunkSize)
+				inode.FirstExtentBlock, inode.Size, inode.Blocks = chunks, 2*meta.ChunkSize, meta.CountBlocks(2*meta.ChunkSize)
 			})
 			v.runCommand("fsck", "--repair").RequireFailure(v.t, "grow the volume")
 			v.runCommand("grow", "--new-size", "20MiB").RequireSuccess(v.t)

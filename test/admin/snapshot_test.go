@@ -51,7 +51,7 @@ func mountSnapshot(t *testing.T, name string, volumeFlags ...string) string {
 func waitForSpace(t *testing.T, cluster *harness.Cluster, usedBytes, snapshotBytes uint64) {
 	t.Helper()
 	harness.WaitUntil(t, fmt.Sprintf("%d used bytes, %d of them in snapshots", usedBytes, snapshotBytes), func() bool {
-		volume := waitUntilSettled(t, cluster)
+		volume := waitForPendingWork(t, cluster)
 		return volume.UsedBytes == usedBytes && volume.SnapshotBytes == snapshotBytes
 	})
 }

@@ -70,7 +70,7 @@ func TestFsx(t *testing.T) {
 	suite := testfs.NewSuite(t, 4)
 	for index := range *fsxProcessCount {
 		suite.RunOnAllMounts(fmt.Sprint("seed ", index+1), func(t *testing.T, directories []string) {
-			// Odd indexes use a file with several extent pages. The option -c would drop the machine's page cache.
+			// Odd indexes use a file with several extent blocks. The option -c would drop the machine's page cache.
 			options := []string{"", "-l 12582912"}[index%2]
 			logDirectory := t.TempDir()
 			output := testfs.RunScript(t, directories[index%4], `"$1" -q -N "$2" -S "$3" -P "$4" $5 file`,

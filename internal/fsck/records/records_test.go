@@ -50,13 +50,13 @@ func TestScanVisitsEachKeyOnce(t *testing.T) {
 	require.Equal(t, expected, visited)
 }
 
-func TestVisitPagesDetectsChange(t *testing.T) {
+func TestVisitExtentBlocksDetectsChange(t *testing.T) {
 	t.Parallel()
 	const number = 5
 	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
 	var expected, visited []string
 	for index := range uint64(2500) {
-		expected = append(expected, meta.ClassPage.Key(number, index+1))
+		expected = append(expected, meta.ClassExtentBlock.Key(number, index+1))
 	}
 	putKeys(v, expected)
 	file, err := records.ReadFile(t.Context(), v.Client, number)
@@ -65,9 +65,9 @@ func TestVisitPagesDetectsChange(t *testing.T) {
 		visited = append(visited, pair.Key)
 		return nil
 	}
-	require.NoError(t, file.VisitPages(t.Context(), visit))
+	require.NoError(t, file.VisitExtentBlocks(t.Context(), visit))
 	require.Equal(t, expected, visited)
 
 	v.Put(meta.ClassInode.Key(number), nil)
-	require.ErrorIs(t, file.VisitPages(t.Context(), visit), records.ErrChanged)
+	require.ErrorIs(t, file.VisitExtentBlocks(t.Context(), visit), records.ErrChanged)
 }

@@ -88,13 +88,13 @@ func (n *node) listExtents(start, end uint64) (extents []extent, err error) {
 			extents = append(extents, candidate)
 		}
 	}
-	for index := start / meta.PageSize; index*meta.PageSize < min(end, n.record.Size); index++ {
-		page, err := n.readPage(index)
+	for index := start / meta.ExtentBlockSize; index*meta.ExtentBlockSize < min(end, n.record.Size); index++ {
+		extentBlock, err := n.readExtentBlock(index)
 		if err != nil {
 			return nil, err
 		}
-		for position, chunk := range page {
-			addIfOverlapping(extent{index*meta.PageSize + uint64(position)*meta.ChunkSize, chunk})
+		for position, chunk := range extentBlock {
+			addIfOverlapping(extent{index*meta.ExtentBlockSize + uint64(position)*meta.ChunkSize, chunk})
 		}
 	}
 	for _, appended := range n.appends {
@@ -103,13 +103,13 @@ func (n *node) listExtents(start, end uint64) (extents []extent, err error) {
 	return extents, nil
 }
 
-func (n *node) readPage(index uint64) (meta.Page, error) {
+func (n *node) readExtentBlock(index uint64) (meta.ExtentBlock, error) {
 	if index == 0 {
-		return n.record.FirstPage, nil
+		return n.record.FirstExtentBlock, nil
 	}
-	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassPage.Key(n.record.Number, index))
+	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassExtentBlock.Key(n.record.Number, index))
 	if err != nil || !pair.Exists() {
 		return nil, err
 	}
-	return meta.DecodePage(pair)
+	return meta.DecodeExtentBlock(pair)
 }

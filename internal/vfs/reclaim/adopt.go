@@ -9,7 +9,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// AdoptOrphans queues the orphans of departed incarnations.
+// AdoptOrphans queues the orphans of revoked incarnations.
 func (r *Reclaimer) AdoptOrphans(ctx context.Context) error {
 	err := ScanAbandoned(ctx, r.incarnation, meta.ClassOrphan, func(pair kv.Pair) error {
 		r.AddKeyed(meta.GetKeyNumber(pair.Key, 0), pair.ModRevision)
@@ -34,19 +34,19 @@ func (r *Reclaimer) AdoptOrphans(ctx context.Context) error {
 	})
 }
 
-// ScanAbandoned calls adopt for each key of class whose owner has departed. The owner of an orphan log record is in
+// ScanAbandoned calls adopt for each key of class whose owner is revoked. The owner of an orphan log record is in
 // its key, and that of any other key is its value.
 func ScanAbandoned(ctx context.Context, incarnation *membership.Incarnation, class meta.Class, adopt func(kv.Pair) error) error {
-	hasDeparted := map[uint64]bool{}
+	isRevoked := map[uint64]bool{}
 	for pair, err := range incarnation.Client.Scan(ctx, kv.Prefix(class.Key())) {
 		owner := meta.GetKeyNumber(pair.Key, 0)
 		if err == nil && class != meta.ClassOrphanLog {
 			owner, err = meta.DecodeNumber(pair.Value)
 		}
-		if _, isKnown := hasDeparted[owner]; err == nil && !isKnown {
-			hasDeparted[owner], err = incarnation.IsVoid(ctx, owner)
+		if _, isKnown := isRevoked[owner]; err == nil && !isKnown {
+			isRevoked[owner], err = incarnation.IsRevoked(ctx, owner)
 		}
-		if err == nil && hasDeparted[owner] {
+		if err == nil && isRevoked[owner] {
 			err = adopt(pair)
 		}
 		if err != nil {

@@ -9,16 +9,16 @@ import (
 
 // These limits keep each removal within one transaction.
 const (
-	pagesPerTrim     = 256
-	runsPerTrim      = 1 << 15
-	maxRemovedChunks = 768
-	maxRemovedSpans  = 96
+	extentBlocksPerTrim = 256
+	runsPerTrim         = 1 << 15
+	maxRemovedChunks    = 768
+	maxRemovedSpans     = 96
 )
 
-// PlanTrim adds the deletion of some excess pages to operation, and updates record.
+// PlanTrim adds the deletion of some excess extent blocks to operation, and updates record.
 func (r *Reclaimer) PlanTrim(ctx context.Context, operation *kv.Operation, record *meta.Inode) error {
-	query := kv.Query{Limit: pagesPerTrim, Span: kv.Span{
-		Start: meta.ClassPage.Key(record.Number, record.GetFirstExcessPage()), End: meta.ClassPage.Key(record.Number, record.PageLimit),
+	query := kv.Query{Limit: extentBlocksPerTrim, Span: kv.Span{
+		Start: meta.ClassExtentBlock.Key(record.Number, record.GetFirstExcessExtentBlock()), End: meta.ClassExtentBlock.Key(record.Number, record.ExtentBlockLimit),
 	}}
 	snapshot, err := r.incarnation.Client.ReadAlone(ctx, query)
 	if err != nil {
@@ -27,18 +27,18 @@ func (r *Reclaimer) PlanTrim(ctx context.Context, operation *kv.Operation, recor
 	var freed []meta.Chunk
 	remaining, runCount := snapshot.Results[0].Pairs, 0
 	for ; len(remaining) > 0 && runCount < runsPerTrim; remaining = remaining[1:] {
-		page, err := meta.DecodePage(remaining[0])
+		extentBlock, err := meta.DecodeExtentBlock(remaining[0])
 		if err != nil {
 			return err
 		}
-		for _, chunk := range page {
+		for _, chunk := range extentBlock {
 			record.Blocks -= chunk.CountBlocks()
 			runCount += len(chunk.Runs)
 		}
-		freed, query.Span.End = append(freed, page...), remaining[0].Key+"\x00"
+		freed, query.Span.End = append(freed, extentBlock...), remaining[0].Key+"\x00"
 	}
 	if len(remaining) == 0 && !snapshot.Results[0].More {
-		record.PageLimit = record.GetFirstExcessPage()
+		record.ExtentBlockLimit = record.GetFirstExcessExtentBlock()
 	}
 	operation.DeleteSpan(query.Span)
 	r.allocator.LogFreed(operation, freed)

@@ -60,14 +60,14 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 	case len(appends) > 0:
 		_, chunks := PlanAppendRemoval(&operation, appends)
 		r.allocator.LogFreed(&operation, chunks)
-	case record.HasExcessPages():
+	case record.HasExcessExtentBlocks():
 		err = r.PlanTrim(ctx, &operation, record)
 	default:
 		isDone = true
 		operation.Delete(meta.ClassInode.Key(number))
 		operation.Delete(orphanKey.Key)
-		operation.Delete(meta.ClassFolder.Key(number))
-		r.allocator.LogFreed(&operation, record.FirstPage)
+		operation.Delete(meta.ClassCompactionOwner.Key(number))
+		r.allocator.LogFreed(&operation, record.FirstExtentBlock)
 	}
 	if isDone {
 		r.quotas.LogChange(&operation, previous, nil)
@@ -91,9 +91,9 @@ func decodeAppends(pairs []kv.Pair) (appends []meta.Append, err error) {
 	return appends, err
 }
 
-// finishTruncation frees the excess pages of a file whose truncation was interrupted.
+// finishTruncation frees the excess extent blocks of a file whose truncation was interrupted.
 func (r *Reclaimer) finishTruncation(ctx context.Context, record *meta.Inode) error {
-	if record.HasExcessPages() {
+	if record.HasExcessExtentBlocks() {
 		return r.trimLinkedFile(ctx, record.Number)
 	}
 	var operation kv.Operation

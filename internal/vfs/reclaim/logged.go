@@ -63,7 +63,7 @@ func (r *Reclaimer) deleteUnchanged(ctx context.Context, records []*meta.Inode) 
 		operation.RequireRevision(key, record.Revision)
 		operation.Delete(key)
 		r.quotas.LogChange(&operation, record, nil)
-		freed = append(freed, record.FirstPage...)
+		freed = append(freed, record.FirstExtentBlock...)
 	}
 	if len(unpinned) == 0 {
 		return remaining, nil

@@ -42,7 +42,7 @@ type Reclaimer struct {
 	incarnation *membership.Incarnation
 	allocator   *alloc.Allocator
 	quotas      *quota.Tracker
-	// trimLinkedFile frees the excess pages of a file under its exclusive lock.
+	// trimLinkedFile frees the excess extent blocks of a file under its exclusive lock.
 	trimLinkedFile func(ctx context.Context, number uint64) error
 
 	// Only runPass uses these. nextPassAt is a boot time.
@@ -68,7 +68,7 @@ func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, quot
 
 // isLoggable reports whether one write deletes the orphan, and no writer is about to change or link it.
 func isLoggable(record *meta.Inode) bool {
-	return record.PageLimit <= 1 && !record.SharedAppend && record.Writer == 0
+	return record.ExtentBlockLimit <= 1 && !record.SharedAppend && record.Writer == 0
 }
 
 // PlanUnlink lists an orphan in the operation that writes record without links. The caller must hold the read

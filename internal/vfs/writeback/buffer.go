@@ -20,9 +20,9 @@ const (
 	chunksPerRequest = 16
 	maxRequests      = 8
 	// A buffer is published when it reaches these limits, so that it always fits one transaction. A
-	// chunk that fills a hole with one run frees nothing and has a short record, so only its page counts.
-	maxDirtyChunks = 1024
-	maxDirtyPages  = 64
+	// chunk that fills a hole with one run frees nothing and has a short record, so only its extent block counts.
+	maxDirtyChunks       = 1024
+	maxDirtyExtentBlocks = 64
 	// The whole chunks of a write of at least minRetainedBytes stay in the buffer of its FUSE request.
 	minRetainedBytes = 512 << 10
 	// A publication of up to maxKeptChunks leaves them in the cache, because a database or log rewrites them soon.
@@ -65,8 +65,8 @@ type Buffer struct {
 	// number is that of Record, for background writes, which must not use Record.
 	number uint64
 	Record *meta.Inode
-	// getPage returns a page of the published version.
-	getPage func(ctx context.Context, index uint64) (meta.Page, error)
+	// getExtentBlock returns an extent block of the published version.
+	getExtentBlock func(ctx context.Context, index uint64) (meta.ExtentBlock, error)
 	// CachedFile is set under the exclusive lock, which keeps the published chunks readable and cached.
 	CachedFile *chunkcache.File
 	// MinKernelSize is a lower bound of the size that the kernel has, which it raises after each write.
@@ -77,8 +77,8 @@ type Buffer struct {
 	HasWrites bool
 
 	// chunks is ordered by index.
-	chunks         []*dirtyChunk
-	dirtyPageCount int
+	chunks                []*dirtyChunk
+	dirtyExtentBlockCount int
 	// nextRequest has the chunks that are unlikely to change again: filled ones, and the first patch of a published one.
 	nextRequest []*dirtyChunk
 	requests    []*request
@@ -89,9 +89,9 @@ type Buffer struct {
 	writeErr     error
 }
 
-// NewBuffer starts from a copy of published. getPage returns the pages of that version.
-func (s *Storage) NewBuffer(published *meta.Inode, getPage func(context.Context, uint64) (meta.Page, error)) *Buffer {
-	return &Buffer{storage: s, number: published.Number, Record: published.Clone(), getPage: getPage}
+// NewBuffer starts from a copy of published. getExtentBlock returns the extent blocks of that version.
+func (s *Storage) NewBuffer(published *meta.Inode, getExtentBlock func(context.Context, uint64) (meta.ExtentBlock, error)) *Buffer {
+	return &Buffer{storage: s, number: published.Number, Record: published.Clone(), getExtentBlock: getExtentBlock}
 }
 
 // findPosition returns the position in chunks of the first one from index on.
@@ -125,7 +125,7 @@ func (b *Buffer) KeepSmallWrites() { b.keepsWrittenData = len(b.chunks) <= maxKe
 
 // IsFull reports whether the buffer must be published before the next write.
 func (b *Buffer) IsFull() bool {
-	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || b.dirtyPageCount >= maxDirtyPages
+	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || b.dirtyExtentBlockCount >= maxDirtyExtentBlocks
 }
 
 // EstimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
@@ -151,14 +151,14 @@ func (b *Buffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error
 		}
 		return chunk, b.writeErr
 	}
-	page, err := b.getPage(ctx, index/meta.ChunksPerPage)
+	extentBlock, err := b.getExtentBlock(ctx, index/meta.ChunksPerExtentBlock)
 	if err != nil {
 		return nil, err
 	}
-	if first := index - index%meta.ChunksPerPage; b.findPosition(first) == b.findPosition(first+meta.ChunksPerPage) {
-		b.dirtyPageCount++
+	if first := index - index%meta.ChunksPerExtentBlock; b.findPosition(first) == b.findPosition(first+meta.ChunksPerExtentBlock) {
+		b.dirtyExtentBlockCount++
 	}
-	chunk := &dirtyChunk{index: index, stored: page.GetChunk(index)}
+	chunk := &dirtyChunk{index: index, stored: extentBlock.GetChunk(index)}
 	b.chunks = slices.Insert(b.chunks, b.findPosition(index), chunk)
 	return chunk, nil
 }
@@ -270,24 +270,24 @@ func (b *Buffer) CutChunk(ctx context.Context, index uint64, validLength uint32)
 }
 
 // Prepare makes the data durable, then adds the new extent map and its space accounting to operation,
-// and updates Record. It returns the changed pages other than the first. The caller writes the record.
-func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (pages map[uint64]meta.Page, err error) {
+// and updates Record. It returns the changed extent blocks other than the first. The caller writes the record.
+func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (extentBlocks map[uint64]meta.ExtentBlock, err error) {
 	if err := b.WriteOut(); err != nil {
 		return nil, err
 	}
 	allocated, freed := make([]meta.Chunk, 0, len(b.chunks)), alsoFreed
 	var end int
 	for first := 0; first < len(b.chunks); first = end {
-		pageIndex := b.chunks[first].index / meta.ChunksPerPage
-		published, err := b.getPage(ctx, pageIndex)
+		extentBlockIndex := b.chunks[first].index / meta.ChunksPerExtentBlock
+		published, err := b.getExtentBlock(ctx, extentBlockIndex)
 		if err != nil {
 			return nil, err
 		}
-		end = b.findPosition((pageIndex + 1) * meta.ChunksPerPage)
-		page := make(meta.Page, max(len(published), int(b.chunks[end-1].index%meta.ChunksPerPage)+1))
-		copy(page, published)
+		end = b.findPosition((extentBlockIndex + 1) * meta.ChunksPerExtentBlock)
+		extentBlock := make(meta.ExtentBlock, max(len(published), int(b.chunks[end-1].index%meta.ChunksPerExtentBlock)+1))
+		copy(extentBlock, published)
 		for _, chunk := range b.chunks[first:end] {
-			replaced := &page[chunk.index%meta.ChunksPerPage]
+			replaced := &extentBlock[chunk.index%meta.ChunksPerExtentBlock]
 			if chunk.isStaged || chunk.stored.IsHole() {
 				if allocated = append(allocated, chunk.stored); !replaced.IsHole() {
 					freed = append(freed, *replaced)
@@ -296,32 +296,32 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 			}
 			*replaced = chunk.stored
 		}
-		if page = b.storePage(operation, pageIndex, page); pageIndex > 0 {
-			if pages == nil {
-				pages = map[uint64]meta.Page{}
+		if extentBlock = b.storeExtentBlock(operation, extentBlockIndex, extentBlock); extentBlockIndex > 0 {
+			if extentBlocks == nil {
+				extentBlocks = map[uint64]meta.ExtentBlock{}
 			}
-			pages[pageIndex] = page
+			extentBlocks[extentBlockIndex] = extentBlock
 		}
 	}
 	b.storage.Allocator.LogAllocated(operation, allocated)
 	b.storage.Allocator.LogFreed(operation, freed)
-	return pages, nil
+	return extentBlocks, nil
 }
 
-func (b *Buffer) storePage(operation *kv.Operation, index uint64, page meta.Page) meta.Page {
-	for len(page) > 0 && page[len(page)-1].IsHole() {
-		page = page[:len(page)-1]
+func (b *Buffer) storeExtentBlock(operation *kv.Operation, index uint64, extentBlock meta.ExtentBlock) meta.ExtentBlock {
+	for len(extentBlock) > 0 && extentBlock[len(extentBlock)-1].IsHole() {
+		extentBlock = extentBlock[:len(extentBlock)-1]
 	}
-	switch key := meta.ClassPage.Key(b.Record.Number, index); {
+	switch key := meta.ClassExtentBlock.Key(b.Record.Number, index); {
 	case index == 0:
-		b.Record.FirstPage = page
-	case len(page) == 0:
+		b.Record.FirstExtentBlock = extentBlock
+	case len(extentBlock) == 0:
 		operation.Delete(key)
 	default:
-		operation.Put(key, page.Encode())
-		b.Record.PageLimit = max(b.Record.PageLimit, index+1)
+		operation.Put(key, extentBlock.Encode())
+		b.Record.ExtentBlockLimit = max(b.Record.ExtentBlockLimit, index+1)
 	}
-	return page
+	return extentBlock
 }
 
 // ReplaceCachedChunks follows the publication of a buffer with a CachedFile.
@@ -333,7 +333,7 @@ func (b *Buffer) ReplaceCachedChunks() {
 	}
 }
 
-// Close frees the buffer's memory and settles its space, whether or not it was published.
+// Close frees the buffer's memory and finishes its allocations, whether or not it was published.
 func (b *Buffer) Close() {
 	for len(b.requests) > 0 {
 		b.finishOldestRequest()
@@ -342,17 +342,17 @@ func (b *Buffer) Close() {
 		b.setData(chunk, nil)
 		b.setPatch(chunk, 0, nil)
 	}
-	b.storage.Allocator.Settle(b.staged)
+	b.storage.Allocator.FinishAllocation(b.staged)
 }
 
-// SetSize leaves whole pages beyond size to the caller.
+// SetSize leaves whole extent blocks beyond size to the caller.
 func (b *Buffer) SetSize(ctx context.Context, size uint64) error {
 	oldSize := b.Record.Size
 	if b.Record.Size = size; size == 0 {
 		b.Record.LostWrites = meta.LostWrites{}
 	}
 	first, end := meta.GetChunkRange(size, int(oldSize-min(size, oldSize)))
-	for index := first; index < min(end, b.Record.GetFirstExcessPage()*meta.ChunksPerPage); index++ {
+	for index := first; index < min(end, b.Record.GetFirstExcessExtentBlock()*meta.ChunksPerExtentBlock); index++ {
 		if err := b.CutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {
 			return err
 		}

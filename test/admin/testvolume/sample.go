@@ -26,20 +26,20 @@ func BuildContent(label string, size int) []byte {
 
 // BuildSparseContent returns the content of /sparse, which has data in pages 0, 1 and 3.
 func BuildSparseContent() []byte {
-	content := make([]byte, 3*meta.PageSize+5000)
+	content := make([]byte, 3*meta.ExtentBlockSize+5000)
 	copy(content, BuildContent("first page", 3000))
-	copy(content[meta.PageSize+meta.ChunkSize:], BuildContent("second page", 70_000))
-	copy(content[3*meta.PageSize:], BuildContent("fourth page", 5000))
+	copy(content[meta.ExtentBlockSize+meta.ChunkSize:], BuildContent("second page", 70_000))
+	copy(content[3*meta.ExtentBlockSize:], BuildContent("fourth page", 5000))
 	return content
 }
 
 // CreateSample returns a volume without members that has every type of inode and stored record:
-// bitmaps, both logs on both sides of the free bound, pages, unfolded appends and an orphan.
+// bitmaps, both logs on both sides of the free bound, extent blocks, uncompacted appends and an orphan.
 func CreateSample(t *testing.T, endpoints []string) *Volume {
 	v := Format(t, endpoints, meta.MinDiskSize)
 	v.Use(func(member *headless.Node) {
 		v.createSampleFiles(member)
-		v.WaitUntilSettled()
+		v.WaitForPendingWork()
 	})
 	v.addPendingWork()
 	return v
@@ -99,17 +99,17 @@ func (v *Volume) createSampleFiles(member *headless.Node) {
 func (v *Volume) takeChunks(volumePath string) []meta.Chunk {
 	inode := v.GetInode(volumePath)
 	v.Delete(v.GetEntryKey(volumePath), meta.ClassInode.Key(inode.Number))
-	return inode.FirstPage
+	return inode.FirstExtentBlock
 }
 
 // addPendingWork writes the state that members leave if they crash at the right instants.
 func (v *Volume) addPendingWork() {
-	const departed = 1
+	const revoked = 1
 	orphan := v.GetInode("/orphan")
 	v.Delete(v.GetEntryKey("/orphan"))
 	orphan.Links, orphan.Parent, orphan.Name = 0, 0, ""
 	v.Put(meta.ClassInode.Key(orphan.Number), orphan.Encode())
-	v.Put(meta.ClassOrphan.Key(orphan.Number), meta.EncodeNumber(departed))
+	v.Put(meta.ClassOrphan.Key(orphan.Number), meta.EncodeNumber(revoked))
 
 	// The order of the keys is the reverse of the order of the appends.
 	appended := v.GetInode("/appended")
@@ -118,18 +118,18 @@ func (v *Volume) addPendingWork() {
 	}
 	v.EditInode("/appended", func(inode *meta.Inode) { inode.SharedAppend = true })
 	v.Put(meta.ClassAppendGate.Key(appended.Number), nil)
-	v.Put(meta.ClassFolder.Key(appended.Number), meta.EncodeNumber(departed))
+	v.Put(meta.ClassCompactionOwner.Key(appended.Number), meta.EncodeNumber(revoked))
 
 	// The blocks of /small were freed and then allocated again, and those of /late-free the reverse.
-	reused, late := v.GetInode("/small").FirstPage[0].Runs, v.takeChunks("/late-free")[0].Runs
+	reused, late := v.GetInode("/small").FirstExtentBlock[0].Runs, v.takeChunks("/late-free")[0].Runs
 	state, err := meta.DecodeMergeState(v.Get(meta.ClassMergeState.Key()))
 	require.NoError(v.t, err)
-	state.FreeBound = v.Put(meta.ClassFreeLog.Key(departed, 102), meta.EncodeRuns(append(v.takeChunks("/early-free")[0].Runs, reused...)))
+	state.FreeBound = v.Put(meta.ClassFreeLog.Key(revoked, 102), meta.EncodeRuns(append(v.takeChunks("/early-free")[0].Runs, reused...)))
 	v.Apply(func(operation *kv.Operation) {
 		operation.Put(meta.ClassMergeState.Key(), state.Encode())
-		operation.Put(meta.ClassAllocationLog.Key(departed, 100), meta.EncodeRuns(append(reused, late...)))
-		operation.Put(meta.ClassFreeLog.Key(departed, 101), meta.EncodeRuns(late))
-		operation.Put(meta.ClassDeparture.Key(departed), nil)
+		operation.Put(meta.ClassAllocationLog.Key(revoked, 100), meta.EncodeRuns(append(reused, late...)))
+		operation.Put(meta.ClassFreeLog.Key(revoked, 101), meta.EncodeRuns(late))
+		operation.Put(meta.ClassTombstone.Key(revoked), nil)
 		quota.PlanRecount(operation)
 	})
 }

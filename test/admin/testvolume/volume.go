@@ -77,12 +77,12 @@ func (v *Volume) Check() fsck.Report {
 	return report
 }
 
-// WaitUntilSettled returns once a member has done all pending work.
-func (v *Volume) WaitUntilSettled() {
+// WaitForPendingWork returns once a member has done all pending work.
+func (v *Volume) WaitForPendingWork() {
 	harness.WaitUntil(v.t, "no orphan, append or log record remains", func() bool {
 		work, err := fsck.CountPendingWork(v.t.Context(), v.Client)
 		require.NoError(v.t, err)
-		return work == fsck.PendingWork{} && len(v.List(meta.ClassFolder.Key())) == 0
+		return work == fsck.PendingWork{} && len(v.List(meta.ClassCompactionOwner.Key())) == 0
 	})
 }
 

@@ -65,8 +65,8 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	for _, o := range operations {
 		// Callers repeat an interrupted call, so a change of names must not have taken effect.
 		isRename := o.Workload == history.Publish && o.Action == history.Write
-		isVoid := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename)
-		if objectCheckers[o.Workload] != nil && o.Object != "" && !isVoid {
+		hadNoEffect := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename)
+		if objectCheckers[o.Workload] != nil && o.Object != "" && !hadNoEffect {
 			objects[o.Object] = append(objects[o.Object], o)
 		}
 	}

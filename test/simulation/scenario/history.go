@@ -124,7 +124,7 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 	case errno == syscall.EFBIG && slices.Contains(o.offsets, meta.MaxFileSize):
 	default:
 		o.addRoundEndTask(func() {
-			if !o.hasDeparted(o.incarnationID) {
+			if !o.isRevoked(o.incarnationID) {
 				o.failf("%s: %s failed although incarnation %d was never lost: %v", o.name, call, o.incarnationID, err)
 			}
 		})

@@ -85,7 +85,7 @@ func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) 
 	s.monitor.mutex.Lock()
 	defer s.monitor.mutex.Unlock()
 	if !s.isMember[incarnation] {
-		s.failf("P4: incarnation %d wrote block %d after its locks became void", incarnation, firstBlock)
+		s.failf("P4: incarnation %d wrote block %d after its locks were revoked", incarnation, firstBlock)
 	}
 	if firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.StampOffset && blockCount == 1 {
 		return
@@ -97,7 +97,7 @@ func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) 
 	}
 }
 
-func (m *monitor) hasDeparted(incarnation uint64) bool {
+func (m *monitor) isRevoked(incarnation uint64) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return !m.isMember[incarnation]
@@ -145,7 +145,7 @@ func describeValue(pair kv.Pair) string {
 	switch meta.Class(pair.Key[:1]) {
 	case meta.ClassInode:
 		i, _ := meta.DecodeInode(pair)
-		return fmt.Sprintf("(size=%d links=%d writer=%d append=%t pages=%d)", i.Size, i.Links, i.Writer, i.SharedAppend, i.PageLimit)
+		return fmt.Sprintf("(size=%d links=%d writer=%d append=%t pages=%d)", i.Size, i.Links, i.Writer, i.SharedAppend, i.ExtentBlockLimit)
 	case meta.ClassHorizon:
 		horizon, _ := meta.DecodeNumber(pair.Value)
 		return fmt.Sprintf("(%d)", horizon)

@@ -80,7 +80,7 @@ func drawProfile(source random.Source) profile {
 	}
 	for range source.IntN(4) {
 		p.offsets = append(p.offsets, random.Choose[uint64](source,
-			meta.ChunkSize, 2*meta.ChunkSize, 16*meta.ChunkSize, meta.PageSize, 2*meta.PageSize, 16*meta.PageSize, 1<<40))
+			meta.ChunkSize, 2*meta.ChunkSize, 16*meta.ChunkSize, meta.ExtentBlockSize, 2*meta.ExtentBlockSize, 16*meta.ExtentBlockSize, 1<<40))
 	}
 	if source.DrawBool(0.1) {
 		p.offsets = append(p.offsets, meta.MaxFileSize)

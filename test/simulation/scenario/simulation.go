@@ -94,7 +94,7 @@ func (s *simulation) run() {
 		s.runRound(administrator)
 	}
 	s.runUntilDone("closing the handles", s.closeAllHandles)
-	// Folding appends needs space, so on a full volume they go away only with their file.
+	// Compacting appends needs space, so on a full volume they go away only with their file.
 	if s.isVolumeSmall || s.random.DrawBool(0.5) {
 		s.runUntilDone("removing all files", s.newVerifier().removeTree)
 	}

@@ -42,7 +42,7 @@ func (c *client) readTree() {
 	})
 }
 
-// readAllData has a limit, because a sparse file with unfolded appends reports all of itself as data.
+// readAllData has a limit, because a sparse file with uncompacted appends reports all of itself as data.
 func (c *client) readAllData(f *openFile) {
 	const length, maxReadCount = 4 * meta.ChunkSize, 256
 	for offset, readCount := uint64(0), 0; readCount < maxReadCount; offset, readCount = offset+length, readCount+1 {
@@ -61,7 +61,7 @@ func (c *client) removeTree() {
 // describeLeftoverKeys names a key that an idle cluster without open files must eventually delete.
 func (s *simulation) describeLeftoverKeys() string {
 	for _, class := range []meta.Class{
-		meta.ClassDeparture, meta.ClassAppend, meta.ClassAppendGate, meta.ClassFolder, meta.ClassOrphan, meta.ClassLock,
+		meta.ClassTombstone, meta.ClassAppend, meta.ClassAppendGate, meta.ClassCompactionOwner, meta.ClassOrphan, meta.ClassLock,
 		meta.ClassPin, meta.ClassSubscription, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
 		meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassOrphanLog, meta.ClassAppender, meta.ClassUsageLog,
 	} {
@@ -70,8 +70,8 @@ func (s *simulation) describeLeftoverKeys() string {
 		}
 	}
 	for _, pair := range s.listKeys(meta.ClassSequence) {
-		if key := decodePair(pair).Key; s.hasDeparted(meta.GetKeyNumber(key, 0)) {
-			return fmt.Sprintf("key %s of a departed member still exists", describeKey(key))
+		if key := decodePair(pair).Key; s.isRevoked(meta.GetKeyNumber(key, 0)) {
+			return fmt.Sprintf("key %s of a revoked member still exists", describeKey(key))
 		}
 	}
 	return ""

@@ -17,29 +17,29 @@ import (
 )
 
 const (
-	foldInterval = 20 * time.Millisecond
-	// Every stat and read lists the unfolded appends, so a fold of busyAppendCount or more is
-	// followed by the next after busyFoldInterval.
-	busyAppendCount     = 32
-	busyFoldInterval    = 2 * time.Millisecond
-	foldRetryInterval   = time.Second
-	sharedAppendTimeout = 2 * time.Second
-	// foldReadBlocks bounds the memory of one disk read.
-	foldReadBlocks = 2048
+	compactionInterval = 20 * time.Millisecond
+	// Every stat and read lists the uncompacted appends, so a compaction of busyAppendCount or more is
+	// followed by the next after busyCompactionInterval.
+	busyAppendCount         = 32
+	busyCompactionInterval  = 2 * time.Millisecond
+	compactionRetryInterval = time.Second
+	sharedAppendTimeout     = 2 * time.Second
+	// compactionReadBlocks bounds the memory of one disk read.
+	compactionReadBlocks = 2048
 )
 
-// startFolding folds a file's appends in the background, and ends shared append mode once they stop.
-func (s *session) startFolding(n *inode) {
+// startAppendCompaction compacts a file's appends in the background, and ends shared append mode once they stop.
+func (s *session) startAppendCompaction(n *inode) {
 	s.fs.table.retain(n)
-	generation := n.appends.foldGeneration.Add(1)
+	generation := n.appends.compactionGeneration.Add(1)
 	go func() {
 		defer s.fs.table.release(n)
 		ctx := s.Lifetime
-		for lastAppendAt, delay := s.Now(), foldInterval; wait.Sleep(ctx, delay) == nil && n.appends.foldGeneration.Load() == generation; {
-			v, err := s.fold(ctx, n)
-			if delay = foldInterval; err == nil && len(v.appends) > 0 {
+		for lastAppendAt, delay := s.Now(), compactionInterval; wait.Sleep(ctx, delay) == nil && n.appends.compactionGeneration.Load() == generation; {
+			v, err := s.compactAppends(ctx, n)
+			if delay = compactionInterval; err == nil && len(v.appends) > 0 {
 				if lastAppendAt = s.Now(); len(v.appends) >= busyAppendCount {
-					delay = busyFoldInterval
+					delay = busyCompactionInterval
 				}
 			} else if err == nil && s.Now()-lastAppendAt > sharedAppendTimeout {
 				err = s.closeGate(n)
@@ -47,19 +47,19 @@ func (s *session) startFolding(n *inode) {
 			if isGone(err) || (err == nil && !v.record.SharedAppend) {
 				return
 			} else if err != nil && !errors.Is(err, kv.ErrConflict) && ctx.Err() == nil {
-				slog.Warn("cannot fold appends", "inode", n.number, "error", err)
-				delay = foldRetryInterval
+				slog.Warn("cannot compact appends", "inode", n.number, "error", err)
+				delay = compactionRetryInterval
 			}
 		}
 	}()
 }
 
-// adoptSharedAppends takes over the folding of files whose folder has departed.
+// adoptSharedAppends takes over the compaction of files whose compaction owner is revoked.
 func (s *session) adoptSharedAppends(ctx context.Context) error {
-	return reclaim.ScanAbandoned(ctx, s.Incarnation, meta.ClassFolder, func(pair kv.Pair) error {
+	return reclaim.ScanAbandoned(ctx, s.Incarnation, meta.ClassCompactionOwner, func(pair kv.Pair) error {
 		n := s.fs.table.acquire(meta.GetKeyNumber(pair.Key, 0))
 		defer s.fs.table.release(n)
-		s.startFolding(n)
+		s.startAppendCompaction(n)
 		return nil
 	})
 }
@@ -71,7 +71,7 @@ func (s *session) closeGate(n *inode) error {
 	return err
 }
 
-// endSharedAppend returns once all appends to a file are folded, and its remembered record is recent.
+// endSharedAppend returns once all appends to a file are compacted, and its remembered record is recent.
 func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 	for {
 		v, err := s.fs.readView(ctx, n, 0, 0)
@@ -82,7 +82,7 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 			err = s.closeGate(n)
 		}
 		if err == nil {
-			_, err = s.fold(ctx, n)
+			_, err = s.compactAppends(ctx, n)
 		}
 		if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
@@ -90,10 +90,10 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 	}
 }
 
-// fold rewrites the oldest appends as ordinary chunks, and returns the view that it started from.
-// Folding the last append after the gate has closed ends shared append mode. Any node may fold,
+// compactAppends rewrites the oldest appends as ordinary chunks, and returns the view that it started from.
+// Compacting the last append after the gate has closed ends shared append mode. Any node may compact,
 // because the inode's revision admits one at a time.
-func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
+func (s *session) compactAppends(ctx context.Context, n *inode) (*view, error) {
 	hold := s.horizon.Acquire()
 	releaseHold := sync.OnceFunc(func() { s.horizon.Release(hold) })
 	defer releaseHold()
@@ -101,12 +101,12 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	if err != nil || !v.record.SharedAppend || (v.isGateOpen && len(v.appends) == 0) {
 		return v, err
 	}
-	b := s.storage.NewBuffer(v.record, func(ctx context.Context, index uint64) (meta.Page, error) {
-		return s.loadPageInto(ctx, v, index)
+	b := s.storage.NewBuffer(v.record, func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
+		return s.loadExtentBlockInto(ctx, v, index)
 	})
 	defer b.Close()
 	var operation kv.Operation
-	folded, chunks := reclaim.PlanAppendRemoval(&operation, v.appends)
+	compacted, chunks := reclaim.PlanAppendRemoval(&operation, v.appends)
 	if len(chunks) > 0 {
 		err = b.PrepareWrite(ctx, b.Record.Size, 1) // It reads the last chunk.
 	}
@@ -114,7 +114,7 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 		return nil, err
 	}
 	for remaining := chunks; len(remaining) > 0; {
-		count := countChunksWithin(remaining, foldReadBlocks)
+		count := countChunksWithin(remaining, compactionReadBlocks)
 		if err := s.copyToEnd(ctx, v, b, remaining[:count]); err != nil {
 			return nil, err
 		}
@@ -123,12 +123,12 @@ func (s *session) fold(ctx context.Context, n *inode) (*view, error) {
 	if _, err := b.Prepare(ctx, &operation, chunks); err != nil {
 		return nil, err
 	}
-	for _, appended := range folded {
+	for _, appended := range compacted {
 		b.Record.ModifyTime, b.Record.ChangeTime = max(b.Record.ModifyTime, appended.Time), max(b.Record.ChangeTime, appended.Time)
 	}
-	if !v.isGateOpen && len(folded) == len(v.appends) {
+	if !v.isGateOpen && len(compacted) == len(v.appends) {
 		b.Record.SharedAppend = false
-		operation.Delete(meta.ClassFolder.Key(n.number))
+		operation.Delete(meta.ClassCompactionOwner.Key(n.number))
 	}
 	return v, s.commitRecord(n, b.Record, &operation)
 }
@@ -173,18 +173,18 @@ func (s *session) copyToEnd(ctx context.Context, v *view, b *writeback.Buffer, c
 	return err
 }
 
-// loadPageInto returns a page of the version in v, or kv.ErrConflict if that is no longer current.
-func (s *session) loadPageInto(ctx context.Context, v *view, index uint64) (meta.Page, error) {
-	if _, isLoaded := v.pages[index]; isLoaded || index == 0 || index >= v.record.PageLimit {
-		return v.getPage(index), nil
+// loadExtentBlockInto returns an extent block of the version in v, or kv.ErrConflict if that is no longer current.
+func (s *session) loadExtentBlockInto(ctx context.Context, v *view, index uint64) (meta.ExtentBlock, error) {
+	if _, isLoaded := v.extentBlocks[index]; isLoaded || index == 0 || index >= v.record.ExtentBlockLimit {
+		return v.getExtentBlock(index), nil
 	}
-	pages, indexes, err := s.readNextPages(ctx, v.record, index)
+	extentBlocks, indexes, err := s.readNextExtentBlocks(ctx, v.record, index)
 	if err != nil {
 		return nil, err
 	}
-	v.pages = map[uint64]meta.Page{index: nil}
-	for position, page := range pages {
-		v.pages[indexes[position]] = page
+	v.extentBlocks = map[uint64]meta.ExtentBlock{index: nil}
+	for position, extentBlock := range extentBlocks {
+		v.extentBlocks[indexes[position]] = extentBlock
 	}
-	return v.pages[index], nil
+	return v.extentBlocks[index], nil
 }

@@ -51,7 +51,8 @@ func newRecordingCommand(name, summary string, config *workload.Config, run func
 		if err != nil {
 			return fmt.Errorf("--clock %q must be monotonic, wall or the address of 'history serve-clock': %w", clockName, err)
 		}
-		if _, err := os.Stat(config.Directory); err != nil {
+		// A fault of the node can cause other errors, after which the clients reopen the directory.
+		if _, err := os.Stat(config.Directory); errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
 			return err
 		}
 		recorder, err := history.NewRecorder(outputPath, clock)

@@ -3,15 +3,15 @@ package fsck
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // loggedOrphans caches the inode numbers that were seen in an orphan log or an inline log. It is safe for concurrent use.
 type loggedOrphans struct {
-	mutex    sync.Mutex
+	mutex    wait.Mutex
 	isLogged map[uint64]bool
 }
 
@@ -27,7 +27,9 @@ func decodeLogs(sequencePairs, orphanLogPairs []kv.Pair) meta.InlineLog {
 
 // isUnlisted reports whether one atomic read shows this version of inode without an orphan key or a log entry.
 func (l *loggedOrphans) isUnlisted(ctx context.Context, client *kv.Client, inode *meta.Inode) (bool, error) {
-	l.mutex.Lock()
+	if err := l.mutex.Lock(ctx); err != nil {
+		return false, err
+	}
 	defer l.mutex.Unlock()
 	if l.isLogged[inode.Number] {
 		return false, nil

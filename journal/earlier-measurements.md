@@ -69,3 +69,170 @@ See [Data performance](../docs/performance-data.md). 48 mounts on the 32-core VM
 | The same | Preallocated, 6 GiB | 13,000-15,400 | 81-93 | 58-60 |
 
 With `--retention 0` nothing is deleted, so every write goes to new space.
+
+## Publishing files with 0.3.0
+
+The main job is to publish a small file on one mount and verify it on another. On one 32-core virtual
+machine with 48 mounts, leasefs does that for **6,000 files/s with both p99 within 25 ms** and saturates at
+**10,500 to 12,400 files/s**, in the runs in which the host took less than one core away. With 2 to 5 cores taken, it held 25 ms
+at 2,000 files/s at most and saturated at 6,800 to 9,300; [a second machine](#variations), which lost 5 to 12 cores, saturated at
+2,200 to 7,300. The goal of 30,000 is missed; see [the limit](#the-limit).
+No run on this page had a wrong answer, and none had an error unless a node was killed or stopped.
+
+### Method
+
+```sh
+leasefs up --dir D --nodes 48 --disk-size 6GiB --preallocate --detach
+leasefs bench publish --dir D --warmup 5s --retention 3s --duration 5s --rate RATE   # open loop
+leasefs bench publish --dir D --warmup 5s --retention 3s --duration 5s --workers 16  # saturation
+```
+
+[Benchmarks](../docs/benchmarks.md) describes the workload. The machines are Firecracker VMs with 32 AMD EPYC cores, Linux 6.18 or 7.3
+and one virtio disk with ext4. One machine runs all nodes, three replicas, the disk file and the load generator. Its
+host has other tenants. *Steal* is the CPU time that the host withheld, from `/proc/stat`, in cores averaged over a run.
+Runs of a few seconds miss the store's compactions, which [a long run](#40-million-files) includes.
+Figures are for version 0.3.0 unless they name another. A range is the lowest and highest of three runs, values with
+semicolons are in the order of the runs, and latencies are in ms.
+
+### Latency against load
+
+leasefs and MooseFS ran alternately for three rounds.
+
+| Offered files/s | Writer p50 | Writer p99 | Reader p99 | Steal |
+|---|---|---|---|---|
+| 2,000 | 12.2; 5.2; 8.2 | 32; 12.3; 22.7 | 11.3; 4.4; 8.6 | 4.9; 0.4; 2.7 |
+| 4,000 | 18.2; 5.6; 15.0 | 43; 14.5; 40 | 16.6; 5.1; 14.1 | 4.4; 0.3; 3.7 |
+| 6,000 | 29.2; 6.2; 26.0 | 93; 15.9; 65 | 44; 6.7; 31 | 3.6; 0.1; 3.3 |
+| 7,000 | 23.7; 11.0; 15.3 | 62; 27.1; 40 | 34; 13.4; 20.9 | 3.2; 0.6; 1.1 |
+| 8,000 | 31; 15.2; 22.8 | 96; 42; 65 | 50; 22.3; 37 | 2.8; 1.0; 0.5 |
+| 10,000 | 208; 46; 33 | 1,122; 391; 102 | 224; 133; 64 | 2.9; 1.7; 0.3 |
+
+### Beside version 0.2.0
+
+The two versions ran alternately five times on another machine, each time on a new cluster. They do not differ by more than their spread.
+
+| Figure | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Writer p99 at 4,000 files/s | 15.6; 10.8; 9.7; 9.5; 72 | 69; 12.2; 11.1; 10.0; 88 |
+| At 6,000 | 35; 16.3; 14.0; 12.7; 37 | 80; 20.2; 15.2; 12.7; 46 |
+| At 8,000 | 72; 33; 25.7; 28.4; 369 | 65; 40; 35; 23.6; 99 |
+| Saturated files/s | 10,500; 11,200; 11,800; 12,400; 6,800 | 9,400; 10,700; 11,400; 12,100; 9,100 |
+| Highest steal of the four | 2.9; 0.2; 0.1; 0.1; 5.2 | 4.5; 0.6; 0.3; 0.0; 0.3 |
+
+### Beside the peers
+
+The peers ran with `--warmup 3s --retention 2s --duration 4s`. MooseFS has one master and one chunk server with
+`HDD_FSYNC_BEFORE_CLOSE = 1`.
+
+| System | Rates tried | Highest with both p99 within 25 ms | Saturated files/s |
+|---|---|---|---|
+| leasefs | [As above](#latency-against-load) | None; 6,000; 2,000 | 9,300; 7,000; 10,600, with 2.1; 4.9; 0.4 of steal |
+| MooseFS 3.0, `--fsync` | 1,000, 1,500 and 2,000 | 1,500; 1,500; 1,500 | 1,460; 910; 1,560. Offered 2,000, it completes 1,510; 1,920; 2,040 |
+| JuiceFS 1.4.1 on three etcd members, `--workers 4`, from another run on another machine | 100 | None: the writer's p99 is 41-57 | 360-560 |
+
+leasefs saturates at 3.7 to 6.2 times the highest rate of MooseFS, against a goal of 10. Within the latency limit it reaches 4 times MooseFS in
+round 2 and 1.3 times in round 3; in round 1 only MooseFS met the limit. MooseFS has the lower median, 3.6 to 4.9 ms for the
+writer up to 1,500 files/s. It does less: its metadata is neither synced nor replicated. JuiceFS never syncs data. Neither is coherent.
+
+### A new sparse disk file
+
+The versions ran alternately on a third machine, each time on a new cluster without `--preallocate`. The open loop has
+`--warmup 1s --duration 9s`, so that it measures the early writes into holes.
+
+| Version | 5,000 files/s: writer p99 | Reader p99 | Steal | Saturated files/s | Steal |
+|---|---|---|---|---|---|
+| 0.3.0 | 66; 80; 17.9 | 28.4; 35; 6.2 | 6.5; 6.9; 0.0 | 6,300; 6,700; 11,200 | 7.0; 6.7; 0.0 |
+| 0.2.0 | 6,160; 750; 172 | 664; 121; 45 | 14.8; 5.3; 0.0 | 1,300; 5,600; 7,700 | 16.1; 5.3; 0.9 |
+
+### Variations
+
+These ran on a second machine with `--warmup 4s --retention 2s --duration 4s`. Steal varied too much to rank the variations
+of 0.3.0, so the last column has three runs of 0.2.0 on another machine.
+
+| Variation | Saturated files/s | Steal | 0.2.0 |
+|---|---|---|---|
+| None | 2,200; 5,500; 7,300 | 11.8; 8.4; 4.6 | 9,900-11,800 |
+| None, version 0.2.0 in rotation | 6,000; 4,500; 8,200 | 6.1; 10.7; 3.4 | |
+| `--directories 1` | 1,600; 7,200; 5,000 | 13.4; 0.2; 4.3 | 6,900-8,200 |
+| `--directories 4` | 5,900; 5,400; 6,500 | 5.6; 3.2; 5.0 | 8,900-10,000 |
+| `--task-share 1`: a directory for each task | 9,500; 7,500; 8,500 | 2.1; 4.9; 4.2 | 10,800-12,200 |
+| `--rename-share 0.33` | 9,000; 6,400; 7,100 | 1.1; 6.0; 4.3 | 9,200-11,200 |
+| `--listers 8`; the slowest write takes 0.3 to 0.5 s | 6,000; 8,100; 7,900 | 5.9; 4.3; 4.0 | 9,500-11,700 |
+| `--store etcd` | Not measured | | 1,600-2,100 |
+
+On etcd at 1,000 files/s, the p99 of 0.2.0 is 39-48 for the writer and 44-57 for the reader.
+etcd grants no read leases, and its serial apply loop takes about 0.35 ms for each file.
+
+### One thread
+
+A thread that extracts an archive waits for two commits and one synchronous write for each file. The floor is one of each.
+These are medians from the second machine, with two mounts and at most 0.1 cores of steal.
+
+| Operation | Command | Latency |
+|---|---|---|
+| Extract a file | `bench untar --files 1000` | 3.34; 2.40; 2.16 |
+| Commit | `store bench --clients 1 --batch 1 --retention 0 --reads 0` | 0.76; 0.83; 0.69 |
+| Synchronous write | `fio --rw=randwrite --bs=4k --direct=1 --sync=dsync --overwrite=1` | 0.14; 0.16; 0.15 |
+
+A file takes 3.7, 2.4 and 2.6 times the floor.
+
+### Faults under load
+
+The second machine ran these at 6,000 files/s with `--warmup 4s --retention 2s --duration 5s`. The first run of each
+reached only 4,500 to 4,900 files/s. The figures of 0.2.0 are from another machine.
+
+| Fault | Slowest write | Writer p99 over the run | Steal | 0.2.0: slowest write |
+|---|---|---|---|---|
+| The store's leader is killed | 2,621; 885; 799 | 1,876; 512; 469 | 9.1; 3.9; 4.3 | 530-680 |
+| The store's leader is stopped for 3 s | 3,293; 1,335; 1,442 | 2,474; 803; 938 | 9.1; 3.6; 4.6 | 820-910 |
+
+One of the 48 nodes failed at 5,000 files/s with `--duration 12s --per-mount`.
+
+| Fault | Median of the other mounts' writer p99 | Steal | 0.2.0 |
+|---|---|---|---|
+| None | 150; 76; 47 | 8.5; 4.9; 5.1 | 54, with 3 cores of steal; 12.5; 11.7 |
+| Killed | 118; 55; 55 | 8.5; 4.5; 5.6 | 18.4; 13.6; 18.9 |
+| Stopped for 10 s | 135; 76; 56 | 8.7; 5.3; 5.2 | 15.2; 11.4; 11.2 |
+
+### 40 million files
+
+A new sparse volume of 16 TiB held 40 million files from `bench populate --files 40000000 --data-interval 100`, and its store ran with
+`--max-txn-rate 20000`. One file in 100 has 1 KiB of data, and the rest are empty. Each version ran once, on its own machine:
+5,000 files/s with `--warmup 10s --retention 10s --duration 300s`, then saturation for 10 s. The
+[runbook](../docs/runbook.md#durations) has the times of `fsck` and `status`.
+
+| Figure | 0.3.0, with 1 to 2 cores of steal | 0.2.0 |
+|---|---|---|
+| Writer p50 / p99 | 11.6 / 52 | 6.4 / 1,286 |
+| Reader p50 / p99 | 2.3 / 17.0 | 2.0 / 90 |
+| Slowest write | 469 | |
+| Seconds with a writer p99 above 25 ms | 170 | 55 |
+| Store transactions / reads for each file | 1.8 / 4.3, in another run with 8 cores of steal | 3.0 / 4.1 |
+| Watch events for each file | Under 0.001, in that run | Under 0.001 |
+| Saturated files/s | 7,800 | 10,100, with 1.6 transactions each |
+| Peak memory of a node / a replica | 176 MiB / 1.4 GiB | 210 MiB / 1.5 GiB |
+| Size of a replica's directory | 2.0 GiB | 2.2 GB |
+
+Neither run holds a p99 of 25 ms. The run with 8 cores of steal had a writer p99 of 4,719. In the one above, a second's p99 follows its steal:
+
+| Steal | Seconds | Their median writer p99 | Highest |
+|---|---|---|---|
+| Under 0.3 | 16 | 15.9 | 19.3 |
+| 0.3 to 1 | 94 | 19.5 | 60 |
+| 1 to 3 | 119 | 30 | 63 |
+| Over 3 | 71 | 46 | 250 |
+
+### The limit
+
+A file costs [about 26 events](../docs/architecture.md#publishing-and-reading-a-small-file): 17 FUSE requests, 4 store reads, up to
+3 commits and 2 disk requests. Each wakes a thread on another core, with cold caches. On these VMs a round trip between two
+idle cores takes 84 µs, against 8 µs on one core.
+
+| Resource | Cost at saturation | Limit in files/s |
+|---|---|---|
+| CPU | 2.3 ms for each file in version 0.2.0: nodes 1.3, replicas 0.55, generator 0.45 | About 14,000 |
+| The one disk queue | A synchronous write and a read of 30 KiB on average, beside three Raft logs | About 14,000 with fio |
+| FUSE alone | go-fuse's loopback example, mounted 48 times over tmpfs with kernel caching, no store and no disk | 28,200 to 30,800, with a p99 near 100 ms |
+
+leasefs saturates within 1.4 times of the first two. With few directories the kernel's lock of each is the limit, because
+an unlink or rename holds it for one commit. Machines of their own remove the nodes' and the generator's share of the CPU.

@@ -85,7 +85,7 @@ So `du` is slower, and one stream took 18 to 30% longer in two of three runs.
 ## What is left
 
 A cluster that had already run three loads made 26 to 28 FUSE requests for each file, and a new one 23 to 24. It was about 15% slower. I did not
-find the cause.
+find the cause. The counts are from one node, and three consecutive light loads on four mounts showed no growth.
 
 A node's profile is flat, and half of it is system calls. A file takes 23 to 25 FUSE requests, against 20 in 0.3.0. Nine are GETATTR, mostly for the
 kernel's permission checks of directories. Removing those is the largest remaining step. A number of commits in flight that falls with the load

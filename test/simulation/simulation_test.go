@@ -27,16 +27,23 @@ var (
 
 func reportResults(t *testing.T, results *seedResults) {
 	operationCount, incarnationCount := 0, 0
-	for _, result := range results.passed {
+	var undecided []uint64
+	for _, seed := range slices.Sorted(maps.Keys(results.finished)) {
+		result := results.finished[seed]
+		if result.IsUndecided {
+			undecided = append(undecided, seed)
+			continue
+		}
 		operationCount, incarnationCount = operationCount+result.OperationCount, incarnationCount+result.IncarnationCount
 	}
-	t.Logf("%d seeds passed, with %d checked operations and %d incarnations", len(results.passed), operationCount, incarnationCount)
-	for _, seed := range results.undecided {
+	passedCount := len(results.finished) - len(undecided)
+	t.Logf("%d seeds passed, with %d checked operations and %d incarnations", passedCount, operationCount, incarnationCount)
+	for _, seed := range undecided {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { t.Skip("a history is too concurrent to decide") })
 	}
 	// A violation can also exhaust the search, so more than the usual share is a failure.
-	if limit := 3 + len(results.passed)/500; len(results.undecided) > limit {
-		t.Errorf("%d undecided seeds exceed the limit of %d: %v", len(results.undecided), limit, results.undecided)
+	if limit := 3 + passedCount/500; len(undecided) > limit {
+		t.Errorf("%d undecided seeds exceed the limit of %d: %v", len(undecided), limit, undecided)
 	}
 	for _, seed := range slices.Sorted(maps.Keys(results.failures)) {
 		t.Errorf("seed %d failed: %.6000s", seed, results.failures[seed])
@@ -56,10 +63,10 @@ func TestSeedsReplay(t *testing.T) {
 	w, count := getDeterministicWorker(t), 8*uint64(*coreCount)
 	count = max(count, *seedCount)
 	first, second := w.runSeeds(1, count+3, 1), w.runSeeds(4, count, 1)
-	require.Len(t, second.passed, int(count))
+	require.Len(t, second.finished, int(count))
 	var divergedSeeds []uint64
-	for seed, result := range second.passed {
-		if first.passed[seed] != result {
+	for seed, result := range second.finished {
+		if first.finished[seed] != result {
 			divergedSeeds = append(divergedSeeds, seed)
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasefs/leasefs/test/simulation/model"
 	"github.com/leasefs/leasefs/test/simulation/scenario"
 )
 
@@ -72,12 +71,11 @@ func getDeterministicWorker(t *testing.T, arguments ...string) worker {
 	return worker{binary, 1, arguments}
 }
 
-// seedResults has the result of each seed that passed, and the output of each that failed.
+// seedResults has the result of each seed that finished, and the output of each that failed.
 type seedResults struct {
-	mutex     sync.Mutex
-	passed    map[uint64]scenario.Result
-	failures  map[uint64]string
-	undecided []uint64
+	mutex    sync.Mutex
+	finished map[uint64]scenario.Result
+	failures map[uint64]string
 }
 
 func (r *seedResults) countFailures() int {
@@ -88,7 +86,7 @@ func (r *seedResults) countFailures() int {
 
 // runSeeds starts no further seed after maxFailureCount failures.
 func (w worker) runSeeds(first, count uint64, maxFailureCount int) *seedResults {
-	results := &seedResults{passed: map[uint64]scenario.Result{}, failures: map[uint64]string{}}
+	results := &seedResults{finished: map[uint64]scenario.Result{}, failures: map[uint64]string{}}
 	var processes errgroup.Group
 	processes.SetLimit(max(*coreCount/w.threadCount, 1))
 	batchSize := min(seedsPerBatch, count/uint64(*coreCount)+1)
@@ -118,18 +116,16 @@ func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
 	for line := range strings.Lines(string(output)) {
 		var seed uint64
 		var result scenario.Result
-		if _, err := fmt.Sscanf(line, "passed %d %x %d %d",
-			&seed, &result.Digest, &result.OperationCount, &result.IncarnationCount); err == nil {
-			results.passed[seed], next = result, seed+1
+		if _, err := fmt.Sscanf(line, "finished %d %x %d %d %t",
+			&seed, &result.Digest, &result.OperationCount, &result.IncarnationCount, &result.IsUndecided); err == nil {
+			results.finished[seed], next = result, seed+1
 		} else if *printsTrace {
 			fmt.Print(line)
 		} else {
 			otherOutput.WriteString(line)
 		}
 	}
-	if strings.Contains(otherOutput.String(), model.ErrInconclusive.Error()) {
-		results.undecided = append(results.undecided, next)
-	} else if err != nil || next < end {
+	if err != nil || next < end {
 		results.failures[next] = fmt.Sprintf("%s%v", otherOutput.String(), err)
 	}
 	return next + 1

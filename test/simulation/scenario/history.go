@@ -61,12 +61,11 @@ func (h *history) addFileOperation(inode uint64, operation *model.FileOperation)
 	h.fileOperations[inode] = append(h.fileOperations[inode], operation)
 }
 
-// checkHistory reports an undecided history only if no other object has a violation.
-func (s *simulation) checkHistory() {
-	var inconclusiveErr error
+// checkHistory returns only if no object has a violation.
+func (s *simulation) checkHistory() (isUndecided bool) {
 	evaluate := func(err error, object string) {
 		if errors.Is(err, model.ErrInconclusive) {
-			inconclusiveErr = fmt.Errorf("%s: %w", object, err)
+			isUndecided = true
 		} else {
 			s.requireNoError(err, object)
 		}
@@ -75,7 +74,7 @@ func (s *simulation) checkHistory() {
 	for _, inode := range slices.Sorted(maps.Keys(s.fileOperations)) {
 		evaluate(model.CheckFile(s.fileOperations[inode]), fmt.Sprintf("file %x", inode))
 	}
-	s.requireNoError(inconclusiveErr, "history")
+	return isUndecided
 }
 
 // origin is the state of a process when a call began or a handle was opened.

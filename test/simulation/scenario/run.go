@@ -34,6 +34,8 @@ type Result struct {
 	// Digest is equal for two runs with the same events at the same simulated times.
 	Digest                           uint64
 	OperationCount, IncarnationCount int
+	// IsUndecided means that the check of an object returned model.ErrInconclusive.
+	IsUndecided bool
 }
 
 // Run simulates one seed, and writes its events to traceOutput unless that is nil. A violation ends
@@ -57,9 +59,9 @@ func Run(t *testing.T, seed uint64, traceOutput io.Writer) Result {
 	running.Store(s)
 	synctest.Test(t, func(*testing.T) { s.run() })
 	running.Store(nil)
-	s.checkHistory()
+	isUndecided := s.checkHistory()
 	printTrace()
-	result := Result{Digest: s.computeDigest(), OperationCount: len(s.nameOperations), IncarnationCount: len(s.isMember)}
+	result := Result{Digest: s.computeDigest(), OperationCount: len(s.nameOperations), IncarnationCount: len(s.isMember), IsUndecided: isUndecided}
 	for _, operations := range s.fileOperations {
 		result.OperationCount += len(operations)
 	}

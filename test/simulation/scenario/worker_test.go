@@ -53,6 +53,6 @@ func TestWorker(t *testing.T) {
 		runtime.GC()
 		runtime.GC()
 		result := scenario.Run(t, seed, traceOutput)
-		fmt.Printf("passed %d %x %d %d\n", seed, result.Digest, result.OperationCount, result.IncarnationCount)
+		fmt.Printf("finished %d %x %d %d %t\n", seed, result.Digest, result.OperationCount, result.IncarnationCount, result.IsUndecided)
 	}
 }

@@ -18,9 +18,7 @@ func (m member) mergeUntil(isDone func() bool) uint64 {
 		require.NoError(m.t, alloc.NewMerger(m.Incarnation, m.volume.Volume).MergeLogs(m.t.Context()))
 		time.Sleep(time.Millisecond)
 	}
-	usage, err := alloc.ReadUsage(m.t.Context(), m.Client)
-	require.NoError(m.t, err)
-	return usage.UsedBlocks
+	return m.readUsedBlocks()
 }
 
 func TestAreaIsClaimableOnlyAfterItsInlineAllocationsAreMerged(t *testing.T) {

@@ -53,6 +53,10 @@ func (m member) mergeAndCountUsed() uint64 {
 	for range 2 {
 		require.NoError(m.t, alloc.NewMerger(m.Incarnation, m.volume.Volume).MergeLogs(m.t.Context()))
 	}
+	return m.readUsedBlocks()
+}
+
+func (m member) readUsedBlocks() uint64 {
 	usage, err := alloc.ReadUsage(m.t.Context(), m.Client)
 	require.NoError(m.t, err)
 	return usage.UsedBlocks

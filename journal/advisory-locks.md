@@ -72,3 +72,12 @@ node, and a request through the mount needs its path. An empty FUSE_NOTIFY_RETRI
 With all background slots in use a RELEASE waits in a second queue, so the marker is repeated while 256 or more such requests were active.
 
 The program above now has 0 refusals in 500. A refusal costs two commits instead of a read, and waits for the fence of a dead holder.
+
+### Refusals without a recall
+
+One caller then got 500 refusals a second instead of 3,800. The rejected mark works the other way round: a handle that has never sent a FLUSH still
+has its descriptor. After three recalls its holder marks the lock as open, and clears that in the first FLUSH, which `close` waits for. A mark at the grant would add a commit
+to every `open`, `flock`, `close`.
+
+1,000 refusals, with the start of Python, took 171-230 ms against 344-536 on 0.3.0 (three alternating runs on tmpfs). A holder that has closed a duplicate, as the shell
+does around `flock 9`, still costs a recall for each refusal. The kernel sends no FLUSH if `close` fails on a writeback error, so the lock can then outlast that failed `close` until the RELEASE.

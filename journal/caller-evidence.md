@@ -22,8 +22,8 @@ if it can be stale, and grants nothing if it is missing.
 Package `procinfo` caches up to 2,032 descriptors in 127 sets; the old cache had 61 direct-mapped slots. `BenchmarkReadCall`, which
 rotates through 500 blocked threads, took 3.9 µs a call without an allocation (one run, on a shared 32-core VM).
 
-A thread whose stack pointer and program counter are both below 4 GiB is unknown. A table of 32-bit numbers would also need
-32-bit layouts of each argument, and was not built. A 64-bit program that uses `int 0x80` is still decoded wrongly.
+A thread whose stack pointer and program counter are both below 4 GiB was unknown at first, and is
+[now decoded](uncovered-calls.md#32-bit-programs). A 64-bit program that uses `int 0x80` is still decoded wrongly.
 
 ## Queue entries
 
@@ -58,4 +58,4 @@ The second lookup needs another node id, but `open` of that id needs an ESTALE r
 | **Take the shared lock with a lookup of an impossible name** | Its arrival proves that no rename runs. After 20 ms without it, the file gets the other id |
 
 `TestRacingRenamesOfOneFile` failed within 0.2 s before. It then passed 1,800 races of four hidden callers at a load average of 100 on 32 cores.
-FIFOs and sockets are left out, because the kernel opens them without a request and pairs their ends by node id.
+FIFOs and sockets [get ESTALE instead](uncovered-calls.md#removals-without-a-thread-id), because the kernel opens them without a request and pairs their ends by node id.

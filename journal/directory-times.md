@@ -89,3 +89,32 @@ The second took 1.2 instead of 1.6.
 
 The simulation follows the stored times at each commit. It finds a stale `stat` within 10 seeds without the recall, and equal
 times within 10 without the second key.
+
+## A lease across a node's own changes
+
+`micromamba create` of 9,940 entries made 145,000 store reads, against 41,000 on 0.3.0. It calls `stat` on full paths, and `/proc` does not show which
+component a GETATTR is for, so each ancestor that had just changed cost a read.
+
+| Option | Verdict |
+|---|---|
+| Compare the directory with the last component of the caller's path | The path can be stale, and the result would be wrong times |
+| A read lease on the times | Every other node's create would wait up to 20 ms |
+| Take the lease when a probe finds that the last change was the node's own | In a shared directory that is true by chance, and each wrong guess stalls all creators for a recall |
+| **`mkdir` takes the lease, and any lease outlasts its holder's changes** | No further commit, and two key writes for each directory. After a recall of such a lease, the node takes none for 10 s |
+
+A change is conditional on the revision of the lease's key, and so is a shared touch, so a paused change cannot commit under a later lease. It makes the times
+unknown and withdraws them from the kernel before its commit. The next `stat` reads them once.
+
+The lease excludes all other nodes' changes of entries, which gives two more caches:
+
+- A directory that was created with it has a Bloom filter of its names, so the lookup before a create needs no read. A set would need a bound.
+- A listing of up to 64 entries that is not older than the leased times is current. A walk has usually read it ahead.
+
+| Store reads | Before | After |
+|---|---|---|
+| `micromamba create` | 145,120 | 15,895 |
+| `tar -x`, for each entry | 1.4 | 0.6 |
+| `cp -a` | 2.0 | 0.4-0.6 |
+| `rsync -a` | 9.6 | 4.2-6.1 |
+
+The counts include background reads. Two fault tests had waited for any time lease of a new directory, which the creator's now satisfied. They wait for the reader's.

@@ -30,6 +30,33 @@ Version 0.1.0 with 87 to 101 million keys:
 | Longest write while the leader is killed or paused, `--rate 2000 --timeout 200ms`, four runs | 0.35 to 0.63 s |
 | Backup; restore (on tmpfs, on a busy 32-core VM) | 12 s; 110 s |
 
+### With parallel apply
+
+Unless stated, figures are for three replicas and the generator on one otherwise idle VM: 8 cores of an AMD EPYC, 32 GiB, one
+virtual disk on which a synced 4 KiB write takes 0.15 ms. The VM's speed drifts by up to 2x. Ranges
+cover all runs. Start the store with `leasefs up --dir DIR --store-only`, and pass the options to `leasefs store bench --dir DIR`.
+Only the run with `--cold-files` was measured on a build of 0.4.0.
+
+With 70 to 90 million keys, three runs each unless stated:
+
+| Case | Result |
+|---|---|
+| `--batch 48 --retention 0 --reads 0 --directories 64 --directory-files 1000`, from empty to 73 million keys, one run | 111,000 files/s; longest write 0.40 s |
+| `--batch 8 --rate 20000`, 30 s | Write p50 4.4 to 7.0 ms, p99 76 to 118 ms, longest 239 to 324 ms |
+| `--batch 8 --rate 30000`, 10 minutes, one run | Sustained, near the limit of this machine: write p50 30 ms, p99 565 ms, longest 1.4 s |
+| Peak memory of a replica in that time | 3.0 GiB |
+
+`--cold-files 40000000 --batch 8 --reads 1 --rate 15000` with `--max-txn-rate 20000` held its rate for 10 minutes: write p50 9.6 ms,
+p99 89 ms, longest 305 ms; read p99 13 ms, longest 97 ms. That is one run on a busy 32-core VM, with the state in the page cache.
+
+With idle cores for [parallel apply](store-parallel-apply.md), on an empty store, three runs each:
+
+| Case | Result |
+|---|---|
+| One replica on 8 cores, `--batch 8 --rate 100000`, 30 s | 53,000 to 68,000 files/s; 42,000 to 47,000 with `--apply-backlog 0` |
+| Three replicas on 32 cores, the same for 18 s | 69,000 to 79,000 files/s |
+| Three replicas on 32 cores, `--batch 8 --rate 20000`, 14 s | Write p50 2.3 to 2.4 ms, p99 12 to 15 ms, longest 34 to 63 ms |
+
 ## Fault runs
 
 See [Testing](../docs/testing.md#running-it).
@@ -41,7 +68,7 @@ The fault counts omit about 590 `slow_commit_replies` in each run.
 | Store | Seed | Minutes in all | Faults | Operations | Result |
 |---|---|---|---|---|---|
 | Bundled | 1 | 73 | 1,615 | 3,732,361 | Passed |
-| Bundled, with `LEASEFS_APPLY_BACKLOG=1` to force [parallel apply](../docs/store.md#parallel-apply) | 2 | 71 | 1,561 | 3,594,699 | Passed |
+| Bundled, with `LEASEFS_APPLY_BACKLOG=1` to force [parallel apply](store-parallel-apply.md) | 2 | 71 | 1,561 | 3,594,699 | Passed |
 | Bundled | 4 | 75 | 1,592 | 3,839,533 | Passed |
 | etcd | 8317 | 83 | 1,632 | 3,074,243 | Passed |
 
@@ -58,7 +85,7 @@ On that commit, `TestSafetyMechanisms` and the simulation each detected the remo
 
 ## A sparse disk file
 
-See [Data performance](../docs/performance-data.md). 48 mounts on the 32-core VM, with a new disk file for each run:
+See [the earlier data measurements](earlier-data-measurements.md). 48 mounts on the 32-core VM, with a new disk file for each run:
 
 | `bench publish` | Disk file | Files/s | Writer p99, ms | Reader p99, ms |
 |---|---|---|---|---|

@@ -58,3 +58,16 @@ A transfer takes several round trips in sequence, so at 15 ms it misses the targ
 - The 300 ms of silence. Less would shorten the leader's lease, and depose a leader on a busy host.
 - The client's first timeout of 400 ms. It now ends just after the election, and a shorter one would repeat commits on a store that is only slow.
 - Node leases. An election renews them, and their replacement afterwards is in the background.
+
+## The backlog after a transfer
+
+On 48 machines at 10,500 files/s, the write p99 rose for 4 s after SIGTERM of the leader, and 0.15 lookups for each file missed their prefetch instead of 0.03. The leader
+refuses read leases for 56 ms before it hands over. Nodes took that for a store without leases and stopped prefetching for 1 s, which halves a busy directory's rate.
+The pause is now a quarter of the time that the refusals have lasted. At 14,000 files/s the p99 was then 222 and 170 ms in the transfer's second, against 60 to 75 in the
+others. [Scaling](../docs/scaling.md#failures) has all runs.
+
+## A replica that did not exit
+
+One replica once ran for 15 s after SIGTERM, and no log was kept. It was not reproduced: 21,109 stops at random times under `store bench`, of one to three replicas at once,
+with short checkpoint intervals, small caches and a short retained log, all ended within 2.5 s. Half ran on e4d441f. Unread backup and watch streams do not block an exit either,
+which now has a test.

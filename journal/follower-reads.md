@@ -64,4 +64,10 @@ The cluster is that of [network-limits.md](network-limits.md). Saturated files/s
 
 The leader's packets halve and its round trip falls by about 1 ms, but a commit takes 12 ms inside it instead of 9, so the busiest directory gains nothing.
 In one second on 128 nodes, a follower's goroutines waited 16.5 s in `WaitForAdmission`, and 12 s for `followerReads.mutex`, which also delayed
-its acknowledgements. That mutex is the first thing to fix. With a slow follower the rate halves; see [Scaling](../docs/scaling.md#failures). So the flag stays off.
+its acknowledgements. That mutex is the first thing to fix. With a slow follower the rate halves.
+
+## Removed
+
+Commit 4ac9af7 is the last with follower reads. With [pacing](pacing.md) at 8 ms, 48 nodes gave 16,400 files/s with them and 21,200 without, in consecutive runs with the same
+leader's VM. A commit took 7.5 ms in the leader instead of 3.5. On 128 nodes without pacing they lost 13%, although the floor, which pays for no guard, gained 25%.
+The limit there is now the execution of writes, which every replica repeats.

@@ -152,3 +152,24 @@ A program's request for a cacheable directory queues a walk for a thread of the 
 
 The wait of a `stat` for a truncation had the same 500 ms. It now ends on evidence: the thread's next request or call, a `setxattr` by
 the node that gets the inode's lock, or a `stat` by the node that reports the current size. The last is needed because the waiting caller can hold that lock itself.
+
+## Longer timeouts for names
+
+With 256 directories of uneven use, most are needed less often than a timeout of 0.95 s repays, so a file cost 1.7 lookups of directories. And each rename or rmdir
+on another node waited for that timeout.
+
+A name's timeout need not end within the node's validity. The kernel checks the parent's permissions before each use of a name, so the timeout of the parent's attributes
+bounds it, provided that a directory's GETATTR waits for a valid incarnation. It did not when it read the store; `TestCachedNameIsUnusablePastTheValidity` fails without that wait.
+
+The two objections to FUSE_NOTIFY_INVAL_ENTRY above no longer hold. Only the node's own walks get timeouts, so it knows when a reply has been applied, and the watchdog covers a kill.
+The notification still needs the parent's lock, whose holder can be waiting for the recall. The timeout ends such a cycle, so it stays finite.
+
+| Timeout | Requests each second for names, on a node with 200 files/s, counting a walk as 3 (calculated) |
+|---|---|
+| 0.95 s | 410 |
+| **4 s** | 180 |
+| 8 s | 110 |
+
+Renaming five directories that another node was polling took 583 to 951 ms each before, and 10 to 19 ms now.
+
+A notification that finds no dentry proves nothing, because an unhashed dentry keeps its timeout and returns with the next lookup. The node then waits for the expiry, or until the kernel forgets the directory.

@@ -16,7 +16,7 @@ Only the last was built.
 | A lease that lasts until its holder confirms its end | A paused node would block the whole batches of others, and a new leader does not know the leases |
 | Every append notifies all members | 47 acknowledgements for each `echo >> log`, and a wait for any dead node |
 | The leader reports expired leases until their holders confirm | Needs a confirmation on each connection, and unbounded memory for a dead holder |
-| **The store reports every holder of the last 2.3 s with the writer's commit** | Chosen. A node that has not reached the store for that long is past its validity, so nothing needs a confirmation |
+| **The store reports every holder of the last 2.3 s with the writer's commit** | Chosen first, and [replaced](#release-by-the-read-horizon). A node that has not reached the store for that long is past its validity, so nothing needs a confirmation |
 
 ## What had to be right
 
@@ -50,8 +50,50 @@ Such a node now takes a lease on the current entry and then refreshes its kernel
 found the commit in progress. It cannot acknowledge, so each change waits 2.3 s. A file that is closed within its lease runs none of this.
 All 12 cases of `TestChangeWaitsForAReaderThatCannotCommit` failed before.
 
+That left two windows: a reader that could not read either, and files with hard links, no name or shared appends, whose entry
+does not follow their versions.
+
+## Release by the read horizon
+
+Both windows came from forgetting a lease after a time, which is no evidence that its subscription has committed.
+
+| Option | Verdict |
+|---|---|
+| A node with an overdue subscription stops renewing its lease | On paper. Commits have stalled for 33 s under overload, which would then fence every node |
+| Writers notify each member whose horizon lags | On paper. It needs no change in the store, but every append on the volume would wait for any dead node |
+| Raise the kernel's size without limit, so that it sends requests | On paper. `FIONREAD` and page faults at the end would be wrong, and a paused node cannot do it |
+| **The store keeps a lease until its holder's read horizon has passed it** | Chosen |
+
+The first table rejected this for its confirmations and its memory. But a node already commits its horizon every 0.5 s, so that commit
+carries the release, and a deferred subscription is one more hold. A dead holder takes no further leases, so it leaves only its last 1.5 s.
+
+- **Unknown leases.** A new leader, a lost follower and an overflowing shard all raise one revision, before which the history may be incomplete. The store
+  reports all members until the writer has seen every horizon pass it. A node reads the horizons only when its own horizon commit gets that report.
+- **The query precedes the apply.** Afterwards, the holder could subscribe and release between the write and the query.
+- **A reader subscribes before it acknowledges,** so one report suffices for all later versions, whatever the kind of file. The polling was deleted.
+- **The wait** ends with the holder's lease and not with its fence, so a failing fence blocks no change of a file that the victim had only looked up.
+  A dead holder costs 5 s instead of 2.3 s, for the lookups of 1.5 s instead of 2.3 s. One that renews its lease but cannot commit blocks the change.
+- **A full etcd** refuses subscriptions. The reader then holds its horizon, and a writer whose horizon commit was refused notifies all members until
+  their horizons have passed that.
+
+`TestChangeWaitsForAReaderThatCannotCommit` has five kinds of file, with and without reads. The simulation's `watchKernelSize` keeps a size
+in its kernel, and fails in seed 2 without notifications.
+
+`bench publish`, before and after this change and those in [lost-writes.md](lost-writes.md#directories) and
+[mapped-pages.md](mapped-pages.md#reads-into-a-mapping). The builds alternated on 8 cores and tmpfs. The counts include the warm-up and the removal:
+
+| | Before | After |
+|---|---|---|
+| Committed operations in 10 s at 400 files/s, 2 nodes | 26,666, 26,754, 27,301 | 26,483, 26,665, 27,296 |
+| Queries | 28,766, 29,104, 29,288 | 28,493, 28,579, 29,309 |
+| FUSE requests | 176,534, 178,369, 182,682 | 176,219, 178,130, 182,552 |
+| CPU seconds of 4 nodes at 1,500 files/s | 50.2, 52.2, 53.2 | 48.2, 48.5, 50.9 |
+| Of 3 replicas | 39.4, 39.1, 39.7 | 35.9, 37.6, 39.4 |
+
+The machine lost 10 to 130 CPU seconds to steal in each of the last runs, so they show no more than the absence of a large cost.
+
 ## What remains
 
-- A reader that can neither commit nor read until its last lease has left the history has the old size until it reads again.
-- A file with hard links or no name has no entry that follows its versions, and a shared append does not rewrite the entry. A writer then does not
-  wait for a reader that cannot commit, whose size is old until the next poll.
+- A node that has lost its lease has old sizes until it has joined again.
+- A truncation or `chmod` that a signal has interrupted for 20 s returns success, and leaves its notification to the background.
+- An etcd that is full for less than 0.5 s can refuse a subscription without refusing the writer's horizon.

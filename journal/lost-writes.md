@@ -33,6 +33,34 @@ very files whose writer died, so each crash would need an administrator. A descr
 the outcome of its own changes. One that has not asks about the file, and fails. The exception is a writable one after a loss
 that is only possible, which is how a database syncs its journal before it replays that.
 
+That was weaker than Linux in one case. After `a >> f` had lost its writes unnoticed, a second program could append and `fsync` with success.
+Linux gives a writeback error that no `fsync` has seen to the next one. The mark now has such a state: the first `fsync` of any writer on any node fails, and
+records that. A failed `fsync` or `write` of the program itself counts as that report. The first version omitted `write`, and a synchronous `dd`
+after one that had got `ENOSPC` then failed with `EIO`. Failing one `fsync` of every descriptor that other nodes have open
+was rejected on paper: they never saw the lost writes, and one fence would fail every job that appends to a shared log.
+
+## Directories
+
+Pipelines publish a task by renaming its output directory. That succeeded with a marked file below it, and also with buffered writes or a dead writer.
+
+| Option | Verdict |
+|---|---|
+| A key for each marked file, or a count in each ancestor | On paper. It misses the files of a writer that has died, which only a scan of all inodes finds |
+| A key for each file with a writer | On paper. Two more key writes for each small file |
+| Ask every node for its open files | On paper. Each rename of a directory would wait for any dead node |
+| Read the tree up to a limit | On paper. The largest outputs would stay unchecked |
+| **Read the whole tree** | Chosen. Entries carry their records, so a flat directory takes one read |
+
+After 50 ms the check moves out from under the kernel's locks, by the `ESTALE` retry. It is no snapshot, but whatever moves during it was checked by its own rename.
+
+| Median rename in ms, three alternating runs | Before | After |
+|---|---|---|
+| 10 files | 1.8, 2.9, 2.8 | 1.7, 2.3, 1.6 |
+| 1,000 files | 1.9, 2.3, 1.4 | 4.4, 4.7, 4.6 |
+| 30,000 files in 100 directories | 1.8, 3.2, 1.9 | 47, 74, 75 |
+
+The price is that time, and that one crashed log blocks the move of a whole project until it is accepted or removed. Larger trees were not measured.
+
 ## Shared appends
 
 They hold no lock, so the first version missed them. Committing each append before `write` returns would cost a round trip
@@ -51,7 +79,7 @@ A recall of the appender key would remove that wait, which only a file that seve
 
 ## Detection
 
-The simulation's `publishUnsavedFile` writes a file, ignores errors, and has any node rename or link it. With the check
+The simulation's `publishUnsavedFile` writes a file, ignores errors, and has any node rename or link it, or rename its directory. With the check
 switched off, seed 33 found a file that was published with 0 of 22,680 bytes.
 
 ## Signals

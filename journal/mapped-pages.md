@@ -86,3 +86,26 @@ each page, recalls mappings whose threads keep faulting, and in sequential seeds
 | The recall by a read | 2 |
 | Cached pages in `st_blocks` | 5 |
 | The release before a seek | 56 |
+
+## Reads into a mapping
+
+A review suspected that the reply to an asynchronous `O_DIRECT` read could block the event loop: `fuse_aio_complete_req` runs in the node's `write`, and locks
+each page of the buffer. It cannot. `fuse_direct_IO` sends such requests only with `FUSE_ASYNC_DIO`, which the node does not negotiate, so the caller's
+thread locks the pages. `TestDirectReadIntoAMappingEndsWithinItsSubmission` guards that.
+
+Trying it found silent data loss in a plain `read`. Every read is direct, so the kernel pins the buffer and copies the reply into those pages. An
+invalidation removes pinned pages from their file. While another node ran `stat` on the mapped file, 288 to 832 of 8,192 pages stayed zero, in 5 of 5 runs.
+A second `mmap` on the same node did the same.
+
+| Option | Verdict |
+|---|---|
+| Delay a recall during such a read | On paper. Pages that are present are pinned without a request, and `mmap` invalidates by itself |
+| Fail the read if an invalidation overlaps it | On paper. It fails an ordinary call, and misses `mmap` too |
+| **Store the data with `process_vm_writev` before the reply, and read it back** | Chosen. All 8 cases of its test failed before |
+
+A node without writable pages tests one counter. Otherwise it lists the caller's shared mappings once after each page fill.
+
+| Three alternating runs on a loaded machine | Before | After |
+|---|---|---|
+| 32 MiB into a mapping, ms | 116, 185, 90 | 234, 222, 144 |
+| 4 KiB `pread` into other memory, without and with a writable mapping, µs | 93/94, 37/42, 91/82 | 89/121, 24/36, 36/42 |

@@ -69,3 +69,20 @@ but a hypervisor may emulate the reset, and then nothing would drain. So the pre
 | The fencer announces the fence in the store, and all nodes quiesce | Chosen, only where the Control mode page has TAS=0. The 1.2 s notice is within the 2.1 s that a fencer waits anyway |
 
 With four threads writing on a third node during one fence, that node had 21 command timeouts without the announcement, and none with it.
+
+## Three more shared initiators
+
+| Case | Now |
+|---|---|
+| A clone with the same name and firmware UUID passed for a reboot of its paused twin | The identity has the permanent MAC addresses, which differ on one network. A host with none in common is refused. The key's hash omits them, so that keys stay attributable after a repair |
+| A transport without initiator names left no record of a fenced host | Refused. Only the disk's refusal of a second key shows a twin, and a fenced twin has no key. So while a host is fenced, another attaches only if it has a key, is fenced too, or was attached in this process. READ FULL STATUS names an initiator only after its registration, which is too late |
+| Native NVMe multipath was checked only at mount | Every disk is polled. A second host ID stops the writes, and a changed one is registered like a new path |
+
+Two cases remain: clones that show no MAC address or share one, and a path that is added under another host's name and takes a write before the node has seen it.
+The kernel resends a queued write on a new path by itself, so only data that bypasses multipath would avoid the second.
+
+## The test that failed on 7.2
+
+`TestGuestMountHasNoCommandTimeoutWithoutTaskAbortedStatus` failed in two runs on an overloaded host. In the first, loopback connections to the store timed out until
+the writer lost its lease, so the cause was the speed of emulation. The guests now count instructions as time, like those of CI. With the tests unchanged,
+all five guests passed on 7.2.13: 64 tests in 28 minutes.

@@ -56,7 +56,14 @@ The floor is a prototype with the same requests and log writes, but no guards, l
 
 Prefetch and follower reads do not add up because both remove the same wait. After either, what remains under the directory's lock is the unlink's commit.
 
+## Other configurations
+
+Commit 549b858, default directories, medians and ranges of three runs: 14,200 (12,000 to 14,500); with the default sizes 13,400 (12,200 to 14,100); with five
+replicas 11,500 (10,700 to 11,900). At 9,500 files/s the write p99 was 177 ms (98 to 758).
+
 ## Not solved
+
+[pacing.md](pacing.md) continues from here.
 
 - The leader could hold its replies and send one packet to each node every few milliseconds. Only a network that limits packets would gain, so it was not built.
 - Workers that make their task directories together queue for the parent's lock, and lookups wait behind them: up to 7 s with 96 workers. In one run of 30 s they also

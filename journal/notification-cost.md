@@ -66,3 +66,27 @@ died before its notification. The p99 in the first second on 12 mounts:
 | A flag in the inode that the size has been announced | Changes the format, and needs a second record for the commit that finds a subscriber |
 
 Later rounds of `flock` and `overwrite` keep the size and notify nobody, so neither change affects their rates.
+
+It was fixed once the inode counted its changes: a subscriber whose notification has changed nothing writes that count into its key, and later
+senders skip it. A flag that all were notified would have had to cover the sender's own kernel too. On 48 mounts of an idle VM the p99 is 216-309 ms,
+against 243-281 on 0.3.0 in rotation, and 893-1,171 before.
+
+## Readers of a growing or truncated file
+
+`append --tailers 4` and `rewrite` had not been measured since subscriptions. Operations/s on 16 mounts and 8 cores with the cluster on tmpfs, one run each.
+Each row includes those above it.
+
+| Build | `append` | `rewrite`: the writer | The readers |
+|---|---|---|---|
+| 0.3.0 | 6,490 | 66 | 6,305 |
+| e4d441f | 1,103 | 14 | 2,012 |
+| Wake-ups share a deletion after 100 ms, and a sender reads once all acknowledgements are due | | 13 | 1,944 |
+| Isolated threads are reused | | 20 | 2,339 |
+| A file that is reopened within 250 ms keeps its subscription | 1,347 | 24 | 3,889 |
+
+The first step took the commits of an append from 5.0 to 3.4, and the last those of a read from 2.1 to 0.3.
+
+Both stay slower than on 0.3.0, which left the readers' kernels with an old size. An `fsync` now waits for a second commit and two watch events, and a mount has one `fsync` of a file
+in flight. A rewrite has two such rounds with every reader, and each truncation needs a `stat` by the reader's node. A tailer's p99 fell from 1.0-1.9 s to 47-61 ms.
+
+Not built: one acknowledgement for all senders, as a revision in the subscriber's key. It would save key writes, but no round trip.

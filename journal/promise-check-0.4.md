@@ -1,7 +1,7 @@
 # Checking the promises of 0.4.0
 
 0.4.0 replaced the request path and the store protocol, and added quotas and snapshots. The question was whether its promises hold
-under faults. No run found a wrong answer. dbbdb6c is the last commit that was checked.
+under faults. The first check, up to dbbdb6c, found no wrong answer. The [second](#second-check) found one.
 
 | Promise | Evidence |
 |---|---|
@@ -69,3 +69,55 @@ A snapshot mount logs `trySplice` at level info for reads of about 1 MiB. Their 
 
 Not run: an hour of faults, which earlier versions needed for their rarest races; etcd; stock kernels; SCSI, NVMe and multipath fences;
 and quotas, snapshots, a full volume or users other than root on separate machines.
+
+## Second check
+
+It follows the changes of the hot paths since e4d441f. All runs shared a 32-core machine, at a load average of up to 200.
+
+| Run | Commit | Seed | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| Random faults for 6 minutes on 5 mounts: bundled store; etcd; hidden callers | 01fbe5a | 611953 | 299 | 274,408 | Passed |
+| Random faults for 8 minutes on 16 mounts | 39656ed | 852077 | 210 | 574,995 | Passed |
+| Simulation, 4,000 seeds | 01fbe5a | From 9100001 | | 4,180,852 | Passed; 2 undecided |
+| Simulation, 3,000 seeds | 39656ed | From 9200001 | | 3,078,208 | Passed; 1 undecided |
+| Probes for 150 s | 01fbe5a | | 15 | 396,090 | Passed |
+| Probes for 480 s | 4e6664d | | 46 | 2,141,232 | Passed |
+| Probes for 300 s on etcd | 4e6664d | | 26 | 711,644 | **Failed**: 4 reads under a lost lock |
+| The same | 39656ed | | 26 | 887,600 | Passed |
+| `.ci/run` | 01fbe5a; a075017; 39656ed | | | | **One test failed**; passed in 648 s; **two failed** |
+
+### Probes
+
+A throwaway program checked these promises on 4 mounts, while it killed or paused nodes, replicas, the quorum or everything.
+
+| Mechanism | Promise |
+|---|---|
+| Cached directory names | No walk sees a directory after its exchange, rename or removal has returned |
+| Time leases | A directory's mtime follows each change. Its creator denies no name that another node has added |
+| The lease of a close | Size, mode, times and content follow alternating changes of several nodes |
+| Read leases and subscriptions | `FIONREAD` follows each append, unless its node has lost its lease |
+| Refusals without a recall | A `flock` excludes others, is free after `close`, and fails its descriptor if it is lost |
+| Provisional holds | A snapshot whose command is paused repeatedly shows one instant of 40 files that are being replaced |
+
+Nine `snapshot create` commands failed because their connection to the store ended during the copy, which they do not retry.
+
+At 01fbe5a, a preallocation stayed writable on a full volume after kills, a pause and a snapshot. In two of four kills of everything,
+`df` still lacked 396 MiB of new files right after the fill. That lag was not timed.
+
+At 01fbe5a and 4e6664d, `up` opened directories of 1ebabb8, and of e4d441f with a snapshot, whole: after `down`, after kill -9 under load,
+and with replicas replaced one at a time under load. No call failed during that replacement, and the slowest took 0.9 s.
+
+### Failures
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A `pread` that was pending during a fence succeeded, although its `flock` had passed on | Only a read from the disk checked the node's validity, so the end of a file, a hole and `SEEK_DATA` did not | 39656ed |
+| `TestDirectoryThatIsMovedTwiceDuringARemovalStaysUsable` | A read lease answered the lookup that the test intercepts | 1a95e19 |
+| Simulation seed 3583 at 39656ed | Shared appends were lost with `EFBIG`, and the simulation did not know that cause of a lost-write mark | 481f35e |
+| `TestKilledCallersExitWithoutAQuorum`, once in three CI runs: a caller stayed for the whole outage of 30 s | **Unknown.** 96 repetitions passed. A wrong guess was the close of a process that is killed outside a call: that exits in time | None |
+
+### Edits of existing tests
+
+The history checker now accepts one `fsync` error for each lost write, and the wait for a dead node's read lease may take 5 s instead of 2.3.
+Both follow documented behavior. Frames with unknown flags are no longer refused. `TestOwnChangeOfAQuietDirectory` had stopped
+waiting for the quiet period, because `mkdir` grants a lease; it now covers both kinds.

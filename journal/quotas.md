@@ -39,7 +39,21 @@ answers that: it includes exactly those, so the step subtracts them. Merges drop
 Unfolded appends are in no counter. In `TestOvershootIsAtMostOneCreditOfEachOtherNode` they caused an overshoot of 23 MiB. A renewal
 now folds them, which gave 0.5 MiB.
 
+Blocks that only a snapshot holds are in no account, and appear in the merge state about 3 s after their free. A user who overwrote or truncated a held
+file could therefore write through root's reserve. With snapshots, an overwrite now pays the volume's credit, and a renewal counts the unmerged frees as orphans.
+
 ## Cost
+
+On 32 quiet cores with 48 mounts, uid 1000 ran `bench publish --workers 16` for 6 s, in turn without anything and with limits of 2 TiB and 5 million inodes
+and four snapshots, one of them taken under that load. Both sides keep the counters, whose cost is in the second table.
+
+| | Without | With |
+|---|---|---|
+| Files/s | 11,775; 12,205; 12,100; 12,229 | 11,753; 12,496; 12,364; 12,015 |
+| CPU s of the nodes | 157.1; 155.6; 159.3; 159.1 | 156.1; 157.3; 158.6; 157.0 |
+| CPU s of the replicas | 46.7; 48.3; 47.9; 50.3 | 47.2; 49.1; 48.9; 47.9 |
+
+A write of new chunks is by now admitted under one mutex, without the inode's lock. That change was not measured alone, and the earlier 7% below may have been noise.
 
 The machine was shared and overloaded. The replicas' share was not measured.
 

@@ -212,3 +212,34 @@ absent walk barrier, because its one reader was blocked in a call from before th
 The later fixes 070a5ed and 628a49d had no deadlock or failed call, with 12 processes that mixed truncations, allocations, copies,
 mode changes and stats on two mounts for 10 s. They have two costs. A `stat` after an `ftruncate` or `fallocate` by a thread that then
 computes takes 0.50 s instead of 1 ms. A hidden caller's `ftruncate` and `fstat` take 5.1 to 6.5 ms instead of 1.1 to 2.9, in three alternating runs.
+
+## Fifth review: the changes for 0.4.0
+
+Reading the event loop, frames, leases, inline logs, lock queues, lost writes, snapshots and quotas found no wrong answer. It left open whether
+a test would notice one.
+
+**The simulation did not pause in five packages.** It instrumented `vfs/*.go`, so the split of `vfs` had removed the pause points of `writeback`, `reclaim`,
+`chunkcache` and `pageset`, and `quota` never had any. It now includes them, and 1,500 seeds found no violation.
+
+**Nine of 16 guards had no test that failed without them.** Each was removed in a copy, which then ran the tests of its package and of `vfs`, and 400 seeds.
+The leadership transfer was found by reading, and only its new test was run without it.
+
+| Guard | Noticed by |
+|---|---|
+| A read lease, a prefetched name's and a closing commit's count from the request (3) | Existing tests |
+| An own write ends a lease; the conditions of a ticket, a usage merge and an unlock (4) | Existing tests |
+| A time lease counts from its request; so does its renewal, which a recall prevents (3) | New tests |
+| An abandoned commit waits for later read leases | A new test |
+| A leave spills the inline log of a late commit | A new test |
+| A rename waits for two renewals of an appender | A new test |
+| A stopping leader waits out its read leases | A new test, which failed 8 of 8 times without it |
+| The deletion of a logged orphan requires that it has no pin; an unlink holds the horizon until its orphan is queued | Nothing |
+
+The last two are narrow. The first matters only to a node that pins again after its fence, which may get `ESTALE` anyway. The second prevents a leak
+after a pause of a second and then a crash.
+
+Of 204 pairs of repeated lines that a scan reported, nearly all were import lists and blocks of constants, and none was repeated logic.
+
+The changes from e4d441f to 4e6664d were read in the same way, except for parts of `fsck`, and no wrong answer was found. The history check had begun to excuse
+an `EIO` of `fsync` after any earlier failed write, and was tightened. Two intermediate commits passed 2,500 further seeds. On two others, a program made 60,000
+random calls, one at a time, on three mounts and on a local directory, and got equal results. They covered names, `fallocate`, mappings and `flock`.

@@ -87,3 +87,60 @@ for each entry, counted against f8a01a8; I did not time it alone.
 
 `rm -rf` and `chmod -R` spend two thirds of their time in one commit for each entry. The synchronous write alone, 1.2 s for this
 tree, is more than half of the time of MooseFS, which syncs nothing. A request of a scan is within a fifth of the C daemon with `epoll`.
+
+## Second round
+
+The [relay](reply-relay.md) and the [creator's time lease](directory-times.md#a-lease-across-a-nodes-own-changes) removed most of the time of requests and reads.
+Counts for each of 1,053 entries, with background work:
+
+| Command | FUSE requests: 0.3.0, now | Store reads | Commits | Disk writes |
+|---|---|---|---|---|
+| `tar -x` | 10.4, 15.0 | 1.4, 0.6 | 2.2, 2.2 | 0.92 |
+| `cp -a` | 9.1, 13.0 | 2.0, 0.4 | 4.3, 2.3 | 0.92 |
+| `rsync -a` | 23.1, 36.4 | 7.2, 4.2 | 5.0, 5.0 | 0.92 |
+| `rm -rf` | 2.7, 5.7 | 0.35, 0.6 | 1.04, 1.14 | |
+
+- **`cp -a`** sets the mode through the access ACL. That published the data, committed the ACL, and left the lock to the close. It is now one commit, like `fchmod`.
+- **`rsync`** looks the file up after `utimensat` and after `chmod`. Those commits now extend the lease of the close, which saves both reads. But the `open` for its `chmod` must then renew
+  that lease, so one read is gained. The table predates this.
+
+The roofline is the commits and the disk write. The promises allow no fewer: a name is durable when `open` returns, and data is on the disk before the commit that `close` waits for.
+For `tar` that is three synchronous writes in a row. On a busy disk, a commit took 1.28 ms and the data write 0.82, which was 3.7 of 5.2 ms for each entry
+before these changes. So half of 0.3.0's time is out of reach for `tar`, `rsync` and `rm` unless a commit gets faster.
+
+| Not built | Why |
+|---|---|
+| Write the last chunk at the first short `write` | It would overlap 30 to 60 µs, and `tar` writes in pieces |
+| Answer the lookup of `O_CREAT\|O_EXCL` without a read | An existing name in a read-only directory would give `EACCES` |
+| Defer `utimensat` and `chmod` of a closed file to its rename | Another node would see the old values after the calls had returned |
+
+### Beside 0.3.0
+
+The runs of [the manual](../docs/performance-data.md) alternated with 0.3.0. Each run of the new build ended with the hot files on 48 mounts, and its host was busier.
+
+| ms | 0.3.0 | 1858b0e | Ratio |
+|---|---|---|---|
+| `tar -x` | 2,618 (2,475-2,827) | 2,082 (2,025-2,231) | 0.80 |
+| `cp -a` | 3,549 (3,486-3,837) | 2,745 (2,346-2,934) | 0.77 |
+| `rsync -a` | 6,628 (5,731-7,156) | 9,564 (8,539-9,598) | 1.44 |
+| `rm -rf` | 1,057 (956-1,073) | 970 (869-1,831) | 0.92 |
+| `du` | 167 (143-169) | 152 (105-159) | 0.91 |
+| `du` again | 108 (106-111) | 126 (122-169) | 1.17 |
+| `ls -lR` | 392 (346-416) | 279 (252-375) | 0.71 |
+| `grep -r` | 484 (460-555) | 289 (280-348) | 0.60 |
+| 4 KiB writes | 769 (633-823) | 526 (471-602) | 0.68 |
+| 4 KiB reads | 656 (653-823) | 424 (409-426) | 0.65 |
+| `awk` | 1,972 (1,432-2,225) | 1,098 (1,057-1,186) | 0.56 |
+| Python imports | 400 (389-402) | 426 (306-656) | 1.07 |
+| Refused `flock` | 197 (193-197) | 223 (189-307) | 1.13 |
+| Write 1,000 MiB | 530 (522-650) | 725 (659-785) | 1.37 |
+| Read it | 436 (434-461) | 527 (458-558) | 1.21 |
+
+- **Order.** In an earlier series `tar` ran first on the new cluster instead of `cp`, and their ratios were 1.06 and 0.61. So the first command gains less, for an unknown reason.
+- **Streams.** That series had ratios of 0.92 and 0.93, and five later runs on 8 cores 0.95 and 0.97. The manual has the six runs on 32 cores.
+- **`rsync`** found a fault of mine. It closes each file twice, which then sufficed to [keep the subscription](notification-cost.md#readers-of-a-growing-or-truncated-file), so the node refreshed
+  closed files. That now takes four closes. The fix was timed only on 8 cores of a busy VM: 3,238 (2,559-3,244) against 5,424 (5,280-6,202) on tmpfs,
+  and 8,926 (8,575-17,793) against 22,637 (14,863-33,505) on its overloaded disk.
+- **conda**, on tmpfs: 17.6 s (16.1-21.1) against 27.0 (22.4-30.0). The first `import numpy` took 670 ms against 656, and the second 442 against 595.
+- **fio**, on tmpfs and with its start: one thread's random reads, libaio and synced overwrites took 45 to 70% of 0.3.0's time, and buffered overwrites the same.
+  With 16 threads, overwrites took the same, and reads 910 ms (841-933) against 826 (815-834).

@@ -90,3 +90,28 @@ then had the largest log: 14 segments against 10 and 11. Two more had 104 MiB, a
 
 **The medians of RSS rose in every period,** the replica's by 24, 16, 11 and 15 MiB. Its last four rounds were back at 534 to 553 MiB, so this
 may be the garbage collector's variation. No longer soak was run.
+
+## Two hours beside a new volume
+
+Each round now measures the aged volume and a new one, which is replaced every eight rounds. It runs them one after the other, and then at the
+same time. A first attempt only alternated, and was stopped after four minutes: other work made p50 vary tenfold between consecutive runs.
+
+The nodes and replicas of e4d441f passed `-soak.duration 121m -soak.rate 600`, with the test of bb4b3b3. That was 83 rounds on 8 mounts, with 166 kills and pauses
+of nodes and replicas, and 54 GiB written to a disk of 2 GiB. `fsck` was clean, and all space returned. These are the medians of each fifth:
+
+| Minutes | 1 to 24 | 25 to 49 | 51 to 73 | 74 to 98 | 99 to 122 | Second half |
+|---|---|---|---|---|---|---|
+| Node RSS, MiB | 132 | 134 | 136 | 137 | 134 | |
+| Replica RSS, MiB | 459 | 463 | 461 | 494 | 472 | |
+| Replica's directory, MiB | 57 | 65 | 65 | 73 | 73 | |
+| Writer p50; p99, ms | 20; 182 | 11; 56 | 12; 76 | 8; 81 | 6; 23 | |
+| Aged ÷ new, alternating: p50; p99 | 0.97; 0.71 | 0.94; 0.63 | 1.02; 1.26 | 1.04; 1.19 | 1.06; 1.11 | 1.04; 1.12 |
+| Aged ÷ new, concurrent: p50; p99 | 1.19; 1.31 | 1.04; 1.12 | 1.02; 1.05 | 1.01; 0.97 | 1.02; 1.05 | 1.01; 1.01 |
+
+The limit of 1.2 applies to the last column. The machine was shared, at times with a load above 200 on 32 cores, so single ratios ranged from under 0.01 to 12.
+In the second half the quartiles of the p99 ratio were 0.86 and 1.47 when alternating, and 0.96 and 1.10 when concurrent. So the alternating rounds alone
+cannot exclude 1.2, and the concurrent ones can hide a cost that slows both volumes. The directory moves in log segments of 8 MiB, between 40 and 89 MiB;
+its median rose by two of them, which this run does not explain.
+
+Ten minutes on 4e6664d, with 16 faults, had ratios of 1.00 to 1.09 and a directory of 72 to 80 MiB from the first round. That run failed one check: it was too short to write
+ten times the disk's size.

@@ -92,4 +92,13 @@ lowers the valid length of the last one. The rewritten key has the highest revis
 |---|---|
 | Refuse the default mode | Rejected, not built. `fallocate -l` and musl programs would fail, and glibc would write a byte to each block, after which the real write needs new blocks anyway |
 | Hold blocks for the file | Rejected, not built. Nodes allocate without the store and do not know for which file they claim an area, so every write would need a shared budget |
-| Record large promises, and subtract their unwritten part in later calls | Chosen. It costs writes nothing, and jobs that preallocate fail at their start. Writers that do not preallocate can still take the space |
+| Record large promises, and subtract their unwritten part in later calls | Built first, and removed. It cost writes nothing, but writers that do not preallocate could still take the space |
+| Allocate chunks without valid data | Not built. A write replaces a chunk with new blocks, so it would still fail on a full volume |
+| A floor of free blocks in each claim of an area | Not built. It has no overshoot, but needs a second pool of areas in each node, and one disk write serves several files |
+| **Ranges in the inode, whose unwritten blocks count in the usage** | Chosen. The credits of [quotas](quotas.md) are the shared budget, so a volume with free space pays nothing |
+
+Credits assume that free space shrinks no faster than the disk writes, which one `fallocate` breaks. So a large one is published, then checked against
+the exact usage, and withdrawn if it does not fit. Two concurrent ones can both fail. If little space remains, it first waits 1 s, in which each node
+drops its credits and publishes its buffers. A node that is paused for that second keeps its credit and buffers, or writes without a limit until its next poll.
+
+Root's limit was at first 99.5%. Nine `dd` on three nodes then overshot it by 1.6 of the 2.5 MiB that a 512 MiB volume kept, so small volumes keep more.

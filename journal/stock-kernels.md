@@ -29,3 +29,9 @@ Measured with QEMU 7.2 on a 32-core virtual machine at a load average of 60 to 2
 - `sendfile` bypasses the page cache of a direct I/O file. Two tests that used it to lock a page now use a mapping.
 - `TestAsynchronousAppendsStayWhole` failed under plain emulation. It passed with `optionalPieceTimeout` raised from 0.5 to 5 s, and
   unchanged with `-icount`. So a slow machine suffices to reach the documented limit of appends whose length the node cannot see.
+
+## The suites after ATOMIC_O_TRUNC was dropped
+
+Each test of `posix`, `fieldcases` and `promises` ran in its own guest of 6.12.124 with `-icount`. 95 of 97 passed: 41 with the changes of
+[late-subscriptions.md](late-subscriptions.md#release-by-the-read-horizon), and the others at e4d441f. None failed an assertion.
+`TestCopyGoSourceTree` was stopped after 900 s of host time, and `TestModeChangesBesideOtherCalls` after 700 s. Whether they were slow or blocked was not determined.

@@ -22,7 +22,7 @@ The second row also has the [cheaper wake-ups](store-commit-path.md#futex-waits-
 | Overlap the reads of a group of entries, before the loop runs it | The log's order is fixed by then, so warm writes still wait for one read | On followers |
 | Hold a cold write back before it is proposed | No other write waits. Each key is searched once more | On the leader |
 | Send the leader's results to followers | They would need no read, but the log would change, and with it the rolling upgrade | No |
-| Cache what each read has found | It saves the leader's second read, 9% of its CPU time here, but a scan would flush the cache | No |
+| Cache what each read has found | It saves the leader's second read, 9% of its CPU time here, but a scan would flush the cache | From the second read of a key on |
 
 A load runs on a view, without the engine's mutex, and leaves its records in a queue that apply drains. It is valid wherever the cache
 still has an unknown gap and still refers to the same Pebble snapshot. Apply still reads whatever is missing, so no result depends on a load.
@@ -33,6 +33,49 @@ still has an unknown gap and still refers to the same Pebble snapshot. Apply sti
   out of the cache. The longest is now inserted first.
 - Readers took the engine's mutex after each checkpoint and after each 4,096 groups, because the view was dropped then. It is now
   replaced for as long as anybody reads. A reader's miss was loaded under that mutex too.
+
+## Through the mounts
+
+`bench publish --cold-read-share 0.1 --cold-delete-share 0.1` overloaded 8,000 files/s on 40 million files. I expected the store's compactions, but the nodes' counters showed
+the cause. Four lookups in ascending order count as a scan, and random names form such a run often. Each locked up to 64 subdirectories and read their entries,
+and the next deletion in any of those had to recall the lock. Now the batch starts at the previous name, and subdirectories are locked only if the two names are nearly adjacent.
+
+An unknown directory also cost three reads: its entry, its attributes, and those again for the permission check. The entry has the record, and its read lease now answers both.
+
+| One of 16 nodes in 20 s, with 450 each of new files, cold reads and cold deletes among 12 million | Before | With both changes |
+|---|---|---|
+| Recalls | 209 | 18 |
+| Operations; commits | 7,802; 3,603 | 2,779; 2,243 |
+| Queries; reads | 13,832; 7,291 | 5,213; 4,211 |
+
+The store now caches a key at its second read, which keeps directories and skips files, and its handlers start with a grown stack, whose growth had been a fifth of a Pebble read.
+Those two were not measured alone. With all four, on 10 million files, 48 mounts and 32 quiet cores, with both shares at 0.1, in alternating runs of 5 s:
+
+| | Now | 0.3.0 |
+|---|---|---|
+| Saturated files/s | 9,200; 9,826; 10,071 | 7,917; 7,847; 8,439 |
+| Writer p99 at 5,000 files/s, ms | 23; 16; 18 | 40; 19; 32 |
+| Cold read p99 | 10; 8; 8 | 19; 10; 14 |
+| Cold delete p99 | 15; 11; 12 | 66; 34; 47 |
+
+`bench populate` built those volumes at 145,000 files/s, against 208,000 with 0.3.0, which still had parallel apply.
+Profiles on a shared machine showed no simple gain. At 62,000 files/s, apply used a quarter of a core on the leader. The command uses 36 µs for each file,
+a third of it in the committer, with no single hot spot. For 600,000 files on 8 cores, 8 incarnations of 400 workers reached 119,000 and 110,000 files/s,
+16 of 400 reached 103,000, 8 of 1,000 reached 95,000, and 32 of 200 reached 106,000, so the defaults stay.
+
+## Followers that fall behind
+
+Two attempts to measure 40 million files on 32 quiet cores failed, because `up` timed out after `bench populate` and `down`. Only the second kept its logs.
+`populate` had run at 95,000 files/s, and `bench publish` then saturated at 5,700. One follower restarted with 91,410 of 201,772 entries applied, after 70 s. The other
+had not read its log by then. Raft acknowledges an entry once it is logged, so nothing bounded that backlog. I infer that it passed `GOMEMLIMIT`, and that the collector took the time.
+
+A follower now delays its appends while 128 MiB are committed and not applied. Dropping them instead was not built, because the leader would have to probe and resend.
+A test that pauses apply fails without the bound. The natural lag never appeared on a shared machine, where `populate` reached only 45,000 files/s even with a follower
+pinned to one core.
+
+With the bound (4e6664d, one run, 32 quiet cores), `populate` built 40 million files at 144,000 files/s, the same rate as for 10 million. Just afterwards the followers
+were 187 and 2,277 entries behind, and no replica had passed 3,077 MiB. `down` took 2 s and `up` 5.7 s. The volume then held 9,000 files/s for 10 minutes with a writer p99 of 37 ms,
+and for 15 s with both cold shares at 0.1 with 36 ms. It saturated at 13,000 without them.
 
 ## Garbage collection
 

@@ -1,5 +1,7 @@
 # Applying on several cores
 
+Parallel apply was removed after commit e4d441f, the last that has it; [store-execution.md](store-execution.md) has the reason.
+
 **Problem.** One goroutine applied all writes, at 23 to 40 µs for each file of `store bench`. That ended the store near
 30,000 files/s on any number of cores. [store-state-machine.md](store-state-machine.md) has the work on the loop itself.
 

@@ -72,12 +72,19 @@ Notifications also carry these, which fixes `fchmod` and `fgetxattr` for files t
 | Invalidate the inode before each reply with an ACL, so that `__get_acl` does not cache it | `fgetxattr` was current. But the kernel then drops concurrent attribute replies: 398 of 1,000 opens of a directory missed a remote chmod, against 0 |
 
 `fuse_do_setattr` skips its check of the owner only without `default_permissions`, and `set_posix_acl` never does. A second kind of key, only for
-permissions, would spare the shared log but not the published file. Not built.
+permissions, would spare the shared log but not the published file. [Pins and leases](uncovered-calls.md#owners-and-acls) have since done that.
+
+## A change that changes nothing
+
+An overwrite or a repeated `chmod` needs no notification only if that of the last real change has completed, and its node may have died.
+Each node compared the size with that of its own last commit. That missed a size that was changed and restored, size 0, and all permissions:
+all 8 cases of `TestCallDoesNotRelyOnTheNotificationOfAnotherNode` failed.
+
+Comparing revisions would be right, but would notify after every handover of a file that several nodes overwrite. The inode now counts
+the changes of its size and permissions, and a node notifies once for each count. Up to 31, the count fits in the byte of the flags.
 
 ## What remains
 
 | Case | Why |
 |---|---|
 | The reader's node is fenced | Its kernel answers without it |
-| It stalls for over 2 s between the open and its subscription | Writers wait for [shorter stalls](late-subscriptions.md) |
-| A `stat` as a local truncation starts | `fuse_do_setattr` sets `FUSE_I_SIZE_UNSTABLE` before it sends the request |

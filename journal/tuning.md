@@ -82,11 +82,86 @@ One program on two mounts, in ms. The tree is `net` and `go` of Go's source, and
 
 So `du` is slower, and one stream took 18 to 30% longer in two of three runs.
 
-## What is left
+## Second round
 
-A cluster that had already run three loads made 26 to 28 FUSE requests for each file, and a new one 23 to 24. It was about 15% slower. I did not
-find the cause. The counts are from one node, and three consecutive light loads on four mounts showed no growth.
+### Where the time goes
 
-A node's profile is flat, and half of it is system calls. A file takes 23 to 25 FUSE requests, against 20 in 0.3.0. Nine are GETATTR, mostly for the
-kernel's permission checks of directories. Removing those is the largest remaining step. A number of commits in flight that falls with the load
-would gain 4 to 10% below saturation.
+e4d441f and the floor (`-exact-times -prefetch`) on one quiet machine, one run each, with 0.3 to 0.7 cores of steal:
+
+| | leasefs | Floor |
+|---|---|---|
+| Writer p50 / p99 at 9,000 files/s, ms | 18 / 45 | 10 / 22 |
+| Node µs for each file at 8,000, under `perf` | 1,680 | 1,010 |
+| Of that: user space | 610 | 150 |
+| Replies, nearly all of it the interrupt that wakes the caller | 370 | 310 |
+| Polls and sleeps | 190 | 150 |
+| The store's socket; `/proc` and the caller's memory | 140; 120 | 110; 85 |
+
+Ten of the 18 ms are the two commits, and 6 of those are spent in the leader. A wake-up costs its sender 14 µs, and the woken thread
+waits 60 to 115 µs for a core, although 9 are idle.
+
+### The slower, older cluster
+
+A cluster that had run other loads made 11 GETATTR requests for each file instead of 8.6. Each run creates and removes a directory in the root, which had
+doubled the root's quiet period to 16 s, so every path walk checked its permissions with a request. A user's project directory would behave the same.
+256 such requests within a second now reset the period. My first version counted 1,024 requests in any time, which leased a lightly used directory 10 times in 30 changes.
+
+### Attempts on the node
+
+CPU time is from builds side by side in one cluster of 12 to 15 nodes on 8 cores. The builds that started later were up to 4% slower in either order, so smaller differences mean nothing.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| [Names cached for 4 s](kernel-caches.md#longer-timeouts-for-names) | 4.35 lookups for each file instead of 5.04, and 4.65 instead of 6.36 in an overloaded run. Node CPU +4% and -6% in the two orders | Yes |
+| A flat histogram in place of the Prometheus client's | 1.5% of the profile before, 0.5% after | Yes |
+| The heap in huge pages, again | +1% and +6% | No |
+| A private copy of the program's text in huge pages | +7% and +8%. The page cache had already mapped it with huge pages | No |
+| Prefetching the worker's stack and 128 lines of hot structures at each wake-up, switched every 37 ms | -1.5% and +0.5% of the time awake | No |
+| The same for the 400 hottest lines of code | +2% | No |
+| Answering on the loop's goroutine, which a runnable standby replaces if it blocks (commit 0396b78), switched every 37 ms | +1.0% of the time awake for each request, although the hand-off and the scheduler have 5% of the profile | No |
+| The same without any pass through the scheduler after most requests that did not block | -0.8%, and a goroutine that such a request wakes can wait for 4 ms | No |
+| No GETATTR for permission checks | The kernel refreshes a `stat` without a permission check only for invalid bits of `inval_mask`, and no request or notification sets a directory's mtime bit alone. `ls -l` asks for no other time | Not possible |
+| No store read in a create's LOOKUP | ENOENT would be a guess. It is wrong if the kernel has dropped `O_CREAT` for lack of permission | Not built |
+
+### The scheduler
+
+Settings switched at random every 300 ms on 48 mounts, as in the first round. Change of files/s in percent, with a standard error of 1.4 and 1.8:
+
+| Setting | 4 workers | 16 workers |
+|---|---|---|
+| Each node pinned to one of 24 cores, which leaves 8 without nodes | +14.5 | +16.4 |
+| Nodes at nice -15, like the replicas | -20.3 | -22.0 |
+| A time slice of 100 µs for the nodes | -2.4 | -2.7 |
+| The same for the replicas | -2.1 | +1.1 |
+
+Pinning is the largest gain that I found, and `up` does not use it: it only places processes that share one host.
+
+The priority matters the other way on a user's machine, where jobs occupy every core. Four nodes at 400 files/s beside 8 busy loops on 8 cores, writer p50 / p99 in ms, two runs:
+
+| Nodes | As built | With a sleep in place of the `sched_yield` in `procinfo` |
+|---|---|---|
+| Nice 0 | 97 / 475; 216 / 627 | 183 / 655; 129 / 553 |
+| **Nice -15** | 12 / 36; 12 / 33 | 11 / 28; 12 / 37 |
+| Also a time slice of 100 µs | 12 / 33; 12 / 29 | 11 / 37; 16 / 43 |
+| `SCHED_FIFO` | 12 / 35; 10 / 42 | 11 / 28; 11 / 28 |
+
+I had suspected the yield, and had hoped that the short slice alone would do; that did not even hold the rate. So `mount` runs at nice -15, and `up`,
+whose nodes would displace the replicas, passes `--nice=0`.
+
+### Beside 0.3.0, again
+
+fd4ad95 in rotation with 0.3.0 and the floor, in the runs of [the manual](../docs/performance.md). The host disturbed only the first cluster, with 1 to 6 cores of steal; all other runs had at most 0.8.
+
+| Figure | 0.3.0 | fd4ad95 |
+|---|---|---|
+| Writer p99 in ms at 6,000 files/s | 24; 22; 17 | 39; 17; 17 |
+| At 7,000 | | 88; 21; 16 |
+| At 8,000 | 36; 41; 34 | 203; 20; 24 |
+| At 10,000 | 98; 84; 76 | 4,112; 65; 40 |
+| At 12,000 | | 5,571; 2,523; 590 |
+| Saturated files/s | 9,648; 10,801; 11,337 | 7,154; 11,014; 12,609 |
+| Node µs for each file | 1,360; 1,260; 1,212 | 1,800; 1,366; 1,206 |
+| Replica µs | 525; 475; 454 | 451; 375; 331 |
+| System calls: nodes, replicas (one second at about 11,700 files/s) | | 94, 10 |
+
+The gain is in latency. At saturation a commit takes 4.7 ms instead of e4d441f's 8.0, but a file now has 2.5 transactions instead of 1.4, and the nodes use as much CPU time as those of 0.3.0.

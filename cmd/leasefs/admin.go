@@ -24,7 +24,11 @@ func runWithStore(ctx context.Context, flags *volumeFlags, operation func(*kv.Cl
 	if err != nil {
 		return err
 	}
-	client, err := kv.Connect(ctx, target.getStoreConfig())
+	return target.runWithStore(ctx, operation)
+}
+
+func (t volumeTarget) runWithStore(ctx context.Context, operation func(*kv.Client) error) error {
+	client, err := kv.Connect(ctx, t.getStoreConfig())
 	if err != nil {
 		return err
 	}
@@ -42,7 +46,7 @@ func runWithDisk(ctx context.Context, flags *volumeFlags, operation func(*kv.Cli
 	if err != nil {
 		return err
 	}
-	return errors.Join(runWithStore(ctx, flags, func(client *kv.Client) error { return operation(client, device) }), device.Close())
+	return errors.Join(target.runWithStore(ctx, func(client *kv.Client) error { return operation(client, device) }), device.Close())
 }
 
 // runWithVolume is runWithDisk that checks that the disk and the store hold the same volume.

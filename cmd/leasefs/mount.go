@@ -33,6 +33,7 @@ func newMountCommand() *cobra.Command {
 	volume := addVolumeFlags(command)
 	fenceOptions := addFenceFlags(command)
 	monitoringConfig := addMonitoringFlags(command)
+	applyPriority := addPriorityFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&nodeName, "node-name", "", "`name` of this node in the status and for the fence agent (default: the host name)")
 	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included")
@@ -74,6 +75,7 @@ func newMountCommand() *cobra.Command {
 		if config.Snapshot != "" {
 			*monitoringConfig = monitoring.Config{} // The configured address belongs to this machine's node.
 		}
+		applyPriority()
 		return runNode(handleDaemonSignals(command.Context()), config, *monitoringConfig)
 	}
 	return command

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"os/user"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -35,7 +36,8 @@ func newQuotaSetCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	volume, flags := addVolumeFlags(command), command.Flags()
-	userID, groupID := flags.Uint32("user", 0, "numeric `ID` of the user"), flags.Uint32("group", 0, "numeric `ID` of the group")
+	flags.String("user", "", "numeric `ID` of the user, or its name on this host")
+	flags.String("group", "", "numeric `ID` of the group, or its name on this host")
 	var requested meta.Limits
 	addSizeFlag(flags, &requested.Bytes, "bytes", 0, "limit on the disk space of its files")
 	flags.Int64Var(&requested.Inodes, "inodes", 0, "limit on the `count` of its files, directories and other inodes")
@@ -46,9 +48,13 @@ func newQuotaSetCommand() *cobra.Command {
 		if requested.Inodes < 0 {
 			return fmt.Errorf("--inodes is %d, expected a positive count, or 0 for no limit", requested.Inodes)
 		}
-		account := meta.Account{Kind: meta.AccountUser, ID: *userID}
+		kind := meta.AccountUser
 		if flags.Changed("group") {
-			account = meta.Account{Kind: meta.AccountGroup, ID: *groupID}
+			kind = meta.AccountGroup
+		}
+		account, err := parseAccount(kind, flags.Lookup(kind.String()).Value.String())
+		if err != nil {
+			return err
 		}
 		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
 			return quota.SetLimits(command.Context(), client, account, func(limits *meta.Limits) {
@@ -62,6 +68,28 @@ func newQuotaSetCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func parseAccount(kind meta.AccountKind, name string) (meta.Account, error) {
+	id, err := strconv.ParseUint(name, 10, 32)
+	if err != nil {
+		if id, err = strconv.ParseUint(lookUpAccountID(kind, name), 10, 32); err != nil {
+			return meta.Account{}, fmt.Errorf("--%s is %q, expected a numeric ID or the name of a %s of this host", kind, name, kind)
+		}
+	}
+	return meta.Account{Kind: kind, ID: uint32(id)}, nil
+}
+
+// lookUpAccountID returns "" for an unknown name.
+func lookUpAccountID(kind meta.AccountKind, name string) string {
+	if kind == meta.AccountGroup {
+		if group, err := user.LookupGroup(name); err == nil {
+			return group.Gid
+		}
+	} else if found, err := user.Lookup(name); err == nil {
+		return found.Uid
+	}
+	return ""
 }
 
 func newQuotaListCommand() *cobra.Command {

@@ -44,8 +44,10 @@ func newSnapshotCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runWithStore(ctx, volume, func(client *kv.Client) error {
-			record, err := snapshot.Create(ctx, client, arguments[0], func() (snapshot.Image, error) { return storeimage.Download(ctx, target.getStoreConfig()) })
+		return target.runWithStore(ctx, func(client *kv.Client) error {
+			record, err := snapshot.Create(ctx, client, arguments[0], func(reportStart func() error) (snapshot.Image, error) {
+				return storeimage.Download(ctx, target.getStoreConfig(), reportStart)
+			})
 			if err != nil {
 				return err
 			}

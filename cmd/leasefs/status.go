@@ -26,7 +26,7 @@ func newStatusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
-	countsFiles := command.Flags().Bool("count-files", true, "count files and directories, which scans the key of every inode")
+	countsFiles := command.Flags().Bool("count-files", true, "count files and directories, which scans the key of every directory")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		target, err := volume.resolve()
@@ -74,6 +74,9 @@ func printStatus(output io.Writer, status admin.Status) error {
 		}
 		fmt.Fprintf(table, "\nVolume:\t%s, format version %d\n", volume.UUID, volume.FormatVersion)
 		fmt.Fprintf(table, "Space:\t%s used of %s\n", humanize.IBytes(volume.UsedBytes), humanize.IBytes(volume.TotalBytes))
+		if volume.PreallocatedBytes > 0 {
+			fmt.Fprintf(table, "Preallocated:\t%s more\n", humanize.IBytes(volume.PreallocatedBytes))
+		}
 		fmt.Fprintf(table, "Snapshots:\t%s\n", describeSnapshotSpace(volume.SnapshotCount, volume.SnapshotBytes))
 		if volume.FileCount != nil {
 			fmt.Fprintf(table, "Inodes:\t%d files, %d directories\n", *volume.FileCount, *volume.DirectoryCount)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"runtime"
@@ -50,7 +49,7 @@ func parseInitialCluster(entries []string) (map[string]string, error) {
 
 func newStoreServeCommand() *cobra.Command {
 	config := store.Config{Version: getVersion()}
-	var cacheBytes, historyBytes, retainedLogBytes, workerBytes int64
+	var cacheBytes, historyBytes, retainedLogBytes int64
 	command := &cobra.Command{Use: "serve", Short: "Run one replica", Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`name` of this replica in --initial-cluster")
@@ -65,13 +64,13 @@ func newStoreServeCommand() *cobra.Command {
 	flags.BoolVar(&config.TrustData, "trust-data", false, "after a reboot, do not wait for all other voters; only for a disk that was not rolled back to a snapshot")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", fmt.Sprint("/dev/shm/leasefs-store-", os.Geteuid()), "`directory` on tmpfs for the number of the last log write, which reveals a rollback of the disk")
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "recover although most replicas have lost their data")
-	flags.BoolVar(&config.FollowerReads, "follower-reads", false, "let followers answer linearizable reads; each write then waits for all that do")
 	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 10*time.Second, "longest `time` between two checkpoints of the state")
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
-	addSizeFlag(flags, &workerBytes, "apply-backlog", 24<<10, "committed requests for which the leader applies on one more core; 0 for one core")
-	niceness := flags.Int("nice", -15, "scheduling `priority` from -20 to 19; a negative one needs CAP_SYS_NICE; 0 leaves it unchanged")
+	flags.String("apply-backlog", "", "no effect; a configuration of 0.3 may have it")
+	flags.Lookup("apply-backlog").Hidden = true
+	applyPriority := addPriorityFlag(command)
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
@@ -91,16 +90,13 @@ func newStoreServeCommand() *cobra.Command {
 		config.ClientAddress = cmp.Or(config.ClientAddress, replaceWildcardHost(config.ListenClient, config.InitialCluster[config.Name]))
 		config.State.RecordCacheBytes, config.State.BlockCacheBytes = int(cacheBytes/3), cacheBytes*2/3
 		config.State.HistoryBytes, config.RetainedLogBytes = int(historyBytes), int(retainedLogBytes)
-		config.State.WorkerBytes = int(workerBytes)
 		if config.ServerTLS, err = tls.buildServerConfig(); err != nil {
 			return err
 		}
 		if config.DialTLS, err = tls.buildClientConfig(); err != nil {
 			return err
 		}
-		if err := setNiceness(*niceness); err != nil {
-			slog.Info("cannot set the scheduling priority", "nice", *niceness, "error", err)
-		}
+		applyPriority()
 		store.RegisterGauges()
 		stopMonitoring, err := monitoring.Start(*monitoringConfig, store.CheckHealth)
 		if err != nil {

@@ -1,14 +1,9 @@
 package main
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/eventloop"
 )
@@ -27,30 +22,4 @@ func tuneStoreRuntime(configuredBytes int64) []byte {
 		debug.SetMemoryLimit(2<<30 + configuredBytes)
 	}
 	return make([]byte, 64<<20)
-}
-
-// setNiceness sets the priority of all threads. Every client waits for the store, so on a busy
-// machine it should not queue behind them. Linux shares the CPU between sessions first (autogroup),
-// so a session leader also sets the priority of its session.
-func setNiceness(niceness int) error {
-	if niceness == 0 {
-		return nil
-	}
-	threads, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name()) // the names are thread IDs
-		if err := unix.Setpriority(unix.PRIO_PROCESS, id, niceness); err != nil {
-			return err
-		}
-	}
-	if session, err := unix.Getsid(0); err != nil || session != os.Getpid() {
-		return err
-	}
-	if err := os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -29,7 +29,7 @@ type IncompleteFile struct {
 	ModifyTime  time.Time `json:"modify_time"`
 }
 
-var lossCauses = map[meta.LossState]string{meta.PossibleLoss: "writer-died", meta.ConfirmedLoss: "writes-lost"}
+var lossCauses = map[meta.LossState]string{meta.PossibleLoss: "writer-died", meta.ConfirmedLoss: "writes-lost", meta.UnreportedLoss: "writes-lost"}
 
 // ListIncompleteFiles scans all inodes, and returns the incomplete files in the order of their paths.
 func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFile, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
@@ -40,7 +41,9 @@ type VolumeStatus struct {
 	FormatVersion uint32    `json:"format_version"`
 	TotalBytes    uint64    `json:"total_bytes"`
 	UsedBytes     uint64    `json:"used_bytes"`
-	SnapshotCount int       `json:"snapshot_count"`
+	// PreallocatedBytes is reserved by fallocate and not yet written. UsedBytes omits it.
+	PreallocatedBytes uint64 `json:"preallocated_bytes"`
+	SnapshotCount     int    `json:"snapshot_count"`
 	// SnapshotBytes is the part of UsedBytes that only snapshots refer to.
 	SnapshotBytes uint64 `json:"snapshot_bytes"`
 	// FileCount counts the inodes that are not directories, including orphans. Both counts are nil
@@ -59,7 +62,7 @@ type Status struct {
 }
 
 // ReadStatus returns the replicas even with an error, such as the lack of a quorum. countsFiles
-// scans the keys of all inodes.
+// scans the keys of all directories.
 func ReadStatus(ctx context.Context, config kv.Config, countsFiles bool) (Status, error) {
 	var status Status
 	var probes sync.WaitGroup
@@ -101,6 +104,11 @@ func readVolumeStatus(ctx context.Context, client *kv.Client) (*VolumeStatus, er
 		return nil, err
 	}
 	status.SnapshotCount, status.SnapshotBytes = len(snapshots), usage.HeldBlocks*disk.BlockSize
+	counters, err := quota.ReadVolumeCounters(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	status.PreallocatedBytes = uint64(max(counters.UnwrittenBlocks, 0)) * disk.BlockSize
 	members, err := membership.ListMembers(ctx, client)
 	for _, member := range members {
 		status.Members = append(status.Members, describeMember(member))
@@ -123,7 +131,11 @@ func (s *VolumeStatus) countFiles(ctx context.Context, client *kv.Client) error 
 	if err != nil {
 		return err
 	}
-	inodeCount, err := countKeys(ctx, client, meta.ClassInode)
+	usage, err := quota.ReadUsage(ctx, client)
+	inodeCount := usage.Counters[meta.Account{}].Inodes
+	if err == nil && !usage.IsComplete {
+		inodeCount, err = countKeys(ctx, client, meta.ClassInode)
+	}
 	if err == nil {
 		s.DirectoryCount, s.FileCount = &directoryCount, new(max(inodeCount-directoryCount, 0))
 	}

@@ -2,6 +2,7 @@ package alloc
 
 import (
 	"context"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -13,6 +14,18 @@ type areaRecords struct {
 	bitmap meta.Bitmap
 	// holds are pairs of meta.ClassSnapshotHold.
 	holds []kv.Pair
+}
+
+// setHold replaces the hold with that key. A nil bitmap removes it.
+func (a *areaRecords) setHold(operation *kv.Operation, key string, bitmap meta.Bitmap) {
+	a.holds = slices.DeleteFunc(slices.Clone(a.holds), func(pair kv.Pair) bool { return pair.Key == key })
+	if bitmap == nil {
+		operation.Delete(key)
+		return
+	}
+	value := meta.EncodeHold(bitmap)
+	a.holds = append(a.holds, kv.Pair{Key: key, Value: value})
+	operation.Put(key, value)
 }
 
 // countUsage returns the area's share of the counts in a meta.MergeState.

@@ -2,7 +2,10 @@ package alloc
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -26,8 +29,14 @@ type Hold int64
 // The published revision never exceeds floor or any hold, and no hold is taken below floor. floor
 // lags by one interval, so that a record read a moment ago can still be held. The inline logs are spilled
 // up to floor first, so the allocation of a block is merged before its free.
+//
+// The same commit releases the read leases from before the horizon, which the store then stops reporting to writers.
 type Horizon struct {
 	incarnation *membership.Incarnation
+	// safeRevision is a result of ReadSafeRevision. Only publish uses it.
+	safeRevision int64
+	// refusalRevision is not before the last commit that a full store has refused, or 0 once all horizons have passed that.
+	refusalRevision atomic.Int64
 
 	mutex            sync.Mutex
 	holdCounts       map[Hold]int
@@ -47,9 +56,6 @@ func (h *Horizon) Acquire() Hold {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	hold := h.nextFloor
-	if h.incarnation.Client.HasFollowerReads() {
-		hold = h.floor // A leased record may have been replaced before nextFloor, but floor is older than any lease.
-	}
 	h.holdCounts[hold]++
 	return hold
 }
@@ -83,7 +89,7 @@ func (h *Horizon) Release(hold Hold) {
 	}
 }
 
-func (h *Horizon) publish(context.Context) error {
+func (h *Horizon) publish(ctx context.Context) error {
 	h.mutex.Lock()
 	h.floor, h.nextFloor = h.nextFloor, Hold(h.incarnation.Client.GetRevision())
 	floor, horizon := h.floor, h.floor
@@ -98,9 +104,27 @@ func (h *Horizon) publish(context.Context) error {
 	}
 	var operation kv.Operation
 	operation.Put(meta.ClassHorizon.Key(h.incarnation.ID), meta.EncodeNumber(uint64(horizon)))
-	_, err := h.incarnation.Committer.Commit(&operation)
+	h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision)
+	operation.AskForFormerHolders(0, math.MaxInt64) // It selects no lease.
+	revision, err := h.incarnation.Committer.Commit(&operation)
+	if errors.Is(err, kv.ErrStoreFull) {
+		h.refusalRevision.Store(math.MaxInt64)
+	} else if err == nil {
+		h.refusalRevision.CompareAndSwap(math.MaxInt64, revision)
+	}
+	if err != nil || (!operation.GetFormerHolders().HasAllMembers() && !h.FollowsFullStore()) {
+		return err
+	}
+	safeRevision, _, err := ReadSafeRevision(ctx, h.incarnation.Client)
+	h.safeRevision = max(h.safeRevision, safeRevision)
+	if h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision); h.safeRevision > h.refusalRevision.Load() {
+		h.refusalRevision.Store(0)
+	}
 	return err
 }
+
+// FollowsFullStore reports whether some member may still have a hold from a time at which the store was full.
+func (h *Horizon) FollowsFullStore() bool { return h.refusalRevision.Load() != 0 }
 
 // ReadSafeRevision returns a revision that the horizon of each of memberCount members has passed.
 func ReadSafeRevision(ctx context.Context, client *kv.Client) (revision int64, memberCount int, err error) {

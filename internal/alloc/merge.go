@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -38,6 +37,8 @@ type merge struct {
 	state            meta.MergeState
 	stateRevision    int64
 	bitmapWriteCount int
+	// creators are the pairs of meta.ClassSnapshotCreator.
+	creators []kv.Pair
 }
 
 // Merger merges the space logs of a volume. It is not safe for concurrent use.
@@ -67,13 +68,10 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, creator := range snapshot.Results[3].Pairs {
-		if len(creator.Value) == 0 && !hook.IsSet(hook.SkipReadHorizon) {
-			safeRevision = min(safeRevision, creator.ModRevision)
-		}
-	}
+	safeRevision = limitFreeBound(safeRevision, snapshot.Results[3].Pairs)
 	statePair := snapshot.Results[0].GetFirst()
 	m := &merge{client: incarnation.Client, commitOperation: incarnation.Committer.Commit, volume: merger.volume, stateRevision: statePair.ModRevision}
+	m.creators = snapshot.Results[3].Pairs
 	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
 		return err
 	}
@@ -102,7 +100,8 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 			return err
 		}
 	}
-	if !hasLaterFrees || safeRevision <= m.state.FreeBound || incarnation.Now()+MergeInterval < merger.nextFreeAt {
+	areFreesDue := hasLaterFrees && safeRevision > m.state.FreeBound && incarnation.Now()+MergeInterval >= merger.nextFreeAt
+	if !areFreesDue && !m.startsProvisionalHolds(safeRevision) {
 		return nil
 	}
 	m.state.FreeBound = safeRevision
@@ -172,9 +171,11 @@ func (m *merge) drainLog(ctx context.Context, class meta.Class, bound int64) (ha
 }
 
 func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) error {
-	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), areasPerOperation) {
+	writesPerArea := 1 + len(m.listProvisionalCreators())
+	for areas := range slices.Chunk(slices.Sorted(maps.Keys(step.runsByArea)), max(areasPerOperation/writesPerArea, 1)) {
 		m.bitmapWriteCount += len(areas)
 		err := m.updateAreas(ctx, areas, func(operation *kv.Operation, area *areaRecords) {
+			m.addProvisionalHolds(operation, area)
 			for _, run := range step.runsByArea[area.index] {
 				area.bitmap.SetUsed(run.Block-m.volume.GetFirstBlock(area.index), run.Count, class == meta.ClassAllocationLog)
 			}

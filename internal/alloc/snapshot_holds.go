@@ -4,13 +4,20 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const segmentsPerDeletion = 64
+const (
+	segmentsPerDeletion = 64
+	holdKeysPerRead     = 1024
+	// maxEditTime is how long edits of holds may keep the merges from completing.
+	maxEditTime = time.Second
+)
 
 // HoldEditor adds and removes the holds of snapshots. A held block is not allocated, whatever its bitmap says.
 //
@@ -24,11 +31,39 @@ type HoldEditor struct {
 
 // SetHolds replaces the holds of a snapshot in the areas of bitmaps. A nil bitmap removes the hold.
 func (e HoldEditor) SetHolds(ctx context.Context, id uint64, bitmaps map[uint64]meta.Bitmap) error {
+	var pacer wait.Pacer
+	editStart := time.Now()
 	for areas := range slices.Chunk(slices.Sorted(maps.Keys(bitmaps)), areasPerOperation) {
-		if err := kv.RetryConflicts(func() error { return e.trySetHolds(ctx, id, areas, bitmaps) }); err != nil {
+		if time.Since(editStart) > maxEditTime {
+			if err := e.yieldToMerger(ctx); err != nil {
+				return err
+			}
+			editStart = time.Now()
+		}
+		if err := runPaced(ctx, &pacer, func() error { return e.trySetHolds(ctx, id, areas, bitmaps) }); err != nil {
 			return err
 		}
 		hook.Pause(hook.AfterSnapshotHolds)
+	}
+	return nil
+}
+
+func runPaced(ctx context.Context, pacer *wait.Pacer, step func() error) error {
+	return kv.RetryConflicts(func() error { return pacer.RunStep(ctx, step) })
+}
+
+// yieldToMerger waits until a merge has had time to begin, and then while it commits, up to maxFreeDelay.
+func (e HoldEditor) yieldToMerger(ctx context.Context) error {
+	var stateRevision int64
+	for delay, start := MergeInterval, time.Now(); time.Since(start) < maxFreeDelay; delay = MergeInterval / 2 {
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		pair, err := e.Client.ReadKey(ctx, meta.ClassMergeState.Key())
+		if err != nil || pair.ModRevision == stateRevision {
+			return err
+		}
+		stateRevision = pair.ModRevision
 	}
 	return nil
 }
@@ -43,15 +78,7 @@ func (e HoldEditor) trySetHolds(ctx context.Context, id uint64, areas []uint64, 
 		return err
 	}
 	return m.updateAreas(ctx, areas, func(operation *kv.Operation, area *areaRecords) {
-		key := meta.ClassSnapshotHold.Key(area.index, id)
-		area.holds = slices.DeleteFunc(area.holds, func(pair kv.Pair) bool { return pair.Key == key })
-		if bitmaps[area.index] == nil {
-			operation.Delete(key)
-			return
-		}
-		value := meta.EncodeHold(bitmaps[area.index])
-		area.holds = append(area.holds, kv.Pair{Key: key, Value: value})
-		operation.Put(key, value)
+		area.setHold(operation, meta.ClassSnapshotHold.Key(area.index, id), bitmaps[area.index])
 	})
 }
 
@@ -63,29 +90,42 @@ func (e HoldEditor) SweepSnapshots(ctx context.Context) error {
 	}
 	_, abandoned := meta.PartitionSnapshots(state.Results[0].Pairs, state.Results[1].Pairs)
 	for _, record := range abandoned {
-		if err := e.removeHolds(ctx, record.ID); err != nil {
+		if err := e.RemoveHolds(ctx, record.ID, nil); err != nil {
 			return err
-		} else if err := kv.RetryConflicts(func() error { return e.removeMetadata(ctx, record.ID) }); err != nil {
+		} else if err := e.removeMetadata(ctx, record.ID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e HoldEditor) removeHolds(ctx context.Context, id uint64) error {
+// RemoveHolds removes the holds of a snapshot, except in the areas of kept.
+func (e HoldEditor) RemoveHolds(ctx context.Context, id uint64, kept map[uint64]meta.Bitmap) error {
 	bitmaps := map[uint64]meta.Bitmap{}
-	for pair, err := range e.Client.Scan(ctx, meta.ClassSnapshotHold.GetSpan()) {
+	var pacer wait.Pacer
+	for remaining, hasMore := meta.ClassSnapshotHold.GetSpan(), true; hasMore; {
+		var state kv.Snapshot
+		err := pacer.RunStep(ctx, func() (err error) {
+			state, err = e.Client.ReadAlone(ctx, kv.Query{Span: remaining, Limit: holdKeysPerRead, KeysOnly: true})
+			return err
+		})
 		if err != nil {
 			return err
-		} else if meta.GetKeyNumber(pair.Key, 1) == id {
-			bitmaps[meta.GetKeyNumber(pair.Key, 0)] = nil
 		}
+		for _, pair := range state.Results[0].Pairs {
+			if area := meta.GetKeyNumber(pair.Key, 0); meta.GetKeyNumber(pair.Key, 1) == id && kept[area] == nil {
+				bitmaps[area] = nil
+			}
+			remaining = remaining.After(pair.Key)
+		}
+		hasMore = state.Results[0].More
 	}
 	return e.SetHolds(ctx, id, bitmaps)
 }
 
 // removeMetadata deletes the record together with the last segments.
 func (e HoldEditor) removeMetadata(ctx context.Context, id uint64) error {
+	var pacer wait.Pacer
 	for remaining := meta.ClassSnapshotSegment.GetSpan(id); ; {
 		state, err := e.Client.ReadAlone(ctx, kv.Query{Span: remaining, Limit: segmentsPerDeletion, KeysOnly: true})
 		if err != nil {
@@ -101,7 +141,11 @@ func (e HoldEditor) removeMetadata(ctx context.Context, id uint64) error {
 		}
 		operation.DeleteSpan(deleted)
 		hook.Pause(hook.BeforeSnapshotSegments)
-		if _, err := e.Commit(&operation); err != nil || !page.More {
+		err = runPaced(ctx, &pacer, func() error {
+			_, err := e.Commit(operation.Clone())
+			return err
+		})
+		if err != nil || !page.More {
 			return err
 		}
 	}

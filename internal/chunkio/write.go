@@ -123,16 +123,21 @@ func (w *Writer) startNextGroup() {
 
 func (w *Writer) writePieces(pieces []piece) error {
 	slices.SortFunc(pieces, func(x, y piece) int { return cmp.Compare(x.run.Block, y.run.Block) })
-	var requests errgroup.Group
-	requests.SetLimit(writeConcurrency)
+	var requests *errgroup.Group
 	for {
 		first := pieces[0].run.Block
 		var segments [][]byte
 		for end := first; len(pieces) > 0 && pieces[0].run.Block == end && end-first < maxRequestBlocks; pieces = pieces[1:] {
 			segments, end = append(segments, pieces[0].data), pieces[0].run.GetEnd()
 		}
-		if len(pieces) == 0 {
+		switch {
+		case len(pieces) == 0 && requests == nil:
+			return w.writeSegments(first, segments)
+		case len(pieces) == 0:
 			return errors.Join(w.writeSegments(first, segments), requests.Wait())
+		case requests == nil:
+			requests = new(errgroup.Group)
+			requests.SetLimit(writeConcurrency)
 		}
 		requests.Go(func() error { return w.writeSegments(first, segments) })
 	}

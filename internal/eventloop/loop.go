@@ -31,6 +31,9 @@ type Source struct {
 	descriptor int
 	index      int32
 	handle     func(events uint32)
+	// These are guarded by loop.mutex.
+	events      uint32
+	isSuspended bool
 }
 
 type loop struct {
@@ -104,7 +107,7 @@ func (id ID) Watch(descriptor int, events uint32, handle func(events uint32)) (*
 	if !slices.Contains(sources, nil) {
 		sources = append(sources, nil)
 	}
-	s := &Source{loop: l, descriptor: descriptor, index: int32(slices.Index(sources, nil)), handle: handle}
+	s := &Source{loop: l, descriptor: descriptor, index: int32(slices.Index(sources, nil)), handle: handle, events: events}
 	sources[s.index] = s
 	previous := l.sources.Swap(&sources)
 	if err := s.control(unix.EPOLL_CTL_ADD, events); err != nil {
@@ -122,9 +125,22 @@ func (s *Source) control(operation int, events uint32) error {
 func (s *Source) SetEvents(events uint32) {
 	s.loop.mutex.Lock()
 	defer s.loop.mutex.Unlock()
-	if (*s.loop.sources.Load())[s.index] == s {
+	if s.events = events; (*s.loop.sources.Load())[s.index] == s && !s.isSuspended {
 		_ = s.control(unix.EPOLL_CTL_MOD, events) // It fails only for a descriptor that is not watched.
 	}
+}
+
+// SetSuspended keeps the descriptor from waking the loop's thread, which /dev/fuse does even if no event is watched.
+func (s *Source) SetSuspended(isSuspended bool) error {
+	s.loop.mutex.Lock()
+	defer s.loop.mutex.Unlock()
+	operation := unix.EPOLL_CTL_ADD
+	if s.isSuspended == isSuspended || (*s.loop.sources.Load())[s.index] != s {
+		return nil
+	} else if s.isSuspended = isSuspended; isSuspended {
+		operation = unix.EPOLL_CTL_DEL
+	}
+	return s.control(operation, s.events)
 }
 
 // Remove ends the watch. It must precede the close of the descriptor, and may be called again after that.

@@ -46,6 +46,12 @@ func AdaptProcessors() {
 	}
 }
 
+// HasOneProcessor reports whether all goroutines currently run on the loop's thread.
+func HasOneProcessor() bool { return hasOneProcessor.Load() }
+
+// AddSpinTime excludes the polling of another goroutine than the loop's from the load.
+func AddSpinTime(duration time.Duration) { spinTime.Add(int64(duration)) }
+
 // ReserveProcessors keeps all processors until ReleaseProcessors. It precedes a system call that may block, which would
 // otherwise stop the whole process until the runtime's monitor notices it, for up to 20 ms.
 func ReserveProcessors() {

@@ -28,6 +28,19 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(bootID)), err
 }
 
+// readMACAddresses returns the permanent addresses of the network adapters in a sysfs directory.
+func readMACAddresses(directory string) (addresses []string) {
+	const permanent = "0" // NET_ADDR_PERM
+	for _, adapter := range resolveLinks(directory + "/*") {
+		if address := readAttribute(adapter + "/bonding_slave/perm_hwaddr"); address != "" {
+			addresses = append(addresses, address)
+		} else if resolveLinks(adapter+"/device") != nil && readAttribute(adapter+"/addr_assign_type") == permanent {
+			addresses = append(addresses, readAttribute(adapter+"/address"))
+		}
+	}
+	return addresses
+}
+
 func newByteLock(offset int64) *unix.Flock_t {
 	return &unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
 }

@@ -79,7 +79,7 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 		skipReset: config.SkipLogicalUnitReset,
 		local: reservationTarget{
 			Hostname: hostname, BootID: bootID, NodeName: config.NodeName,
-			ProductUUID: readAttribute("/sys/class/dmi/id/product_uuid"),
+			ProductUUID: readAttribute("/sys/class/dmi/id/product_uuid"), MACAddresses: readMACAddresses("/sys/class/net"),
 		},
 	}, nil
 }

@@ -235,3 +235,19 @@ func TestGuestCloneCannotReplaceKey(t *testing.T) {
 	require.NoError(t, attachWriter(t, methods[0], 10).Close())
 	require.NoError(t, writeText(attachWriter(t, clone, 11), "after a clean leave"))
 }
+
+func TestGuestHostWithoutInitiatorNamesCannotFollowFencedHost(t *testing.T) {
+	unit := createLogicalUnit(t, 512)
+	patterns := initiatorPatterns
+	t.Cleanup(func() { initiatorPatterns = patterns })
+	initiatorPatterns = nil
+	methods, writers := unit.attachAll(t, Config{})
+	victim := writers[0].Identity()
+	require.NoError(t, methods[1].Fence(t.Context(), victim))
+	unit.addHost(t, 0)
+	require.ErrorIs(t, unit.createHostMethod(t, Config{}, initiatorCount).CheckFencedHost(victim), ErrSharedInitiator)
+	require.NoError(t, writers[2].Close())
+	require.NoError(t, unit.createHostMethod(t, Config{}, 2).CheckFencedHost(victim), "a restart after a clean leave")
+	require.NoError(t, methods[1].Fence(t.Context(), writers[2].Identity()))
+	require.NoError(t, methods[2].(FencedHostChecker).CheckFencedHost(victim), "a rejoin without a key")
+}

@@ -36,8 +36,10 @@ type reservationTarget struct {
 	Key      reservationKey `json:"key"`
 	NodeName string         `json:"node_name,omitempty"`
 	// ProductUUID comes from the firmware, so it differs between clones of a system disk.
-	ProductUUID string   `json:"product_uuid,omitempty"`
-	Initiators  []string `json:"initiators,omitempty"`
+	ProductUUID string `json:"product_uuid,omitempty"`
+	// MACAddresses differ even between clones of a whole virtual machine, if they share a network.
+	MACAddresses []string `json:"mac_addresses,omitempty"`
+	Initiators   []string `json:"initiators,omitempty"`
 	// IsCheck marks a writer that is not a member of a volume.
 	IsCheck bool `json:"is_check,omitempty"`
 }
@@ -54,15 +56,24 @@ func (t reservationTarget) generateKey() reservationKey {
 // isSameHost reports whether peer ran on this host, in this boot or an earlier one.
 func (t reservationTarget) isSameHost(peer reservationTarget) bool {
 	hasSameName := t.Hostname == peer.Hostname || (t.NodeName != "" && t.NodeName == peer.NodeName)
-	// Only root can read the UUID.
-	hasOtherFirmware := t.ProductUUID != peer.ProductUUID && t.ProductUUID != "" && peer.ProductUUID != ""
-	return t.BootID == peer.BootID || (hasSameName && !hasOtherFirmware)
+	return t.BootID == peer.BootID || (hasSameName && !t.hasOtherHardware(peer))
+}
+
+// hasOtherHardware ignores what is unknown. Only root can read the UUID, and a container may see no network adapter.
+func (t reservationTarget) hasOtherHardware(peer reservationTarget) bool {
+	hasCommonAdapter := slices.ContainsFunc(t.MACAddresses, func(address string) bool { return slices.Contains(peer.MACAddresses, address) })
+	return (t.ProductUUID != peer.ProductUUID && t.ProductUUID != "" && peer.ProductUUID != "") ||
+		(!hasCommonAdapter && len(t.MACAddresses) > 0 && len(peer.MACAddresses) > 0)
 }
 
 // checkDistinct returns nil if the registrations of this host and of peer are independent.
 func (t reservationTarget) checkDistinct(peer reservationTarget) error {
-	if t.isSameHost(peer) || (peer.Key.isWriterKey() && peer.Key.hasSameHost(t.generateKey())) {
+	hasSameKeys := peer.Key.isWriterKey() && peer.Key.hasSameHost(t.generateKey())
+	if t.isSameHost(peer) || (hasSameKeys && !t.hasOtherHardware(peer)) {
 		return fmt.Errorf("%w: %s is on this host, or on one with the same name", ErrIdentityInUse, peer)
+	} else if hasSameKeys {
+		return fmt.Errorf("%w, or the same keys: %s has this host's name and firmware UUID, but other MAC addresses; give each host its own name",
+			ErrSharedInitiator, peer)
 	}
 	for _, name := range peer.Initiators {
 		if slices.Contains(t.Initiators, name) {
@@ -72,8 +83,35 @@ func (t reservationTarget) checkDistinct(peer reservationTarget) error {
 	return nil
 }
 
-// HasInitiators reports whether Method.CheckPeer can return ErrSharedInitiator for the identity.
+// HasInitiators reports whether the registration of another host can restore the identity's access to the disk.
 func (identity Identity) HasInitiators() bool {
-	target, err := decodeIdentity[reservationTarget](MethodReservation, identity)
-	return err == nil && len(target.Initiators) > 0
+	_, err := decodeIdentity[reservationTarget](MethodReservation, identity)
+	return err == nil
+}
+
+// FencedHostChecker is a Method whose CheckPeer can miss a shared initiator.
+type FencedHostChecker interface {
+	// CheckFencedHost returns nil if an Attach cannot restore the access of another host that has passed CheckPeer.
+	CheckFencedHost(host Identity) error
+}
+
+// CheckFencedHost covers the transports without initiator names. There only the disk's refusal of a second key reveals a
+// shared initiator, and a fenced host has no key. So this host must have been attached before, or still have a key.
+func (m *reservationMethod) CheckFencedHost(host Identity) error {
+	peer, decodeErr := decodeIdentity[reservationTarget](MethodReservation, host)
+	local, err := m.describeHost()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err = errors.Join(decodeErr, err); err != nil || m.attached != nil || (len(local.Initiators) > 0 && len(peer.Initiators) > 0) {
+		return err
+	}
+	var keys []reservationKey
+	if err = m.runOnAnyPath(func(path openPath) (err error) {
+		keys, err = path.readKeys()
+		return err
+	}); err != nil || slices.ContainsFunc(keys, local.generateKey().hasSameHost) {
+		return err
+	}
+	return fmt.Errorf("the disk's transport has no initiator names to rule out that %w: mount the volume on the fenced host %q first",
+		ErrSharedInitiator, peer.Hostname)
 }

@@ -124,7 +124,10 @@ func TestNativeMultipathInGuest(t *testing.T) {
 	require.NoError(t, writeText(writers[0], "added path"))
 	require.Eventually(t, func() bool { return methods[0].Fence(t.Context(), writers[0].Identity()) == nil }, time.Minute, time.Second)
 
+	writer := attachWriter(t, methods[0], 8)
 	unit.connect(t, 0, 1, 2)
+	writer.(*reservationWriter).registerNewPaths()
+	require.ErrorIs(t, writeText(writer, "unfenceable"), errSeveralHostIDs)
 	_, err := methods[0].Attach(t.Context(), 9)
 	require.ErrorContains(t, err, "different host IDs")
 }

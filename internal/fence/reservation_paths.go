@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,11 +19,13 @@ var initiatorPatterns = []string{
 	"hostid", "nvme*/hostid", "../../iscsi_session/*/initiatorname", "../../../fc_host/*/port_name",
 }
 
+var errSeveralHostIDs = errors.New("different host IDs")
+
 // diskPath is a SCSI or NVMe block device: the disk itself, or one path of a dm-multipath disk.
 type diskPath struct {
 	// directory is in sysfs.
 	directory string
-	// id is not reused by a later device, unlike directory.
+	// id is not reused by a later device, unlike directory. It changes with initiators.
 	id string
 	// isWholeDisk is false for a path of a dm-multipath disk.
 	isWholeDisk bool
@@ -131,9 +134,10 @@ func listPaths(diskDirectory string) (paths []diskPath, err error) {
 			return nil, fmt.Errorf("%q is neither a SCSI nor an NVMe disk, so it has no persistent reservations; use a fence agent", path.getDeviceNode())
 		}
 		if path.initiators = readInitiators(directory); len(path.initiators) > 1 {
-			return nil, fmt.Errorf("the controllers of %q have different host IDs %q, but a registration covers only one: connect them with one --hostid",
-				path.getDeviceNode(), path.initiators)
+			return nil, fmt.Errorf("the controllers of %q have %w %q, but a registration covers only one: connect them with one --hostid",
+				path.getDeviceNode(), errSeveralHostIDs, path.initiators)
 		}
+		path.id += fmt.Sprint(path.initiators)
 		paths = append(paths, path)
 	}
 	if len(paths) == 0 {

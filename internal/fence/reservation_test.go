@@ -45,7 +45,7 @@ func TestReservationInVirtualMachine(t *testing.T) {
 	} {
 		t.Run(guest.target+"-"+guest.multipath, func(t *testing.T) {
 			t.Parallel()
-			command := exec.Command("timeout", "41m", "../../test/guest/run", "--kernel", *guestKernel, "--memory", "4G",
+			command := exec.Command("timeout", "41m", "../../test/guest/run", "--kernel", *guestKernel, "--memory", "4G", "--accel", "icount", "--cpus", "2",
 				"testdata/run-guest-tests", directory, guest.target, guest.multipath, guest.pattern)
 			command.Stdout, command.Stderr = t.Output(), t.Output()
 			require.NoError(t, command.Run())

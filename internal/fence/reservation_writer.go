@@ -71,9 +71,7 @@ func (m *reservationMethod) createWriter(ctx context.Context, incarnation uint64
 	if err := w.registerInitialPaths(); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
-	if isMultipath(m.directory) {
-		go wait.Repeat(polling, pathPollInterval, w.registerNewPaths)
-	}
+	go wait.Repeat(polling, pathPollInterval, w.registerNewPaths)
 	return w, nil
 }
 
@@ -152,7 +150,12 @@ func (w *reservationWriter) registerPath(path openPath, keys []reservationKey) e
 func (w *reservationWriter) registerNewPaths() {
 	w.pathMutex.Lock()
 	defer w.pathMutex.Unlock()
-	paths, _ := listPaths(w.method.directory)
+	paths, err := listPaths(w.method.directory)
+	if errors.Is(err, errSeveralHostIDs) { // The new one may have the key of another host.
+		w.accessMutex.Lock()
+		w.accessErr = cmp.Or(w.accessErr, err)
+		w.accessMutex.Unlock()
+	}
 	for _, path := range paths {
 		if w.accessErr == nil && !w.registeredPaths[path.id] {
 			if err := path.runOpened(w.device, w.registerNewPath); err != nil {

@@ -157,6 +157,9 @@ var corruptions = []corruption{
 	{name: "appends without an inode", apply: deleteFile("/appended"), kind: fsck.KindStrayKey, changed: []string{"/appended"}},
 	{name: "extent block past the limit", apply: editInode("/sparse", func(i *meta.Inode) { i.ExtentBlockLimit = 2 }), kind: fsck.KindExtentMap, path: "/sparse"},
 	{name: "data past the size", apply: editInode("/medium", func(i *meta.Inode) { i.Size = 10 }), kind: fsck.KindExtentMap, path: "/medium"},
+	{name: "unwritten block count", kind: fsck.KindBlockCount, path: "/medium", apply: editInode("/medium", func(i *meta.Inode) {
+		i.Preallocation = meta.Preallocation{Ranges: meta.BlockRanges{{Start: 0, End: 1}}, UnwrittenBlocks: 1}
+	})},
 	{name: "block count", apply: editInode("/medium", func(i *meta.Inode) { i.Blocks++ }), kind: fsck.KindBlockCount, path: "/medium"},
 	{name: "missing extent block", apply: deleteKeyOf(meta.ClassExtentBlock, "/sparse", 3), kind: fsck.KindBlockCount, path: "/sparse", changed: []string{"/sparse"}},
 	{name: "appends outside shared mode", apply: editInode("/appended", func(i *meta.Inode) { i.SharedAppend = false }), kind: fsck.KindAppendState, path: "/appended"},

@@ -47,7 +47,7 @@ func (f *fileChecker) checkInodes(ctx context.Context, inodes []*meta.Inode, rev
 		if problem := describeInvalidFields(inode); problem != "" {
 			f.addForInode(KindInvalidInode, inode, problem)
 		}
-		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.ExtentBlockLimit > 1 {
+		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.ExtentBlockLimit > 1 || inode.Preallocation.UnwrittenBlocks > 0 {
 			if err := f.checkFile(ctx, inode.Number); err != nil {
 				return err
 			}
@@ -164,6 +164,8 @@ func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
 
 func (f *fileChecker) checkExtentBlocks(ctx context.Context, inode *meta.Inode, file *records.File) error {
 	blockCount := f.checkExtentBlock(inode, 0, inode.FirstExtentBlock)
+	preallocated := inode.Preallocation.Ranges
+	unwrittenCount := preallocated.CountOverlap(meta.BlockRange{End: meta.MaxFileSize}) - preallocated.CountStored(0, inode.FirstExtentBlock...)
 	err := file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
 		index := meta.GetKeyNumber(pair.Key, 1)
 		if index == 0 || index >= inode.ExtentBlockLimit {
@@ -171,10 +173,14 @@ func (f *fileChecker) checkExtentBlocks(ctx context.Context, inode *meta.Inode, 
 		}
 		extentBlock, _ := meta.DecodeExtentBlock(pair) // The scan of extent blocks reports an error.
 		blockCount += f.checkExtentBlock(inode, index, extentBlock)
+		unwrittenCount -= preallocated.CountStored(index*meta.ChunksPerExtentBlock, extentBlock...)
 		return nil
 	})
 	if err == nil {
 		f.checkBlockCount(inode, blockCount)
+	}
+	if err == nil && inode.Preallocation.UnwrittenBlocks != unwrittenCount {
+		f.addForInode(KindBlockCount, inode, fmt.Sprintf("the inode counts %d unwritten blocks, but its preallocation has %d", inode.Preallocation.UnwrittenBlocks, unwrittenCount))
 	}
 	return err
 }

@@ -129,7 +129,7 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 // was truncated away.
 func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
 	isTruncated, firstExcessExtentBlock := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessExtentBlock()
-	inode.Blocks, inode.ExtentBlockLimit = 0, 0
+	inode.Blocks, inode.ExtentBlockLimit, inode.Preallocation = 0, 0, meta.Preallocation{}
 	addExtentBlock := func(index uint64, extentBlock meta.ExtentBlock) {
 		for position, chunk := range extentBlock {
 			if inode.Blocks += chunk.CountBlocks(); !inode.IsReclaimed() && (!isTruncated || index < firstExcessExtentBlock) {

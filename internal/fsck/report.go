@@ -20,7 +20,7 @@ const maxViolations = 100_000
 // Kind classifies a Violation.
 type Kind string
 
-// The kinds of violations. docs/runbook.md describes each with its repair.
+// The kinds of violations. journal/details/operations.md describes each with its repair.
 const (
 	KindCorruptRecord      Kind = "corrupt-record"
 	KindInvalidInode       Kind = "invalid-inode"

@@ -5,11 +5,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -24,6 +26,10 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err := o.retries.WaitForLocks(interruption(cancel), in.Pid); err != nil {
 		return toStatus(err)
 	}
+	if in.NodeId == nodeid.InodeDirectory {
+		out.Attr = describeInodeDirectory(&in.InHeader)
+		return fuse.OK
+	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
 		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, o.files.get(in.Fh()))
 		out.Attr = convertAttributes(&attributes)
@@ -34,9 +40,10 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	// The kernel sends the same request for a stat and for the permission check of a path walk.
-	hasWaited := false
+	hasWaited, mayBeRename := false, true
 	attributes, err := o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool {
 		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		mayBeRename = !isKnown || call.IsRename()
 		hasWaited = isKnown && o.prefetchNames(interruption(cancel), call, inode)
 		return !isKnown || !call.WalksPathWithoutTimes()
 	})
@@ -44,17 +51,24 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		// This reply can make the kernel ignore a concurrent one, so its mode and owner must not be a round trip old.
 		attributes, err = o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool { return false })
 	}
+	if err == nil && attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		err = o.fs.ConfirmCachedNames(interruption(cancel))
+	}
 	if err != nil {
 		return toStatus(err)
 	}
-	o.updateKernelPermissions(interruption(cancel), in.Pid, &attributes)
+	o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes)
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
 		return toStatus(err)
 	}
 	out.Attr = convertAttributes(&attributes)
 	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
-	if mayCache {
-		out.SetTimeout(o.server.GrantTimeout(&in.InHeader, &attributes, in.NodeId, nodeid.Entry{}))
+	var ancestors []dcache.Ancestor
+	if mayCache && out.IsDir() && (mayBeRename || attributes.Lease.IsOffered()) {
+		ancestors, err = o.followAncestors(interruption(cancel), &in.InHeader)
+	}
+	if mayCache && err == nil {
+		out.SetTimeout(o.server.GrantTimeout(&in.InHeader, &attributes, in.NodeId, nodeid.Entry{}, ancestors...))
 	}
 	return toStatus(err)
 }
@@ -110,11 +124,11 @@ func (o *operations) StatFs(cancel <-chan struct{}, _ *fuse.InHeader, out *fuse.
 	if err != nil {
 		return toStatus(err)
 	}
-	inodeCount, err := o.fs.CountInodes(interruption(cancel))
-	freeBlocks := usage.TotalBlocks - usage.UsedBlocks
+	counters, err := o.fs.ReadCounters(interruption(cancel))
+	freeBlocks := usage.TotalBlocks - min(usage.UsedBlocks+uint64(max(counters.UnwrittenBlocks, 0)), usage.TotalBlocks)
 	*out = fuse.StatfsOut{
 		Blocks: usage.TotalBlocks, Bfree: freeBlocks, Bavail: freeBlocks - min(freeBlocks, quota.GetReservedBlocks(usage.TotalBlocks)),
-		Files: inodeCapacity, Ffree: inodeCapacity - inodeCount,
+		Files: inodeCapacity, Ffree: inodeCapacity - uint64(max(counters.Inodes, 0)),
 		Bsize: disk.BlockSize, Frsize: disk.BlockSize, NameLen: meta.MaxNameLength,
 	}
 	return toStatus(err)
@@ -129,7 +143,7 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 		return 0, toStatus(err)
 	}
 	if name == capabilityXattr {
-		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId))
+		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid)
 	}
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
 	if index < 0 {

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"slices"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
@@ -16,11 +18,15 @@ var maxCallBytes = uint64(1<<31 - unix.Getpagesize())
 type callerBuffers []unix.RemoteIovec
 
 // listBuffers interprets the arguments of a transfer. length counts buffers if isVector, and otherwise bytes.
-func listBuffers(thread uint32, address, length uint64, isVector bool) callerBuffers {
+func listBuffers(caller procinfo.Call, address, length uint64, isVector bool) (buffers callerBuffers) {
+	words := []uint64{address, length}
 	if isVector {
-		return procinfo.ReadArray[unix.RemoteIovec](procinfo.Host, thread, address, min(length, maxBufferCount))
+		words = procinfo.Host.ReadWords(caller, address, 2*min(length, maxBufferCount))
 	}
-	return callerBuffers{{Base: uintptr(address), Len: int(length)}}
+	for pair := range slices.Chunk(words, 2) {
+		buffers = append(buffers, unix.RemoteIovec{Base: uintptr(pair[0]), Len: int(pair[1])})
+	}
+	return buffers
 }
 
 func (b callerBuffers) countBytes() (total uint64) {

@@ -80,7 +80,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpUnlink:
 		return o.Unlink(cancel, header, e.takeName())
 	case transport.OpRemoveDirectory:
-		return o.Rmdir(cancel, header, e.takeName())
+		return o.Rmdir(cancel, e.claim, header, e.takeName())
 	case transport.OpRename:
 		return o.Rename(cancel, e.claim, header, getArguments[renameArguments](e).newParentNode, 0, e.takeName(), e.takeName())
 	case transport.OpRename2:

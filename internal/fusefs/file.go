@@ -71,9 +71,13 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	if err != nil {
 		return 0, toStatus(err)
 	}
+	mappedParts := o.server.findMappedParts(ctx, in)
 	length, err := handle.ReadOrSend(ctx, in.Offset, buffer, func(parts [][]byte) bool {
-		return o.server.sendFullRead(in, parts)
+		return mappedParts == nil && o.server.sendFullRead(in, parts)
 	})
+	if mappedParts != nil && err == nil {
+		err = o.server.storeMappedParts(in.Pid, mappedParts, buffer[:length])
+	}
 	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
 	return length, toStatus(err)
 }
@@ -112,6 +116,7 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 	defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
 	return toStatus(file.Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
 		KeepsSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, Zeroes: in.Mode&zeroingModes != 0, ClearsPrivileges: in.Uid != 0,
+		Releases: in.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0,
 	}))
 }
 

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -20,11 +21,16 @@ import (
 // its directories across both lookups. So a later request that holds either lock proves that no such rename remains.
 //
 // When a file turns up under a new name without that proof, the node tries to take the lock itself, with a
-// lookup. Only if that blocks does the file get its second node id, which is right for any call but open.
+// lookup. Only if that blocks does the file get its second node id, which is right for any call but open. That would
+// separate the ends of a FIFO or socket, so their lookup fails with ESTALE, on which the kernel repeats both lookups.
 
 const (
 	// lockProbeTimeout only selects between the two node ids. A rename that has lost its race waits that long.
 	lockProbeTimeout = 20 * time.Millisecond
+	// pairedLockProbeTimeout is longer, because a call that meets it twice fails.
+	pairedLockProbeTimeout = 100 * time.Millisecond
+	// victimLockProbeTimeout is shorter, because every removal of one of several names waits that long.
+	victimLockProbeTimeout = 2 * time.Millisecond
 	// maxSourcesPerFile bounds the store reads of a lookup, for a file with many links.
 	maxSourcesPerFile = 4
 )
@@ -47,6 +53,8 @@ type hiddenLookups struct {
 	// unlockedAt has, for the node id of a directory, the sequence up to which no lookup belongs to a running
 	// rename into or out of it.
 	unlockedAt recentMap[uint64, uint64]
+	// openedEntries has the names under which an open has found a second node id, and has used up its retry.
+	openedEntries recentMap[nodeid.Entry, bool]
 }
 
 func (h *hiddenLookups) add(inode uint64, entry nodeid.Entry, nodeID uint64) {
@@ -84,28 +92,42 @@ func (h *hiddenLookups) noteRefusedOpen(nodeID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, l := range h.byInode.get(nodeID &^ nodeid.MovedBit) {
-		if l.nodeID == nodeID {
+		if h.openedEntries.set(l.entry, true); l.nodeID == nodeID {
 			h.unlockedAt.set(l.entry.Parent, max(h.unlockedAt.get(l.entry.Parent), l.sequence))
 		}
 	}
 }
 
+func (h *hiddenLookups) hasRefusedOpen(entry nodeid.Entry) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.openedEntries.get(entry)
+}
+
+// mayBeHiddenVictim reports whether a lookup that has found an inode that can outlive its name may hold the exclusive lock of directoryNode.
+func (o *operations) mayBeHiddenVictim(ctx context.Context, directoryNode uint64, found *vfs.Attributes) bool {
+	mayOutliveName := found.Mode&unix.S_IFMT == unix.S_IFDIR || (found.Links > 1 && !isPairedByNode(found.Mode))
+	return mayOutliveName && o.probeDirectoryLock(ctx, directoryNode, victimLockProbeTimeout)
+}
+
 // chooseHiddenFileNode returns the node id for the file that a hidden caller has found at entry.
-func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entry, file *vfs.Attributes) uint64 {
-	if isPairedByNode(file.Mode) {
-		return file.Inode
-	}
+func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) (uint64, error) {
 	nodeID := file.Inode
-	sourceNode := o.findMovedSource(ctx, file.Inode, entry)
-	if sourceNode == nodeID {
-		o.probeDirectoryLock(ctx, entry.Parent)
-		sourceNode = o.findMovedSource(ctx, file.Inode, entry)
-	}
-	if sourceNode == nodeID {
+	mayHaveSource := func() bool { return o.findMovedSource(ctx, file.Inode, entry) == file.Inode }
+	switch {
+	case isPairedByNode(file.Mode):
+		if mayHaveSource() && o.probeDirectoryLock(ctx, entry.Parent, pairedLockProbeTimeout) && mayHaveSource() {
+			return 0, unix.ESTALE
+		}
+	case isVictim && !o.server.lookups.hidden.hasRefusedOpen(entry):
 		nodeID |= nodeid.MovedBit
+	case mayHaveSource():
+		if o.probeDirectoryLock(ctx, entry.Parent, lockProbeTimeout); mayHaveSource() {
+			nodeID |= nodeid.MovedBit
+		}
 	}
 	o.server.lookups.hidden.add(file.Inode, entry, nodeID)
-	return nodeID
+	return nodeID, nil
 }
 
 // findMovedSource returns the node id that a running rename to target may hold for a former name of inode, or 0.
@@ -118,17 +140,18 @@ func (o *operations) findMovedSource(ctx context.Context, inode uint64, target n
 	return 0
 }
 
-// probeDirectoryLock has the kernel send a LOOKUP of lockProbeName. Only the arrival of that request counts.
-func (o *operations) probeDirectoryLock(ctx context.Context, directoryNode uint64) {
+// probeDirectoryLock has the kernel send a LOOKUP of lockProbeName. Only the arrival of that request proves anything.
+func (o *operations) probeDirectoryLock(ctx context.Context, directoryNode uint64, timeout time.Duration) (isBlocked bool) {
 	directory, err := o.findDirectoryPath(ctx, o.getInode(directoryNode))
 	if err != nil {
-		return
+		return false
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockProbeTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	exit, _ := runOnIsolatedThread(ctx, func() error {
+	exit, err := runOnIsolatedThread(ctx, func() error {
 		_, err := statPath(path.Join(o.server.mountPoint, directory, lockProbeName), unix.AT_STATX_DONT_SYNC)
 		return err
 	})
 	exit()
+	return errors.Is(err, context.DeadlineExceeded)
 }

@@ -3,6 +3,8 @@ package fusefs
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 
 	"golang.org/x/sys/unix"
 
@@ -26,7 +28,14 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 			return path, func() {}
 		}
 	}
-	return s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
+	if !s.operations.isDeniedHandles.Load() {
+		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
+		if !s.operations.isDeniedHandles.Load() {
+			return path, release
+		}
+		release()
+	}
+	return s.openInInodeDirectory(ctx, inode)
 }
 
 // openOnIsolatedThread is findInodePath for the descriptor that open returns.
@@ -44,7 +53,8 @@ func (s *Server) openOnIsolatedThread(ctx context.Context, inode uint64, open fu
 }
 
 // openByNodeID needs CAP_DAC_READ_SEARCH and an isolated thread, whose exit closes its descriptors.
-func (s *Server) openByNodeID(node uint64) (int, error) {
+func (s *Server) openByNodeID(node uint64) (descriptor int, err error) {
+	defer func() { s.operations.isDeniedHandles.Store(errors.Is(err, fs.ErrPermission)) }()
 	root, err := unix.Open(s.mountPoint, unix.O_DIRECTORY, 0)
 	if err != nil {
 		return 0, err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,23 +20,48 @@ import (
 // would never close that, and its mount would hang. So the thread gets a descriptor table of its own,
 // and task must use no descriptor of the process: it may not call the store or the disk.
 func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), err error) {
-	done, exiting := make(chan error, 1), make(chan struct{})
+	t := isolatedTask{task, make(chan error, 1), make(chan struct{})}
 	eventloop.ReserveProcessors()
-	runOnDisposableThread(func() {
-		err := detachDescriptors()
-		if err == nil {
-			err = task()
-		}
-		eventloop.ReleaseProcessors()
-		done <- err
-		<-exiting
-	})
 	select {
-	case err = <-done:
+	case idleIsolatedThreads <- t:
+	default:
+		runOnDisposableThread(func() { runIsolatedTasks(t) })
+	}
+	select {
+	case err = <-t.done:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	return func() { close(exiting) }, err
+	return func() { close(t.exiting) }, err
+}
+
+// isolatedThreadTimeout is how long a thread waits for another task. Its start costs more than most tasks.
+const isolatedThreadTimeout = time.Second
+
+type isolatedTask struct {
+	run     func() error
+	done    chan error
+	exiting chan struct{}
+}
+
+var idleIsolatedThreads = make(chan isolatedTask)
+
+func runIsolatedTasks(t isolatedTask) {
+	for err := detachDescriptors(); ; err = nil {
+		if err == nil {
+			err = t.run()
+		}
+		eventloop.ReleaseProcessors()
+		t.done <- err
+		if <-t.exiting; detachDescriptors() != nil {
+			return
+		}
+		select {
+		case t = <-idleIsolatedThreads:
+		case <-time.After(isolatedThreadTimeout):
+			return
+		}
+	}
 }
 
 // runOnDisposableThread starts task on a thread that ends after it. The main thread cannot end.

@@ -63,32 +63,52 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 	return nil
 }
 
-// updateKernelPermissions runs before the reply to a thread's GETATTR, which found file.
+// updateKernelAttributes runs before the reply to a thread's GETATTR, which found file.
 //
 // The kernel checks permissions on its own copy, and ignores the replies that overlap the end of a write.
-// A series of writes could thus hide another node's chmod from an open for as long as it lasts.
-func (o *operations) updateKernelPermissions(ctx context.Context, caller uint32, file *vfs.Attributes) {
+// A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
+// starts before the thread has run, its stat can return the size of that copy.
+func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes) {
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
-	isNested := func() bool { return dcache.IsOwnThread(caller) }
-	o.fs.UpdatePermissions(file, isNested, func(writer uint32) bool {
+	classify := func() vfs.AttributeUse {
+		if dcache.IsOwnThread(caller) {
+			return vfs.UseInUpdate
+		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isKnown && call.WalksPathWithoutTimes() {
+			return vfs.UseWithoutSize
+		} else if isKnown && call.IsStat() {
+			return vfs.UseInStat
+		}
+		return vfs.UseUnknown
+	}
+	o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, includesSize bool) bool {
 		// The writer can exit or close its descriptor meanwhile.
-		return o.server.applyPermissions(ctx, writer, file) || o.server.applyPermissions(ctx, 0, file)
+		return o.applyAttributes(ctx, writer, file, includesSize) || o.applyAttributes(ctx, 0, file, includesSize)
 	})
 }
 
-// applyPermissions reports whether the kernel's mode and owner are those of file, or newer.
-func (s *Server) applyPermissions(ctx context.Context, thread uint32, file *vfs.Attributes) bool {
-	path, release := s.findInodePath(ctx, thread, file.Inode)
+// applyAttributes reports whether the kernel's mode and owner, and its size if includesSize, are those of file, or newer.
+func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, includesSize bool) bool {
+	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
-	for expected, err := s.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
+	for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
 		current := readKernelCopy(path)
-		if expected.size = current.size; current == expected || current.inode != file.Inode {
+		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!includesSize || o.isRecentSize(ctx, file, current.size))) {
 			return current.inode == file.Inode
 		}
 	}
 	return false
+}
+
+// isRecentSize reports whether size is between that of file and the present one. Otherwise it waits for a running truncation,
+// during which the kernel would ignore a refresh. After an error it reports true.
+func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64) bool {
+	if size == file.Size {
+		return true
+	}
+	present, err := o.fs.GetAttributes(ctx, file.Inode)
+	return err != nil || (min(file.Size, present.Size) <= size && size <= max(file.Size, present.Size)) || o.waitForStableSize(ctx, 0, file.Inode) != nil
 }
 
 func statPath(path string, flags int) (kernelCopy, error) {

@@ -28,6 +28,9 @@ const openerTimeout = time.Second
 
 // RefreshAttributes implements vfs.Kernel.
 func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs.Attributes) (isApplied bool) {
+	if file.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return s.refreshDirectory(ctx, file.Inode)
+	}
 	attempt, cancel := context.WithTimeout(ctx, openerTimeout)
 	defer cancel()
 	result := make(chan bool, 1)

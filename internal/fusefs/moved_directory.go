@@ -86,21 +86,38 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 	return parent != 0 && parent != attributes.Parent
 }
 
-// followMove runs before the reply to a GETATTR, and reports false if it leaves a directory's dentry under an old parent.
-// It repeats its attempt if the directory has moved again, or if the kernel has found a lock taken, for which it does not wait.
-func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (bool, error) {
-	if !o.hasOldParent(header.NodeId, attributes) {
+// followMove runs before the reply to a GETATTR, and reports false if it may leave a directory's dentry under an old parent.
+func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (isCurrent bool, err error) {
+	switch {
+	case o.hasOldParent(header.NodeId, attributes):
+		call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid)
+		isCurrent, err = o.moveDentry(ctx, header.Pid, header.NodeId, attributes.Inode, isKnown && call.IsRemoval())
+		if isCurrent || err != nil || !o.mayResolveParent(ctx, header.Pid) {
+			return isCurrent, err
+		}
+	case attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR && attributes.Links == 0 && o.mayResolveParent(ctx, header.Pid):
+		if isCurrent, err = o.fs.WasRemovedFrom(ctx, attributes.Inode, o.server.directories.GetParent(header.NodeId)); isCurrent || err != nil {
+			return isCurrent, err
+		}
+	default:
 		return true, nil
-	} else if o.dentryMoves.Get(header.Pid) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
+	}
+	return false, syscall.ESTALE
+}
+
+// moveDentry serves a request of thread. It repeats its attempt if the directory has moved again, or if the kernel has found a
+// lock taken, for which it does not wait. After the last attempt it fails, unless thread is likely to hold that lock.
+func (o *operations) moveDentry(ctx context.Context, thread uint32, node, inode uint64, mayHoldLock bool) (isMoved bool, _ error) {
+	if o.dentryMoves.Get(thread) != nil || readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
 		return false, nil
 	}
 	attemptCount, failure := moveAttemptCount, error(syscall.ESTALE)
-	if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && call.IsRemoval() {
+	if mayHoldLock {
 		attemptCount, failure = removalAttemptCount, nil
 	}
 	for drainTime := time.Duration(0); attemptCount > 0; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
 		attemptStart := wait.GetMonotonicTime()
-		if isMoved, err := o.tryMoveDentry(ctx, header.NodeId, attributes.Inode, drainTime); errors.Is(err, errUnreachable) {
+		if isMoved, err := o.tryMoveDentry(ctx, node, inode, drainTime); errors.Is(err, errUnreachable) {
 			return false, nil
 		} else if isMoved || err != nil {
 			return isMoved, err

@@ -114,16 +114,16 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 
 // rememberLookup stores a LOOKUP of entry, and returns the node id for file. file is nil
 // if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
-func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) uint64 {
+func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) (uint64, error) {
 	thread := header.Pid
 	switch {
 	case entry.Name == lockProbeName:
 		o.server.lookups.hidden.noteLockHolder(header.NodeId)
-		return 0
+		return 0, nil
 	case thread == 0 && file == nil:
-		return 0
+		return 0, nil
 	case thread == 0:
-		return o.chooseHiddenFileNode(ctx, nodeid.Entry{Parent: header.NodeId, Name: entry.Name}, file)
+		return o.chooseHiddenFileNode(ctx, nodeid.Entry{Parent: header.NodeId, Name: entry.Name}, file, isVictim)
 	}
 	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
@@ -133,7 +133,7 @@ func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, 
 	if lookup.inode != 0 || lookup.preceding != nil {
 		o.server.lookups.store(thread, lookup)
 	}
-	return lookup.nodeID
+	return lookup.nodeID, nil
 }
 
 // chooseFileNode returns the node id for the file that a thread's lookup has found.

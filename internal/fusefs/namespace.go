@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -18,15 +19,19 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 		return toStatus(err)
 	} else if o.tryOfferMovedNode(interruption(cancel), header, name, out) {
 		return fuse.OK
+	} else if isAnswered, err := o.tryLookUpByNumber(interruption(cancel), header, name, out); isAnswered {
+		return toStatus(err)
 	}
 	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
-	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry))
+	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry), func() bool {
+		return err == nil && o.mayBeHiddenVictim(interruption(cancel), header.NodeId, &attributes)
+	})
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		out.NodeId = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
-		return o.fillEntry(header, name, attributes, nil, out)
+		out.NodeId, err = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
+		return o.fillEntry(header, name, attributes, err, out)
 	}
-	o.rememberLookup(interruption(cancel), header, entry, nil, false)
+	_, _ = o.rememberLookup(interruption(cancel), header, entry, nil, false)
 	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), convertAttributes(&attributes)
 		return fuse.OK
@@ -59,6 +64,7 @@ func (o *operations) Symlink(cancel <-chan struct{}, header *fuse.InHeader, targ
 
 func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	target, err := o.fs.ReadLink(interruption(cancel), o.getInode(header.NodeId))
+	o.parentLinks.noteLink(interruption(cancel), header.Pid, target)
 	return []byte(target), toStatus(err)
 }
 
@@ -77,9 +83,12 @@ func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name 
 	return o.removeEntry(cancel, header, name, false)
 }
 
-func (o *operations) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+func (o *operations) Rmdir(cancel <-chan struct{}, claim *transport.ReplyClaim, header *fuse.InHeader, name string) fuse.Status {
 	finish := o.server.UncacheName(interruption(cancel), header.Pid, header.NodeId, name)
 	status := o.removeEntry(cancel, header, name, true)
+	if !claim.TryAcquire() {
+		status = fuse.EIO // The kernel has kept its dentry.
+	}
 	finish(status)
 	return status
 }
@@ -125,8 +134,15 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	return status
 }
 
-func (o *operations) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = o.listings.add(o.fs.OpenListing(o.getInode(in.NodeId)))
+func (o *operations) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	listing := o.fs.OpenListing(o.getInode(in.NodeId))
+	if in.NodeId != fuse.FUSE_ROOT_ID || !dcache.IsOwnThread(in.Pid) { // A refresh opens the root.
+		if err := listing.TrackOwner(interruption(cancel)); err != nil {
+			listing.Close()
+			return toStatus(err)
+		}
+	}
+	out.Fh = o.listings.add(listing)
 	return fuse.OK
 }
 

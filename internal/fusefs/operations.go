@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,9 @@ type operations struct {
 	// dentryMoves is keyed by thread.
 	dentryMoves    sparse.Map[uint32, *dentryMove]
 	runningChanges runningChanges
+	parentLinks    parentLinks
+	// isDeniedHandles means that this process may not open a file handle.
+	isDeniedHandles atomic.Bool
 }
 
 // interruption is the context of a request: it ends when the server forwards an interrupt.
@@ -103,12 +107,6 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if out.IsDir() {
 		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
 	}
-	timeout := o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name})
-	if !attributes.MayHaveOldTimes {
-		out.SetAttrTimeout(timeout)
-	}
-	if attributes.Lease.GetCoveringDirectory() == 0 {
-		out.SetEntryTimeout(timeout)
-	}
+	out.SetEntryTimeout(o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}))
 	return fuse.OK
 }

@@ -27,7 +27,7 @@ func (s *Server) sendFullRead(in *fuse.ReadIn, parts [][]byte) (isSent bool) {
 		return false
 	}
 	hook.Pause(hook.BeforeEarlyReadReply)
-	if isSent = s.device.WriteReplyParts(vectors); isSent {
+	if isSent = s.device.StartReplyInParts(vectors); isSent {
 		in.Unique = answeredEarly
 	}
 	return isSent

@@ -30,7 +30,7 @@ type removal struct {
 }
 
 func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r removal) error {
-	thread, lookup := header.Pid, o.server.lookups.take(header.Pid)
+	lookup := o.server.lookups.take(header.Pid)
 	o.server.lookups.hidden.noteLockHolder(r.targetNode)
 	c := retry.Change{Header: header, Scope: vfs.Scope{Source: vfs.Name(r.source), Target: vfs.Name(r.target)}, Directory: r.source.Parent}
 	if r.hasVictim {
@@ -39,7 +39,7 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 	return o.runChange(cancel, c, func(ctx context.Context, pending *retry.Pending) error {
 		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func(uid, gid uint32) bool { return overridesStickyBit(header.Caller, uid, gid) }}
 		switch {
-		case !r.hasVictim || thread == 0:
+		case !r.hasVictim:
 		case pending == nil:
 			if options.Victim, options.RejectsLinkedFile = lookup.inode, true; lookup.entry != r.target || lookup.inode == 0 {
 				options.Victim = o.server.directories.FindInode(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})

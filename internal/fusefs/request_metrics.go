@@ -1,9 +1,8 @@
 package fusefs
 
 import (
+	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/metrics"
@@ -20,10 +19,12 @@ var operationNames = [...]string{
 	transport.OpGetLock: "getlk", transport.OpSetLock: "setlk", transport.OpSetLockWait: "setlkw",
 }
 
-var durationObservers = func() (observers [len(operationNames)]prometheus.Observer) {
+var durationObservers = func() (observers [len(operationNames)]*metrics.Histogram) {
 	for opcode, name := range operationNames {
-		if name != "" {
-			observers[opcode] = metrics.RequestDuration.WithLabelValues(name)
+		if firstOpcode := slices.Index(operationNames[:], name); firstOpcode < opcode {
+			observers[opcode] = observers[firstOpcode]
+		} else if name != "" {
+			observers[opcode] = metrics.NewRequestHistogram(name)
 		}
 	}
 	return observers

@@ -134,5 +134,5 @@ func sendReply[Payload any](s *Server, unique uint64, status fuse.Status, payloa
 	reply := make([]byte, headerLength+unsafe.Sizeof(payload))
 	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: unique}
 	*transport.CastPrefix[Payload](reply[headerLength:]) = payload
-	s.device.WriteReply(reply)
+	s.device.StartReply(reply)
 }

@@ -52,6 +52,7 @@ type Server struct {
 	directories      nodeid.Directories
 	closes           pendingCloses
 	writeback        pendingWriteback
+	callerMappings   callerMappings
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
 	ready            chan struct{}
@@ -108,6 +109,7 @@ func (s *Server) Serve() error {
 		}
 	})
 	defer s.StopWalker()
+	runOnDisposableThread(s.device.RunRelay)
 	go func() {
 		s.probeRing()
 		close(s.ready)

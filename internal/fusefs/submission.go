@@ -8,13 +8,8 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-// The constants are from linux/aio_abi.h.
-const (
-	aioWrite       = 1
-	aioVectorWrite = 8
-	// maxControlBlocks is the default of fs.aio-max-nr.
-	maxControlBlocks = 1 << 16
-)
+// maxControlBlocks is the default of fs.aio-max-nr.
+const maxControlBlocks = 1 << 16
 
 type submissionKind int
 
@@ -32,6 +27,11 @@ var ringKinds = map[uint8]submissionKind{
 }
 
 var ringVectorOpcodes = []uint8{1, 2, 60, 61}
+
+// aioKinds has the opcodes of the plain and the vectored transfers in linux/aio_abi.h.
+var aioKinds = map[uint16]submissionKind{0: readSubmission, 1: writeSubmission, 7: readSubmission, 8: writeSubmission}
+
+const firstAIOVectorOpcode = 7
 
 // submission is an asynchronous operation, as found in its caller's memory.
 type submission struct {
@@ -54,12 +54,12 @@ type controlBlock struct {
 	buffer, length, offset uint64
 }
 
-func convertRingEntry(thread uint32, e uring.Entry) submission {
+func convertRingEntry(caller procinfo.Call, e uring.Entry) submission {
 	certainBytes, isVector := min(uint64(e.Length), maxCallBytes), slices.Contains(ringVectorOpcodes, e.Opcode)
 	if isVector {
 		certainBytes = 0
 	}
-	buffers := listBuffers(thread, e.Buffer, uint64(e.Length), isVector)
+	buffers := listBuffers(caller, e.Buffer, uint64(e.Length), isVector)
 	return submission{ringKinds[e.Opcode], e.Flags, e.Offset, certainBytes, buffers, e.EntryFlags&uring.RegisteredFile != 0}
 }
 
@@ -95,18 +95,18 @@ func (s submission) mayBeCutAt(pieceBytes uint32) bool {
 		int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
 }
 
-// listSubmittedWrites returns the writes to inode of an io_submit.
-func (s *Server) listSubmittedWrites(call procinfo.Call, inode uint64) (writes []submission) {
-	for _, address := range procinfo.ReadArray[uint64](procinfo.Host, call.Thread, call.Arguments[2], min(call.Arguments[1], maxControlBlocks)) {
+// listSubmittedTransfers returns the reads or the writes of inode in an io_submit.
+func (s *Server) listSubmittedTransfers(call procinfo.Call, inode uint64, kind submissionKind) (transfers []submission) {
+	for _, address := range procinfo.Host.ReadWords(call, call.Arguments[2], min(call.Arguments[1], maxControlBlocks)) {
 		for _, block := range procinfo.ReadArray[controlBlock](procinfo.Host, call.Thread, address, 1) {
 			path := procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor))
-			if (block.opcode == aioWrite || block.opcode == aioVectorWrite) && s.isPathOf(path, inode) {
-				buffers := listBuffers(call.Thread, block.buffer, block.length, block.opcode == aioVectorWrite)
-				writes = append(writes, submission{writeSubmission, block.flags, block.offset, buffers.countBytes(), buffers, false})
+			if aioKinds[block.opcode] == kind && s.isPathOf(path, inode) {
+				buffers := listBuffers(call, block.buffer, block.length, block.opcode >= firstAIOVectorOpcode)
+				transfers = append(transfers, submission{kind, block.flags, block.offset, buffers.countBytes(), buffers, false})
 			}
 		}
 	}
-	return writes
+	return transfers
 }
 
 // listRingSubmissions returns, for each io_uring queue of a thread's process, the entries that can be for inode, the
@@ -121,9 +121,11 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (queues [][]su
 	}
 	for _, entries := range procinfo.Host.ReadSubmissionQueues(thread) {
 		var queue []submission
+		caller := procinfo.Call{Thread: thread}
+		caller.Is32Bit, _ = procinfo.Host.Is32Bit(thread)
 		for _, entry := range entries {
 			if ringKinds[entry.Opcode] != 0 && (entry.EntryFlags&uring.RegisteredFile != 0 || isMatch(entry.Descriptor)) {
-				queue = append(queue, convertRingEntry(thread, entry))
+				queue = append(queue, convertRingEntry(caller, entry))
 			}
 		}
 		queues = append(queues, queue)

@@ -10,8 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
+
+// minCutRequestBytes is the least length of a WRITE that the kernel has cut from a vector. Each buffer takes one of its pages.
+var minCutRequestBytes = uint32(transport.MaxTransferBytes / unix.Getpagesize())
 
 var callSeed = maphash.MakeSeed()
 
@@ -38,11 +42,12 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *
 		}
 		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
 		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
-		if int(in.Size) >= fullRequestBytes || slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
+		if int(in.Size) >= fullRequestBytes || (len(entries) == 0 && in.Size >= minCutRequestBytes) ||
+			slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
 			length = vfs.UnboundedLength
 		}
 	case call.Number == unix.SYS_IO_SUBMIT:
-		options.IsAppend, length = classifyWrite(in, s.listSubmittedWrites(call, in.NodeId), options.IsAppend)
+		options.IsAppend, length = classifyWrite(in, s.listSubmittedTransfers(call, in.NodeId, writeSubmission), options.IsAppend)
 	default:
 		if options.IsAppend = isAppend(options.IsAppend, getWriteFlags(call)); options.IsAppend {
 			length = countWriteBytes(call)
@@ -107,7 +112,7 @@ func countWriteBytes(call procinfo.Call) uint64 {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		return min(call.Arguments[2], maxCallBytes)
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return listBuffers(call.Thread, call.Arguments[1], call.Arguments[2], true).countBytes()
+		return listBuffers(call, call.Arguments[1], call.Arguments[2], true).countBytes()
 	}
 	return 0
 }

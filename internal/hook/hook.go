@@ -62,14 +62,6 @@ const (
 	SkipSync Name = "skip-sync"
 )
 
-// Such switches for the store's follower reads.
-const (
-	SkipFollowerAcknowledgement Name = "skip-follower-acknowledgement"
-	SkipFollowerBlocking        Name = "skip-follower-blocking"
-	SkipFollowerHolds           Name = "skip-follower-holds"
-	SkipFollowerLeaseExpiry     Name = "skip-follower-lease-expiry"
-)
-
 // Trace events.
 const (
 	// DiskWritten follows a successful disk write, and DiskWriteStarted precedes each attempt.

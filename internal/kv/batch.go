@@ -11,9 +11,17 @@ import (
 // submission is an operation in a Committer's queue.
 type submission struct {
 	operation *Operation
-	complete  func(revision int64, err error)
-	// waiter is nil for a deferred operation.
-	waiter *commitWaiter
+	// waiter is nil for a deferred operation, which can have a callback.
+	waiter   *commitWaiter
+	callback func(revision int64, err error)
+}
+
+func (s submission) complete(revision int64, err error) {
+	if s.waiter != nil {
+		s.waiter.setOutcome(revision, err)
+	} else if s.callback != nil {
+		s.callback(revision, err)
+	}
 }
 
 // batch collects operations for one transaction. The store evaluates every condition of a
@@ -26,7 +34,7 @@ type batch struct {
 	touches []batchTouch
 	// The other fields cover the first indexedCount submissions, so a batch of one needs no index.
 	indexedCount int
-	writtenKeys  map[string]struct{}
+	writtenKeys  []string
 	deletedSpans []Span
 	widest       int
 	byteCount    int
@@ -36,7 +44,7 @@ func (b *batch) reset() {
 	clear(b.writtenKeys)
 	clear(b.submissions)
 	clear(b.touches)
-	*b = batch{submissions: b.submissions[:0], touches: b.touches[:0], writtenKeys: b.writtenKeys}
+	*b = batch{submissions: b.submissions[:0], touches: b.touches[:0], writtenKeys: b.writtenKeys[:0]}
 }
 
 // listWrittenKeys replaces the content of keys.
@@ -54,19 +62,8 @@ func (b *batch) listWrittenKeys(keys *readlease.KeySet) {
 }
 
 func (b *batch) isWritten(span Span) bool {
-	if slices.ContainsFunc(b.deletedSpans, span.overlaps) {
-		return true
-	}
-	if span.End == "" {
-		_, isWritten := b.writtenKeys[span.Start]
-		return isWritten
-	}
-	for key := range b.writtenKeys {
-		if span.contains(key) {
-			return true
-		}
-	}
-	return false
+	index, _ := slices.BinarySearch(b.writtenKeys, span.Start)
+	return (index < len(b.writtenKeys) && span.contains(b.writtenKeys[index])) || slices.ContainsFunc(b.deletedSpans, span.overlaps)
 }
 
 func (b *batch) findTouch(span Span) int {
@@ -74,18 +71,22 @@ func (b *batch) findTouch(span Span) int {
 }
 
 func (b *batch) updateIndex() {
+	if b.indexedCount == len(b.submissions) {
+		return
+	}
 	for _, s := range b.submissions[b.indexedCount:] {
 		b.widest = max(b.widest, s.operation.GetWidth())
 		b.byteCount += s.operation.countBytes()
 		for _, w := range s.operation.writes {
 			if w.span.End == "" {
-				b.writtenKeys[w.span.Start] = struct{}{}
+				b.writtenKeys = append(b.writtenKeys, w.span.Start)
 			} else {
 				b.deletedSpans = append(b.deletedSpans, w.span)
 			}
 		}
 	}
 	b.indexedCount = len(b.submissions)
+	slices.Sort(b.writtenKeys)
 }
 
 func (b *batch) admits(operation *Operation) bool {
@@ -105,7 +106,10 @@ func (b *batch) admits(operation *Operation) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(operation.touches, func(touch Touch) bool { return b.isWritten(Key(touch.Key)) })
+	return !slices.ContainsFunc(operation.touches, func(touch Touch) bool {
+		index := b.findTouch(Key(touch.Key))
+		return b.isWritten(Key(touch.Key)) || (index >= 0 && b.touches[index].Guard != touch.Guard)
+	})
 }
 
 // tryAdd adds the submission if it is independent of the batch and fits. An empty batch takes any.

@@ -83,6 +83,7 @@ type Client struct {
 	term       atomic.Uint64
 	rolledBack atomic.Bool
 	reads      readQueue
+	pacer      pacer
 	holder     leaseHolder
 }
 
@@ -105,6 +106,8 @@ func NewClient(backend Backend, volume string) *Client {
 	client.reads.idleBuffers = make([][]byte, readConcurrency)
 	client.holder.writes = readlease.NewWriteTracker(writeBucketCount)
 	client.holder.replaceID()
+	client.pacer.backend, _ = backend.(multiplexer)
+	client.reads.client = client
 	return client
 }
 
@@ -119,6 +122,7 @@ func GetVolumePrefix(volume string) string {
 // Close fails pending requests and closes the connections.
 func (c *Client) Close() {
 	c.stop()
+	c.pacer.close()
 	c.backend.Close()
 }
 
@@ -176,7 +180,7 @@ func (c *Client) attemptTransaction(ctx context.Context, request *txnEncoder, ti
 	if c.rolledBack.Load() {
 		return txnResponse{}, ErrStoreRolledBack
 	}
-	encoded, err := c.sendTransaction(ctx, request, knownRevision, timeout)
+	encoded, err := c.backend.Txn(ctx, request.Buffer, timeout)
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace) {
 		return txnResponse{}, ErrStoreFull
 	} else if err != nil {

@@ -14,10 +14,9 @@ const (
 	// StoreFullRetryDelay is the time between attempts to release something while the store is full.
 	StoreFullRetryDelay = time.Second
 
-	// Operations wait while ordinaryLaneCount transactions are in flight, so that they share the next one.
+	// Operations wait while Client.getOrdinaryLaneCount transactions are in flight, so that they share the next one.
 	// The other lanes are for expedited operations.
-	ordinaryLaneCount = 2
-	laneCount         = 6
+	laneCount = 6
 	// deferredDelay is how long a deferred operation waits for a transaction to share.
 	deferredDelay = 20 * time.Millisecond
 	// maxRejections bounds the search of a long queue for operations that fit a batch.
@@ -60,20 +59,19 @@ type Committer struct {
 
 // commitWaiter is the state of a call of Commit.
 type commitWaiter struct {
-	// events has a lane to serve, if the caller is to send the batch with its operation, and then nil for the outcome.
-	events   chan *lane
-	complete func(revision int64, err error)
-	revision int64
-	err      error
+	// lane is set if the caller is to send the batch with its operation.
+	lane *lane
+	// wakeUp is signaled once: for lane unless isEnqueuing, or else for the outcome. Committer.mutex guards isEnqueuing.
+	wakeUp      chan struct{}
+	isEnqueuing bool
+	revision    int64
+	err         error
 }
 
-func newCommitWaiter() *commitWaiter {
-	w := &commitWaiter{events: make(chan *lane, 1)}
-	w.complete = func(revision int64, err error) {
-		w.revision, w.err = revision, err
-		w.events <- nil
+func (w *commitWaiter) setOutcome(revision int64, err error) {
+	if w.revision, w.err = revision, err; w.lane == nil {
+		w.wakeUp <- struct{}{}
 	}
-	return w
 }
 
 // NewCommitter starts a committer that keeps its sequence keys under sequencePrefix, which must be
@@ -86,7 +84,6 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 		sequenceKey := sequencePrefix + string([]byte{index})
 		c.idleLanes = append(c.idleLanes, &lane{
 			client: client, aliveKey: aliveKey, sequenceKey: sequenceKey, outcomeQuery: List(sequenceKey), onFenced: onFenced,
-			batch: batch{writtenKeys: map[string]struct{}{}},
 		})
 	}
 	c.lanes = slices.Clone(c.idleLanes)
@@ -100,13 +97,15 @@ func NewCommitter(ctx context.Context, client *Client, aliveKey, sequencePrefix 
 func (c *Committer) Commit(operation *Operation) (int64, error) {
 	w, isPooled := c.waiters.Get().(*commitWaiter)
 	if !isPooled {
-		w = newCommitWaiter()
+		w = &commitWaiter{wakeUp: make(chan struct{}, 1)}
 	}
 	defer c.waiters.Put(w)
-	c.enqueue(submission{operation, w.complete, w})
-	if l := <-w.events; l != nil {
-		c.serveLane(l)
-		<-w.events
+	if hasLane := c.enqueue(submission{operation: operation, waiter: w}); !hasLane {
+		<-w.wakeUp
+	}
+	if w.lane != nil {
+		c.serveLane(w.lane)
+		w.lane = nil
 	}
 	return w.revision, w.err
 }
@@ -114,10 +113,7 @@ func (c *Committer) Commit(operation *Operation) (int64, error) {
 // Defer queues an operation that is not urgent, to share the next transaction. complete may be nil,
 // and must not block.
 func (c *Committer) Defer(operation *Operation, complete func(revision int64, err error)) {
-	if complete == nil {
-		complete = func(int64, error) {}
-	}
-	c.enqueue(submission{operation: operation, complete: complete})
+	c.enqueue(submission{operation: operation, callback: complete})
 }
 
 // DeferRelease is Defer for an operation that gives up a lock, pin or area. It outlasts a full store,
@@ -133,27 +129,31 @@ func (c *Committer) DeferRelease(operation *Operation) {
 // Wait returns once the context has ended and every operation has completed.
 func (c *Committer) Wait() { c.running.Wait() }
 
-func (c *Committer) enqueue(s submission) {
+func (c *Committer) enqueue(s submission) (hasLane bool) {
 	if err := c.checkOperation(s.operation); err != nil {
 		s.complete(0, err)
-		return
+		return false
 	}
 	c.mutex.Lock()
 	if c.stopped {
 		c.mutex.Unlock()
 		s.complete(0, ErrFenced)
-		return
+		return false
 	}
 	defer c.mutex.Unlock()
 	if s.operation.isExpedited {
 		c.expeditedCount++
 	}
 	if c.queue = append(c.queue, s); s.waiter != nil {
+		s.waiter.isEnqueuing = true
 		c.sendQueue()
+		s.waiter.isEnqueuing = false
+		return s.waiter.lane != nil
 	} else if !c.deferralArmed {
 		c.deferralArmed = true
 		c.deferral.Reset(deferredDelay)
 	}
+	return false
 }
 
 func (c *Committer) sendDeferred() {
@@ -176,7 +176,19 @@ func (c *Committer) sendQueue() {
 
 // maySend reports whether the queue may use one of freeLaneCount lanes. It requires mutex.
 func (c *Committer) maySend(freeLaneCount int) bool {
-	return c.isUrgent && (freeLaneCount > laneCount-c.client.getOrdinaryLaneCount() || (freeLaneCount > 0 && c.expeditedCount > 0))
+	if c.isUrgent && freeLaneCount > 0 && c.expeditedCount > 0 {
+		c.client.pacer.noteUnpacedSend()
+		return true
+	}
+	return c.isUrgent && freeLaneCount > laneCount-c.client.getOrdinaryLaneCount() && c.client.pacer.maySend(c)
+}
+
+func (c *Committer) sendPaced() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isUrgent {
+		c.sendQueue()
+	}
 }
 
 // startBatch fills l from the queue, and has it served by a caller that waits for the batch anyway, or else by a new
@@ -187,7 +199,9 @@ func (c *Committer) startBatch(l *lane) {
 	defer c.sendQueue()
 	for _, s := range slices.Backward(l.batch.submissions) { // The last caller may still be running.
 		if s.waiter != nil {
-			s.waiter.events <- l
+			if s.waiter.lane = l; !s.waiter.isEnqueuing {
+				s.waiter.wakeUp <- struct{}{}
+			}
 			return
 		}
 	}

@@ -158,7 +158,7 @@ func TestBatchesStayWithinTheStoreLimits(t *testing.T) {
 			for index := range source.DrawSize(1, kv.MaxWidth) - 1 {
 				operation.Put(fmt.Sprint("key", caller, "/", index), nil)
 			}
-			operation.Touch(kv.Touch{Key: fmt.Sprint("touched", caller/2), MarkerKey: fmt.Sprint("marker", caller/2), Value: []byte{1}, Guard: kv.Prefix("guard")})
+			operation.Touch(kv.Touch{Key: fmt.Sprint("touched", caller/2), MarkerKey: fmt.Sprint("marker", caller/2), Value: []byte{1}, Guard: kv.Guard{Span: kv.Prefix("guard")}})
 			callers.Go(func() {
 				_, err := f.Commit(operation)
 				assert.NoError(t, err)

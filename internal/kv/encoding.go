@@ -35,8 +35,6 @@ const (
 type txnEncoder struct {
 	wire.Encoder
 	prefix string
-	// allowsFollower means that the request has no writes, and need not reach the leader.
-	allowsFollower bool
 }
 
 func (e *txnEncoder) appendKey(field protowire.Number, key string) {
@@ -151,7 +149,15 @@ func (d *txnDecoder) readInteger(message string, number uint64, value int64) int
 
 // readResponse takes the request's queries, if the caller has them, to save allocations.
 func (d *txnDecoder) readResponse(data []byte, queries []Query) (response txnResponse) {
-	response.results = make([]Result, 0, len(queries))
+	if len(queries) == 1 {
+		memory := new(struct {
+			results [1]Result
+			pairs   [1]Pair
+		})
+		response.results, d.pairs = memory.results[:0], memory.pairs[:0]
+	} else {
+		response.results = make([]Result, 0, len(queries))
+	}
 	operationIndex := 0
 	d.readFields(wire.ViewAsString(data), func(field wire.FieldReader) {
 		switch field.Number {

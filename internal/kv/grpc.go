@@ -36,12 +36,10 @@ const (
 type grpcBackend struct {
 	connections []*grpc.ClientConn
 	// transports has the transport to the endpoint of each connection.
-	transports           map[*grpc.ClientConn]*transport
-	route                atomic.Pointer[route]
-	readEndpoints        []*readEndpoint
-	hasSeenFollowerReads atomic.Bool
-	lifetime             context.Context
-	stop                 context.CancelFunc
+	transports map[*grpc.ClientConn]*transport
+	route      atomic.Pointer[route]
+	lifetime   context.Context
+	stop       context.CancelFunc
 
 	// searchMutex is a leaf.
 	searchMutex sync.Mutex
@@ -92,7 +90,6 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 		backend.connections = append(backend.connections, connection)
 		backend.transports[connection] = newTransport(GetAddress(endpoint), config.TLS)
 	}
-	backend.shuffleReadEndpoints()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	for {

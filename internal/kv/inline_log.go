@@ -107,7 +107,7 @@ func (l *lane) recordOutcome(conflicts map[int]bool, err error) {
 func (l *lane) takeSpillRequests() {
 	if requests := l.inlineLog.spillRequests; len(requests) > 0 {
 		l.inlineLog.spillRequests, l.inlineLog.isSpilling = nil, true
-		l.batch.tryAdd(submission{operation: &Operation{}, complete: func(_ int64, err error) {
+		l.batch.tryAdd(submission{operation: &Operation{}, callback: func(_ int64, err error) {
 			for _, request := range requests {
 				request <- err
 			}

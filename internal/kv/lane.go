@@ -19,8 +19,8 @@ import (
 //
 // A batch requires the sequence key's revision and overwrites it, so of all attempts at most one
 // commits, however late it arrives. An operation whose conditions fail writes the batch's sequence
-// number to a marker key. An attempt that finds the sequence key changed reads it and the markers
-// instead, and so recovers the outcome of every operation from an attempt whose reply was lost.
+// number to a marker key. If an attempt finds the sequence key changed, a read of it and the markers
+// recovers the outcome of every operation from an attempt whose reply was lost.
 type lane struct {
 	client      *Client
 	aliveKey    string
@@ -54,7 +54,7 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	holder := &l.client.holder
 	holder.writes.Begin(&l.writtenKeys)
 	l.client.appendLeaseHolder(request)
-	b.appendHolderQueries(request)
+	b.appendHolderQueries(request, holder)
 	conflicts, err := l.resolveOutcome(ctx, request, sequenceValue)
 	l.recordOutcome(conflicts, err)
 	if errors.Is(err, ErrFenced) {
@@ -101,7 +101,6 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte, planSpill func(*Opera
 	e.appendSharedTouches(b.touches)
 	e.appendWrite(txnSuccess, write{span: Key(l.sequenceKey), value: l.encodeSequenceValue(sequenceValue)})
 	l.appendSpill(planSpill)
-	e.appendQuery(txnFailure, l.outcomeQuery)
 	return e
 }
 
@@ -119,11 +118,11 @@ func (l *lane) resolveOutcome(ctx context.Context, request *txnEncoder, sequence
 	case err == nil && response.succeeded:
 		l.sequenceRevision, l.leaseDuration = response.revision, response.leaseDuration
 		return response.failed, nil
-	case err == nil && len(response.results) == 1:
-		return l.recoverOutcome(response.results[0], sequenceValue, ErrFenced)
+	case err == nil:
+		err = ErrFenced // Unless an earlier attempt has committed, the alive key is gone.
 	case hasUnansweredAttempt && errors.Is(err, ErrStoreFull):
 		err = ErrFenced // Unless that attempt has committed, it still can.
-	case err == nil || ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
+	case ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
 		// The outcome cannot be resolved. Ending the incarnation keeps its space and locks until
 		// its alive key is gone, after which no attempt can commit.
 		return nil, fmt.Errorf("%w: %v", ErrFenced, err) //nolint:errorlint // The cause must not match.

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // Span is the keys from Start up to but excluding End, or only Start if End is empty. Keys are
@@ -17,12 +18,16 @@ func Key(key string) Span { return Span{Start: key} }
 
 // Prefix returns the span of all keys that start with prefix, which has a byte below 0xff.
 func Prefix(prefix string) Span {
-	end := []byte(prefix)
-	for end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
+	return Span{Start: prefix, End: string(incrementPrefix([]byte(prefix)))}
+}
+
+// incrementPrefix overwrites prefix with the first key that follows all keys with that prefix.
+func incrementPrefix(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
 	}
-	end[len(end)-1]++
-	return Span{Start: prefix, End: string(end)}
+	prefix[len(prefix)-1]++
+	return prefix
 }
 
 // After returns the part of the span that follows key.
@@ -75,6 +80,34 @@ type Operation struct {
 	isExpedited   bool
 	holderQueries []byte
 	formerHolders readlease.Groups
+	// arena is the latest block of AllocateBuffer.
+	arena []byte
+}
+
+// arenaBytes covers the keys and values of most operations.
+const arenaBytes = 512
+
+// AllocateBuffer returns an empty slice with capacity, for a value of the operation. It is valid until Reset.
+func (o *Operation) AllocateBuffer(capacity int) []byte {
+	if capacity > arenaBytes {
+		return make([]byte, 0, capacity)
+	} else if cap(o.arena)-len(o.arena) < capacity {
+		o.arena = make([]byte, 0, arenaBytes)
+	}
+	start := len(o.arena)
+	o.arena = o.arena[:start+capacity]
+	return o.arena[start:start:len(o.arena)]
+}
+
+// CopyKey returns a copy of key that is valid until Reset.
+func (o *Operation) CopyKey(key []byte) string {
+	return wire.ViewAsString(append(o.AllocateBuffer(len(key)), key...))
+}
+
+// CopyPrefix is Prefix with bounds that are valid until Reset. It overwrites prefix.
+func (o *Operation) CopyPrefix(prefix []byte) Span {
+	start := o.CopyKey(prefix)
+	return Span{Start: start, End: o.CopyKey(incrementPrefix(prefix))}
 }
 
 // commonWidth covers the conditions, and the writes, of most operations.
@@ -135,15 +168,15 @@ func (o *Operation) DeleteSpan(span Span) {
 // the store one more transaction, so it is for operations that other calls wait behind.
 func (o *Operation) Expedite() { o.isExpedited = true }
 
-// Clone returns a copy that can be extended without changing o.
+// Clone returns a copy that can be extended without changing o. It is valid until the Reset of o.
 func (o *Operation) Clone() *Operation {
-	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, slices.Clone(o.holderQueries), 0}
+	return &Operation{slices.Clone(o.conditions), slices.Clone(o.writes), slices.Clone(o.touches), slices.Clone(o.inlineLog), o.isExpedited, slices.Clone(o.holderQueries), 0, nil}
 }
 
 // Reset empties the operation, and keeps its memory for reuse.
 func (o *Operation) Reset() {
 	clear(o.writes)
-	*o = Operation{conditions: o.conditions[:0], writes: o.writes[:0], touches: o.touches[:0], inlineLog: o.inlineLog[:0]}
+	*o = Operation{conditions: o.conditions[:0], writes: o.writes[:0], touches: o.touches[:0], inlineLog: o.inlineLog[:0], arena: o.arena[:0]}
 }
 
 // CountConditions returns the argument with which TruncateConditions removes all later conditions.

@@ -79,9 +79,10 @@ type pendingRead struct {
 // readQueue holds the reads that are not yet sent. A sender removes reads before it sends them, so
 // a read never joins a request that is already in flight.
 type readQueue struct {
+	client  *Client
 	mutex   sync.Mutex
 	pending []*pendingRead
-	// senderCount is the number of requests in flight. It is positive while pending is not empty.
+	// senderCount is the number of requests in flight. While pending is not empty, it is positive or the pacer is armed.
 	senderCount int
 	idleBuffers [][]byte
 }
@@ -92,7 +93,7 @@ func (c *Client) Read(ctx context.Context, queries ...Query) (Snapshot, error) {
 	if read != nil {
 		return c.waitForRead(ctx, read)
 	}
-	snapshot, err := c.sendQueries(ctx, queries, &buffer, true)
+	snapshot, err := c.sendQueries(ctx, queries, &buffer)
 	if batch := c.reads.takeBatchOrReturn(buffer, c.getReadConcurrency()); len(batch) > 0 {
 		c.startReads(batch, buffer)
 	}
@@ -124,12 +125,16 @@ func (c *Client) ReadKey(ctx context.Context, key string) (Pair, error) {
 
 // ReadAlone is Read in a request of its own to the leader, for large results and for reads that must not queue.
 func (c *Client) ReadAlone(ctx context.Context, queries ...Query) (Snapshot, error) {
-	return c.sendQueries(ctx, queries, new([]byte), false)
+	c.pacer.noteUnpacedSend()
+	return c.sendQueries(ctx, queries, new([]byte))
 }
 
-// ReadWithoutQueue is Read in a request of its own.
+// ReadWithoutQueue is Read in a request of its own, unless the leader paces its clients.
 func (c *Client) ReadWithoutQueue(ctx context.Context, queries ...Query) (Snapshot, error) {
-	return c.sendQueries(ctx, queries, new([]byte), true)
+	if c.isPaced() {
+		return c.Read(ctx, queries...)
+	}
+	return c.sendQueries(ctx, queries, new([]byte))
 }
 
 // Scan yields the pairs of span in key order. Each page is a separate read, so it is not a snapshot.
@@ -169,7 +174,7 @@ func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
 	for _, read := range batch {
 		queries = append(queries, read.queries...)
 	}
-	snapshot, err := c.sendQueries(c.lifetime, queries, buffer, true)
+	snapshot, err := c.sendQueries(c.lifetime, queries, buffer)
 	for _, read := range batch {
 		if read.snapshot, read.err = snapshot, err; err == nil {
 			read.snapshot.Results, snapshot.Results = slices.Clip(snapshot.Results[:len(read.queries)]), snapshot.Results[len(read.queries):]
@@ -182,27 +187,45 @@ func (c *Client) sendBatch(batch []*pendingRead, buffer *[]byte) {
 func (q *readQueue) takeBufferOrEnqueue(queries []Query, maxSenders int) (buffer []byte, read *pendingRead) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.senderCount >= maxSenders {
+	if q.senderCount >= maxSenders || !q.client.pacer.maySend(q) {
 		read = &pendingRead{queries: append([]Query(nil), queries...), done: make(chan struct{})}
 		q.pending = append(q.pending, read)
 		return nil, read
 	}
+	return q.addSender(), nil
+}
+
+// addSender requires mutex.
+func (q *readQueue) addSender() (buffer []byte) {
 	q.senderCount++
 	if last := len(q.idleBuffers) - 1; last >= 0 {
 		buffer, q.idleBuffers = q.idleBuffers[last], q.idleBuffers[:last]
 	}
-	return buffer, nil
+	return buffer
+}
+
+func (q *readQueue) sendPaced() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) > 0 && q.senderCount < q.client.getReadConcurrency() {
+		q.client.startReads(q.cutBatch(), q.addSender())
+	}
 }
 
 // takeBatchOrReturn takes buffer back if no read is pending, or the other senders suffice.
 func (q *readQueue) takeBatchOrReturn(buffer []byte, maxSenders int) []*pendingRead {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.pending) == 0 || q.senderCount > maxSenders {
+	if len(q.pending) == 0 || q.senderCount > maxSenders || !q.client.pacer.maySend(q) {
 		q.senderCount--
 		q.idleBuffers = append(q.idleBuffers, buffer)
 		return nil
 	}
+	return q.cutBatch()
+}
+
+// cutBatch requires mutex.
+func (q *readQueue) cutBatch() []*pendingRead {
 	readCount, queryCount := 0, 0
 	for _, read := range q.pending {
 		if queryCount += len(read.queries); queryCount > maxTransactionWidth && readCount > 0 {
@@ -216,8 +239,8 @@ func (q *readQueue) takeBatchOrReturn(buffer []byte, maxSenders int) []*pendingR
 }
 
 // sendQueries encodes the request in buffer, which it may grow.
-func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte, allowsFollower bool) (Snapshot, error) {
-	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix, allowsFollower}
+func (c *Client) sendQueries(ctx context.Context, queries []Query, buffer *[]byte) (Snapshot, error) {
+	request := txnEncoder{wire.Encoder{Buffer: (*buffer)[:0]}, c.prefix}
 	for _, query := range queries {
 		request.appendQuery(txnSuccess, query)
 	}

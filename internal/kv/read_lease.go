@@ -47,7 +47,8 @@ func (a *latencyAverage) addSample(latency time.Duration) {
 // leaseHolder is the client as a holder of read leases. The store does not delay a commit that
 // carries id, so each one is in writes from before it is sent until it can no longer take effect.
 type leaseHolder struct {
-	id, member atomic.Uint64
+	id, member            atomic.Uint64
+	horizon, safeRevision atomic.Int64
 	// hasSeenHistory means that some replica records its leases.
 	hasSeenHistory             atomic.Bool
 	writes                     *readlease.WriteTracker
@@ -63,12 +64,20 @@ func (c *Client) SetMember(member uint64) {
 	c.holder.replaceID()
 }
 
+// ReleaseLeases lets the store forget the leases that this client has read before the revision horizon, with the next commit that asks
+// for former holders. All clients whose leases matter to this one have released theirs before safeRevision.
+func (c *Client) ReleaseLeases(horizon, safeRevision int64) {
+	c.holder.horizon.Store(horizon)
+	c.holder.safeRevision.Store(safeRevision)
+}
+
 // Timing has the recent latencies of a client's requests, and the duration of the leases that it asks for.
 type Timing struct{ ReadLatency, CommitLatency, LeaseDuration time.Duration }
 
 // GetTiming returns estimates, on which no answer may depend.
 func (c *Client) GetTiming() Timing {
-	readLatency, commitLatency := time.Duration(c.holder.readLatency.nanoseconds.Load()), time.Duration(c.holder.commitLatency.nanoseconds.Load())
+	pacingDelay := c.pacer.getInterval() / 2
+	readLatency, commitLatency := pacingDelay+time.Duration(c.holder.readLatency.nanoseconds.Load()), time.Duration(c.holder.commitLatency.nanoseconds.Load())
 	return Timing{readLatency, commitLatency, min(readlease.MinDuration+leasedRoundTrips*readLatency, readlease.MaxDuration)}
 }
 
@@ -111,7 +120,7 @@ func (o *Operation) AskForFormerHolders(subject uint64, minRevision int64) {
 }
 
 // GetFormerHolders follows a commit. The result includes each other client that has got a lease which the operation
-// asks for, within readlease.HistoryDuration.
+// asks for, and has not released it. It has all groups if the store may have forgotten a lease since the safe revision.
 func (o *Operation) GetFormerHolders() readlease.Groups {
 	if len(o.holderQueries) == 0 {
 		return 0
@@ -119,9 +128,12 @@ func (o *Operation) GetFormerHolders() readlease.Groups {
 	return o.formerHolders &^ readlease.Reported
 }
 
-func (b *batch) appendHolderQueries(request *txnEncoder) {
+func (b *batch) appendHolderQueries(request *txnEncoder, holder *leaseHolder) {
 	var queries []byte
 	for _, s := range b.submissions {
+		if queries == nil && len(s.operation.holderQueries) > 0 {
+			queries = readlease.AppendHorizons(nil, holder.horizon.Load(), holder.safeRevision.Load())
+		}
 		queries = append(queries, s.operation.holderQueries...)
 	}
 	request.AppendBytes(wire.FieldFormerHolders, wire.ViewAsString(queries))

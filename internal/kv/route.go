@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/leasefs/leasefs/internal/store/frame"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -35,10 +33,9 @@ var (
 
 // route is the endpoint that requests go to, chosen in a Raft term.
 type route struct {
-	connection       *grpc.ClientConn
-	memberID, term   uint64
-	chosenAt         time.Duration
-	hasFollowerReads bool
+	connection     *grpc.ClientConn
+	memberID, term uint64
+	chosenAt       time.Duration
 	// superseded ends when the route is replaced, which moves the watches on the route.
 	superseded context.Context
 	supersede  context.CancelFunc
@@ -144,8 +141,6 @@ func (b *grpcBackend) setRoute(best probe) {
 		return
 	}
 	next := &route{connection: best.connection, memberID: best.status.GetHeader().GetMemberId(), term: best.status.GetRaftTerm(), chosenAt: wait.GetMonotonicTime()}
-	next.hasFollowerReads = strings.HasSuffix(best.status.GetVersion(), frame.FollowerReadsSuffix)
-	b.hasSeenFollowerReads.CompareAndSwap(false, next.hasFollowerReads)
 	next.superseded, next.supersede = context.WithCancel(context.Background())
 	if b.route.Store(next); previous == nil {
 		return

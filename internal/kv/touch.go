@@ -5,12 +5,38 @@ package kv
 // tests or writes MarkerKey must do the same to Key.
 //
 // Operations that touch the same key can share a batch, in which the highest value wins. A shared touch
-// takes effect even if all its operations fail, provided that Key exists and Guard is empty.
+// takes effect even if all its operations fail, provided that Key exists and Guard holds.
 type Touch struct {
 	Key, MarkerKey string
 	Value          []byte
-	// Guard is a span that the operation requires to be empty.
-	Guard Span
+	Guard          Guard
+}
+
+// Guard is the condition that Span has no key but ExceptKey. Unless that is empty, it must have ExceptRevision.
+type Guard struct {
+	Span           Span
+	ExceptKey      string
+	ExceptRevision int64
+}
+
+func (g *Guard) visitConditions(visit func(condition)) {
+	if g.ExceptKey == "" {
+		visit(newEmptyCondition(g.Span))
+		return
+	}
+	visit(newEmptyCondition(Span{Start: g.Span.Start, End: g.ExceptKey}))
+	visit(newRevisionCondition(g.ExceptKey, g.ExceptRevision))
+	visit(newEmptyCondition(g.Span.After(g.ExceptKey)))
+}
+
+// RequireGuard adds the conditions of guard, and makes it the Guard of the touches so far that have its Span.
+func (o *Operation) RequireGuard(guard Guard) {
+	guard.visitConditions(func(c condition) { o.conditions = appendWithCapacity(o.conditions, commonWidth, c) })
+	for index := range o.touches {
+		if touch := &o.touches[index]; touch.Guard.Span == guard.Span {
+			touch.Guard = guard
+		}
+	}
 }
 
 // Touch adds a touch. The operation's conditions must imply that its Key exists.
@@ -46,7 +72,7 @@ func (e *txnEncoder) appendSharedTouches(touches []batchTouch) {
 		if touch.owner == nil {
 			e.appendRequest(txnSuccess, operationTxn, func() {
 				e.appendCondition(newPresenceCondition(touch.Key))
-				e.appendCondition(newEmptyCondition(touch.Guard))
+				touch.Guard.visitConditions(e.appendCondition)
 				e.appendTouch(touch.Touch)
 			})
 		}

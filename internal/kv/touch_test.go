@@ -13,7 +13,7 @@ import (
 func newTouch(value string) *kv.Operation {
 	operation := &kv.Operation{}
 	operation.RequireEmpty(kv.Prefix("guard"))
-	operation.Touch(kv.Touch{Key: "key", MarkerKey: "marker", Value: []byte(value), Guard: kv.Prefix("guard")})
+	operation.Touch(kv.Touch{Key: "key", MarkerKey: "marker", Value: []byte(value), Guard: kv.Guard{Span: kv.Prefix("guard")}})
 	return operation
 }
 
@@ -44,5 +44,17 @@ func TestTouch(t *testing.T) {
 			key, nextMarker := commitTogether(failing...)
 			require.Equal(t, []kv.Pair{raised, marker}, []kv.Pair{key, nextMarker})
 		}
+
+		newExemptTouch := func(value string, revision int64) *kv.Operation {
+			operation := &kv.Operation{}
+			operation.Touch(kv.Touch{Key: "key", MarkerKey: "marker", Value: []byte(value), Guard: kv.Guard{Span: kv.Prefix("guard")}})
+			operation.RequireGuard(kv.Guard{Span: kv.Prefix("guard"), ExceptKey: "guard1", ExceptRevision: revision})
+			return operation
+		}
+		current := f.readKey(t, "guard1").ModRevision
+		key, _ := commitTogether(newExemptTouch("6", current-1), newExemptTouch("7", current-1))
+		require.Equal(t, raised, key)
+		key, _ = commitTogether(newTouch("9"), newExemptTouch("6", current), newExemptTouch("7", current))
+		require.Equal(t, "7", string(key.Value))
 	})
 }

@@ -25,6 +25,8 @@ type transport struct {
 	grpc   *unary.Client
 	// framesFrom is the monotonic time from which frames are used.
 	framesFrom atomic.Int64
+	// sendInterval is that of the latest response.
+	sendInterval atomic.Int64
 }
 
 func newTransport(address string, tlsConfig *tls.Config) *transport {
@@ -51,7 +53,7 @@ func (t *transport) usesFrames() bool {
 func (t *transport) callTxn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, uint64, error) {
 	if t.usesFrames() {
 		response, err := t.frames.Call(ctx, frame.Message{Kind: frame.KindTxn, Payload: request}, timeout)
-		if !errors.Is(err, frame.ErrUnsupported) {
+		if t.sendInterval.Store(int64(response.SendInterval)); !errors.Is(err, frame.ErrUnsupported) {
 			return response.Payload, response.Argument, err
 		}
 		t.framesFrom.Store(int64(wait.GetMonotonicTime() + frameRetryInterval))
@@ -67,4 +69,8 @@ func (t *transport) close() {
 
 func (b *grpcBackend) isMultiplexed() bool {
 	return b.transports[b.route.Load().connection].usesFrames()
+}
+
+func (b *grpcBackend) getSendInterval() time.Duration {
+	return time.Duration(b.transports[b.route.Load().connection].sendInterval.Load())
 }

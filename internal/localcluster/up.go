@@ -297,7 +297,8 @@ func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
 	if err := os.Mkdir(node.Mount, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name}, l.listVolumeArguments()...)
+	// These nodes share their machine with the replicas, which must not queue behind them.
+	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name, "--nice=0"}, l.listVolumeArguments()...)
 	return l.buildCommand(arguments), nil
 }
 

@@ -198,7 +198,7 @@ func (a Advisory) grantLock(ctx context.Context, state *advisoryState, request m
 // Unlock removes ranges from the locks of their owners. It first calls prepare, at least
 // once, with whether another incarnation is waiting for a lock on the inode.
 func (a Advisory) Unlock(ctx context.Context, ranges meta.AdvisoryLocks, prepare func(hasRemoteWaiter bool)) error {
-	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
+	return a.updateOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
 		prepare(a.hasRemoteWaiter(state))
 		return RemoveRanges(state.own, ranges)
 	})
@@ -206,16 +206,16 @@ func (a Advisory) Unlock(ctx context.Context, ranges meta.AdvisoryLocks, prepare
 
 // UnlockOtherType removes the locks of the request's owner that differ from it in type.
 func (a Advisory) UnlockOtherType(ctx context.Context, request meta.AdvisoryLock) error {
-	return a.removeOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
+	return a.updateOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
 		return slices.DeleteFunc(slices.Clone(state.own), func(lock meta.AdvisoryLock) bool {
 			return haveSameOwner(lock, request) && lock.IsExclusive != request.IsExclusive
 		})
 	})
 }
 
-func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState) meta.AdvisoryLocks) error {
+func (a Advisory) updateOwnLocks(ctx context.Context, update func(*advisoryState) meta.AdvisoryLocks) error {
 	if current := a.findActivity(); current != nil {
-		if state := current.contendedState.Swap(nil); state != nil && a.replaceOwnLocks(state, lockChange{locks: remove(state)}) == nil {
+		if state := current.contendedState.Swap(nil); state != nil && a.replaceOwnLocks(state, lockChange{locks: update(state)}) == nil {
 			return nil
 		}
 	}
@@ -224,7 +224,7 @@ func (a Advisory) removeOwnLocks(ctx context.Context, remove func(*advisoryState
 		if err != nil {
 			return err
 		}
-		locks := remove(state)
+		locks := update(state)
 		if slices.Equal(locks, state.own) {
 			return nil
 		}

@@ -38,12 +38,12 @@ func RequireNoWaiter(operation *kv.Operation, inode uint64) {
 // RequireUncontended adds the condition that the inode has no waiter, and no shared lock except
 // that of sharedHolder, which may be 0.
 func RequireUncontended(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, meta.ClassLock.GetSpan(inode), inode, sharedHolder, GetSharedKey)
+	requireNoOtherKey(operation, meta.ClassLock.BuildSpan(operation, inode), inode, sharedHolder, GetSharedKey)
 }
 
 // RequireNoSharedHolder is RequireUncontended, except that it allows waiters.
 func RequireNoSharedHolder(operation *kv.Operation, inode, sharedHolder uint64) {
-	requireNoOtherKey(operation, meta.ClassLock.GetSpan(inode, meta.LockShared), inode, sharedHolder, GetSharedKey)
+	requireNoOtherKey(operation, meta.ClassLock.BuildSpan(operation, inode, meta.LockShared), inode, sharedHolder, GetSharedKey)
 }
 
 func requireNoOtherKey(operation *kv.Operation, all kv.Span, inode, holder uint64, getKey func(inode, holder uint64) string) {

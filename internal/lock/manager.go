@@ -24,6 +24,8 @@ type Manager struct {
 	incarnation *membership.Incarnation
 	// lastPosition tells apart the queue keys of the incarnation.
 	lastPosition atomic.Uint64
+	// receivedWakeUps has the keys that are deleted after wakeUpDeletionDelay.
+	receivedWakeUps sync.Map
 
 	// mutex also guards the waiters of each ticketQueue.
 	mutex        sync.Mutex
@@ -43,6 +45,9 @@ type topic struct{ lockNumber, subtopic uint64 }
 
 // wakeUpNumber replaces the inode in the ClassRecall key of a wake-up.
 const wakeUpNumber = 0
+
+// wakeUpDeletionDelay lets the wake-ups of one topic share a deletion, and keeps that out of the way of the woken request.
+const wakeUpDeletionDelay = 100 * time.Millisecond
 
 func addWakeUps(operation *kv.Operation, t topic, recipients ...uint64) {
 	for _, id := range recipients {
@@ -64,16 +69,25 @@ func (m *Manager) sendWakeUps(t topic, recipients, woken []uint64) {
 }
 
 func (m *Manager) receiveWakeUp(key string) {
-	var deletion kv.Operation
-	deletion.Delete(key)
-	m.incarnation.Committer.Defer(&deletion, nil)
 	m.wakeListeners(topic{meta.GetKeyNumber(key, 2), meta.GetKeyNumber(key, 3)})
+	if _, isScheduled := m.receivedWakeUps.LoadOrStore(key, nil); isScheduled {
+		return
+	}
+	go func() {
+		if wait.Sleep(m.incarnation.Lifetime, wakeUpDeletionDelay) == nil {
+			var deletion kv.Operation
+			deletion.Delete(key)
+			m.receivedWakeUps.Delete(key)
+			m.incarnation.Committer.Defer(&deletion, nil)
+		}
+	}()
 }
 
 func (m *Manager) wakeListeners(t topic) {
 	m.listenerMutex.Lock()
 	defer m.listenerMutex.Unlock()
 	for _, l := range m.listeners[t] {
+		l.wakeUpCount.Add(1)
 		wait.Signal(l.wakeUps)
 	}
 }
@@ -117,11 +131,13 @@ func (m *Manager) translateError(err error) error {
 
 // listener receives the wake-ups of one topic until it is closed.
 type listener struct {
-	manager *Manager
-	topic   topic
-	wakeUps chan struct{}
+	manager     *Manager
+	topic       topic
+	wakeUps     chan struct{}
+	wakeUpCount atomic.Int64
 	// checkedAt is the boot time of the last check for fenced blockers.
-	checkedAt time.Duration
+	checkedAt      time.Duration
+	minWakeUpCount int64
 }
 
 func (m *Manager) addListener(t topic) *listener {
@@ -149,17 +165,21 @@ func (l *listener) discardWakeUp() {
 	}
 }
 
-// waitForWakeUp returns after a wake-up or timeout. Once in a HeartbeatInterval it checks the liveness of blockers.
+// waitForWakeUp returns after a wake-up that brings wakeUpCount to minWakeUpCount, or after timeout.
+// Once in a HeartbeatInterval it checks the liveness of blockers.
 func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
 	defer timer.Stop()
 	hasTimedOut := false
-	select {
-	case <-l.wakeUps:
-	case <-timer.C:
-		hasTimedOut = true
-	case <-ctx.Done():
-		return ctx.Err()
+	for isWoken := false; !isWoken && !hasTimedOut; {
+		select {
+		case <-l.wakeUps:
+			isWoken = l.wakeUpCount.Load() >= l.minWakeUpCount
+		case <-timer.C:
+			hasTimedOut = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	if now := incarnation.Now(); hasTimedOut || now-l.checkedAt >= membership.HeartbeatInterval {
 		l.checkedAt = now

@@ -46,6 +46,19 @@ func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() b
 	})
 }
 
+// TryRecallAll returns once other nodes have released their locks of inode and this node has left its queue, or when
+// ctx ends. It holds nothing, so it only makes a change without a ticket likely to succeed.
+func (m *Manager) TryRecallAll(ctx context.Context, inode uint64) {
+	ticket, err := m.WaitForTicket(ctx, inode, TicketRequest{IsExclusive: true})
+	if err != nil {
+		return
+	}
+	var dequeue kv.Operation
+	ticket.planDequeue(&dequeue)
+	m.commitRelease(&dequeue)
+	ticket.MarkConsumed()
+}
+
 // extendRecalls raises the revision of each recall key of the incarnation.
 func extendRecalls(ctx context.Context, incarnation *membership.Incarnation) error {
 	for pair, err := range incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassRecall.Key(incarnation.ID))) {

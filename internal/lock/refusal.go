@@ -9,7 +9,7 @@ import (
 )
 
 // The kernel reports the last close of a file after close(2) has returned, so a stored lock may already have
-// ended, unless it IsProcessOwned. A conflict with it is therefore reported only if it outlasts a recall that was written
+// ended, unless it IsProcessOwned or HasDescriptor. A conflict with it is therefore reported only if it outlasts a recall that was written
 // during the request: the holder deletes a recall only after it has completed the closes that preceded it.
 
 // readConfirmedConflict is readConflict for a lock that was held at an instant of the call.
@@ -32,10 +32,26 @@ func (a Advisory) readConfirmedConflict(ctx context.Context, request meta.Adviso
 	}
 }
 
+func mayHaveEnded(lock meta.AdvisoryLock) bool { return !lock.IsProcessOwned && !lock.HasDescriptor }
+
+// MarkDescriptors sets HasDescriptor in those of this node's locks that are in marked, and clears it in the others.
+func (a Advisory) MarkDescriptors(ctx context.Context, marked meta.AdvisoryLocks) error {
+	return a.updateOwnLocks(ctx, func(state *advisoryState) meta.AdvisoryLocks {
+		locks := slices.Clone(state.own)
+		for index, lock := range locks {
+			lock.HasDescriptor = false
+			locks[index].HasDescriptor = !lock.IsProcessOwned && slices.Contains(marked, lock)
+		}
+		return locks
+	})
+}
+
 // isKnownCurrent reports whether a close cannot have ended lock. Without its lease, a holder's close leaves the key.
 func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, error) {
-	if !lock.IsProcessOwned || lock.Incarnation == a.incarnation.ID {
-		return lock.IsProcessOwned, nil
+	if mayHaveEnded(lock.AdvisoryLock) {
+		return false, nil
+	} else if lock.Incarnation == a.incarnation.ID {
+		return true, nil
 	}
 	alive, err := a.incarnation.Client.ReadKey(ctx, meta.ClassAlive.Key(lock.Incarnation))
 	return alive.Exists(), err
@@ -45,7 +61,7 @@ func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, err
 // page faults of the file, which may themselves wait for the node that has sent the recall.
 func (a Advisory) completeCloses(ctx context.Context) error {
 	state, err := a.getState(ctx)
-	if err != nil || !slices.ContainsFunc(state.own, func(lock meta.AdvisoryLock) bool { return !lock.IsProcessOwned }) {
+	if err != nil || !slices.ContainsFunc(state.own, mayHaveEnded) {
 		return err
 	}
 	return a.waitForCloses(ctx, a.inode)

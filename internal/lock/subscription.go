@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // RequireNoOtherSubscriber adds the condition that no incarnation but subscriber, which may be 0, subscribes to inode.
 func RequireNoOtherSubscriber(operation *kv.Operation, inode, subscriber uint64) {
-	requireNoOtherKey(operation, meta.ClassSubscription.GetSpan(inode), inode, subscriber, GetSubscriptionKey)
+	requireNoOtherKey(operation, meta.ClassSubscription.BuildSpan(operation, inode), inode, subscriber, GetSubscriptionKey)
 }
 
 // GetSubscriptionKey returns the key by which an incarnation asks to be notified of changes to inode.
@@ -42,19 +43,20 @@ func getAcknowledgementTopic(lockNumber, recipient uint64) topic {
 
 // PlanNotifications has operation notify recipients of a change to inode, on the condition that they are members.
 func (m *Manager) PlanNotifications(operation *kv.Operation, inode uint64, recipients []uint64) {
-	n := notification{m.incarnation, inode, recipients}
+	n := notification{sender: m.incarnation, inode: inode, pending: recipients}
 	n.planKeys(operation)
 }
 
 // NotifySubscribers returns the other subscribers of inode, once each has acknowledged a notification or is revoked. So has
-// each member in formerHolders, unless it has not answered for longer than its validity lasts. It writes the notifications,
-// except for the subscribers in notified, for which this incarnation's last change has committed PlanNotifications.
+// each member in formerHolders, unless it has lost its lease. It writes the notifications,
+// except for the subscribers in notified, for which this incarnation's last change has committed PlanNotifications,
+// and those whose key has the value version, unless that is nil.
 // An incarnation must make one call at a time for each inode.
-func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups, notified []uint64) ([]uint64, error) {
+func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups, notified []uint64, version []byte) ([]uint64, error) {
 	acknowledgements := m.addListener(getAcknowledgementTopic(inode, 0))
 	defer acknowledgements.close()
-	sent := notification{m.incarnation, inode, notified}
-	queries := append(sent.listQueries(), kv.Query{Span: kv.Prefix(meta.ClassSubscription.Key(inode)), KeysOnly: true})
+	sent := notification{sender: m.incarnation, inode: inode, pending: notified}
+	queries := append(sent.listQueries(), kv.List(meta.ClassSubscription.Key(inode)))
 	if formerHolders != 0 {
 		queries = append(queries, kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
 	}
@@ -64,10 +66,12 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 	}
 	sent.updatePending(snapshot.Results[:len(notified)])
 	listings := snapshot.Results[len(notified):]
-	var subscribers []uint64
+	var subscribers, unnotified []uint64
 	for _, pair := range listings[0].Pairs {
 		if id := meta.GetKeyNumber(pair.Key, 1); id != m.incarnation.ID {
-			subscribers = append(subscribers, id)
+			if subscribers = append(subscribers, id); !slices.Contains(notified, id) && (version == nil || !bytes.Equal(pair.Value, version)) {
+				unnotified = append(unnotified, id)
+			}
 		}
 	}
 	var holders []uint64
@@ -78,13 +82,10 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 		}
 	}
 	for pending := range slices.Chunk(holders, kv.MaxWidth) {
-		limited, cancel := context.WithTimeout(ctx, readlease.HistoryDuration)
-		err := m.notifyMembers(limited, inode, pending)
-		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
+		if err := m.deliverNotification(ctx, &notification{sender: m.incarnation, inode: inode, pending: pending, endsWithLease: true}); err != nil {
 			return nil, err
 		}
 	}
-	unnotified := slices.DeleteFunc(slices.Clone(subscribers), func(id uint64) bool { return slices.Contains(notified, id) })
 	for pending := range slices.Chunk(unnotified, kv.MaxWidth) {
 		if err := m.notifyMembers(ctx, inode, pending); err != nil {
 			return nil, err
@@ -99,9 +100,12 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 
 // notifyMembers returns once each of recipients, which must share their acknowledgement topic, has acknowledged or is revoked.
 func (m *Manager) notifyMembers(ctx context.Context, lockNumber uint64, recipients []uint64) error {
-	acknowledgements := m.addListener(getAcknowledgementTopic(lockNumber, recipients[0]))
+	return m.deliverNotification(ctx, &notification{sender: m.incarnation, inode: lockNumber, pending: recipients})
+}
+
+func (m *Manager) deliverNotification(ctx context.Context, n *notification) error {
+	acknowledgements := m.addListener(getAcknowledgementTopic(n.inode, n.pending[0]))
 	defer acknowledgements.close()
-	n := notification{m.incarnation, lockNumber, recipients}
 	if err := n.send(ctx); err != nil {
 		return err
 	}
@@ -113,6 +117,8 @@ type notification struct {
 	inode  uint64
 	// pending has the subscribers that have yet to acknowledge.
 	pending []uint64
+	// endsWithLease means that a recipient is awaited until it has lost its lease, and not until its fence.
+	endsWithLease bool
 }
 
 func (n *notification) getKey(subscriber uint64) string {
@@ -139,7 +145,7 @@ func (n *notification) listQueries() (queries []kv.Query) {
 	return queries
 }
 
-// updatePending takes the results of listQueries.
+// updatePending keeps the recipients whose keys exist in results.
 func (n *notification) updatePending(results []kv.Result) {
 	n.pending = nil
 	for _, result := range results {
@@ -165,14 +171,32 @@ func (n *notification) send(ctx context.Context) error {
 
 func (n *notification) waitForAcknowledgements(ctx context.Context, acknowledgements *listener) error {
 	for n.dropRevokedSubscribers() {
+		acknowledgements.minWakeUpCount = int64(len(n.pending))
 		if err := acknowledgements.waitForWakeUp(ctx, membership.HeartbeatInterval, n.pending); err != nil {
 			return err
 		}
+		acknowledgements.wakeUpCount.Store(0)
 		snapshot, err := n.sender.Client.Read(ctx, n.listQueries()...)
 		if err != nil {
 			return err
 		}
-		n.updatePending(snapshot.Results)
+		if n.updatePending(snapshot.Results); n.endsWithLease && len(n.pending) > 0 {
+			if err := n.dropExpiredRecipients(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+func (n *notification) dropExpiredRecipients(ctx context.Context) error {
+	var queries []kv.Query
+	for _, id := range n.pending {
+		queries = append(queries, kv.Get(meta.ClassAlive.Key(id)))
+	}
+	snapshot, err := n.sender.Client.Read(ctx, queries...)
+	if err == nil {
+		n.updatePending(snapshot.Results)
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -23,9 +24,7 @@ func attachToDisk(ctx context.Context, config Config, id uint64) (fence.Writer, 
 		return nil, err
 	}
 	// Attach has proven that no earlier process of this host is left.
-	if _, err := deleteFencedHosts(ctx, config.Client, hosts, func(host meta.Member) bool {
-		return errors.Is(checkPeer(config, Member{Member: host}), fence.ErrIdentityInUse)
-	}); err != nil {
+	if _, err := deleteFencedHosts(ctx, config.Client, hosts, config.isOwnHost); err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
 	return writer, nil
@@ -50,12 +49,25 @@ func CheckInitiators(ctx context.Context, config Config) error {
 // checkFencedHosts returns the fenced hosts, or an error if one is another host with an initiator name of this one.
 func checkFencedHosts(ctx context.Context, config Config) ([]meta.Member, error) {
 	hosts, err := listFencedHosts(ctx, config.Client)
+	checker, isChecker := config.Fence.(fence.FencedHostChecker)
+	// Of any two fenced hosts, one has attached while the other was a member or was fenced.
+	isChecker = isChecker && !slices.ContainsFunc(hosts, config.isOwnHost)
 	for _, host := range hosts {
-		if err := checkPeer(config, Member{Member: host}); errors.Is(err, fence.ErrSharedInitiator) {
+		err := checkPeer(config, Member{Member: host})
+		if err == nil && isChecker {
+			if err = checker.CheckFencedHost(host.FenceIdentity); err != nil && !errors.Is(err, fence.ErrSharedInitiator) {
+				return nil, err
+			}
+		}
+		if errors.Is(err, fence.ErrSharedInitiator) {
 			return nil, fmt.Errorf("%w, or, if that host is off for good, run 'leasefs fence --force' for its node", err)
 		}
 	}
 	return hosts, err
+}
+
+func (c Config) isOwnHost(host meta.Member) bool {
+	return errors.Is(c.Fence.CheckPeer(host.FenceIdentity), fence.ErrIdentityInUse)
 }
 
 // ReleaseInitiators lets other hosts use the initiator names of a fenced node, which must be powered off

@@ -18,6 +18,8 @@ type AdvisoryLock struct {
 	// IsProcessOwned is set for an fcntl lock that is known to be a process's. It ends before close(2) returns, unlike
 	// the lock of an open file description.
 	IsProcessOwned bool
+	// HasDescriptor means that the lock's file is open. Its holder clears this before a close(2) of that file returns.
+	HasDescriptor bool
 }
 
 // The stored kinds of an AdvisoryLock.
@@ -25,15 +27,21 @@ const (
 	kindFcntl uint64 = iota
 	kindFlock
 	kindProcessOwned
+	// kindCount is added to the kind of a lock with HasDescriptor.
+	kindCount
 )
 
 func (l AdvisoryLock) getKind() uint64 {
+	kind := kindFcntl
 	if l.IsFlock {
-		return kindFlock
+		kind = kindFlock
 	} else if l.IsProcessOwned {
-		return kindProcessOwned
+		kind = kindProcessOwned
 	}
-	return kindFcntl
+	if l.HasDescriptor {
+		kind += kindCount
+	}
+	return kind
 }
 
 // AdvisoryLocks is what one incarnation holds or requests on one inode.
@@ -59,8 +67,8 @@ func DecodeAdvisoryLocks(pair kv.Pair) (AdvisoryLocks, error) {
 	var locks AdvisoryLocks
 	for len(d.data) > 0 {
 		lock := AdvisoryLock{Owner: d.readUint(), Start: d.readUint(), End: d.readUint(), PID: d.readUint32(), IsExclusive: d.readBool()}
-		kind := d.readBounded(kindProcessOwned)
-		lock.IsFlock, lock.IsProcessOwned = kind == kindFlock, kind == kindProcessOwned
+		kind := d.readBounded(2*kindCount - 1)
+		lock.IsFlock, lock.IsProcessOwned, lock.HasDescriptor = kind%kindCount == kindFlock, kind%kindCount == kindProcessOwned, kind >= kindCount
 		locks = append(locks, lock)
 	}
 	if err := d.finish(); err != nil {

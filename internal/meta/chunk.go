@@ -150,7 +150,13 @@ func (e *encoder) writeChunks(chunks []Chunk) {
 func (d *decoder) readChunks(maxCount int) (chunks []Chunk) {
 	chunkCount := d.readCount()
 	var runs []Run
-	if d.require(chunkCount <= maxCount); chunkCount > 0 && !d.discardsContent {
+	if d.require(chunkCount <= maxCount); chunkCount == 1 && !d.discardsContent {
+		memory := new(struct {
+			chunks [1]Chunk
+			runs   [1]Run
+		})
+		chunks, runs = memory.chunks[:], memory.runs[:0]
+	} else if chunkCount > 0 && !d.discardsContent {
 		chunks, runs = make([]Chunk, chunkCount), make([]Run, 0, chunkCount)
 	}
 	var previousEnd uint64

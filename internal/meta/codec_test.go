@@ -75,7 +75,7 @@ var binaryCodecs = map[string]codec{
 	"area owner":     newCodec(meta.AreaOwner{Incarnation: 3, Released: true}, meta.AreaOwner.Encode, meta.DecodeAreaOwner),
 	"merge state":    newCodec(meta.MergeState{UsedBlocks: 500, FreeBound: 600}, meta.MergeState.Encode, meta.DecodeMergeState),
 	"space log":      newCodec(sampleRuns, meta.EncodeRuns, testVolume.DecodeRuns),
-	"advisory locks": newCodec(meta.AdvisoryLocks{{Owner: 1, End: math.MaxInt64, PID: 9, IsFlock: true}, {Owner: 2, IsProcessOwned: true}}, meta.AdvisoryLocks.Encode, meta.DecodeAdvisoryLocks),
+	"advisory locks": newCodec(meta.AdvisoryLocks{{Owner: 1, End: math.MaxInt64, PID: 9, IsFlock: true, HasDescriptor: true}, {Owner: 2, IsProcessOwned: true}}, meta.AdvisoryLocks.Encode, meta.DecodeAdvisoryLocks),
 	"member":         newCodec(meta.Member{NodeName: "node", Lease: 5}, meta.Member.Encode, meta.DecodeMember),
 	"bitmap":         newCodec(make(meta.Bitmap, 8), func(bitmap meta.Bitmap) []byte { return bitmap }, testVolume.DecodeBitmap),
 	"usage page":     newCodec(make(meta.UsagePage, 2*meta.AreasPerUsagePage), func(page meta.UsagePage) []byte { return page }, meta.DecodeUsagePage),
@@ -140,6 +140,10 @@ func TestInodeRoundTrip(t *testing.T) {
 		inode := rapid.Make[meta.Inode]().Draw(t, "inode")
 		inode.Number, inode.Revision = testNumber, testRevision
 		inode.Size, inode.Blocks, inode.ExtentBlockLimit = inode.Size%meta.MaxFileSize, inode.Blocks%(1<<50), inode.ExtentBlockLimit/2
+		inode.Preallocation = meta.Preallocation{}
+		for _, start := range rapid.SliceOfN(rapid.Uint64Range(0, 1<<49), 0, 4).Draw(t, "preallocated blocks") {
+			inode.Preallocation = meta.Preallocation{Ranges: inode.Preallocation.Ranges.Add(meta.BlockRange{Start: start, End: start + 2}), UnwrittenBlocks: start + 1}
+		}
 		inode.Xattrs = append([]meta.Xattr(nil), inode.Xattrs...)
 		inode.FirstExtentBlock = append(meta.ExtentBlock(nil), rapid.SliceOfN(rapid.Custom(drawChunk), 0, meta.ChunksPerExtentBlock).Draw(t, "chunks")...)
 		decoded, err := meta.DecodeInode(buildPair(inode.Encode()))

@@ -40,19 +40,19 @@ func DeleteDirectoryTime(operation *kv.Operation, directory uint64) {
 	operation.Delete(ClassLateChange.Key(directory))
 }
 
-func encodeTimeBase(base int64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), timeBaseTag), uint64(max(base, 0)))
+func encodeTimeBase(operation *kv.Operation, base int64) []byte {
+	return binary.BigEndian.AppendUint64(append(operation.AllocateBuffer(9), timeBaseTag), uint64(max(base, 0)))
 }
 
 // NewDirectoryTouch returns the keys for TouchDirectory. guard is that of kv.Touch.
 func NewDirectoryTouch(directory uint64, guard kv.Span) kv.Touch {
-	return kv.Touch{Key: ClassDirectoryTime.Key(directory), MarkerKey: ClassLateChange.Key(directory), Guard: guard}
+	return kv.Touch{Key: ClassDirectoryTime.Key(directory), MarkerKey: ClassLateChange.Key(directory), Guard: kv.Guard{Span: guard}}
 }
 
 // TouchDirectory adds the write that increases a directory's times, to more than now. revision is a recent
 // one of the store.
 func TouchDirectory(operation *kv.Operation, touch kv.Touch, now, revision int64) {
-	touch.Value = encodeTimeBase(now - revision)
+	touch.Value = encodeTimeBase(operation, now-revision)
 	operation.Touch(touch)
 }
 
@@ -65,7 +65,7 @@ func RequireUntouched(operation *kv.Operation, directory uint64, revision int64)
 // RequireTouchedBefore adds conditions which imply that no change of a directory's entries has a time of
 // timestamp or later. They hold if the base is below timestamp-maxRevision, and no change follows maxRevision.
 func RequireTouchedBefore(operation *kv.Operation, directory uint64, timestamp, maxRevision int64) {
-	operation.RequireValueBelow(ClassDirectoryTime.Key(directory), encodeTimeBase(timestamp-maxRevision))
+	operation.RequireValueBelow(ClassDirectoryTime.Key(directory), encodeTimeBase(operation, timestamp-maxRevision))
 	RequireUntouched(operation, directory, maxRevision)
 }
 

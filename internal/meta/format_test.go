@@ -38,7 +38,7 @@ func (idleVolumeImage) Close() error { return nil }
 
 func writeStoredVolume(t *testing.T, path string, endpoints []string) {
 	v := testvolume.CreateSample(t, endpoints)
-	_, err := snapshot.Create(t.Context(), v.Client, snapshotName, func() (snapshot.Image, error) { return idleVolumeImage{v.Client}, nil })
+	_, err := snapshot.Create(t.Context(), v.Client, snapshotName, func(func() error) (snapshot.Image, error) { return idleVolumeImage{v.Client}, nil })
 	require.NoError(t, err)
 	require.NoError(t, quota.SetLimits(t.Context(), v.Client, meta.Account{Kind: meta.AccountUser}, func(limits *meta.Limits) { *limits = rootLimits }))
 	stored := storedVolume{Image: v.SaveImage(), Tree: v.ReadTree()}

@@ -41,7 +41,8 @@ type Inode struct {
 	Device uint32
 	Size   uint64
 	// Blocks counts the disk blocks of all chunks.
-	Blocks uint64
+	Blocks        uint64
+	Preallocation Preallocation
 	// Times are nanoseconds since 1970. A directory's ModifyTime is in its DirectoryTime.
 	AccessTime, ModifyTime, ChangeTime int64
 
@@ -51,6 +52,8 @@ type Inode struct {
 	WriterHasPages bool
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
+	// AttributeVersion counts the changes of the size, the permissions and SharedAppend.
+	AttributeVersion uint32
 	// LostWrites does not include the loss that a revoked Writer implies.
 	LostWrites LostWrites
 
@@ -119,10 +122,12 @@ func (i *Inode) GetMappedWriter() uint64 {
 	return 0
 }
 
-// The bits of a record's flags.
+// The bits of a record's flags. AttributeVersion takes the 32 bits from flagCount on.
 const (
 	flagSharedAppend = 1 << iota
 	flagWriterHasPages
+	flagCount         = iota
+	flagPreallocation = 1 << (32 + flagCount)
 )
 
 func (i *Inode) getFlags() (flags uint64) {
@@ -132,7 +137,10 @@ func (i *Inode) getFlags() (flags uint64) {
 	if i.WriterHasPages {
 		flags |= flagWriterHasPages
 	}
-	return flags
+	if i.Preallocation.UnwrittenBlocks > 0 {
+		flags |= flagPreallocation
+	}
+	return flags | uint64(i.AttributeVersion)<<flagCount
 }
 
 // Encode returns the stored form of the record.
@@ -150,7 +158,9 @@ func (i *Inode) appendTo(e encoder) []byte {
 	e.writeInt(i.ChangeTime)
 	e.writeInt(i.ChangeTime - i.ModifyTime)
 	e.writeInt(i.ChangeTime - i.AccessTime)
-	e.writeUint(i.getFlags())
+	if e.writeUint(i.getFlags()); i.Preallocation.UnwrittenBlocks > 0 {
+		e.writePreallocation(i.Preallocation)
+	}
 	e.writeString(i.Name)
 	e.writeString(i.Target)
 	e.writeCount(len(i.Xattrs))
@@ -169,6 +179,13 @@ func DecodeInode(pair kv.Pair) (*Inode, error) {
 		return nil, nil
 	}
 	return decodeInode(pair.Value, GetKeyNumber(pair.Key, 0), pair.ModRevision)
+}
+
+// Decode is DecodeInode for a pair that exists, without an allocation for the record.
+func (i *Inode) Decode(pair kv.Pair) error {
+	d := decoder{data: pair.Value}
+	i.Number, i.Revision = GetKeyNumber(pair.Key, 0), pair.ModRevision
+	return d.readInode(i)
 }
 
 func decodeInode(value []byte, number uint64, revision int64) (*Inode, error) {
@@ -200,8 +217,11 @@ func (d *decoder) readInode(i *Inode) error {
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
-	flags := d.readBounded(flagSharedAppend | flagWriterHasPages)
-	i.SharedAppend, i.WriterHasPages = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0
+	flags := d.readBounded(2*flagPreallocation - 1)
+	i.SharedAppend, i.WriterHasPages, i.AttributeVersion = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0, uint32(flags>>flagCount)
+	if flags&flagPreallocation != 0 {
+		i.Preallocation = d.readPreallocation()
+	}
 	i.Name = d.readString()
 	i.Target = d.readString()
 	for remaining := d.readCount(); remaining > 0 && !d.failed; remaining-- {
@@ -220,19 +240,19 @@ func (d *decoder) readInode(i *Inode) error {
 // PutInode adds the writes of an inode and, if it has a Name, of its entry, so that the copy in the
 // entry is never stale.
 func PutInode(operation *kv.Operation, inode *Inode) {
-	header := appendEntryHeader(make(encoder, 0, entryHeaderBytes+inode.estimateBytes()), inode)
+	header := appendEntryHeader(operation.AllocateBuffer(entryHeaderBytes+inode.estimateBytes()), inode)
 	entry := inode.appendTo(header)
 	value := entry[len(header):]
-	operation.Put(ClassInode.Key(inode.Number), value)
+	operation.Put(ClassInode.BuildKey(operation, inode.Number), value)
 	if inode.Name != "" {
 		if len(value) > maxEmbeddedBytes {
 			entry = header
 		}
-		operation.Put(EntryKey(inode.Parent, inode.Name), entry)
+		operation.Put(BuildEntryKey(operation, inode.Parent, inode.Name), entry)
 	}
 }
 
 // RequireUnchanged adds the condition that inode is still the current version.
 func RequireUnchanged(operation *kv.Operation, inode *Inode) {
-	operation.RequireRevision(ClassInode.Key(inode.Number), inode.Revision)
+	operation.RequireRevision(ClassInode.BuildKey(operation, inode.Number), inode.Revision)
 }

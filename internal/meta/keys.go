@@ -42,7 +42,7 @@ const (
 
 	ClassLock         Class = "L" // inode, LockKind, incarnation: empty.
 	ClassPin          Class = "P" // inode, incarnation: empty.
-	ClassSubscription Class = "n" // inode, incarnation: empty.
+	ClassSubscription Class = "n" // inode, incarnation: empty, or an AttributeVersion that its kernel has.
 	ClassRecall       Class = "R" // incarnation, inode, and for a notification its sender. Package lock also keeps its wake-ups here.
 	ClassAdvisory     Class = "K" // inode, incarnation: AdvisoryLocks.
 	ClassAdvisoryWait Class = "Q" // inode, incarnation, sequence: AdvisoryLocks with one request.
@@ -52,7 +52,7 @@ const (
 	ClassAreaUsage     Class = "s" // usage page index: UsagePage.
 	ClassAllocationLog Class = "U" // incarnation, sequence: runs that became referenced.
 	ClassFreeLog       Class = "F" // incarnation, sequence: runs that became unreferenced.
-	ClassPreallocation Class = "r" // inode: the number of blocks that fallocate has promised it, written ones included.
+	ClassPreallocation Class = "r" // Empty. A preallocation that leaves little free space rewrites it. Longer keys are ignored.
 	ClassMergeState    Class = "S" // MergeState.
 )
 
@@ -76,17 +76,19 @@ func (c Class) appendKey(key []byte, numbers []uint64) []byte {
 	return key
 }
 
-// GetSpan returns the span of the keys that start with the given numbers. Both bounds share one allocation.
-func (c Class) GetSpan(numbers ...uint64) kv.Span {
-	var buffer [64]byte
-	start := c.appendKey(buffer[:0], numbers)
-	bounds := c.appendKey(start, numbers)
-	for bounds[len(bounds)-1] == 0xff {
-		bounds = bounds[:len(bounds)-1]
-	}
-	bounds[len(bounds)-1]++
-	text := string(bounds)
-	return kv.Span{Start: text[:len(start)], End: text[len(start):]}
+// BuildKey is Key in the memory of operation, which alone may keep the result.
+func (c Class) BuildKey(operation *kv.Operation, numbers ...uint64) string {
+	var buffer [32]byte
+	return operation.CopyKey(c.appendKey(buffer[:0], numbers))
+}
+
+// GetSpan returns the span of the keys that start with the given numbers.
+func (c Class) GetSpan(numbers ...uint64) kv.Span { return kv.Prefix(c.Key(numbers...)) }
+
+// BuildSpan is GetSpan in the memory of operation, which alone may keep the result.
+func (c Class) BuildSpan(operation *kv.Operation, numbers ...uint64) kv.Span {
+	var buffer [32]byte
+	return operation.CopyPrefix(c.appendKey(buffer[:0], numbers))
 }
 
 // GetKeyNumber returns the number at index in key, or 0 if the key is too short.
@@ -102,6 +104,12 @@ func GetKeyNumber(key string, index int) uint64 {
 func EntryKey(parent uint64, name string) string {
 	var buffer [9]byte
 	return string(ClassEntry.appendKey(buffer[:0], []uint64{parent})) + name
+}
+
+// BuildEntryKey is EntryKey in the memory of operation, which alone may keep the result.
+func BuildEntryKey(operation *kv.Operation, parent uint64, name string) string {
+	var buffer [128]byte
+	return operation.CopyKey(append(ClassEntry.appendKey(buffer[:0], []uint64{parent}), name...))
 }
 
 // GetEntryName returns the name in an entry key.

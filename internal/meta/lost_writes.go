@@ -15,6 +15,8 @@ const (
 	PossibleLoss
 	// ConfirmedLoss means that a node has discarded buffered writes.
 	ConfirmedLoss
+	// UnreportedLoss is a ConfirmedLoss that has failed no write, and no writer's fsync, yet.
+	UnreportedLoss
 )
 
 // LostWrites marks a file whose content may be incomplete. The zero value is no mark.

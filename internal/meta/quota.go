@@ -64,25 +64,30 @@ func (o Owner) ListAccounts() [3]Account {
 	return [...]Account{{AccountUser, o.UID}, {AccountGroup, o.GID}, {}}
 }
 
-// AccountUsage is a sum over inodes, or a difference of two sums. Blocks and Inodes include the orphans.
-type AccountUsage struct{ Blocks, Inodes, OrphanBlocks, OrphanInodes int64 }
+// AccountUsage is a sum over inodes, or a difference of two sums. Blocks and Inodes include the orphans,
+// and Blocks includes the UnwrittenBlocks of preallocations.
+type AccountUsage struct{ Blocks, Inodes, OrphanBlocks, OrphanInodes, UnwrittenBlocks int64 }
 
 // Add returns u + other.
 func (u AccountUsage) Add(other AccountUsage) AccountUsage {
-	return AccountUsage{u.Blocks + other.Blocks, u.Inodes + other.Inodes, u.OrphanBlocks + other.OrphanBlocks, u.OrphanInodes + other.OrphanInodes}
+	return AccountUsage{
+		u.Blocks + other.Blocks, u.Inodes + other.Inodes, u.OrphanBlocks + other.OrphanBlocks, u.OrphanInodes + other.OrphanInodes,
+		u.UnwrittenBlocks + other.UnwrittenBlocks,
+	}
 }
 
 // Negate returns -u.
 func (u AccountUsage) Negate() AccountUsage {
-	return AccountUsage{-u.Blocks, -u.Inodes, -u.OrphanBlocks, -u.OrphanInodes}
+	return AccountUsage{-u.Blocks, -u.Inodes, -u.OrphanBlocks, -u.OrphanInodes, -u.UnwrittenBlocks}
 }
 
 // GetUsage returns what this version of the inode adds to each account of its owner.
 func (i *Inode) GetUsage() AccountUsage {
+	usage := AccountUsage{Blocks: int64(i.CountChargedBlocks()), Inodes: 1, UnwrittenBlocks: int64(i.Preallocation.UnwrittenBlocks)}
 	if i.Links == 0 {
-		return AccountUsage{int64(i.Blocks), 1, int64(i.Blocks), 1}
+		usage.OrphanBlocks, usage.OrphanInodes = usage.Blocks, 1
 	}
-	return AccountUsage{Blocks: int64(i.Blocks), Inodes: 1}
+	return usage
 }
 
 // Encode returns the stored form of the usage.
@@ -92,17 +97,24 @@ func (u AccountUsage) appendTo(value []byte) []byte {
 	for _, field := range [...]int64{u.Blocks, u.Inodes, u.OrphanBlocks, u.OrphanInodes} {
 		value = binary.AppendVarint(value, field)
 	}
+	if u.UnwrittenBlocks != 0 {
+		value = binary.AppendVarint(value, u.UnwrittenBlocks)
+	}
 	return value
 }
 
 func (d *decoder) readUsage() AccountUsage {
-	return AccountUsage{d.readInt(), d.readInt(), d.readInt(), d.readInt()}
+	return AccountUsage{Blocks: d.readInt(), Inodes: d.readInt(), OrphanBlocks: d.readInt(), OrphanInodes: d.readInt()}
 }
 
 // DecodeAccountUsage decodes an existing pair of ClassAccountUsage.
 func DecodeAccountUsage(pair kv.Pair) (Account, AccountUsage, error) {
 	d := decoder{data: pair.Value}
 	account, usage := d.parseAccountKey(pair.Key), d.readUsage()
+	if len(d.data) > 0 {
+		usage.UnwrittenBlocks = d.readInt()
+		d.require(usage.UnwrittenBlocks != 0)
+	}
 	if err := d.finish(); err != nil {
 		return Account{}, AccountUsage{}, fmt.Errorf("usage record %q: %w", pair.Key, err)
 	}
@@ -124,15 +136,27 @@ type UsageChange struct {
 	Delta AccountUsage
 }
 
+// flagUnwrittenBlocks is added to the UID of a stored UsageChange that has that field.
+const flagUnwrittenBlocks = 1 << 32
+
 func (c UsageChange) appendTo(value []byte) []byte {
-	for _, field := range [...]uint64{c.Inode, uint64(c.Owner.UID), uint64(c.Owner.GID)} {
+	user := uint64(c.Owner.UID)
+	if c.Delta.UnwrittenBlocks != 0 {
+		user |= flagUnwrittenBlocks
+	}
+	for _, field := range [...]uint64{c.Inode, user, uint64(c.Owner.GID)} {
 		value = binary.AppendUvarint(value, field)
 	}
 	return c.Delta.appendTo(value)
 }
 
 func (d *decoder) readUsageChange() UsageChange {
-	return UsageChange{d.readUint(), Owner{d.readUint32(), d.readUint32()}, d.readUsage()}
+	number, user := d.readUint(), d.readBounded(2*flagUnwrittenBlocks-1)
+	change := UsageChange{number, Owner{uint32(user), d.readUint32()}, d.readUsage()}
+	if user&flagUnwrittenBlocks != 0 {
+		change.Delta.UnwrittenBlocks = d.readInt()
+	}
+	return change
 }
 
 // EncodeUsageLog returns a value of ClassUsageLog.

@@ -16,8 +16,8 @@ import (
 // The key classes of snapshots.
 const (
 	ClassSnapshot        Class = "J" // snapshot: Snapshot.
-	ClassSnapshotCreator Class = "j" // snapshot: with the creator's lease. No later free is merged while it is empty.
-	ClassSnapshotSegment Class = "z" // snapshot, last key: the result of EncodeSegment.
+	ClassSnapshotCreator Class = "j" // snapshot: CreatorStage, with the creator's lease.
+	ClassSnapshotSegment Class = "z" // snapshot, last key: a value of SegmentEncoder.
 	ClassSnapshotHold    Class = "h" // area, snapshot: the result of EncodeHold.
 )
 
@@ -51,6 +51,22 @@ func DecodeSnapshot(pair kv.Pair) (Snapshot, error) {
 		return Snapshot{}, fmt.Errorf("snapshot %x: %w: %w", snapshot.ID, ErrCorrupt, err)
 	}
 	return snapshot, nil
+}
+
+// CreatorStage tells merges how to protect the blocks of a snapshot that is being created.
+type CreatorStage uint64
+
+// The stages, in the order in which a creator passes them.
+const (
+	CreatorAwaitsImage CreatorStage = 0
+	CreatorHasImage    CreatorStage = 2
+	CreatorHasHolds    CreatorStage = 1
+)
+
+// DecodeCreatorStage decodes a pair of ClassSnapshotCreator. An empty or corrupt value is CreatorAwaitsImage.
+func DecodeCreatorStage(pair kv.Pair) CreatorStage {
+	d := decoder{data: pair.Value}
+	return CreatorStage(d.readBounded(uint64(CreatorHasImage)))
 }
 
 // PartitionSnapshots takes all pairs of ClassSnapshot and ClassSnapshotCreator at one revision. It returns the snapshots
@@ -113,22 +129,31 @@ func (v Volume) AddHolds(used Bitmap, holds []kv.Pair) Bitmap {
 	return union
 }
 
-// EncodeSegment returns the stored form of pairs, which are in key order. It omits CreateRevision.
-func EncodeSegment(pairs []kv.Pair) []byte {
-	var e encoder
-	var previousKey string
-	for _, pair := range pairs {
-		sharedLength := 0
-		for sharedLength < min(len(previousKey), len(pair.Key)) && previousKey[sharedLength] == pair.Key[sharedLength] {
-			sharedLength++
-		}
-		e.writeUint(uint64(sharedLength))
-		e.writeString(pair.Key[sharedLength:])
-		e.writeString(string(pair.Value))
-		e.writeInt(pair.ModRevision)
-		previousKey = pair.Key
+// SegmentEncoder builds the stored form of pairs, without their CreateRevision. The zero value is empty.
+type SegmentEncoder struct {
+	data    encoder
+	lastKey []byte
+}
+
+// AddPair copies pair, whose key must follow the earlier ones.
+func (s *SegmentEncoder) AddPair(pair kv.Pair) {
+	sharedLength := 0
+	for sharedLength < min(len(s.lastKey), len(pair.Key)) && s.lastKey[sharedLength] == pair.Key[sharedLength] {
+		sharedLength++
 	}
-	return getCompressor().EncodeAll(e, nil)
+	s.data.writeCount(sharedLength)
+	s.data.writeString(pair.Key[sharedLength:])
+	s.data.writeCount(len(pair.Value))
+	s.data = append(s.data, pair.Value...)
+	s.data.writeInt(pair.ModRevision)
+	s.lastKey = append(s.lastKey[:sharedLength], pair.Key[sharedLength:]...)
+}
+
+// TakeSegment returns the pairs as a segment of the snapshot with id, and empties the encoder.
+func (s *SegmentEncoder) TakeSegment(id uint64) (key string, value []byte) {
+	key, value = ClassSnapshotSegment.Key(id)+string(s.lastKey), getCompressor().EncodeAll(s.data, nil)
+	s.data, s.lastKey = s.data[:0], s.lastKey[:0]
+	return key, value
 }
 
 // DecodeSegment decodes a pair of ClassSnapshotSegment.

@@ -6,17 +6,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-var latencyBuckets = prometheus.ExponentialBuckets(25e-6, 2, 20)
-
 // The metrics of a node.
 var (
-	RequestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "leasefs_request_duration_seconds", Help: "Duration of FUSE requests.", Buckets: latencyBuckets,
-	}, []string{"operation"})
 	RequestFailures = newCounter("leasefs_request_failures_total", "FUSE requests that failed with EIO.")
 
-	StoreReadDuration   = newHistogram("leasefs_store_read_duration_seconds", "Duration of batched store reads.")
-	StoreCommitDuration = newHistogram("leasefs_store_commit_duration_seconds", "Duration of batched store transactions.")
+	StoreReadDuration   = newHistogram("leasefs_store_read_duration_seconds", "Duration of batched store reads.", nil)
+	StoreCommitDuration = newHistogram("leasefs_store_commit_duration_seconds", "Duration of batched store transactions.", nil)
 	StoreQueries        = newCounter("leasefs_store_queries_total", "Queries in store reads.")
 	StoreOperations     = newCounter("leasefs_store_operations_total", "Operations in store transactions.")
 	StoreConflicts      = newCounter("leasefs_store_conflicts_total", "Operations whose conditions failed.")
@@ -25,14 +20,14 @@ var (
 	PrefetchMisses      = newCounter("leasefs_prefetch_misses_total", "Predicted lookups that still waited for the store.")
 	WatchEvents         = newCounter("leasefs_watch_events_total", "Events received from the store.")
 
-	DiskReadDuration  = newHistogram("leasefs_disk_read_duration_seconds", "Duration of disk reads.")
-	DiskWriteDuration = newHistogram("leasefs_disk_write_duration_seconds", "Duration of synchronous disk writes.")
+	DiskReadDuration  = newHistogram("leasefs_disk_read_duration_seconds", "Duration of disk reads.", nil)
+	DiskWriteDuration = newHistogram("leasefs_disk_write_duration_seconds", "Duration of synchronous disk writes.", nil)
 	DiskReadBytes     = newCounter("leasefs_disk_read_bytes_total", "Bytes read from the disk.")
 	DiskWrittenBytes  = newCounter("leasefs_disk_written_bytes_total", "Bytes written to the disk.")
 	ChecksumErrors    = newCounter("leasefs_checksum_errors_total", "Chunks that failed their checksum.")
 
 	Recalls           = newCounter("leasefs_recalls_total", "Recalls that this node served.")
-	LockWaitDuration  = newHistogram("leasefs_lock_wait_duration_seconds", "Time spent in inode lock queues.")
+	LockWaitDuration  = newHistogram("leasefs_lock_wait_duration_seconds", "Time spent in inode lock queues.", nil)
 	LocksHeld         = newGauge("leasefs_locks_held", "Inode locks that this node holds.")
 	DirtyBytes        = newGauge("leasefs_dirty_bytes", "Buffered bytes that are not yet on the disk.")
 	CachedBytes       = newGauge("leasefs_cached_bytes", "Bytes in the data cache.")
@@ -54,6 +49,7 @@ func newGauge(name, help string) prometheus.Gauge {
 	return promauto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 }
 
-func newHistogram(name, help string) prometheus.Histogram {
-	return promauto.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: latencyBuckets})
+// NewRequestHistogram registers the durations of one FUSE operation.
+func NewRequestHistogram(operation string) *Histogram {
+	return newHistogram("leasefs_request_duration_seconds", "Duration of FUSE requests.", prometheus.Labels{"operation": operation})
 }

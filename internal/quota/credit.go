@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -37,17 +36,41 @@ const (
 
 var minCredits = [...]int64{Blocks: 16 << 20 / disk.BlockSize, Inodes: 256}
 
-// getRemaining returns how much more the limits allow. Orphans do not count as inodes, so no create waits for them.
-func (r Resource) getRemaining(limits meta.Limits, usage meta.AccountUsage) (remaining int64, isLimited bool) {
+// getUsed does not count orphans as inodes, so no create waits for them.
+func (r Resource) getUsed(usage meta.AccountUsage) int64 {
 	if r == Blocks {
-		return limits.Bytes/disk.BlockSize - usage.Blocks, limits.Bytes != 0
+		return usage.Blocks
 	}
-	return limits.Inodes - usage.Inodes + usage.OrphanInodes, limits.Inodes != 0
+	return usage.Inodes - usage.OrphanInodes
 }
 
 type creditKey struct {
 	account  meta.Account
 	resource Resource
+	// isRoot is set only with the account of the volume.
+	isRoot bool
+}
+
+// getLimit returns 0 for no limit. It requires mutex.
+func (t *Tracker) getLimit(key creditKey, usage meta.AccountUsage) int64 {
+	switch limits := t.limits[key.account]; {
+	case key.resource == Inodes:
+		return limits.Inodes
+	case key.account.Kind == meta.AccountVolume:
+		return t.volume.getBlockLimit(key.isRoot, usage.UnwrittenBlocks > 0)
+	case limits.Bytes > 0 && limits.Bytes < disk.BlockSize:
+		return -1 // No block fits.
+	default:
+		return limits.Bytes / disk.BlockSize
+	}
+}
+
+// isEnforced requires mutex.
+func (t *Tracker) isEnforced(key creditKey) bool {
+	if key.account.Kind == meta.AccountVolume && (!t.volume.isEnforced || (key.isRoot && !t.volume.hasPreallocations)) {
+		return false
+	}
+	return t.getLimit(key, meta.AccountUsage{}) != 0
 }
 
 func (k creditKey) getErrno() error {
@@ -78,10 +101,23 @@ type Request struct {
 	Owner    meta.Owner
 	Resource Resource
 	Amount   int64
+	// ReplacedBlocks are rewritten elsewhere. If a snapshot holds them, they stay in the volume.
+	ReplacedBlocks int64
 	// Inode is the file that will buffer the blocks, or 0.
 	Inode uint64
 	// PreviousOwner is set for a change of owner. Its accounts already include Amount.
 	PreviousOwner *meta.Owner
+}
+
+func (r Request) getCreditKey(account meta.Account) creditKey {
+	return creditKey{account, r.Resource, account.Kind == meta.AccountVolume && r.Owner.UID == 0}
+}
+
+// charge is the part of a Request that one credit pays.
+type charge struct {
+	creditKey
+	amount int64
+	inode  uint64
 }
 
 // HasLimits reports whether any owner may have a limit.
@@ -89,31 +125,54 @@ func (t *Tracker) HasLimits() bool { return t.hasLimits.Load() }
 
 // IsLimited reports whether Admit can refuse a resource to owner.
 func (t *Tracker) IsLimited(owner meta.Owner, resource Resource) bool {
-	return len(t.appendLimitedKeys(make([]creditKey, 0, 3), Request{Owner: owner, Resource: resource})) > 0
-}
-
-func (t *Tracker) appendLimitedKeys(keys []creditKey, request Request) []creditKey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, account := range request.Owner.ListAccounts() {
-		_, isLimited := request.Resource.getRemaining(t.limits[account], meta.AccountUsage{})
-		usesReserve := account.Kind == meta.AccountVolume && request.Owner.UID == 0
-		if isLimited && !usesReserve && (request.PreviousOwner == nil || request.PreviousOwner.ListAccounts()[index] != account) {
-			keys = append(keys, creditKey{account, request.Resource})
-		}
-	}
-	return keys
+	return len(t.appendCharges(make([]charge, 0, 3), Request{Owner: owner, Resource: resource, Amount: 1})) > 0
 }
 
-// Admit returns syscall.EDQUOT if the request exceeds a limit, and syscall.ENOSPC if it needs the reserve of root.
-// The caller must hold no lock that PublishFunc takes.
+// appendCharges requires mutex.
+func (t *Tracker) appendCharges(charges []charge, request Request) []charge {
+	for index, account := range request.Owner.ListAccounts() {
+		next := charge{request.getCreditKey(account), request.Amount, request.Inode}
+		if account.Kind == meta.AccountVolume && t.volume.hasSnapshots {
+			next.amount += request.ReplacedBlocks
+		}
+		if next.amount > 0 && t.isEnforced(next.creditKey) && (request.PreviousOwner == nil || request.PreviousOwner.ListAccounts()[index] != account) {
+			charges = append(charges, next)
+		}
+	}
+	return charges
+}
+
+// TryAdmit admits the request if the current credits cover it.
+func (t *Tracker) TryAdmit(request Request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var credits [3]*credit
+	charges := t.appendCharges(make([]charge, 0, len(credits)), request)
+	for index, next := range charges {
+		if credits[index] = t.credits[next.creditKey]; credits[index] == nil || credits[index].balance < next.amount {
+			return false
+		}
+	}
+	for index, next := range charges {
+		credits[index].debit(next)
+	}
+	return true
+}
+
+// Admit returns syscall.EDQUOT if the request exceeds a limit, and syscall.ENOSPC if it needs the reserve of root or
+// preallocated blocks. The caller must hold no lock that Publisher takes.
 func (t *Tracker) Admit(ctx context.Context, request Request) error {
-	if request.Amount <= 0 {
+	if t.TryAdmit(request) {
 		return nil
 	}
-	for _, key := range t.appendLimitedKeys(make([]creditKey, 0, 3), request) {
-		if c, isDebited := t.tryDebit(key, request); !isDebited {
-			if err := t.renewAndDebit(ctx, key, c, request); err != nil {
+	t.mutex.Lock()
+	charges := t.appendCharges(nil, request)
+	t.mutex.Unlock()
+	for _, next := range charges {
+		if c, isDebited := t.tryDebit(next); !isDebited {
+			if err := t.renewAndDebit(ctx, c, next); err != nil {
 				return err
 			}
 		}
@@ -126,55 +185,52 @@ func (t *Tracker) Admit(ctx context.Context, request Request) error {
 func (t *Tracker) CheckNotExceeded(ctx context.Context, owner meta.Owner) error {
 	accounts := owner.ListAccounts()
 	counters, err := readMergedCounters(ctx, t.incarnation.Client, accounts[:])
-	keys := t.appendLimitedKeys(nil, Request{Owner: owner, Resource: Blocks})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, key := range keys {
-		usage := counters[key.account].AccountUsage
-		if remaining, isLimited := Blocks.getRemaining(t.limits[key.account], usage); isLimited && remaining+usage.OrphanBlocks < 0 {
-			return key.getErrno()
+	for _, next := range t.appendCharges(nil, Request{Owner: owner, Resource: Blocks, Amount: 1}) {
+		if usage := counters[next.account]; usage.Blocks-usage.OrphanBlocks > t.getLimit(next.creditKey, usage.AccountUsage) {
+			return next.getErrno()
 		}
 	}
 	return err
 }
 
-func (t *Tracker) tryDebit(key creditKey, request Request) (c *credit, isDebited bool) {
+func (t *Tracker) tryDebit(debited charge) (c *credit, isDebited bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c = t.credits[key]; c == nil {
+	if c = t.credits[debited.creditKey]; c == nil {
 		c = &credit{unpublished: map[uint64]struct{}{}}
-		t.credits[key] = c
+		t.credits[debited.creditKey] = c
 	}
-	if isDebited = c.balance >= request.Amount; isDebited {
-		c.debit(request)
+	if isDebited = c.balance >= debited.amount; isDebited {
+		c.debit(debited)
 	}
 	return c, isDebited
 }
 
-func (c *credit) debit(request Request) {
-	if c.balance -= request.Amount; request.Inode != 0 {
-		c.unpublished[request.Inode] = struct{}{}
+func (c *credit) debit(debited charge) {
+	if c.balance -= debited.amount; debited.inode != 0 {
+		c.unpublished[debited.inode] = struct{}{}
 	}
 }
 
-func (t *Tracker) renewAndDebit(ctx context.Context, key creditKey, c *credit, request Request) error {
+func (t *Tracker) renewAndDebit(ctx context.Context, c *credit, debited charge) error {
 	if err := c.renewing.Lock(ctx); err != nil {
 		return err
 	}
 	defer c.renewing.Unlock()
-	if _, isDebited := t.tryDebit(key, request); isDebited {
+	if _, isDebited := t.tryDebit(debited); isDebited {
 		return nil
 	}
 	if err := t.publishAdmitted(ctx, c); err != nil {
 		return err
 	}
 	for deadline := t.incarnation.Now() + reclaimTimeout; ; {
-		logs, err := readLogs(ctx, t.incarnation.Client, getCounterQuery(key.account), kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true})
+		exact, err := t.readExactUsage(ctx, debited.account)
 		if err != nil {
 			return err
 		}
-		usage, memberCount := logs.sumCounters()[key.account].AccountUsage, max(logs.results[1].Count, 1)
-		if mustWait, err := t.applyRenewal(key, request, usage, memberCount); !mustWait || t.incarnation.Now() >= deadline {
+		if mustWait, err := t.applyRenewal(debited, exact.counters[debited.account].AccountUsage, exact.memberCount); !mustWait || t.incarnation.Now() >= deadline {
 			return err
 		} else if err := wait.Sleep(ctx, reclaimPoll); err != nil {
 			return err
@@ -187,7 +243,7 @@ func (t *Tracker) publishAdmitted(ctx context.Context, c *credit) error {
 	admitted := c.unpublished
 	c.balance, c.unpublished = 0, map[uint64]struct{}{}
 	t.mutex.Unlock()
-	t.publish(ctx, slices.Sorted(maps.Keys(admitted)))
+	t.publisher.PublishInodes(ctx, slices.Sorted(maps.Keys(admitted)))
 	if ctx.Err() != nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -198,42 +254,43 @@ func (t *Tracker) publishAdmitted(ctx context.Context, c *credit) error {
 
 // applyRenewal debits the request from a new credit, or refuses it. mustWait means that the reclamation of orphans
 // may reverse the refusal.
-func (t *Tracker) applyRenewal(key creditKey, request Request, usage meta.AccountUsage, memberCount int64) (mustWait bool, _ error) {
+func (t *Tracker) applyRenewal(debited charge, usage meta.AccountUsage, memberCount int64) (mustWait bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	key := debited.creditKey
 	c, now := t.credits[key], t.incarnation.Now()
-	remaining, isLimited := key.resource.getRemaining(t.limits[key.account], usage)
-	if !isLimited {
+	remaining := t.getLimit(key, usage) - key.resource.getUsed(usage)
+	if !t.isEnforced(key) {
 		return false, nil
-	} else if remaining >= request.Amount {
+	} else if remaining >= debited.amount || (key.isRoot && usage.UnwrittenBlocks == 0) {
 		c.memberCount, c.renewedAt, c.awaitedOrphans = memberCount, now, 0
-		c.balance = max(t.computeCredit(key, usage), request.Amount)
-		c.debit(request)
+		c.balance = max(t.computeCredit(key, usage), debited.amount)
+		c.debit(debited)
 		return false, nil
 	}
 	if usage.OrphanBlocks != c.awaitedOrphans {
 		c.awaitedOrphans, c.reclaimDeadline = usage.OrphanBlocks, now+reclaimTimeout
 	}
-	mustWait = key.resource == Blocks && remaining+usage.OrphanBlocks >= request.Amount && now < c.reclaimDeadline
+	mustWait = key.resource == Blocks && remaining+usage.OrphanBlocks >= debited.amount && now < c.reclaimDeadline
 	return mustWait, key.getErrno()
 }
 
 // computeCredit returns the node's share of what remains of a limit, up to the largest credit. It requires mutex.
 func (t *Tracker) computeCredit(key creditKey, usage meta.AccountUsage) int64 {
-	limits, memberCount := t.limits[key.account], t.credits[key].memberCount
-	limit, _ := key.resource.getRemaining(limits, meta.AccountUsage{})
-	remaining, _ := key.resource.getRemaining(limits, usage)
+	limit, memberCount := t.getLimit(key, usage), t.credits[key].memberCount
+	remaining := limit - key.resource.getUsed(usage)
 	return min(max(remaining, 0)/(2*memberCount), max(limit/creditShare/memberCount, minCredits[key.resource]))
 }
 
 // reduceCredits adapts old credits to what other nodes have used since, so that an idle node does not exceed a limit later.
-func (t *Tracker) reduceCredits(ctx context.Context) error {
+func (t *Tracker) reduceCredits(ctx context.Context, volumeUsage meta.AccountUsage) error {
 	var accounts []meta.Account
 	renewedBefore := t.incarnation.Now() - mergeDelay
 	t.visitCredits(renewedBefore, func(key creditKey, _ *credit) { accounts = append(accounts, key.account) })
 	slices.SortFunc(accounts, func(x, y meta.Account) int { return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(x.ID, y.ID)) })
 	counters, err := readMergedCounters(ctx, t.incarnation.Client, slices.Compact(accounts))
 	if err == nil {
+		counters[meta.Account{}] = Counter{AccountUsage: volumeUsage}
 		t.visitCredits(renewedBefore, func(key creditKey, c *credit) {
 			c.balance = min(c.balance, t.computeCredit(key, counters[key.account].AccountUsage))
 		})

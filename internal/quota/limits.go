@@ -14,12 +14,6 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// reserveShare is the inverse of the share of a volume that only files of root can use.
-const reserveShare = 100
-
-// GetReservedBlocks returns how many of a volume's totalBlocks only files of root can use.
-func GetReservedBlocks(totalBlocks uint64) uint64 { return totalBlocks / reserveShare }
-
 // SetLimits applies update to the limits of account. It returns after the time in which nodes read them.
 func SetLimits(ctx context.Context, client *kv.Client, account meta.Account, update func(*meta.Limits)) error {
 	if volume, _, err := meta.ReadVolume(ctx, client); err != nil {

@@ -6,44 +6,43 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-const (
-	// pollInterval is the time between a node's reads of the limits.
-	pollInterval = 500 * time.Millisecond
-	// The reserve is enforced while the free space is below 1/reserveMarginShare of the volume, or below
-	// minReserveMargin blocks. That has to last until the merged counters show a write.
-	reserveMarginShare = 10
-	minReserveMargin   = 4 << 30 / disk.BlockSize
-)
+// pollInterval is the time between a node's reads of the limits.
+const pollInterval = 500 * time.Millisecond
 
-// PublishFunc publishes the writes that the node has buffered for some inodes.
-type PublishFunc func(ctx context.Context, numbers []uint64)
+// Publisher publishes the writes that the node has buffered.
+type Publisher struct {
+	PublishInodes func(ctx context.Context, numbers []uint64)
+	// StartPublishingAll does not wait.
+	StartPublishingAll func()
+}
 
 // Tracker logs the usage changes of one incarnation, and admits its writes and creates. It is safe for concurrent use.
 type Tracker struct {
 	incarnation *membership.Incarnation
-	publish     PublishFunc
+	publisher   Publisher
 	// cursor is a lower bound of the count cursor, which never decreases while the volume has members.
 	cursor atomic.Uint64
-	// hasLimits is false if limits is empty.
+	// hasLimits is false if limits is empty and volume is not enforced.
 	hasLimits atomic.Bool
-	// limitsRevision is used only by poll.
-	limitsRevision int64
+	// Only poll uses these. announcedUntil is the boot time by which the counters include the last announced preallocation.
+	limitsRevision, announcementRevision int64
+	announcedUntil                       time.Duration
+	hasPolled                            bool
 
-	mutex sync.Mutex
-	// limits includes the volume's account while the reserve is enforced.
+	mutex   sync.Mutex
+	volume  volumeLimit
 	limits  map[meta.Account]meta.Limits
 	credits map[creditKey]*credit
 }
 
 // Start returns a Tracker that follows the limits until the incarnation ends.
-func Start(ctx context.Context, incarnation *membership.Incarnation, publish PublishFunc) (*Tracker, error) {
-	t := &Tracker{incarnation: incarnation, publish: publish, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}}
+func Start(ctx context.Context, incarnation *membership.Incarnation, publisher Publisher) (*Tracker, error) {
+	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}}
 	if err := t.poll(ctx); err != nil {
 		return nil, err
 	}
@@ -80,7 +79,7 @@ func (t *Tracker) logDelta(operation *kv.Operation, inode *meta.Inode, delta met
 func (t *Tracker) poll(ctx context.Context) error {
 	client := t.incarnation.Client
 	snapshot, err := client.Read(ctx, kv.Get(meta.ClassUsageState.Key()), kv.Get(meta.ClassLimits.Key()),
-		kv.Get(meta.ClassVolume.Key()), getCounterQuery(meta.Account{}), kv.Get(meta.ClassMergeState.Key()))
+		kv.Get(meta.ClassVolume.Key()), getCounterQuery(meta.Account{}), kv.Get(meta.ClassMergeState.Key()), kv.Get(meta.ClassPreallocation.Key()))
 	if err != nil {
 		return err
 	}
@@ -97,26 +96,36 @@ func (t *Tracker) poll(ctx context.Context) error {
 		t.limitsRevision = revision
 	}
 	space, _ := meta.DecodeMergeState(snapshot.Results[4].GetFirst())
-	t.updateLimits(changedLimits, volume.CountBlocks(), int64(space.HeldBlocks), decodeCounters(snapshot.Results[3])[meta.Account{}].Blocks)
-	if changedLimits != nil {
+	announcement := snapshot.Results[5].GetFirst()
+	isAnnounced := announcement.ModRevision != t.announcementRevision
+	if isAnnounced {
+		t.announcementRevision, t.announcedUntil = announcement.ModRevision, t.incarnation.Now()+2*mergeDelay
+	}
+	usage := decodeCounters(snapshot.Results[3])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)})
+	limit := volumeLimit{totalBlocks: volume.CountBlocks(), hasPreallocations: announcement.Exists() || usage.UnwrittenBlocks > 0, hasSnapshots: space.HoldCount > 0}
+	limit.isEnforced = limit.isNearlyFull(usage) || t.incarnation.Now() < t.announcedUntil
+	if t.updateLimits(changedLimits, limit); changedLimits != nil || isAnnounced {
 		t.expireCredits(t.incarnation.Now())
 	}
-	return t.reduceCredits(ctx)
+	if isAnnounced && t.hasPolled {
+		t.publisher.StartPublishingAll()
+	}
+	t.hasPolled = true
+	return t.reduceCredits(ctx, usage)
 }
 
-// updateLimits keeps the limits of users and groups if changedLimits is nil. heldBlocks are those that only
-// snapshots refer to, which usedBlocks omits.
-func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, totalBlocks uint64, heldBlocks, usedBlocks int64) {
+// updateLimits keeps the limits of users and groups if changedLimits is nil.
+func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, volume volumeLimit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if changedLimits != nil {
+	if t.volume = volume; changedLimits != nil {
 		t.limits = changedLimits
 	}
-	if int64(totalBlocks)-heldBlocks-usedBlocks < max(int64(totalBlocks)/reserveMarginShare, minReserveMargin) {
-		blockLimit := max(int64(totalBlocks-GetReservedBlocks(totalBlocks))-heldBlocks, 1) // 0 would mean no limit.
-		t.limits[meta.Account{}] = meta.Limits{Bytes: blockLimit * disk.BlockSize}
-	} else {
-		delete(t.limits, meta.Account{})
-	}
-	t.hasLimits.Store(len(t.limits) > 0)
+	t.hasLimits.Store(len(t.limits) > 0 || volume.isEnforced)
+}
+
+func (t *Tracker) getVolumeLimit() volumeLimit {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.volume
 }

@@ -5,7 +5,7 @@
 // logs into the counters, and advances the cursor on a volume that has none yet. Records that do not decode are
 // skipped; fsck reports them.
 //
-// Lock order: credit.renewing, then either the locks that PublishFunc takes or Tracker.mutex.
+// Lock order: credit.renewing, then either the locks that Publisher takes or Tracker.mutex.
 package quota
 
 import (
@@ -86,12 +86,12 @@ func decodeCounters(results ...kv.Result) map[meta.Account]Counter {
 	return counters
 }
 
-// sumCounters adds the changes to the counters in the first result. Only accounts that its query covers are exact.
-func (l logSnapshot) sumCounters() map[meta.Account]Counter {
+// sumCounters adds the changes to the counters in results. Only accounts that their queries cover are exact.
+func (l logSnapshot) sumCounters(results ...kv.Result) map[meta.Account]Counter {
 	if l.state.revision == 0 {
 		return map[meta.Account]Counter{} // Any counters are from before PlanRecount.
 	}
-	counters := decodeCounters(l.results[0])
+	counters := decodeCounters(results...)
 	for _, change := range l.changes {
 		if change.Inode >= l.state.cursor {
 			continue
@@ -117,13 +117,13 @@ func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	return Usage{logs.sumCounters(), logs.state.cursor >= meta.CountComplete}, nil
+	return Usage{logs.sumCounters(logs.results...), logs.state.cursor >= meta.CountComplete}, nil
 }
 
-// CountInodes returns the number of inodes in the volume as of the last merge.
-func CountInodes(ctx context.Context, client *kv.Client) (uint64, error) {
+// ReadVolumeCounters returns the usage of the whole volume as of the last merge.
+func ReadVolumeCounters(ctx context.Context, client *kv.Client) (meta.AccountUsage, error) {
 	counters, err := readMergedCounters(ctx, client, []meta.Account{{}})
-	return uint64(max(counters[meta.Account{}].Inodes, 0)), err
+	return counters[meta.Account{}].AccountUsage, err
 }
 
 // readMergedCounters returns the counters of accounts without the unmerged changes.

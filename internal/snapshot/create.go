@@ -36,11 +36,15 @@ type Image interface {
 	io.Closer
 }
 
+// DownloadFunc returns an Image from after its call. It should call reportStart as soon as the image's revision
+// is fixed, because no freed block is reused until then.
+type DownloadFunc func(reportStart func() error) (Image, error)
+
 // creator is the state of one Create.
 //
-// Its meta.ClassSnapshotCreator key precedes the image, and stops the merge of later frees until the holds
-// are stored. So no block of the image is reused in between. Every write requires that key, which
-// never reappears, so nothing is written once a sweep may have begun.
+// Its meta.ClassSnapshotCreator key precedes the image, and makes merges protect the image's blocks until the
+// holds are stored. Every write requires that key, which never reappears, so nothing is written once a sweep
+// may have begun.
 type creator struct {
 	*catalog
 	record meta.Snapshot
@@ -49,7 +53,7 @@ type creator struct {
 }
 
 // Create takes a snapshot that has every change that was published before the call.
-func Create(ctx context.Context, client *kv.Client, name string, downloadImage func() (Image, error)) (meta.Snapshot, error) {
+func Create(ctx context.Context, client *kv.Client, name string, downloadImage DownloadFunc) (meta.Snapshot, error) {
 	if !namePattern.MatchString(name) {
 		return meta.Snapshot{}, fmt.Errorf("snapshot name %q does not match %s", name, namePattern)
 	} else if err := sweepSnapshots(ctx, client); err != nil {
@@ -122,9 +126,9 @@ func (c *creator) commitWrites(ctx context.Context, operation *kv.Operation) err
 	})
 }
 
-func (c *creator) copyVolume(ctx context.Context, downloadImage func() (Image, error)) error {
+func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) error {
 	hook.Pause(hook.BeforeSnapshotCopy)
-	image, err := downloadImage()
+	image, err := downloadImage(func() error { return c.setStage(ctx, meta.CreatorHasImage) })
 	if err != nil {
 		return err
 	}
@@ -135,12 +139,10 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage func() (Image, e
 	} else if !pair.Exists() {
 		return errAborted // An etcd member that has lost its leadership can also send an old image.
 	}
-	references, err := FindReferences(ctx, image, c.volume)
+	references, err := c.storeSegments(ctx, image)
 	if err != nil {
 		return err
 	} else if err := c.storeHolds(ctx, references.Bitmaps); err != nil {
-		return err
-	} else if err := c.storeSegments(ctx, image, references); err != nil {
 		return err
 	}
 	c.record.InodeCount = references.inodeCount
@@ -150,14 +152,21 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage func() (Image, e
 
 func (c *creator) storeHolds(ctx context.Context, bitmaps map[uint64]meta.Bitmap) error {
 	commit := func(operation *kv.Operation) (int64, error) { return c.commitAsCreator(ctx, operation) }
-	if err := (alloc.HoldEditor{Client: c.client, Volume: c.volume, Commit: commit}).SetHolds(ctx, c.record.ID, bitmaps); err != nil {
+	editor := alloc.HoldEditor{Client: c.client, Volume: c.volume, Commit: commit}
+	if err := editor.SetHolds(ctx, c.record.ID, bitmaps); err != nil {
+		return err
+	} else if err := c.setStage(ctx, meta.CreatorHasHolds); err != nil {
 		return err
 	}
 	for _, bitmap := range bitmaps {
 		c.record.ReferencedBytes += bitmap.CountUsed() * disk.BlockSize
 	}
+	return editor.RemoveHolds(ctx, c.record.ID, bitmaps)
+}
+
+func (c *creator) setStage(ctx context.Context, stage meta.CreatorStage) error {
 	var operation kv.Operation
-	operation.PutWithLease(c.key, meta.EncodeNumber(1), c.lease)
+	operation.PutWithLease(c.key, meta.EncodeNumber(uint64(stage)), c.lease)
 	return c.commitWrites(ctx, &operation)
 }
 

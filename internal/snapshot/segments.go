@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -17,28 +16,27 @@ const (
 	transactionBytes = 64 << 10
 )
 
-// segmentWriter stores pairs that arrive in key order.
+// segmentWriter stores pairs that arrive in key order within each class.
 type segmentWriter struct {
 	*creator
-	pairs                     []kv.Pair
+	encoder                   meta.SegmentEncoder
+	class                     meta.Class
 	operation                 kv.Operation
 	pairBytes, operationBytes int
+	pacer                     wait.Pacer
 }
 
-func (c *creator) storeSegments(ctx context.Context, image Source, references *References) error {
+// storeSegments returns the blocks that the stored records refer to.
+func (c *creator) storeSegments(ctx context.Context, image Source) (*References, error) {
 	writer := segmentWriter{creator: c}
-	for _, class := range meta.FileClasses {
-		for pair, err := range image.Scan(ctx, class.GetSpan()) {
-			if err == nil && !references.isUnlinked[meta.GetKeyNumber(pair.Key, 0)] {
-				err = writer.addPair(ctx, trimPair(class, pair))
-			}
-			if err != nil {
-				return err
-			}
-		}
+	references, err := visitLinkedFiles(ctx, image, c.volume, meta.FileClasses, func(class meta.Class, pair kv.Pair) error {
+		return writer.addPair(ctx, class, trimPair(class, pair))
+	})
+	if err != nil {
+		return nil, err
 	}
 	writer.finishSegment()
-	return writer.commitSegments(ctx)
+	return references, writer.commitSegments(ctx)
 }
 
 // trimPair drops the copy of an inode in its entry, and each revision that has no meaning in the format.
@@ -52,11 +50,12 @@ func trimPair(class meta.Class, pair kv.Pair) kv.Pair {
 	return pair
 }
 
-func (w *segmentWriter) addPair(ctx context.Context, pair kv.Pair) error {
-	w.pairs = append(w.pairs, pair)
-	if w.pairBytes += len(pair.Key) + len(pair.Value); w.pairBytes >= segmentBytes {
+func (w *segmentWriter) addPair(ctx context.Context, class meta.Class, pair kv.Pair) error {
+	if w.pairBytes >= segmentBytes || class != w.class {
 		w.finishSegment()
 	}
+	w.encoder.AddPair(pair)
+	w.class, w.pairBytes = class, w.pairBytes+len(pair.Key)+len(pair.Value)
 	if w.operationBytes < transactionBytes && w.operation.GetWidth() < kv.MaxWidth-1 {
 		return nil
 	}
@@ -64,23 +63,19 @@ func (w *segmentWriter) addPair(ctx context.Context, pair kv.Pair) error {
 }
 
 func (w *segmentWriter) finishSegment() {
-	if len(w.pairs) == 0 {
+	if w.pairBytes == 0 {
 		return
 	}
-	value := meta.EncodeSegment(w.pairs)
-	w.operation.Put(meta.ClassSnapshotSegment.Key(w.record.ID)+w.pairs[len(w.pairs)-1].Key, value)
+	key, value := w.encoder.TakeSegment(w.record.ID)
+	w.operation.Put(key, value)
 	w.record.SegmentCount++
 	w.record.MetadataBytes += uint64(len(value))
-	w.pairs, w.pairBytes, w.operationBytes = w.pairs[:0], 0, w.operationBytes+len(value)
+	w.pairBytes, w.operationBytes = 0, w.operationBytes+len(value)
 }
 
-// commitSegments sleeps for as long as its commit took, so a busy store gets fewer transactions.
 func (w *segmentWriter) commitSegments(ctx context.Context) error {
 	hook.Pause(hook.BeforeSnapshotSegments)
-	start := time.Now()
-	if err := w.commitWrites(ctx, &w.operation); err != nil {
-		return err
-	}
+	err := w.pacer.RunStep(ctx, func() error { return w.commitWrites(ctx, &w.operation) })
 	w.operation, w.operationBytes = kv.Operation{}, 0
-	return wait.Sleep(ctx, min(time.Since(start), time.Second))
+	return err
 }

@@ -12,20 +12,32 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/leasefs/leasefs/internal/store/durable"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/state"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // A backup is a state archive followed by its SHA-256 digest.
 
+const (
+	// downloadBytesPerSecond leaves most of the leader's network and disk to the nodes.
+	downloadBytesPerSecond = 48 << 20
+	downloadBurstBytes     = 1 << 20
+	downloadWriteBytes     = 256 << 10
+)
+
 type snapshotWriter struct{ stream pb.Maintenance_SnapshotServer }
 
 func (writer snapshotWriter) Write(data []byte) (int, error) {
-	return len(data), writer.stream.Send(&pb.SnapshotResponse{Blob: data})
+	return len(data), writer.sendBlob(data)
+}
+
+func (writer snapshotWriter) sendBlob(data []byte) error {
+	return writer.stream.Send(&pb.SnapshotResponse{Blob: data})
 }
 
 // Snapshot streams a backup that has every write acknowledged before the call.
@@ -39,26 +51,47 @@ func (current *server) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_Sna
 		if err := current.replica.WriteArchive(io.MultiWriter(output, digest), func(state.Metadata) error { return nil }); err != nil {
 			return err
 		}
-		current.waitUntilRevealed(wire.AllKeys)
 		_, err := output.Write(digest.Sum(nil))
 		return errors.Join(err, output.Flush())
 	}, func(ctx context.Context, leader *grpc.ClientConn) error {
-		return StreamBackup(ctx, leader, snapshotWriter{stream})
+		return streamBackup(ctx, leader, snapshotWriter{stream}.sendBlob)
 	})
 }
 
-// StreamBackup writes a backup of the bundled store, or of etcd, to output.
-func StreamBackup(ctx context.Context, connection *grpc.ClientConn, output io.Writer) error {
+func streamBackup(ctx context.Context, connection *grpc.ClientConn, writeBlob func([]byte) error) error {
 	stream, err := pb.NewMaintenanceClient(connection).Snapshot(ctx, &pb.SnapshotRequest{})
 	for err == nil {
 		var response *pb.SnapshotResponse
 		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
-			_, err = output.Write(response.Blob)
+			err = writeBlob(response.Blob)
 		}
 	}
 	return err
+}
+
+// DownloadBackup writes a backup of the bundled store, or of etcd, to file at a limited rate.
+// It calls reportStart, unless that is nil, before the first write.
+func DownloadBackup(ctx context.Context, connection *grpc.ClientConn, file *os.File, reportStart func() error) error {
+	limiter := rate.NewLimiter(downloadBytesPerSecond, downloadBurstBytes)
+	return streamBackup(ctx, connection, func(data []byte) error {
+		if reportStart != nil {
+			if err := reportStart(); err != nil {
+				return err
+			}
+			reportStart = nil
+		}
+		for piece := range slices.Chunk(data, downloadWriteBytes) {
+			_, err := file.Write(piece)
+			// A burst of writeback would delay other programs' syncs. An error remains for the next fsync.
+			_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+			if err := errors.Join(err, limiter.WaitN(ctx, len(piece))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // SaveBackup writes a backup to path. It replaces path only with a complete, verified backup.
@@ -67,7 +100,7 @@ func SaveBackup(ctx context.Context, connection *grpc.ClientConn, path string) e
 	if err != nil {
 		return err
 	}
-	if err = StreamBackup(ctx, connection, file); err == nil {
+	if err = DownloadBackup(ctx, connection, file, nil); err == nil {
 		_, err = VerifyBackup(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -86,9 +86,6 @@ func (current *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusRes
 		Header: current.buildHeader(), Version: version.Version + "+" + frame.VersionMetadata, DbSize: diskBytes, DbSizeInUse: diskBytes,
 		Leader: replicaStatus.Leader, RaftTerm: replicaStatus.Term, StorageVersion: wire.StorageVersionPrefix + current.config.Version,
 	}
-	if current.config.FollowerReads {
-		response.Version += frame.FollowerReadsSuffix
-	}
 	response.RaftIndex, response.RaftAppliedIndex = current.replica.GetProgress()
 	for _, member := range current.replica.Engine.GetMetadata().Members {
 		response.IsLearner = response.IsLearner || member.ID == replicaStatus.ID && member.IsLearner

@@ -22,8 +22,8 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 )
 
-// stressEnvironment makes checkpoints, evictions, snapshots and parallel apply frequent.
-var stressEnvironment = []string{"LEASEFS_CHECKPOINT_INTERVAL=100ms", "LEASEFS_RETAINED_LOG=0", "LEASEFS_STORE_CACHE=6KiB", "LEASEFS_APPLY_BACKLOG=1"}
+// stressEnvironment makes checkpoints, evictions and snapshots frequent.
+var stressEnvironment = []string{"LEASEFS_CHECKPOINT_INTERVAL=100ms", "LEASEFS_RETAINED_LOG=0", "LEASEFS_STORE_CACHE=6KiB"}
 
 // testHost is a loopback address of this process alone, so that no other test takes the port of a
 // replica while it is down.

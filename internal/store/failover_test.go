@@ -1,12 +1,14 @@
 package store_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/test/harness"
@@ -46,6 +48,31 @@ func TestStoppedLeaderExitsWithoutASuccessor(t *testing.T) {
 		follower.process.Resume()
 	}
 	followers[0].putKey(t, "key", "value")
+}
+
+func TestReplicaExitsWhileClientsDoNotReadItsStreams(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	for _, replica := range cluster.replicas {
+		watch, err := pb.NewWatchClient(replica.connection).Watch(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+			CreateRequest: &pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}},
+		}}))
+	}
+	value := make([]byte, 1<<20)
+	for index := range 20 { // more than a stream's flow control window
+		_, _ = rand.Read(value)
+		leader.putKey(t, fmt.Sprint(index), string(value))
+	}
+	for _, replica := range []*testReplica{followers[0], leader} {
+		backup, err := pb.NewMaintenanceClient(replica.connection).Snapshot(t.Context(), &pb.SnapshotRequest{})
+		require.NoError(t, err)
+		_, err = backup.Recv()
+		require.NoError(t, err)
+		replica.process.Terminate()
+	}
 }
 
 func TestWatchMovesToTheNewLeader(t *testing.T) {

@@ -18,43 +18,48 @@ const (
 )
 
 // findFormerHolders writes an unrelated key with a query for leaseSubject. It returns 0 after an error.
-func (f *followerFixture) findFormerHolders() readlease.Groups {
+func findFormerHolders(t *testing.T, leader *testReplica, safeRevision int64) readlease.Groups {
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("other")}}}}}
 	encoder := wire.Encoder{Buffer: encodeLeaseField(readlease.NewHolderID(leaseMember + 1))}
-	encoder.AppendBytes(wire.FieldFormerHolders, string(readlease.AppendHolderQuery(nil, leaseSubject, 0)))
+	encoder.AppendBytes(wire.FieldFormerHolders, string(readlease.AppendHolderQuery(readlease.AppendHorizons(nil, 0, safeRevision), leaseSubject, 0)))
 	request.ProtoReflect().SetUnknown(encoder.Buffer)
-	response, err := pb.NewKVClient(f.leader.connection).Txn(f.t.Context(), request)
+	response, err := pb.NewKVClient(leader.connection).Txn(t.Context(), request)
 	if err != nil {
 		return 0
 	}
 	field := wire.FieldReader{Remaining: string(response.ProtoReflect().GetUnknown())}
-	require.True(f.t, field.ReadNext())
+	require.True(t, field.ReadNext())
 	return readlease.Groups(field.Integer)
 }
 
-func TestWriteReportsTheHoldersOfAFollowersLeases(t *testing.T) {
+func TestWriteReportsFormerHoldersAcrossAChangeOfLeader(t *testing.T) {
 	t.Parallel()
-	f := startFollowerFixture(t)
-	f.replicas[0].putKey(t, "key", string(leaseSubject))
-	leaseAndFindHolders := func(afterLease func()) (groups readlease.Groups) {
-		leader, followers := f.findRoles()
-		f.leader, f.follower = leader, followers[0]
-		start := time.Now()
-		if response, err := f.callFollower(buildLeasingRead(readlease.NewHolderID(leaseMember)), 0); err != nil || len(response.ProtoReflect().GetUnknown()) == 0 {
-			return 0
-		}
-		afterLease()
-		if groups = f.findFormerHolders(); groups == 0 || time.Since(start) >= readlease.HistoryDuration {
-			return 0
-		}
-		require.True(t, groups.HasMember(leaseMember), "groups %x", groups)
-		return groups
-	}
+	cluster := startCluster(t, 3)
+	cluster.replicas[0].putKey(t, "key", string(leaseSubject))
+	var leader *testReplica
+	var followers []*testReplica
+	var safeRevision int64
 	harness.WaitUntil(t, "a report of only the holder", func() bool {
-		return leaseAndFindHolders(func() { time.Sleep(2 * readlease.MaxDuration) }) == readlease.Reported|1<<leaseMember
+		leader, followers = cluster.findRoles()
+		client := pb.NewKVClient(leader.connection)
+		previous, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("other")})
+		if err != nil {
+			return false
+		}
+		response, err := client.Txn(t.Context(), buildLeasingRead(readlease.NewHolderID(leaseMember)))
+		if err != nil || len(response.ProtoReflect().GetUnknown()) == 0 {
+			return false
+		}
+		time.Sleep(2 * readlease.MaxDuration)
+		safeRevision = previous.Header.Revision
+		groups := findFormerHolders(t, leader, safeRevision)
+		require.True(t, groups == 0 || groups.HasMember(leaseMember), "groups %x", groups)
+		return groups == readlease.Reported|1<<leaseMember
 	})
-	harness.WaitUntil(t, "a report without the follower", func() bool {
-		defer f.isolateReplica(nil)
-		return leaseAndFindHolders(func() { f.isolateReplica(f.follower) }) == readlease.AllGroups
+	leader.process.Kill()
+	harness.WaitUntil(t, "a report of the next leader", func() bool {
+		groups := findFormerHolders(t, followers[0], safeRevision)
+		require.True(t, groups == 0 || groups == readlease.AllGroups, "groups %x", groups)
+		return groups != 0
 	})
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"net"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -19,7 +18,7 @@ import (
 
 // registerFrameProtocol serves transactions in the frame protocol on the listener of rpcServer.
 func (current *server) registerFrameProtocol(rpcServer *rpc.Server) {
-	frameServer := &frame.Server{MaxRequestBytes: maxRequestBytes, TryServe: current.tryServeFrame, Serve: current.serveFrame}
+	frameServer := &frame.Server{MaxRequestBytes: maxRequestBytes, Pacing: &current.replica.Pacing, TryServe: current.tryServeFrame, Serve: current.serveFrame}
 	rpcServer.Protocols = map[string]func(context.Context, net.Conn) error{
 		frame.Preface: func(ctx context.Context, socket net.Conn) error {
 			return frameServer.ServeConnection(ctx, socket, eventloop.ChooseDedicated())
@@ -28,20 +27,14 @@ func (current *server) registerFrameProtocol(rpcServer *rpc.Server) {
 }
 
 func (current *server) tryServeFrame(call *frame.Call) bool {
-	if call.Request.Kind == frame.KindFollowerRead {
-		return current.tryServeFollowerRead(call)
-	}
 	return call.Request.Kind == frame.KindTxn && current.tryServeKV(frameCall{call}, state.Command{Kind: wire.KindTxn, Payload: call.Request.Payload})
 }
 
 func (current *server) serveFrame(ctx context.Context, request frame.Message) frame.Message {
-	if request.Kind == frame.KindFollowerRead {
-		return current.serveFollowerRead(ctx, request)
-	} else if request.Kind != frame.KindTxn {
+	if request.Kind != frame.KindTxn {
 		return frame.NewErrorMessage(status.Errorf(codes.Unimplemented, "leasefs store: message kind %d is not supported", request.Kind))
 	}
-	// gRPC can still be sending a forwarded request after its call has failed, when the next request reuses the payload.
-	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: slices.Clone(request.Payload)})
+	response, err := current.serveKV(ctx, pb.KV_Txn_FullMethodName, state.Command{Kind: wire.KindTxn, Payload: request.Payload})
 	if err != nil {
 		response = &rawMessage{}
 	}

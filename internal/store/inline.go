@@ -118,8 +118,9 @@ func (current *server) tryServeKV(call inlineCall, command state.Command) bool {
 }
 
 func (current *server) tryRead(request *inlineRequest, operation *wire.Operation, mark readlease.Mark) bool {
+	current.readLeases.PrepareGrant(operation)
 	var err error
-	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil || current.replica.GetHiddenDelay(operation) > 0 {
+	if request.response, err = current.replica.Engine.TryRead(operation, request.response); err != nil {
 		return false
 	}
 	inlineReads.Inc()

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,15 +64,13 @@ type leaseGuardedWrite struct {
 	replica.Proposal
 	keys   readlease.KeySet
 	grant  readlease.WriteGrant
+	report readlease.HolderReport
 	server *server
-
-	holder        uint64
-	holderQueries []byte
 }
 
 // buildResponse follows the apply.
 func (write *leaseGuardedWrite) buildResponse() []byte {
-	return write.server.readLeases.AppendFormerHolders(write.grant.AppendTo(write.Response), write.holder, write.holderQueries, write.FormerHolders)
+	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), write.report)
 }
 
 func newLeaseGuardedWrite() *leaseGuardedWrite {
@@ -90,10 +89,11 @@ func (current *server) beginWrite(write *leaseGuardedWrite, command state.Comman
 	write.server, write.Command, write.Term = current, command, replicaStatus.Term
 	write.keys.Reset()
 	write.keys.AddWrites(operation)
-	write.holder, write.holderQueries = operation.Holder, append(write.holderQueries[:0], operation.HolderQueries...)
-	current.readLeases.NoteLeadership(replicaStatus.Term)
+	current.readLeases.PrepareWrite(&write.keys)
 	write.grant = current.readLeases.GrantForWrite(operation)
-	return current.readLeases.BeginWrite(replicaStatus.InheritingTerm, operation.Holder, &write.keys), true
+	delay = current.readLeases.BeginWrite(replicaStatus.InheritingTerm, operation.Holder, &write.keys)
+	write.report = current.readLeases.StartHolderReport(replicaStatus.Term, operation)
+	return delay, true
 }
 
 func (current *server) serveKV(ctx context.Context, method string, command state.Command) (*rawMessage, error) {
@@ -110,7 +110,6 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 	readLocally := func() (err error) {
 		handlerReads.Inc()
 		response.data, err = current.replica.Engine.Read(operation, nil)
-		time.Sleep(current.replica.GetHiddenDelay(operation))
 		return err
 	}
 	if operation.Serializable && current.checkRecovered() == nil {
@@ -130,16 +129,23 @@ func (current *server) serveKV(ctx context.Context, method string, command state
 			}
 			return err
 		}, func(ctx context.Context, leader *grpc.ClientConn) error {
-			return leader.Invoke(ctx, method, &rawMessage{command.Payload}, response, grpc.ForceCodecV2(newCodec()))
+			return forwardKV(ctx, leader, method, command.Payload, response)
 		})
 	}
 	response.data = appendIdentity(response.data, current.replica.GetStatus())
 	return response, err
 }
 
+// forwardKV does not keep payload. gRPC can still be sending a request after its call has failed, when the client's
+// next frame overwrites that memory.
+func forwardKV(ctx context.Context, leader grpc.ClientConnInterface, method string, payload []byte, response *rawMessage) error {
+	return leader.Invoke(ctx, method, &rawMessage{slices.Clone(payload)}, response, grpc.ForceCodecV2(newCodec()))
+}
+
 func (current *server) proposeWrite(ctx context.Context, command state.Command, operation *wire.Operation) ([]byte, error) {
 	start := time.Now()
-	if current.limiter != nil {
+	if current.limiter != nil && !current.limiter.Allow() {
+		current.replica.Pacing.NoteThrottledWrite()
 		if err := current.limiter.Wait(ctx); err != nil {
 			return nil, err
 		}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/state"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const (
@@ -144,8 +143,6 @@ func (current *server) renewLease(ctx context.Context, request *pb.LeaseKeepAliv
 		response = &pb.LeaseKeepAliveResponse{Header: current.buildHeader(), ID: request.ID}
 		if ttl, _ := current.replica.Engine.GetLease(request.ID, false); ttl != 0 && current.leases.getRemaining(response.Header.RaftTerm, request.ID, ttl, true) > 0 {
 			response.TTL = ttl
-		} else {
-			current.waitUntilRevealed(wire.AllKeys)
 		}
 		return nil
 	}, func(ctx context.Context, leader *grpc.ClientConn) error {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -66,19 +65,14 @@ type registerLoad struct {
 	cluster     *testCluster
 	stopClients func()
 	writeCount  atomic.Int64
-	// followerReadCounts counts what each replica has answered as a follower.
-	followerReadCounts map[*testReplica]*atomic.Int64
-	mutex              sync.Mutex
-	operations         []porcupine.Operation
+	mutex       sync.Mutex
+	operations  []porcupine.Operation
 }
 
 func startRegisterLoad(cluster *testCluster) *registerLoad {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	var clients sync.WaitGroup
-	load, start := &registerLoad{cluster: cluster, followerReadCounts: map[*testReplica]*atomic.Int64{}}, time.Now()
-	for _, replica := range cluster.replicas {
-		load.followerReadCounts[replica] = &atomic.Int64{}
-	}
+	load, start := &registerLoad{cluster: cluster}, time.Now()
 	load.stopClients = func() {
 		cancel()
 		clients.Wait()
@@ -94,14 +88,6 @@ func startRegisterLoad(cluster *testCluster) *registerLoad {
 func (load *registerLoad) waitForWrites() {
 	target := load.writeCount.Load() + 100
 	harness.WaitUntil(load.cluster.t, "100 more writes succeed", func() bool { return load.writeCount.Load() >= target })
-}
-
-func (load *registerLoad) waitForFollowerReads(replica *testReplica) {
-	target := load.followerReadCounts[replica].Load() + 10
-	harness.WaitUntil(load.cluster.t, replica.name+" answers follower reads or leads", func() bool {
-		status, err := replica.getStatus()
-		return load.followerReadCounts[replica].Load() >= target || err == nil && status.Leader == status.Header.MemberId
-	})
 }
 
 func (load *registerLoad) stopAndCheck() {
@@ -126,15 +112,6 @@ func (load *registerLoad) runClient(ctx context.Context, replica *testReplica, c
 	frames := frame.NewClient(strings.TrimPrefix(replica.connection.Target(), "passthrough:///"), nil)
 	defer frames.Close()
 	sendTxn := func(ctx context.Context, request *pb.TxnRequest, usesFrames bool) (*pb.TxnResponse, error) {
-		if len(request.Compare) == 0 && slices.Contains(load.cluster.environment, followerReadsSetting) {
-			// The fallback is rare, because it blocks at a cut-off follower.
-			if response, err := sendFollowerRead(ctx, frames, request, 0); err == nil {
-				load.followerReadCounts[replica].Add(1)
-				return response, nil
-			} else if random.IntN(8) != 0 {
-				return nil, err
-			}
-		}
 		if usesFrames {
 			return sendFrameTxn(ctx, frames, request)
 		}
@@ -212,13 +189,10 @@ func copyDirectory(t *testing.T, source, target string) {
 
 func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		replicaCount int
-		settings     []string
-	}{{3, nil}, {5, nil}, {3, []string{followerReadsSetting}}, {5, []string{followerReadsSetting}}} {
-		t.Run(fmt.Sprint("replicas=", test.replicaCount, ",follower_reads=", test.settings != nil), func(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, test.replicaCount, slices.Concat(stressEnvironment, test.settings)...)
+			cluster := startCluster(t, replicaCount, stressEnvironment...)
 			load := startRegisterLoad(cluster)
 			faults := []func(victim *testReplica){
 				func(victim *testReplica) {
@@ -275,9 +249,6 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 			for index := range 2 * len(faults) {
 				load.waitForWrites()
 				victim, others := cluster.findRoles()
-				if test.settings != nil {
-					load.waitForFollowerReads(others[0])
-				}
 				if index%2 == 1 {
 					victim = others[0]
 				}

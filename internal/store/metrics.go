@@ -15,13 +15,11 @@ var (
 	readRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "leasefs_store_reads_total", Help: "Read-only requests answered from the local state: inline if short and cached, otherwise by a handler.",
 	}, []string{"path"})
-	inlineReads          = readRequests.WithLabelValues("inline")
-	handlerReads         = readRequests.WithLabelValues("handler")
-	followerReads        = readRequests.WithLabelValues("follower")
-	refusedFollowerReads = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_refused_follower_reads_total", Help: "Follower reads that the client must repeat on the leader."})
-	forwardedRequests    = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
-	delayedWrites        = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_delayed_writes_total", Help: "Writes that waited for a read lease."})
-	writeSeconds         = promauto.NewHistogram(prometheus.HistogramOpts{
+	inlineReads       = readRequests.WithLabelValues("inline")
+	handlerReads      = readRequests.WithLabelValues("handler")
+	forwardedRequests = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_forwarded_total", Help: "Requests forwarded to the leader."})
+	delayedWrites     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_delayed_writes_total", Help: "Writes that waited for a read lease."})
+	writeSeconds      = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "leasefs_store_write_seconds", Help: "Duration of write requests on the leader.", Buckets: prometheus.ExponentialBuckets(64e-6, 2, 16),
 	})
 )
@@ -42,6 +40,9 @@ func RegisterGauges() {
 		}
 		return 0
 	})
+	register("leasefs_store_send_interval_seconds", "Interval that this leader asks nodes to keep between packets, because its network queues.", func(current *server) float64 {
+		return current.replica.Pacing.GetInterval().Seconds()
+	})
 	register("leasefs_store_revision", "Revision of the applied state.", func(current *server) float64 {
 		return float64(current.replica.Engine.GetRevision())
 	})
@@ -50,12 +51,6 @@ func RegisterGauges() {
 	})
 	register("leasefs_store_apply_cache_misses", "Pebble seeks by the apply loop since the start.", func(current *server) float64 {
 		return float64(current.replica.Engine.GetStatistics().CacheMissCount)
-	})
-	register("leasefs_store_apply_parallel_requests", "Requests applied on several cores since the start.", func(current *server) float64 {
-		return float64(current.replica.Engine.GetStatistics().ParallelCount)
-	})
-	register("leasefs_store_apply_serial_fallbacks", "Requests that interrupted parallel apply since the start.", func(current *server) float64 {
-		return float64(current.replica.Engine.GetStatistics().FallbackCount)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/test/harness"
 )
@@ -118,4 +120,43 @@ func TestNoWriteIsVisibleDuringAReadLease(t *testing.T) {
 				"revision %d was visible %v before the lease on revision %d ended", later, promisedUntil.Sub(seenAt), leased)
 		}
 	}
+}
+
+// The successor of a leadership transfer does not wait for inherited leases, so the old leader must.
+func TestLeadershipTransferFollowsTheLastReadLease(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	leader.putKey(t, "key", "")
+	client, read := pb.NewKVClient(followers[0].connection), buildLeasingRead(1)
+	// The write has the reader's holder id, so a lease of the new leader does not delay it.
+	write := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key")}}}}}
+	write.ProtoReflect().SetUnknown(encodeLeaseField(1))
+	fields := wire.Encoder{Buffer: encodeLeaseField(1)}
+	fields.AppendInteger(wire.FieldLeaseDuration, int64(readlease.MaxDuration))
+	read.ProtoReflect().SetUnknown(fields.Buffer)
+
+	promisedUntil := map[uint64]time.Time{}
+	readTerm := func() uint64 {
+		start := time.Now()
+		response, err := client.Txn(t.Context(), read)
+		if field := (wire.FieldReader{Remaining: string(response.ProtoReflect().GetUnknown())}); err == nil && field.ReadNext() {
+			promisedUntil[response.Header.RaftTerm] = start.Add(time.Duration(field.Integer))
+		}
+		return response.GetHeader().GetRaftTerm()
+	}
+	var oldTerm uint64
+	harness.WaitUntil(t, "a read lease", func() bool {
+		oldTerm = readTerm()
+		return len(promisedUntil) > 0
+	})
+	require.NoError(t, syscall.Kill(leader.process.PID, syscall.SIGTERM))
+	for deadline := time.Now().Add(time.Minute); readTerm() <= oldTerm; {
+		require.True(t, time.Now().Before(deadline), "no term after %d", oldTerm)
+	}
+	harness.WaitUntil(t, "a write in the new term", func() bool {
+		_, err := client.Txn(t.Context(), write)
+		return err == nil
+	})
+	require.Negative(t, time.Until(promisedUntil[oldTerm]), "remaining time of the old leader's last lease")
 }

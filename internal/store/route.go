@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/store/replica"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const (
@@ -120,7 +119,6 @@ func serveOnLeader[Request, Response any](ctx context.Context, current *server, 
 	err = current.routeRequest(ctx, func() (err error) {
 		if err = current.replica.ConfirmLeadership(ctx); err == nil {
 			response, err = serve()
-			current.waitUntilRevealed(wire.AllKeys)
 		}
 		return err
 	}, func(ctx context.Context, leader *grpc.ClientConn) error {

@@ -142,12 +142,11 @@ func serveReplica(ctx context.Context, config Config) error {
 	stopRequested := ctx.Done()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	config.ReadLeases = readlease.NewTable()
 	member, err := replica.Open(ctx, config.Config)
 	if err != nil {
 		return err
 	}
-	current := &server{config: config, replica: member, readLeases: config.ReadLeases, proposals: proposalQueue{replica: member}}
+	current := &server{config: config, replica: member, readLeases: readlease.NewTable(), proposals: proposalQueue{replica: member}}
 	if config.MaxTxnRate > 0 {
 		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
 	}

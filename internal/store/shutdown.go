@@ -19,7 +19,6 @@ const (
 // transferLeadership precedes a planned stop. The leader keeps serving while its read leases run out, so that its
 // successor need not wait for them.
 func (current *server) transferLeadership(ctx context.Context) {
-	current.replica.DrainFollowerLeases()
 	replicaStatus := current.replica.GetStatus()
 	if !replicaStatus.Serving || !current.replica.HasSuccessor() {
 		return

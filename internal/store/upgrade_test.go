@@ -15,14 +15,7 @@ func TestRollingUpgradeAndOldBackup(t *testing.T) {
 		t.Skip("needs -previous-release")
 	}
 	t.Parallel()
-	t.Run("leader_reads", func(t *testing.T) { checkRollingUpgrade(t, stressEnvironment) })
-	t.Run("follower_reads", func(t *testing.T) {
-		checkRollingUpgrade(t, append([]string{followerReadsSetting}, stressEnvironment...))
-	})
-}
-
-func checkRollingUpgrade(t *testing.T, environment []string) {
-	cluster := newCluster(t, 3, environment...)
+	cluster := newCluster(t, 3, stressEnvironment...)
 	for _, replica := range cluster.replicas {
 		replica.program = *previousRelease
 	}

@@ -163,9 +163,6 @@ func (watching *watchStream) cancelWatch(id, revision, compactRevision int64) er
 func (watching *watchStream) sendEvents(withProgress bool) error {
 	for id, watch := range watching.watches {
 		events, revision, compactRevision := watching.history.TakeEvents(&watch.Watch)
-		if len(events) > 0 {
-			watching.server.waitUntilRevealed(watch.span)
-		}
 		var err error
 		if compactRevision != 0 {
 			err = watching.cancelWatch(id, revision, compactRevision)

@@ -152,7 +152,7 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 		if mayShare && isGateOpen {
 			var err error
 			if chunks == nil {
-				if chunks, err = s.writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
+				if chunks, err = s.storage.Writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
 					return err
 				}
 				n.appends.uncheckedChunks += len(chunks)

@@ -29,12 +29,12 @@ func (s *session) shrinkSharedAppend(ctx context.Context, n *inode, change Attri
 		if err := s.closeGate(n); err != nil {
 			return err
 		}
+		t.promisesVisibility = true
 		return t.planShrinking(n, records[0], change)
 	})
 	if err != nil {
 		return err
 	}
-	raiseTo(&n.kernel.notifier.changedRevision, n.record.Load().Revision) // The size in the record may be unchanged.
 	if n.record.Load().HasExcessExtentBlocks() && s.modify(s.Lifetime, n, func() error { return nil }) != nil {
 		s.reclaimer.AddKeyed(n.number, 0)
 	}

@@ -19,6 +19,10 @@ type binding struct {
 
 func (k nameKey) getEntryKey() string { return meta.EntryKey(k.parent, k.name) }
 
+func (t *transaction) buildEntryKey(k nameKey) string {
+	return meta.BuildEntryKey(&t.Operation, k.parent, k.name)
+}
+
 func (k nameKey) isNameOf(record *meta.Inode) bool {
 	return record != nil && record.Parent == k.parent && record.Name == k.name
 }
@@ -127,7 +131,7 @@ func (t *transaction) editBound(bindings ...binding) ([]*meta.Inode, error) {
 			if b.inode != nil && b.entryRevision == 0 {
 				return nil, kv.ErrConflict
 			}
-			t.RequireRevision(b.getEntryKey(), b.entryRevision)
+			t.RequireRevision(t.buildEntryKey(b.nameKey), b.entryRevision)
 		}
 	}
 	return records, nil
@@ -145,7 +149,7 @@ func (t *transaction) requireAbsent(key nameKey) error {
 			return syscall.EEXIST
 		}
 	}
-	t.RequireRevision(key.getEntryKey(), 0)
+	t.RequireRevision(t.buildEntryKey(key), 0)
 	return nil
 }
 
@@ -166,6 +170,7 @@ func (t *transaction) requireEmpty(directory *inode) error {
 
 // bind makes a name lead to an edited inode, in place of the name that the record carries.
 func (t *transaction) bind(key nameKey, record *meta.Inode) {
+	t.addedNames = append(t.addedNames, key)
 	if record.ChangeTime = t.now; record.Name == "" {
 		meta.PutLink(&t.Operation, key.parent, key.name, record)
 	} else {

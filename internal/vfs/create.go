@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/lock"
@@ -25,10 +26,10 @@ type NewInode struct {
 	Target      string
 }
 
-// creation is the outcome of a deferred create. err is set before done is closed.
+// creation is the outcome of a deferred create. err is set before running ends.
 type creation struct {
 	session *session
-	done    chan struct{}
+	running sync.WaitGroup
 	err     error
 }
 
@@ -36,7 +37,7 @@ type creation struct {
 // and the store now has its final outcome.
 func (s *session) waitForCreation(n *inode) error {
 	if c := n.creation.Load(); c != nil {
-		if <-c.done; c.session.ID >= s.ID {
+		if c.running.Wait(); c.session.ID >= s.ID {
 			return c.err
 		}
 	}
@@ -81,18 +82,18 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	if err != nil {
 		return nil, Attributes{}, err
 	}
-	pending := &creation{session: s, done: make(chan struct{})}
+	pending := &creation{session: s}
+	pending.running.Add(1)
 	n.creation.Store(pending)
 	fs.table.setName(n, nameKey{request.Parent, request.Name})
 	handle := s.openNew(n, options)
 	s.tasks.Go(func() {
 		defer fs.table.release(n)
-		defer close(pending.done)
+		defer pending.running.Done()
 		defer n.mutex.Unlock()
-		var errno syscall.Errno
 		if _, pending.err = s.commitCreate(s.Lifetime, n, request, s.getInitialWriter(options)); pending.err == nil {
 			n.creation.Store(nil)
-		} else if errors.As(pending.err, &errno) {
+		} else if _, isErrno := errors.AsType[syscall.Errno](pending.err); isErrno {
 			pending.err = syscall.ESTALE
 			onFailure()
 		}
@@ -133,6 +134,11 @@ func (fs *FileSystem) startCreate(ctx context.Context, request NewInode) (*sessi
 
 func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, writer uint64) (Attributes, error) {
 	var record *meta.Inode
+	var lease mkdirLease
+	if request.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		lease = s.prepareMkdirLease(request.Parent, n)
+		defer lease.release(s)
+	}
 	err := s.transact(ctx, func(t *transaction) error {
 		parent, err := t.requireDirectory(request.Parent)
 		if err != nil {
@@ -143,6 +149,7 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 			// A new directory is about to be used, so it starts with a shared lock.
 			meta.PutDirectoryTime(&t.Operation, record)
 			t.Put(lock.GetSharedKey(n.number, s.ID), nil)
+			lease.plan(t)
 		}
 		if t.insert(n, record); request.Name == "" {
 			n.open.isLinkable.Store(true)
@@ -151,7 +158,8 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 		}
 		t.isDeferred = n.creation.Load() != nil
 		t.touch(request.Parent)
-		return t.requireAbsent(nameKey{request.Parent, request.Name})
+		t.addedNames = append(t.addedNames, nameKey{request.Parent, request.Name})
+		return t.requireAbsent(t.addedNames[0])
 	})
 	if err != nil {
 		return Attributes{}, err
@@ -159,6 +167,7 @@ func (s *session) commitCreate(ctx context.Context, n *inode, request NewInode, 
 	attributes := getAttributesOf(record)
 	if record.IsDirectory() {
 		s.setMode(n, shared)
+		lease.noteGrant(s, record)
 		attributes.Lease, attributes.MayHaveOldTimes = s.offerLease(n), true
 	}
 	return attributes, nil

@@ -13,7 +13,8 @@ import (
 
 const (
 	// busyDirectoryWindow is how long after a change of its entries a directory is expected to have more callers.
-	busyDirectoryWindow = 40 * time.Millisecond
+	busyDirectoryWindow     = 40 * time.Millisecond
+	minCongestedWaiterCount = 2
 	// minTimeMargin, in nanoseconds and in revisions, allows for the changes of a directory's entries that overtake
 	// an edit of its inode. It doubles with each attempt, up to maxMarginDoublings times.
 	minTimeMargin      = 1 << 15
@@ -29,8 +30,9 @@ type directoryTimes struct {
 	ownRevision atomic.Int64
 	detector    quietDetector
 	// lease is set in the inode that stands for the lease, before its mode.
-	lease atomic.Pointer[timeLease]
-	keys  atomic.Pointer[directoryKeys]
+	lease   atomic.Pointer[timeLease]
+	keys    atomic.Pointer[directoryKeys]
+	listing atomic.Pointer[cachedListing]
 }
 
 // directoryKeys caches the keys that each change of a directory's entries uses.
@@ -60,12 +62,14 @@ func (fs *FileSystem) observeDirectoryTime(directory *inode, version meta.Direct
 }
 
 func (s *session) readDirectoryTime(ctx context.Context, directory *inode) (meta.DirectoryTimeVersion, error) {
+	lease := s.startTimeRead(directory)
 	snapshot, err := s.Client.Read(ctx, meta.GetDirectoryTimeQueries(directory.number)...)
 	var v view
 	if err == nil {
 		err = v.decodeRelatedKeys(snapshot.Results)
 	}
 	s.fs.observeDirectoryTime(directory, v.directoryTime)
+	lease.finishTimeRead(v.directoryTime)
 	return v.directoryTime, err
 }
 
@@ -86,17 +90,20 @@ func (a *Attributes) applyRememberedTime(directory *inode) {
 func (s *session) getAttributesWithTimes(ctx context.Context, n *inode, needsTimes func() bool) (Attributes, error) {
 	var lease *timeLease
 	if record := n.record.Load(); record != nil && record.IsDirectory() {
-		lease = s.findTimeLease(n)
+		lease = s.findTimeLease(n.number)
 	}
 	attributes, err := s.getAttributesWithStores(ctx, n)
 	if err != nil || !attributes.MayHaveOldTimes {
 		return attributes, err
 	}
-	// The lease is checked on both sides, so the record and the times were current at the same instant.
+	// The times were current before the record, so if they still are, both were at the same instant.
 	if lease != nil && s.Now() < lease.getValidUntil(s) {
 		s.fs.observeDirectoryTime(n, lease.times)
 		attributes.applyDirectoryTime(lease.times.DirectoryTime)
 		attributes.MayHaveOldTimes, attributes.Lease.times = false, lease
+		if s.getAge(n.lastTouch.Load()).Abs() < busyDirectoryWindow { // The next change would undo a refresh of the kernel's cache.
+			attributes.Lease = CacheLease{}
+		}
 		return attributes, nil
 	}
 	if s.countUnleasedUse(n); needsTimes != nil && !needsTimes() {
@@ -107,10 +114,12 @@ func (s *session) getAttributesWithTimes(ctx context.Context, n *inode, needsTim
 }
 
 func (s *session) readDirectoryAttributes(ctx context.Context, n *inode) (Attributes, error) {
+	lease := s.startTimeRead(n)
 	v, err := s.fs.readView(ctx, n, 0, 0)
 	if err != nil {
 		return Attributes{}, err
 	}
+	lease.finishTimeRead(v.directoryTime)
 	attributes := getAttributesOf(v.record)
 	attributes.applyDirectoryTime(v.directoryTime.DirectoryTime)
 	return attributes, nil
@@ -126,10 +135,17 @@ func (t *transaction) touch(directory uint64) {
 	// t.now can predate the read of the directory's record.
 	now := max(t.now, n.record.Load().ChangeTime)
 	meta.TouchDirectory(&t.Operation, n.getDirectoryKeys().touch, now, t.session.Client.GetRevision())
-	mayGetWaiters := t.now-n.lastTouch.Load() < int64(busyDirectoryWindow) && !t.session.Client.IsCongested()
-	if t.touched = append(t.touched, n); !t.isDeferred && (mayGetWaiters || n.lookups.Load().hasWaiters()) {
+	if t.touched = append(t.touched, n); !t.isDeferred && t.delaysOtherCalls(n) {
 		t.Expedite()
 	}
+}
+
+// delaysOtherCalls reports whether enough calls may wait for the kernel's lock of directory to justify another packet.
+func (t *transaction) delaysOtherCalls(directory *inode) bool {
+	if t.session.Client.IsCongested() {
+		return directory.lookups.Load().hasWaiters(minCongestedWaiterCount)
+	}
+	return t.now-directory.lastTouch.Load() < int64(busyDirectoryWindow) || directory.lookups.Load().hasWaiters(1)
 }
 
 // setDirectoryTime writes the times in the edited record of a directory.

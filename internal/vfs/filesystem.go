@@ -81,6 +81,9 @@ type FileSystem struct {
 	// streamCount is the number of handles in the middle of a sequential read.
 	streamCount atomic.Int64
 	session     atomic.Pointer[session]
+	// writablePageFileCount is the number of open files with openState.hasHadWritablePages.
+	writablePageFileCount atomic.Int64
+	writableFillCount     atomic.Uint64
 
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -76,6 +77,70 @@ func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
 	})
 }
 
+func TestOtherWritesLeaveThePreallocatedSpace(t *testing.T) {
+	t.Parallel()
+	for _, length := range []uint64{areaBytes, 70 * areaBytes} {
+		for _, options := range []vfs.AllocateOptions{{}, {KeepsSize: true}, {Zeroes: true}} {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx := memvolume.Format(t, 100), t.Context()
+				a, b := startNode(t, v, nil), startNode(t, v, nil)
+				setLimits(t, v, testUser, meta.Limits{Bytes: int64(length)})
+				preallocated, _ := createUserFile(t, a, "preallocated")
+				filler, _ := createFile(t, b, "filler")
+				require.NoError(t, filler.Write(ctx, 0, make([]byte, 5*areaBytes), vfs.WriteOptions{}))
+				require.NoError(t, preallocated.Allocate(ctx, 0, length, options))
+				writeUntilRefused(t, filler, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+				require.Equal(t, syscall.EDQUOT, preallocated.Write(ctx, 2*length, []byte("outside"), vfs.WriteOptions{}))
+				checkVolume(t, v)
+				require.Equal(t, length, writeUntilRefused(t, preallocated, meta.ChunkSize/2, vfs.WriteOptions{IsAppend: options.KeepsSize}, syscall.EDQUOT))
+				require.Zero(t, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+				checkVolume(t, v)
+			})
+		}
+	}
+}
+
+func TestConcurrentPreallocationsDoNotExceedTheVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 100)
+		first, _ := createFile(t, startNode(t, v, delayByMillisecond), "first")
+		second, _ := createFile(t, startNode(t, v, delayByMillisecond), "second")
+		results := make(chan error)
+		for _, handle := range []*vfs.Handle{first, second} {
+			go func() { results <- handle.Allocate(t.Context(), 0, 70*areaBytes, vfs.AllocateOptions{}) }()
+		}
+		require.ErrorIs(t, errors.Join(<-results, <-results), syscall.ENOSPC)
+		require.LessOrEqual(t, readUsage(t, v).Counters[meta.Account{}].Blocks, int64(70*memvolume.AreaBlocks))
+	})
+}
+
+func TestPreallocationFollowsWritesHolesAndTruncations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunk = meta.ChunkSize
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		fs := startNode(t, v, nil)
+		handle, number := createFile(t, fs, "file")
+		requireChunks := func(err error, chargedCount, unwrittenCount int64) {
+			t.Helper()
+			require.NoError(t, err)
+			require.Equal(t, meta.AccountUsage{Inodes: 2, Blocks: chargedCount * meta.BlocksPerChunk, UnwrittenBlocks: unwrittenCount * meta.BlocksPerChunk},
+				readUsage(t, v).Counters[meta.Account{}].AccountUsage)
+			attributes, err := fs.GetAttributes(ctx, number)
+			require.NoError(t, err)
+			require.EqualValues(t, chargedCount*meta.BlocksPerChunk, attributes.Blocks)
+			checkVolume(t, v)
+		}
+		requireChunks(handle.Write(ctx, 62*chunk, make([]byte, 4*chunk), vfs.WriteOptions{IsSynchronous: true}), 4, 0)
+		requireChunks(handle.Allocate(ctx, 60*chunk+5000, 10*chunk-5000, vfs.AllocateOptions{}), 10, 6)
+		requireChunks(handle.Allocate(ctx, 1000*chunk, chunk, vfs.AllocateOptions{KeepsSize: true}), 11, 7)
+		requireChunks(handle.Write(ctx, 69*chunk, make([]byte, 2*chunk), vfs.WriteOptions{IsSynchronous: true}), 12, 6)
+		requireChunks(handle.Allocate(ctx, 61*chunk, 2*chunk, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}), 10, 5)
+		requireChunks(handle.Allocate(ctx, 63*chunk, chunk, vfs.AllocateOptions{Zeroes: true}), 10, 6)
+		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(64 * chunk))})
+		requireChunks(err, 2, 2)
+	})
+}
+
 func TestFallocateDoesNotPromiseSpaceTwice(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -100,6 +165,7 @@ func TestFallocateDoesNotPromiseSpaceTwice(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, allocateRange(second, 0, 70), "after a truncation")
 		require.ErrorIs(t, allocateRange(first, 0, 70), syscall.ENOSPC)
+		second.Close()
 		require.NoError(t, b.Remove(ctx, meta.RootInode, "second", false))
 		require.NoError(t, allocateRange(first, 0, 70), "after an unlink")
 	})

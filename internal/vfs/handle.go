@@ -29,12 +29,15 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// hasChangedFile is set by the first write, ftruncate or fallocate.
 	hasChangedFile atomic.Bool
+	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
+	reportsFailure atomic.Bool
 	// These three drive readahead.
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
 	// isStreaming means that the handle counts in FileSystem.streamCount.
 	isStreaming atomic.Bool
 	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.
 	lockedRanges meta.AdvisoryLocks
+	descriptor   descriptorState
 	// index is the position in inode.open.handles, and has the same guard.
 	index int
 }
@@ -59,7 +62,9 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 		finish()
 		ctx = s.Lifetime // The call has taken effect.
 	}
-	if err == nil {
+	if err == nil && options.IsWriteOnly {
+		err = s.trackOwner(ctx, n)
+	} else if err == nil {
 		err = s.subscribeForOpen(ctx, n)
 	}
 	if err != nil {
@@ -113,9 +118,10 @@ func (h *Handle) getSession(ctx context.Context) (*session, error) {
 
 // Sync publishes the file's buffered writes. A lock that nodes queue for ends in the same commit.
 func (h *Handle) Sync(ctx context.Context) error {
-	err := h.publishWrites(ctx)
 	// The kernel writes mapped pages back through any writable handle.
-	if err != nil || h.hasChangedFile.Load() || (h.options.IsWritable && h.inode.open.hasMapping()) {
+	if h.hasChangedFile.Load() || (h.options.IsWritable && h.inode.open.hasMapping()) {
+		return h.syncChanges(ctx)
+	} else if err := h.publishWrites(ctx); err != nil {
 		return err
 	}
 	return h.checkOtherWriters(ctx)
@@ -132,7 +138,7 @@ func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
 		err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1))
 	}
-	return errors.Join(err, h.unlockProcess(owner))
+	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())
 }
 
 func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) error {
@@ -144,7 +150,9 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 		err = cmp.Or(s.notifySubscribers(ctx, h.inode), s.raiseSizeAfterAppend(ctx, h.inode))
 	}
 	if s != nil && h.getFailure() != nil {
-		s.storeOutcome(ctx, h.inode)
+		if s.storeOutcome(ctx, h.inode); h.reportsFailure.Load() {
+			_ = s.takeUnreportedLoss(ctx, h.inode) // The handle's own failure is returned.
+		}
 	}
 	// A buffer that is being discarded fails its handles before it stops being reported.
 	return cmp.Or(h.getFailure(), err)
@@ -163,6 +171,9 @@ func (h *Handle) Close() {
 		_ = s.releaseLock(n)
 	}
 	h.setStreaming(false)
+	if !h.options.IsWriteOnly {
+		s.keepReusedSubscription(n)
+	}
 	h.countReader(-1)
 	s.notifyInBackground(n)
 	h.fs.removeHandle(h)

@@ -23,15 +23,23 @@ const (
 // Lock order: fillMutex, appends.publishing, releasing, mutex (several in order of number), then any
 // sync.Mutex. mutex is held across commits and disk I/O, but never while waiting for another node.
 // Every commit that changes a locked inode holds it, so a cached answer is never behind the store.
+//
+// The fields that every request uses come first, so that they share cache lines.
 type inode struct {
 	number uint64
 
 	// Guarded by table.mutex.
 	references int
-	name       nameKey
 	// idleTicks counts maintenance passes since the last use.
 	idleTicks    atomic.Int32
 	requestCount atomic.Uint64
+
+	// creation is set while a deferred create is in flight, and stays set if it fails.
+	creation atomic.Pointer[creation]
+	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
+	isBeingOpened atomic.Bool
+	// hasCreationLock is set from a create until the commit that releases its exclusive lock.
+	hasCreationLock atomic.Bool
 
 	// record is the newest version seen. It is current while a lock is held.
 	record atomic.Pointer[meta.Inode]
@@ -42,10 +50,6 @@ type inode struct {
 	freshReadCount atomic.Int32
 	lockRetryAt    atomic.Int64
 
-	// isContested means that the latest exclusive lock was taken after a wait for another node.
-	isContested atomic.Bool
-	ticketWaits ticketWaits
-
 	mutex wait.Mutex
 	// These four are written under mutex.
 	mode           atomic.Uint32
@@ -55,7 +59,14 @@ type inode struct {
 	// Guarded by mutex, and valid only while a lock is held.
 	extentBlocks map[uint64]meta.ExtentBlock
 	buffer       *writeback.Buffer
-	// refilledPages has the kernel pages that were filled while stalePagePasses was positive.
+
+	appends appendBuffer
+
+	// isContested means that the latest exclusive lock was taken after a wait for another node.
+	isContested atomic.Bool
+	ticketWaits ticketWaits
+
+	// refilledPages has the kernel pages that were filled while stalePagePasses was positive. mutex guards it.
 	refilledPages map[uint64]bool
 	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
 	kernelPages atomic.Pointer[kernelPages]
@@ -87,17 +98,11 @@ type inode struct {
 	// unstoredOutcome is stored by the next commit of the record, and keeps the inode in the table until then.
 	unstoredOutcome atomic.Pointer[bufferOutcome]
 
-	// creation is set while a deferred create is in flight, and stays set if it fails.
-	creation atomic.Pointer[creation]
-	// isBeingOpened is set from a create until the first GetAttributes has succeeded.
-	isBeingOpened atomic.Bool
-	// hasCreationLock is set from a create until the commit that releases its exclusive lock.
-	hasCreationLock atomic.Bool
-
 	kernel         kernelAttributes
 	directoryLease directoryLease
 	open           openState
-	appends        appendBuffer
+	// name is guarded by table.mutex.
+	name nameKey
 }
 
 func (n *inode) getMode() lockMode { return lockMode(n.mode.Load()) }

@@ -14,6 +14,10 @@ import (
 type kernelAttributes struct {
 	// changedPermissions is a record with a new mode or owner that the kernel may not have applied.
 	changedPermissions atomic.Pointer[meta.Inode]
+	// changedSize is the same for another node's change of the size.
+	changedSize atomic.Pointer[meta.Inode]
+	// lastParent is set in a directory that this node has removed.
+	lastParent atomic.Uint64
 	// mayBeStale means that a change of the size or permissions was seen since the last refresh began.
 	mayBeStale atomic.Bool
 	// refreshes uses refreshRequestCount as its revision.
@@ -32,6 +36,7 @@ type kernelAttributes struct {
 	// updating is held without any other lock.
 	updating sync.RWMutex
 
+	owner         ownerTracking
 	subscription  subscription
 	isSubscribing atomic.Bool
 	notifier      notifier
@@ -51,19 +56,25 @@ func (n *inode) noteDifferences(known, record *meta.Inode) {
 	if newer.Mode != older.Mode || newer.UID != older.UID || newer.GID != older.GID {
 		n.kernel.changedPermissions.Store(newer)
 	}
+	if n.getMode() == unlocked && (newer.Size != older.Size || newer.SharedAppend) {
+		n.kernel.changedSize.Store(newer)
+	}
+	if !hasSameOwnerAndACLs(older, newer) {
+		n.kernel.owner.change.Store(newer)
+	}
+	if newer.Links == 0 && older.Parent != 0 && newer.IsDirectory() {
+		n.kernel.lastParent.CompareAndSwap(0, older.Parent)
+	}
 	if n.getMode() == unlocked && (newer.Size != older.Size || !hasSamePermissions(older, newer)) {
 		n.kernel.mayBeStale.Store(true)
 	}
 }
 
 func hasSamePermissions(x, y *meta.Inode) bool {
-	xACL, _ := x.GetXattr(accessACLXattr)
-	yACL, _ := y.GetXattr(accessACLXattr)
-	return x.Mode == y.Mode && x.UID == y.UID && x.GID == y.GID && xACL == yACL
+	return x.Mode == y.Mode && hasSameOwnerAndACLs(x, y)
 }
 
 // refreshKernelCopy returns once the kernel's size and permissions of a file are from after the start of the call.
-// The client's revision cannot identify such a refresh, because it can be above that of a write which the store still hides.
 func (s *session) refreshKernelCopy(ctx context.Context, n *inode) error {
 	k := &n.kernel
 	return k.refreshes.runUntil(ctx, k.refreshRequestCount.Add(1), func() (int64, error) {
@@ -127,7 +138,7 @@ func (n *inode) startTruncation() (finish func()) {
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a
-// write. It waits for an UpdatePermissions in progress.
+// write. It waits for an UpdateKernelCopy in progress.
 func (h *Handle) StartInvalidatingCall(thread uint32) {
 	k := &h.inode.kernel
 	k.invalidator.Store(thread + 1)
@@ -145,11 +156,12 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 // HasMapping reports whether the kernel may have pages of the file.
 func (h *Handle) HasMapping() bool { return h.inode.open.hasMapping() }
 
-// NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before an ftruncate.
-func (fs *FileSystem) NotePrivilegeCheck(number uint64) {
+// NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before a truncation by thread.
+func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32) {
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
 	n.kernel.privilegeChecks.Add(1)
+	n.kernel.invalidator.CompareAndSwap(0, thread+1)
 }
 
 // TakePrivilegeCheck removes one record of NotePrivilegeCheck, and reports whether there was one.
@@ -164,22 +176,49 @@ func (h *Handle) TakePrivilegeCheck() bool {
 // ClearPrivilegeChecks removes all records of NotePrivilegeCheck.
 func (h *Handle) ClearPrivilegeChecks() { h.inode.kernel.privilegeChecks.Store(0) }
 
-// UpdatePermissions calls update if the kernel may have ignored a change of a file's mode or owner, and
+// AttributeUse is the purpose of the kernel's request for a file's attributes.
+type AttributeUse int
+
+const (
+	// UseUnknown can be a stat, or a call that holds the kernel's lock of the file.
+	UseUnknown AttributeUse = iota
+	// UseInStat holds no lock.
+	UseInStat
+	// UseWithoutSize is a permission check.
+	UseWithoutSize
+	// UseInUpdate is a request of this process.
+	UseInUpdate
+)
+
+// UpdateKernelCopy calls update if the kernel may have ignored a change of a file's mode, owner or size, and
 // starts no invalidating call meanwhile. thread made the last such call. update reports whether the
-// kernel is now current. isNested reports whether the caller serves a request of update.
-func (fs *FileSystem) UpdatePermissions(file *Attributes, isNested func() bool, update func(thread uint32) bool) {
+// kernel is now current. classify describes the request that the caller serves.
+func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, includesSize bool) bool) {
 	n := fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
 	k := &n.kernel
-	change, invalidator := k.changedPermissions.Load(), k.invalidator.Load()
-	if change == nil || invalidator == 0 || n.open.countHandles() == 0 || isNested() {
+	permissions, size, invalidator := k.changedPermissions.Load(), k.changedSize.Load(), k.invalidator.Load()
+	if invalidator == 0 || (permissions == nil && size == nil) {
+		return
+	}
+	use := classify()
+	isOpen, includesSize := n.open.countHandles() > 0, size != nil && use != UseWithoutSize
+	if use == UseInUpdate || (!includesSize && (permissions == nil || !isOpen)) {
+		return
+	} else if includesSize && use == UseInStat && fs.session.Load().waitForAttributeReply(ctx, n, invalidator-1) != nil {
 		return
 	}
 	k.updating.Lock()
 	defer k.updating.Unlock()
-	if !update(invalidator - 1) {
+	if !update(invalidator-1, includesSize) || !isOpen {
 		k.invalidator.CompareAndSwap(invalidator, 0)
-	} else if file.Mode == change.Mode && file.UID == change.UID && file.GID == change.GID { // file can predate the change.
-		k.changedPermissions.CompareAndSwap(change, nil)
+		return
+	}
+	// file can predate the changes.
+	if permissions != nil && file.Mode == permissions.Mode && file.UID == permissions.UID && file.GID == permissions.GID {
+		k.changedPermissions.CompareAndSwap(permissions, nil)
+	}
+	if includesSize && file.Size == size.Size {
+		k.changedSize.CompareAndSwap(size, nil)
 	}
 }

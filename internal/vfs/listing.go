@@ -29,6 +29,8 @@ type DirectoryEntry struct {
 type Listing struct {
 	fs        *FileSystem
 	directory *inode
+	// handle is set by TrackOwner.
+	handle *Handle
 
 	mutex wait.Mutex
 	// page holds the entries from pageOffset on.
@@ -43,8 +45,30 @@ func (fs *FileSystem) OpenListing(number uint64) *Listing {
 	return &Listing{fs: fs, directory: fs.table.acquire(number)}
 }
 
+// TrackOwner keeps the kernel's copy of the directory's owner and ACLs current until Close.
+func (l *Listing) TrackOwner(ctx context.Context) error {
+	s, err := l.fs.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	h := &Handle{fs: l.fs, inode: l.directory}
+	if err := s.addHandle(ctx, h); isGone(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	l.handle = h
+	return s.trackOwner(ctx, l.directory)
+}
+
 // Close releases the listing.
-func (l *Listing) Close() { l.fs.table.release(l.directory) }
+func (l *Listing) Close() {
+	if l.handle != nil {
+		l.fs.removeHandle(l.handle)
+		l.directory.cancelPinIfClosed()
+	}
+	l.fs.table.release(l.directory)
+}
 
 // Read passes the entries from offset on to add, until it returns false or a page ends. Offset 0
 // starts afresh, and each entry advances the offset by 1.
@@ -58,12 +82,9 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	}
 	defer l.mutex.Unlock()
 	if offset == 0 || l.pageOffset == 0 {
-		l.names = listedNames{}
-		entries, revision, err := l.readPage(ctx, dotEntryCount)
-		if err != nil {
+		if err := l.loadFirstPage(ctx, s); err != nil {
 			return err
 		}
-		s.noteListing(l.directory, entries, revision)
 	}
 	for dots := l.getDotEntries(); offset < dotEntryCount; offset++ {
 		if !add(dots[offset]) {
@@ -75,6 +96,28 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	}
 	l.page.visitEntries(offset-l.pageOffset, add)
 	return nil
+}
+
+func (l *Listing) loadFirstPage(ctx context.Context, s *session) error {
+	l.names = listedNames{}
+	if entries := s.findCachedListing(ctx, l.directory); entries != nil {
+		l.setPage(dotEntryCount, entries, true)
+		s.noteListing(l.directory, entries, 0)
+		return nil
+	}
+	entries, revision, err := l.readPage(ctx, dotEntryCount)
+	if err == nil {
+		s.noteListing(l.directory, entries, revision)
+	}
+	if err == nil && l.isLastPage && l.fs.table.findHeldChildrenLock(l.directory.number) != nil {
+		l.directory.cacheListing(entries, revision)
+	}
+	return err
+}
+
+func (l *Listing) setPage(offset uint64, entries []meta.Entry, isLast bool) {
+	l.names.addPage(offset-dotEntryCount, entries)
+	l.page, l.pageOffset, l.isLastPage = newListingPage(entries), offset, isLast
 }
 
 func (l *Listing) getDotEntries() [dotEntryCount]DirectoryEntry {
@@ -117,8 +160,7 @@ func (l *Listing) readPage(ctx context.Context, offset uint64) (entries []meta.E
 	}
 	l.fs.observe(l.directory, record, snapshot.Revision)
 	entries = decodeEntries(snapshot.Results[1].Pairs)
-	l.names.addPage(offset-dotEntryCount, entries)
-	l.page, l.pageOffset, l.isLastPage = newListingPage(entries), offset, !snapshot.Results[1].More
+	l.setPage(offset, entries, !snapshot.Results[1].More)
 	return entries, snapshot.Revision, nil
 }
 

@@ -1,14 +1,19 @@
 package vfs_test
 
 import (
+	"math"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -35,6 +40,67 @@ func TestCloseReleasesOnlyTheRangesOfItsOwnHandle(t *testing.T) {
 			require.NoError(t, rival.Lock(ctx, describeRange(0, 9), false))
 			second.Close()
 			require.NoError(t, rival.Lock(ctx, describeRange(10, 19), false))
+		})
+	}
+}
+
+// The close starts at each step of the recalls and of the commit that marks the lock, and its Close is late.
+func TestRefusalsOfAnOpenFilesLockNeedNoCommitAndEndWithItsClose(t *testing.T) {
+	t.Parallel()
+	for closeDelay := time.Millisecond; closeDelay < 200*time.Millisecond; closeDelay += 3 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			const roundTrip = 4 * time.Millisecond
+			deliver := func() memstore.Delivery {
+				return memstore.Delivery{RequestDelay: roundTrip / 2, ReplyDelay: roundTrip / 2}
+			}
+			v, ctx, kernel := memvolume.Format(t, 4), t.Context(), closingKernel{closed: make(chan *vfs.Handle, 1)}
+			held, inode := createFile(t, startNodeWithKernel(t, v, deliver, kernel), "file")
+			rival := openFile(t, startNode(t, v, deliver), inode, writable)
+			request := meta.AdvisoryLock{Owner: 1, End: math.MaxInt64, IsExclusive: true, IsFlock: true}
+			require.NoError(t, held.Lock(ctx, request, false))
+			var isClosed atomic.Bool
+			time.AfterFunc(closeDelay, func() {
+				assert.NoError(t, held.Flush(ctx, 2))
+				kernel.closed <- held
+				isClosed.Store(true)
+			})
+			var refusalTime time.Duration
+			for !isClosed.Load() {
+				start := time.Now()
+				if rival.Lock(ctx, request, false) == nil {
+					require.True(t, isClosed.Load(), "granted before the close")
+					return
+				}
+				refusalTime = time.Since(start)
+			}
+			require.NoError(t, rival.Lock(ctx, request, false), "close after %v", closeDelay)
+			require.True(t, closeDelay < 150*time.Millisecond || refusalTime <= 2*roundTrip, "the last refusal took %v", refusalTime)
+		})
+	}
+}
+
+// The holder reaches the store again before its heartbeat reports the fence, and neither call needs the disk.
+func TestCallUnderALostLockFailsBeforeTheNodeLearnsOfItsFence(t *testing.T) {
+	for _, isSeek := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isCutOff atomic.Bool
+			v, ctx := memvolume.Format(t, 4), t.Context()
+			rival, inode := createFile(t, startNode(t, v, nil), "file")
+			holder := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isCutOff.Load()} })
+			held := openFile(t, holder, inode, writable)
+			request := meta.AdvisoryLock{Owner: 1, End: math.MaxInt64, IsExclusive: true, IsFlock: true}
+			require.NoError(t, held.Lock(ctx, request, false))
+			isCutOff.Store(true)
+			require.NoError(t, rival.Lock(ctx, request, true))
+			isCutOff.Store(false)
+			var err error
+			if isSeek {
+				_, err = held.FindBoundary(ctx, 0, true)
+			} else {
+				_, err = held.Read(ctx, 0, make([]byte, 1))
+			}
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, err, kv.ErrFenced, "isSeek=%t", isSeek)
 		})
 	}
 }

@@ -40,6 +40,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 	case previous == unlocked && mode != unlocked:
 		s.lockCount.Add(1)
 		n.lockedAt.Store(int64(s.Now()))
+		n.kernel.subscription.noteLock()
 	case previous != unlocked && mode == unlocked:
 		s.lockCount.Add(-1)
 		n.lockGeneration.Add(1)
@@ -247,7 +248,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 func (s *session) serveRecall(recall kv.Pair) {
 	number := meta.GetKeyNumber(recall.Key, 1)
 	if inode, isDelegation := meta.ParseDelegationNumber(number); isDelegation {
-		go s.advisories.GetAdvisory(inode).ServeRecall(recall)
+		go s.serveAdvisoryRecall(inode, recall)
 		return
 	} else if lock.IsNotification(recall.Key) {
 		go s.serveNotification(recall)
@@ -265,6 +266,7 @@ func (s *session) serveRecall(recall kv.Pair) {
 		for pending := int32(1); pending > 0; pending = n.recallCount.Add(-pending) {
 			hook.Pause(hook.BeforeRecall)
 			metrics.Recalls.Inc()
+			s.noteLeaseRecall(n)
 			s.waitForPageUse(n)
 			s.waitForCriticalSection(n)
 			n.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))

@@ -31,7 +31,7 @@ func getAttributesOf(record *meta.Inode) Attributes {
 	_, hasACL := record.GetXattr(accessACLXattr)
 	return Attributes{
 		HasACL: hasACL, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
-		Device: record.Device, Size: record.Size, Blocks: record.Blocks, Parent: record.Parent, Name: record.Name,
+		Device: record.Device, Size: record.Size, Blocks: record.CountChargedBlocks(), Parent: record.Parent, Name: record.Name,
 		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime, mappedWriter: record.GetMappedWriter(),
 	}
 }
@@ -74,6 +74,8 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 				return attributes, nil
 			}
 		}
+	} else if s.isKnownAbsent(key) {
+		return Attributes{}, syscall.ENOENT
 	}
 	for ; ; prefetched = (prefetchedName{}) {
 		if attributes, err := s.lookupFresh(ctx, key, prefetched); !isGone(err) {
@@ -103,12 +105,16 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey, prefetched prefe
 	raiseTo(&n.linkedRevision, read.revision)
 	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
 		// A version that this node published during the read is newer than the entry's copy.
-		if record := s.fs.observe(n, entry.Inode, read.revision); !record.IsDirectory() && !record.SharedAppend {
+		if record := s.fs.observe(n, entry.Inode, read.revision); !record.SharedAppend {
 			if read.Duration > 0 && record.Revision == entry.Inode.Revision {
-				n.leased.Store(&leasedEntry{view: view{revision: read.revision, record: record}, entryLease: read.entryLease})
+				n.leased.Store(&leasedEntry{view: view{revision: read.revision, record: record, isFromEntry: true}, entryLease: read.entryLease})
 			}
 			s.countFreshRead(n, record)
-			return getAttributesOf(record), nil
+			attributes := getAttributesOf(record)
+			if record.IsDirectory() {
+				attributes.applyRememberedTime(n)
+			}
+			return attributes, nil
 		}
 	}
 	attributes, err := s.getAttributes(ctx, n)
@@ -196,6 +202,10 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 
 func (s *session) getViewAttributes(n *inode, v *view) Attributes {
 	attributes, isCovered := getAttributesOf(v.record), v.lease.IsOffered()
+	if v.record.IsDirectory() && v.isFromEntry {
+		attributes.applyRememberedTime(n) // The lookup has counted this use.
+		return attributes
+	}
 	// Only its own lock lets the kernel cache the name of a directory. One visit of a walk stays below the threshold,
 	// although a GetAttributes follows each of its lookups.
 	if attributes.Lease = v.lease; !isCovered || (v.record.IsDirectory() && n.freshReadCount.Add(1) >= 2*fileReadsBeforeLock) {

@@ -25,9 +25,10 @@ const (
 	longQueueLength  = 5
 	// holdTimeSmoothing is the inverse of a sample's weight in an average.
 	holdTimeSmoothing = 8
-	// After maxRefusalCount consecutive reads without a lease, as on etcd, prefetching pauses for refusalTimeout.
+	// After maxRefusalCount consecutive reads without a lease, as on etcd, prefetching pauses for a quarter of the time
+	// since the first one, up to maxRefusalPause. A leader that hands over refuses only briefly.
 	maxRefusalCount = 8
-	refusalTimeout  = time.Second
+	maxRefusalPause = time.Second
 )
 
 // NameUse is what a call does with a name, which determines how the kernel locks the directory.
@@ -116,15 +117,17 @@ func (q *lookupQueue) noteHolder(index int, timing kv.Timing) {
 
 // refusalCounter pauses the prefetches of one kv.LeaseScope while the store grants no lease for them.
 type refusalCounter struct {
-	count       atomic.Int32
-	pausedUntil atomic.Int64
+	count                atomic.Int32
+	firstAt, pausedUntil atomic.Int64
 }
 
 func (r *refusalCounter) noteOutcome(isLeased bool, now time.Duration) {
 	if isLeased {
 		r.count.Store(0)
-	} else if r.count.Add(1) >= maxRefusalCount {
-		r.pausedUntil.Store(int64(now + refusalTimeout))
+	} else if count := r.count.Add(1); count == 1 {
+		r.firstAt.Store(int64(now))
+	} else if count >= maxRefusalCount {
+		r.pausedUntil.Store(int64(now + min((now-time.Duration(r.firstAt.Load()))/4, maxRefusalPause)))
 	}
 }
 
@@ -155,7 +158,7 @@ func (fs *FileSystem) NotePathCall(directory uint64, thread uint32) (directoryNa
 }
 
 // hasWaiters accepts a nil queue.
-func (q *lookupQueue) hasWaiters() bool { return q != nil && q.countWaiters() > 0 }
+func (q *lookupQueue) hasWaiters(minCount int) bool { return q != nil && q.countWaiters() >= minCount }
 
 func (q *lookupQueue) countWaiters() (count int) {
 	q.mutex.Lock()
@@ -172,13 +175,22 @@ func (q *lookupQueue) countWaiters() (count int) {
 // are ahead, it waits until it has read them. It ignores a repetition of the thread's last hints.
 func (fs *FileSystem) PrefetchNames(ctx context.Context, directory uint64, thread uint32, hints ...NameHint) (hasWaited bool) {
 	if s, q := fs.session.Load(), fs.table.findLookupQueue(directory); q != nil {
+		if hints[0].Use == NameRemove && !q.hasHint(thread, hints[0]) {
+			hasWaited = s.recallBeforeRemoval(ctx, nameKey{directory, hints[0].Name})
+		}
 		if due := q.addNames(s, thread, hints); len(due) > 0 {
 			s.readQueuedNames(ctx, q, due)
 			q.moveToTail(thread, s.Now())
 			return true
 		}
 	}
-	return false
+	return hasWaited
+}
+
+func (q *lookupQueue) hasHint(thread uint32, hint NameHint) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.names, func(name *queuedName) bool { return name.thread == thread && name.NameHint == hint })
 }
 
 // moveToTail follows a read, during which other calls can overtake that of thread.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -15,7 +16,7 @@ import (
 )
 
 // A file that has lost buffered writes carries meta.LostWrites until it is truncated to size 0, or until
-// meta.LostWritesXattr is removed. Meanwhile it gets no new name.
+// meta.LostWritesXattr is removed. Meanwhile neither it nor a directory above it gets a new name.
 //
 // Writes are buffered under the exclusive lock, and no other node can miss their loss: the commit that
 // releases the lock carries the mark, and a lock that was never released counts as one. For shared
@@ -27,7 +28,8 @@ var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 
 // bufferOutcome is what a node knows about the end of its buffered writes, and has not yet stored.
 type bufferOutcome struct {
 	writer uint64
-	isLost bool
+	// state is not meta.PossibleLoss.
+	state meta.LossState
 	// heldLock means that writer had the exclusive lock, so that the record shows whether the outcome still applies.
 	heldLock bool
 }
@@ -36,10 +38,10 @@ type bufferOutcome struct {
 func (o *bufferOutcome) applyTo(record *meta.Inode) {
 	switch mark := &record.LostWrites; {
 	case o == nil:
-	case !o.isLost && *mark == meta.LostWrites{State: meta.PossibleLoss, Writer: o.writer}:
+	case o.state == meta.NoLoss && *mark == meta.LostWrites{State: meta.PossibleLoss, Writer: o.writer}:
 		*mark = meta.LostWrites{}
-	case o.isLost && (!o.heldLock || record.Writer == o.writer || mark.State != meta.NoLoss):
-		mark.Add(meta.ConfirmedLoss, o.writer)
+	case o.state != meta.NoLoss && (!o.heldLock || record.Writer == o.writer || mark.State != meta.NoLoss):
+		mark.Add(o.state, o.writer)
 	}
 }
 
@@ -56,8 +58,19 @@ func (n *inode) updateLostWrites(record *meta.Inode) *bufferOutcome {
 
 // reportLostWrites marks the file and fails its writers.
 func (s *session) reportLostWrites(n *inode, cause error) {
-	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, isLost: true, heldLock: n.getMode() == exclusive})
+	state := meta.UnreportedLoss
+	if n.open.hasFailingSync() {
+		state = meta.ConfirmedLoss
+	}
+	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive})
 	reportFailedPublication(n, cause)
+}
+
+// hasFailingSync reports whether the Sync of a writer has reported the loss of the current buffer, or is about to.
+func (o *openState) hasFailingSync() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.ContainsFunc(o.handles, func(h *Handle) bool { return h.reportsFailure.Load() && h.getFailure() == nil })
 }
 
 func reportFailedPublication(n *inode, cause error) {
@@ -99,32 +112,57 @@ func (t *transaction) requireComplete(record *meta.Inode) error {
 }
 
 func newIncompleteFileError(record *meta.Inode) error {
-	return fmt.Errorf("inode %d: %w", record.Number, ErrIncompleteFile)
+	return fmt.Errorf("inode %d %q: %w", record.Number, record.Name, ErrIncompleteFile)
+}
+
+// syncChanges is the Sync of a handle that has changed the file. It fails if its own changes are lost, and once for a
+// loss that has failed no Sync or Write yet, as on a local file system. If it always failed, no database could recover.
+func (h *Handle) syncChanges(ctx context.Context) error {
+	h.reportsFailure.Store(true)
+	err := h.publishWrites(ctx)
+	h.reportsFailure.Store(err != nil && ctx.Err() == nil)
+	if err != nil {
+		return err
+	}
+	return h.fs.session.Load().takeUnreportedLoss(ctx, h.inode)
+}
+
+// takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.
+func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
+	record := n.record.Load()
+	if record == nil || record.LostWrites.State != meta.UnreportedLoss {
+		return nil
+	}
+	return cmp.Or(s.transact(ctx, func(t *transaction) error {
+		records, err := t.edit(n)
+		if err == nil && records[0].LostWrites == record.LostWrites {
+			records[0].LostWrites.State = meta.ConfirmedLoss
+		}
+		return err
+	}), newIncompleteFileError(record))
 }
 
 // checkOtherWriters is the Sync of a handle that has changed nothing, and so asks about the writes of other handles.
-//
-// A handle that has changed the file gets the outcome of its own changes, and a writable one ignores a PossibleLoss.
-// Otherwise no database could recover after the crash of a node.
+// A writable one ignores a PossibleLoss, because a database syncs its journal before it recovers from a crash.
 func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.waitForAppenders(ctx, h.inode.number, func() bool { return false }); err != nil {
-		return err
-	}
 	record, err := s.getRecordWithLostWrites(ctx, h.inode)
 	if err != nil {
 		return err
-	} else if state := record.LostWrites.State; state == meta.ConfirmedLoss || (state == meta.PossibleLoss && !h.options.IsWritable) {
+	} else if state := record.LostWrites.State; state >= meta.ConfirmedLoss || (state == meta.PossibleLoss && !h.options.IsWritable) {
 		return newIncompleteFileError(record)
 	}
 	return nil
 }
 
-// getRecordWithLostWrites recalls another node's exclusive lock, which makes that node publish its buffer or mark the file.
+// getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.
 func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.Inode, error) {
+	if err := s.waitForAppenders(ctx, n.number, func() bool { return false }); err != nil {
+		return nil, err
+	}
 	outcome := n.unstoredOutcome.Load() // It may be stored after the read of the record.
 	record, err := s.getRecord(ctx, n)
 	if err != nil {

@@ -54,7 +54,7 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 	hold := s.horizon.Acquire()
 	defer s.horizon.Release(hold)
 	n.noteRefill(offset, len(destination))
-	n.open.markMapped()
+	s.fs.markMapped(&n.open, n.getMode() == exclusive)
 	return s.readCachedAndUnlock(ctx, h, offset, destination, nil)
 }
 

@@ -87,7 +87,7 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 		if _, err := t.requireDirectory(parent); err != nil {
 			return err
 		}
-		t.Delete(bindings[0].getEntryKey())
+		t.Delete(t.buildEntryKey(bindings[0].nameKey))
 		t.dropLink(records[0])
 		t.touch(parent)
 		return nil
@@ -195,7 +195,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 	return s.getAttributesAfterChange(n)
 }
 
-// Rename moves or exchanges names. It publishes the buffered writes of the files first.
+// Rename moves or exchanges names. It publishes the buffered writes of the files first, also of those below a directory.
 func (fs *FileSystem) Rename(ctx context.Context, oldParent uint64, oldName string, newParent uint64, newName string, mode RenameMode) error {
 	return fs.RenameWithOptions(ctx, oldParent, oldName, newParent, newName, mode, RemovalOptions{})
 }
@@ -230,7 +230,12 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 			moved = bindings
 		}
 		for _, b := range moved {
-			if err := t.requireNoBufferedAppends(b.inode); err != nil {
+			if b.fileType == syscall.S_IFDIR {
+				err = t.requireCompleteTree(b.inode.number)
+			} else {
+				err = t.requireNoBufferedAppends(b.inode)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -256,7 +261,7 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		}
 		if t.bind(target.nameKey, records[0]); mode == RenameExchange {
 			t.bind(source.nameKey, records[1])
-		} else if t.Delete(source.getEntryKey()); records[1] != nil {
+		} else if t.Delete(t.buildEntryKey(source.nameKey)); records[1] != nil {
 			t.dropLink(records[1])
 		}
 		t.touch(oldParent)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // maxInlineWidth limits a commit with notifications. The read that checks them has two more queries.
@@ -22,8 +24,8 @@ const maxInlineWidth = kv.MaxWidth - 2
 // the inode's mutexes, and a refresh never waits for a call that is in it, so two nodes can notify each other.
 // If the last round has found subscribers, the next change has no such condition, and its commit carries their notifications.
 //
-// A node that has deferred its subscription under a read lease may have stalled. So the commit also asks the store for
-// the recent holders of leases on the file, and they are notified like subscribers.
+// A node that opens a file under a read lease defers its subscription. So the commit also asks the store for
+// the holders of unreleased leases on the file, and they are notified like subscribers.
 type notifier struct {
 	// A notification is due until rounds has reached changedRevision.
 	changedRevision atomic.Int64
@@ -32,9 +34,12 @@ type notifier struct {
 	// in it, or were in an earlier round.
 	formerHolders    atomic.Uint64
 	reportedRevision atomic.Int64
-	// publishedSize is the size in this node's last commit. Another node may have died before its notification of any other.
-	publishedSize atomic.Uint64
-	isRunning     atomic.Bool
+	// notifiedVersion is 1 plus the meta.Inode.AttributeVersion of this node's last commit that has affected kernels. The node
+	// that committed any other version may not have notified yet, or have died.
+	notifiedVersion atomic.Uint64
+	// replacedOwnerRevision is that of the last inodeChange that had one. The first round after that change includes findOpeners.
+	replacedOwnerRevision atomic.Int64
+	isRunning             atomic.Bool
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
 	knownSubscribers atomic.Pointer[[]uint64]
 	lastInline       atomic.Pointer[inlineNotifications]
@@ -61,15 +66,37 @@ type inodeChange struct {
 	affectsKernels bool
 	// endsUnlocked means that this node holds no lock on the inode afterwards. It requires the inode's mutex.
 	endsUnlocked bool
+	// replacedOwnerRevision is the revision of the current version if the owner or an ACL changes, and otherwise 0.
+	replacedOwnerRevision int64
+	movesDirectory        bool
 }
 
-// describeChange compares the next version of n with the current one.
-func (n *inode) describeChange(next *meta.Inode) inodeChange {
+// describeChange compares the next version of n with the current one, and sets its AttributeVersion. With
+// promisesVisibility, kernels must get the size and permissions even if this commit leaves them as they are.
+func (n *inode) describeChange(next *meta.Inode, promisesVisibility bool) inodeChange {
 	current := n.record.Load()
-	if current == nil || next.IsDirectory() {
-		return inodeChange{inode: n, endsUnlocked: next.Writer == 0}
+	var replacedOwnerRevision int64
+	if current != nil && !hasSameOwnerAndACLs(current, next) {
+		replacedOwnerRevision = current.Revision
 	}
-	return inodeChange{n, current.Size != next.Size || !hasSamePermissions(current, next), next.Writer == 0 && n.getMode() != shared}
+	if current == nil || next.IsDirectory() {
+		return inodeChange{n, false, next.Writer == 0, replacedOwnerRevision, current != nil && next.Links > 0 && next.Parent != current.Parent}
+	}
+	isChanged := current.Size != next.Size || !hasSamePermissions(current, next)
+	if next.AttributeVersion = current.AttributeVersion; isChanged || current.SharedAppend != next.SharedAppend {
+		next.AttributeVersion++
+	}
+	// The size in the record lacks the shared appends.
+	affectsKernels := isChanged || (promisesVisibility && (current.SharedAppend || !n.kernel.notifier.isNotified(next)))
+	return inodeChange{n, affectsKernels, next.Writer == 0 && n.getMode() != shared, replacedOwnerRevision, false}
+}
+
+func (o *notifier) isNotified(record *meta.Inode) bool {
+	return o.notifiedVersion.Load() == 1+uint64(record.AttributeVersion)
+}
+
+func (o *notifier) markNotified(record *meta.Inode) {
+	o.notifiedVersion.Store(1 + uint64(record.AttributeVersion))
 }
 
 // commitChanges commits operation with the subscriptions that changes require, and notes which notifications are due.
@@ -79,6 +106,13 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 		if n := change.inode; change.endsUnlocked && s.needsSubscription(n) {
 			operation.Put(lock.GetSubscriptionKey(n.number, s.ID), nil)
 			subscribed = append(subscribed, n)
+		}
+		if change.movesDirectory {
+			s.pinIfDeferred(change.inode)
+		}
+		if change.replacedOwnerRevision != 0 {
+			operation.AskForFormerHolders(change.inode.number, 0)
+			raiseTo(&change.inode.kernel.notifier.replacedOwnerRevision, change.replacedOwnerRevision)
 		}
 	}
 	if len(changes) == 1 && changes[0].affectsKernels && len(changes[0].inode.kernel.notifier.getKnownSubscribers()) > 0 {
@@ -101,6 +135,13 @@ func (n *inode) askForFormerHolders(operation *kv.Operation) {
 	}
 }
 
+func (s *session) getFormerHolders(operation *kv.Operation) readlease.Groups {
+	if s.horizon.FollowsFullStore() {
+		return readlease.AllGroups
+	}
+	return operation.GetFormerHolders()
+}
+
 // commitWithSubscribers commits a change of the size or permissions of n, which is expected to have subscribers.
 func (s *session) commitWithSubscribers(operation *kv.Operation, n *inode) (revision int64, err error) {
 	o := &n.kernel.notifier
@@ -109,7 +150,7 @@ func (s *session) commitWithSubscribers(operation *kv.Operation, n *inode) (revi
 		s.locks.PlanNotifications(operation, n.number, recipients)
 		if revision, err = s.Committer.Commit(operation); err == nil {
 			o.lastInline.Store(&inlineNotifications{s.ID, revision, recipients})
-			o.noteChange(revision, true, operation.GetFormerHolders())
+			o.noteChange(revision, true, s.getFormerHolders(operation))
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
@@ -134,6 +175,9 @@ func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []
 			lock.RequireNoOtherSubscriber(operation, n.number, ownID)
 			n.askForFormerHolders(operation)
 		}
+		if change.replacedOwnerRevision != 0 {
+			operation.RequireEmpty(meta.ClassPin.BuildSpan(operation, change.inode.number))
+		}
 	}
 	revision, err = s.Committer.Commit(operation)
 	mayHaveSubscribers := operation.CountConditions() > conditionCount && errors.Is(err, kv.ErrConflict)
@@ -145,8 +189,8 @@ func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []
 		return 0, err
 	}
 	for _, change := range changes {
-		if change.affectsKernels {
-			change.inode.kernel.notifier.noteChange(revision, mayHaveSubscribers, operation.GetFormerHolders())
+		if n, changesOwner := change.inode, change.replacedOwnerRevision != 0; change.affectsKernels || changesOwner {
+			n.kernel.notifier.noteChange(revision, mayHaveSubscribers || (changesOwner && s.mayHaveUnpinnedOpener(n)), s.getFormerHolders(operation))
 		}
 	}
 	return revision, nil
@@ -161,14 +205,13 @@ func (o *notifier) noteChange(revision int64, mayHaveSubscribers bool, formerHol
 }
 
 // commitPublication is commitChanges for the next version of a file that is locked exclusively or being compacted.
-func (s *session) commitPublication(operation *kv.Operation, n *inode, next *meta.Inode) (revision int64, err error) {
+func (s *session) commitPublication(operation *kv.Operation, change inodeChange, next *meta.Inode) (revision int64, err error) {
+	n := change.inode
 	if next.SharedAppend || n.getMode() != exclusive { // A compaction leaves the size that programs see unchanged.
 		return s.Committer.Commit(operation)
 	}
-	change, publishedSize := n.describeChange(next), &n.kernel.notifier.publishedSize
-	change.affectsKernels = change.affectsKernels || next.Size != publishedSize.Load()
 	if revision, err = s.commitChanges(operation, change); err == nil {
-		publishedSize.Store(next.Size)
+		n.kernel.notifier.markNotified(next)
 	}
 	return revision, err
 }
@@ -182,12 +225,23 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 	}
 	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
 		revision := o.changedRevision.Load()
+		if replaced := o.replacedOwnerRevision.Load(); replaced != 0 && replaced >= o.rounds.revision.Load() {
+			openers, err := s.findOpeners(ctx, n, replaced)
+			if err != nil {
+				return 0, err
+			}
+			o.formerHolders.Or(uint64(openers))
+		}
 		formerHolders := o.formerHolders.Swap(0)
 		var notified []uint64
 		if inline := o.lastInline.Load(); inline != nil && inline.sender == s.ID && inline.revision == revision {
 			notified = inline.recipients
 		}
-		subscribers, err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders), notified)
+		var version []byte
+		if record := n.record.Load(); record.Revision >= revision {
+			version = encodeKernelVersion(record)
+		}
+		subscribers, err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders), notified, version)
 		if o.knownSubscribers.Store(&subscribers); err != nil {
 			o.formerHolders.Or(formerHolders)
 		}
@@ -200,10 +254,12 @@ func (o *notifier) isDue() bool {
 }
 
 // notifyAfterChange is notifySubscribers for a call that has taken effect, and so must not fail because it is
-// interrupted or the store is full. The notification then continues in the background.
+// interrupted or the store is full. After an interrupt, the notification continues in the background.
 func (s *session) notifyAfterChange(ctx context.Context, n *inode) error {
-	if err := s.notifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
-		return err
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, kv.StoreFullRetryDelay) {
+		if err := s.notifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
+			return err
+		}
 	}
 	s.notifyInBackground(n)
 	return nil
@@ -220,10 +276,49 @@ func (s *session) notifyInBackground(n *inode) {
 func (s *session) serveNotification(notification kv.Pair) {
 	n := s.fs.table.acquire(meta.GetKeyNumber(notification.Key, 1))
 	defer s.fs.table.release(n)
-	if hasReader, _ := n.kernel.subscription.getState(s); hasReader && s.recordLeaseAndRefresh(s.Lifetime, n) != nil {
+	raiseTo(&n.kernel.owner.notifiedRevision, notification.ModRevision)
+	knownRecord := n.record.Load()
+	// The store need not report this node to the sender again, and a change can precede the key.
+	hasReader, hasKey := n.kernel.subscription.getState(s)
+	if hasReader && ((!hasKey && s.subscribe(s.Lifetime, n) != nil) || s.refreshKernelCopy(s.Lifetime, n) != nil) {
+		return
+	} else if !hasReader && s.serveOwnerNotification(n) != nil {
 		return
 	}
 	var operation kv.Operation
 	lock.PlanAcknowledgement(&operation, notification)
 	_, _ = s.Committer.Commit(&operation)
+	if version := encodeKernelVersion(knownRecord); hasReader && version != nil && bytes.Equal(version, encodeKernelVersion(n.record.Load())) {
+		s.storeKernelVersion(n, version)
+	}
+}
+
+// encodeKernelVersion returns the value of a subscription whose kernel has been refreshed since record, or nil if that
+// would not imply that it has the size.
+func encodeKernelVersion(record *meta.Inode) []byte {
+	if record == nil || record.SharedAppend {
+		return nil
+	}
+	return meta.EncodeNumber(uint64(record.AttributeVersion))
+}
+
+// storeKernelVersion follows a notification that has changed nothing. Each other node would otherwise send one too, with its
+// first overwrite of the file.
+func (s *session) storeKernelVersion(n *inode, version []byte) {
+	if s.lockInode(s.Lifetime, n) != nil {
+		return
+	}
+	defer n.mutex.Unlock()
+	u, key := &n.kernel.subscription, lock.GetSubscriptionKey(n.number, s.ID)
+	u.mutex.Lock()
+	hasKey, keyRevision := u.session == s, u.revision
+	if u.mutex.Unlock(); !hasKey {
+		return
+	}
+	var operation kv.Operation
+	operation.RequireRevision(key, keyRevision)
+	operation.Put(key, version)
+	if revision, err := s.Committer.Commit(&operation); err == nil {
+		s.noteSubscription(n, revision)
+	}
 }

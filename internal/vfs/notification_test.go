@@ -87,3 +87,89 @@ func TestKnownSubscribersCanBeOutOfDate(t *testing.T) {
 		require.Empty(f.t, f.listNotificationRevisions())
 	})
 }
+
+// The last call changes nothing, but returns only once the kernel has what the other node has committed.
+func TestCallDoesNotRelyOnTheNotificationOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	setSize := func(size uint64) vfs.AttributeChange { return vfs.AttributeChange{Size: &size} }
+	setMode := func(mode uint32) vfs.AttributeChange { return vfs.AttributeChange{Mode: &mode} }
+	for name, c := range map[string]struct {
+		expected, other vfs.AttributeChange
+		overwrites      bool
+	}{
+		"overwrite":        {setSize(7), setSize(0), true},
+		"truncation":       {setSize(7), setSize(9), false},
+		"truncation to 0":  {setSize(0), setSize(9), false},
+		"change of a mode": {setMode(0o600), setMode(0o666), false},
+	} {
+		runWithSubscriptionFixture(t, name, func(f *subscriptionFixture) {
+			setAttributes := func(fs *vfs.FileSystem, change vfs.AttributeChange) vfs.Attributes {
+				attributes, err := fs.SetAttributes(f.t.Context(), f.inode, change)
+				require.NoError(f.t, err)
+				return attributes
+			}
+			f.openFile(f.reader, vfs.OpenOptions{})
+			handle, expected := f.openFile(f.writer, writeOnly), setAttributes(f.writer, c.expected)
+			setAttributes(startNode(f.t, f.volume, nil), c.other)
+			time.Sleep(2 * time.Second) // The next maintenance pass of the reader repeats the refresh.
+			dying, connection := f.startDroppingNode(cachelessKernel{})
+			connection.diesAtKey.Store(new(meta.ClassSubscription.Key(f.inode)))
+			go func() { _, _ = dying.SetAttributes(f.t.Context(), f.inode, c.expected) }()
+			time.Sleep(20 * time.Second)
+			require.NotEqual(f.t, [2]uint64{expected.Size, uint64(expected.Mode)}, f.kernel.getSizeAndMode())
+
+			if c.overwrites {
+				require.NoError(f.t, handle.Write(f.t.Context(), 0, []byte("x"), vfs.WriteOptions{IsSynchronous: true}))
+			} else {
+				setAttributes(f.writer, c.expected)
+			}
+			require.Equal(f.t, [2]uint64{expected.Size, uint64(expected.Mode)}, f.kernel.getSizeAndMode())
+		})
+	}
+}
+
+func TestOverwritesOfSeveralNodesNotifyOnceEach(t *testing.T) {
+	t.Parallel()
+	runWithSubscriptionFixture(t, "two writers", func(f *subscriptionFixture) {
+		f.openFile(f.reader, vfs.OpenOptions{})
+		handles := []*vfs.Handle{f.openFile(f.writer, writeOnly), f.openFile(startNode(f.t, f.volume, nil), writeOnly)}
+		for index := range 10 {
+			require.NoError(f.t, handles[index%2].Write(f.t.Context(), 0, []byte("x"), vfs.WriteOptions{IsSynchronous: true}))
+		}
+		require.EqualValues(f.t, len(handles), f.kernel.refreshCount.Load())
+	})
+}
+
+func TestOnlyOneOfTheNodesThatOverwriteAFileNotifiesItsReader(t *testing.T) {
+	runWithSubscriptionFixture(t, "four nodes", func(f *subscriptionFixture) {
+		f.openKnownReader()
+		refreshCount := f.kernel.refreshCount.Load()
+		var handle *vfs.Handle
+		for range 4 {
+			handle = f.openFile(startNode(f.t, f.volume, nil), writeOnly)
+			require.NoError(f.t, handle.Write(f.t.Context(), 0, []byte("y"), vfs.WriteOptions{IsSynchronous: true}))
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(f.t, refreshCount+1, f.kernel.refreshCount.Load())
+		f.appendAndFlush(handle)
+		require.EqualValues(f.t, 2, f.kernel.size.Load())
+	})
+}
+
+func TestRepeatedOpensShareASubscriptionThatMissesNoChange(t *testing.T) {
+	runWithSubscriptionFixture(t, "a file with a writer", func(f *subscriptionFixture) {
+		output := f.openFile(f.writer, writeOnly)
+		require.NoError(f.t, output.Write(f.t.Context(), 0, []byte("x"), vfs.WriteOptions{}))
+		for index := range 6 {
+			_, err := f.reader.GetAttributes(f.t.Context(), f.inode)
+			require.NoError(f.t, err)
+			start := time.Now()
+			openFile(f.t, f.reader, f.inode, vfs.OpenOptions{}).Close()
+			require.Equal(f.t, index >= 4, time.Since(start) == 0, "open %d", index)
+		}
+		require.NoError(f.t, output.Flush(f.t.Context(), 0))
+		require.EqualValues(f.t, 1, f.kernel.size.Load(), "the next open does not refresh the kernel")
+		time.Sleep(time.Second)
+		require.Zero(f.t, f.volume.CountKeys(meta.ClassSubscription))
+	})
+}

@@ -29,12 +29,15 @@ type openState struct {
 
 	mutex   sync.Mutex
 	handles handleSet
+	// handlesArray backs handles until there are two.
+	handlesArray [1]*Handle
 	// lockingHandles has the handles whose lockedRanges include a lock of each owner.
-	lockingHandles map[lockOwner][]*Handle
-	writerCount    int
-	isMapped       bool
-	hold           alloc.Hold
-	pinRevision    int64
+	lockingHandles      map[lockOwner][]*Handle
+	writerCount         int
+	isMapped            bool
+	hasHadWritablePages bool
+	hold                alloc.Hold
+	pinRevision         int64
 	// isLongOpen means that an earlier maintenance pass has seen the handles.
 	isLongOpen bool
 	// session owns hold and pinRevision.
@@ -66,10 +69,25 @@ func (o *openState) hasMapping() bool {
 	return o.isMapped
 }
 
-func (o *openState) markMapped() {
+// markMapped notes a page fill through an open handle.
+func (fs *FileSystem) markMapped(o *openState, isWritable bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isMapped = true
+	if o.isMapped = true; !isWritable {
+		return
+	}
+	if fs.writableFillCount.Add(1); !o.hasHadWritablePages {
+		o.hasHadWritablePages = true
+		fs.writablePageFileCount.Add(1)
+	}
+}
+
+// CountWritableFills returns the number of fills of writable pages, or 0 if all their files are closed.
+func (fs *FileSystem) CountWritableFills() uint64 {
+	if fs.writablePageFileCount.Load() == 0 {
+		return 0
+	}
+	return fs.writableFillCount.Load()
 }
 
 // failWriters fails every writable handle, because they share one buffer.
@@ -102,6 +120,9 @@ func (n *inode) dropOpenState() {
 // registerHandle requires open.mutex.
 func (s *session) registerHandle(h *Handle) {
 	o := &h.inode.open
+	if o.handles == nil {
+		o.handles = o.handlesArray[:0]
+	}
 	if o.handles.add(h); o.session == nil || o.session.ID < s.ID {
 		o.session = s // A call that began in a lost session must not take over the hold of the next.
 	}
@@ -172,7 +193,10 @@ func (o *openState) releaseIfClosed(number uint64) {
 		operation.Delete(key)
 		o.session.Committer.DeferRelease(&operation)
 	}
-	o.pinRevision, o.isLongOpen, o.isMapped = 0, false, false
+	if o.hasHadWritablePages {
+		o.session.fs.writablePageFileCount.Add(-1)
+	}
+	o.pinRevision, o.isLongOpen, o.isMapped, o.hasHadWritablePages = 0, false, false, false
 	o.splitAppend.Store(nil)
 }
 

@@ -3,86 +3,86 @@ package vfs
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/quota"
 )
 
-// maxPreallocationCount bounds the keys that a large fallocate reads. One for less than this fraction of the
-// volume is only compared with the free space.
-const maxPreallocationCount = 4096
+// AllocateOptions modify Allocate.
+type AllocateOptions struct {
+	KeepsSize bool
+	// Zeroes makes the range read as zeros, and frees the chunks that it covers.
+	Zeroes bool
+	// Releases ends the reservation of the chunks in the range, instead of reserving it.
+	Releases         bool
+	ClearsPrivileges bool
+}
 
-// preallocate returns syscall.ENOSPC unless the free space covers a range of record, beside the blocks that earlier
-// calls have promised to other files and that are not yet written. It requires the exclusive lock.
-func (s *session) preallocate(ctx context.Context, record *meta.Inode, offset, length uint64) error {
+// errNotAdmitted ends an attempt of Allocate, because the admission must not hold the inode's mutex.
+var errNotAdmitted = errors.New("the preallocation exceeds the admitted blocks")
+
+// Allocate implements fallocate; see meta.Preallocation.
+func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options AllocateOptions) error {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return err
+	}
+	n, end := h.inode, offset+length
+	if end > meta.MaxFileSize {
+		return syscall.EFBIG
+	}
+	h.hasChangedFile.Store(true)
+	admitted := quota.Request{Resource: quota.Blocks}
+	changeFile := func() (err error) {
+		if options.Releases {
+			firstChunk := (offset + meta.ChunkSize - 1) / meta.ChunkSize
+			err = s.getBuffer(n).ReleasePreallocation(ctx, meta.BlockRange{Start: firstChunk * meta.BlocksPerChunk, End: end / meta.ChunkSize * meta.BlocksPerChunk})
+		} else if length > 0 { // A chunk stores all blocks up to its last written one.
+			err = s.preallocate(ctx, n, meta.BlockRange{Start: offset / meta.ChunkSize * meta.BlocksPerChunk, End: meta.CountBlocks(int(end))}, &admitted)
+		}
+		if err == nil && options.Zeroes {
+			err = s.zeroRange(n, offset, min(end, n.record.Load().Size))
+		}
+		if err != nil {
+			return err
+		}
+		working := s.getBuffer(n).Record
+		if s.markModified(working, options.ClearsPrivileges); !options.KeepsSize {
+			working.Size = max(working.Size, end)
+		}
+		return nil
+	}
 	for {
-		usage, err := s.fs.GetUsage(ctx)
-		if err != nil {
+		if err := s.modify(ctx, n, changeFile); !errors.Is(err, errNotAdmitted) {
 			return err
-		}
-		blockCount, availableBlocks := meta.CountBlocks(int(length)), record.Blocks+usage.TotalBlocks-usage.UsedBlocks
-		if blockCount > availableBlocks {
-			return syscall.ENOSPC
-		} else if blockCount <= usage.TotalBlocks/maxPreallocationCount {
-			return nil
-		}
-		ownKey, allKeys := meta.ClassPreallocation.Key(record.Number), meta.ClassPreallocation.GetSpan()
-		snapshot, err := s.Client.ReadAlone(ctx, kv.Query{Span: allKeys})
-		if err != nil {
-			return err
-		}
-		unwritten, err := s.countUnwrittenBlocks(ctx, snapshot.Results[0].Pairs)
-		if err != nil {
-			return err
-		}
-		promisedBlocks := record.Blocks + unwritten[record.Number]
-		promisedBlocks = max(promisedBlocks, min(promisedBlocks+blockCount, meta.CountBlocks(int(offset+length))))
-		requiredBlocks := promisedBlocks
-		delete(unwritten, record.Number)
-		for _, count := range unwritten {
-			requiredBlocks += count
-		}
-		if promisedBlocks == record.Blocks {
-			return nil
-		} else if requiredBlocks > availableBlocks {
-			return syscall.ENOSPC
-		}
-		var operation kv.Operation
-		operation.RequireNoneNewer(allKeys, snapshot.Revision)
-		operation.Put(ownKey, meta.EncodeNumber(promisedBlocks))
-		if _, err := s.Committer.Commit(&operation); !errors.Is(err, kv.ErrConflict) {
+		} else if err := s.quotas.AdmitPreallocation(ctx, admitted); err != nil {
 			return err
 		}
 	}
 }
 
-// countUnwrittenBlocks returns, by inode, how many of the blocks that pairs promise are still unwritten. It deletes
-// the keys of files that were written, truncated or deleted since.
-func (s *session) countUnwrittenBlocks(ctx context.Context, pairs []kv.Pair) (map[uint64]uint64, error) {
-	unwritten := map[uint64]uint64{}
-	for batch := range slices.Chunk(pairs, kv.MaxWidth/2) {
-		queries := make([]kv.Query, len(batch))
-		for index, pair := range batch {
-			queries[index] = kv.Get(meta.ClassInode.Key(meta.GetKeyNumber(pair.Key, 0)))
-		}
-		snapshot, err := s.Client.ReadAlone(ctx, queries...)
-		if err != nil {
-			return nil, err
-		}
-		for index, pair := range batch {
-			promisedBlocks, _ := meta.DecodeNumber(pair.Value) // A corrupt record promises nothing.
-			record, err := decodeLiveInode(snapshot.Results[index].GetFirst())
-			if err == nil && record.Revision > pair.ModRevision { // The fallocate has published its size.
-				promisedBlocks = min(promisedBlocks, meta.CountBlocks(int(record.Size)))
-			}
-			if err != nil || record.Links == 0 || record.Blocks >= promisedBlocks {
-				s.deferDeletion(pair.Key, pair.ModRevision)
-			} else {
-				unwritten[record.Number] = promisedBlocks - record.Blocks
-			}
-		}
+// preallocate adds blocks to the preallocation of a file without unpublished writes. If that takes more than admitted,
+// it raises that and returns errNotAdmitted. It requires the inode's mutex and the exclusive lock.
+func (s *session) preallocate(ctx context.Context, n *inode, blocks meta.BlockRange, admitted *quota.Request) error {
+	b := s.getBuffer(n)
+	previous := b.Record.Preallocation
+	next, err := b.PlanPreallocation(ctx, blocks)
+	if err != nil {
+		return err
+	} else if amount := int64(next.UnwrittenBlocks - previous.UnwrittenBlocks); amount > admitted.Amount {
+		admitted.Owner, admitted.Amount = b.Record.GetOwner(), amount
+		return errNotAdmitted
 	}
-	return unwritten, nil
+	if b.Record.Preallocation = next; !s.quotas.NeedsConfirmation(*admitted) {
+		return nil
+	} else if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
+		return err
+	} else if err := s.quotas.ConfirmPreallocation(s.Lifetime, *admitted); err != nil {
+		s.getBuffer(n).Record.Preallocation = previous
+		_ = s.publish(n, keepLock, &kv.Operation{}) // A failed fallocate may leave its space reserved.
+		return err
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -13,12 +14,19 @@ import (
 
 // The admit functions run before a call has had an effect. All but admitPageFill run without the mutex of any inode.
 
-// CountInodes returns the number of inodes in the volume, as of about a second ago.
-func (fs *FileSystem) CountInodes(ctx context.Context) (uint64, error) {
-	return quota.CountInodes(ctx, fs.client)
+// ReadCounters returns the usage of the whole volume, as of about a second ago.
+func (fs *FileSystem) ReadCounters(ctx context.Context) (meta.AccountUsage, error) {
+	return quota.ReadVolumeCounters(ctx, fs.client)
 }
 
-// publishInodes is the session's quota.PublishFunc.
+func (s *session) startPublishingAll() {
+	var numbers []uint64
+	for _, n := range s.fs.table.listAll() {
+		numbers = append(numbers, n.number)
+	}
+	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
+}
+
 func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
@@ -80,26 +88,35 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 		return nil
 	}
 	record, err := s.getRecentRecord(ctx, n)
-	if err != nil || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
+	if err != nil {
 		return err
 	}
-	blockCount := meta.CountBlocks(length)
-	if !isAppend {
-		if blockCount, err = s.lockAndCountAddedBlocks(ctx, n, offset, length); err != nil {
-			return err
-		}
+	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Inode: n.number}
+	if isAppend {
+		offset = max(offset, record.Size)
+		blocks := meta.BlockRange{Start: offset / disk.BlockSize, End: meta.CountBlocks(int(offset) + length)}
+		request.Amount = int64(min(meta.CountBlocks(length), blocks.End-blocks.Start-record.Preallocation.Ranges.CountOverlap(blocks)))
+		return s.quotas.Admit(ctx, request)
 	}
-	return s.quotas.Admit(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: int64(blockCount), Inode: n.number})
+	// New chunks at the end of a file need no count under its lock.
+	if request.Amount = int64(meta.CountBlocks(length)); offset >= record.Size && offset%meta.ChunkSize == 0 && s.quotas.TryAdmit(request) {
+		return nil
+	} else if !s.quotas.IsLimited(request.Owner, quota.Blocks) {
+		return nil
+	} else if request.Amount, request.ReplacedBlocks, err = s.lockAndCountBlocks(ctx, n, offset, length); err != nil {
+		return err
+	}
+	return s.quotas.Admit(ctx, request)
 }
 
-func (s *session) lockAndCountAddedBlocks(ctx context.Context, n *inode, offset uint64, length int) (blockCount uint64, err error) {
+func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount, replacedCount int64, err error) {
 	if err := s.waitForAppends(ctx, n); err != nil {
-		return 0, err
+		return 0, 0, err
 	} else if err := s.lockExclusive(ctx, n, false); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer n.mutex.Unlock()
-	return s.countAddedBlocks(ctx, n, offset, length)
+	return s.countWrittenBlocks(ctx, n, offset, length)
 }
 
 // admitPageFill refuses writable pages of a hole to an owner that is beyond a limit, because a refusal of their
@@ -112,24 +129,32 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	if offset >= record.Size || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
 		return nil
 	}
-	if blockCount, err := s.countAddedBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset))); blockCount == 0 {
+	if blockCount, _, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset))); blockCount == 0 {
 		return err
 	}
 	return s.quotas.CheckNotExceeded(ctx, record.GetOwner())
 }
 
-// countAddedBlocks returns by how many blocks a write would grow the file. It requires the inode's mutex and a lock.
-func (s *session) countAddedBlocks(ctx context.Context, n *inode, offset uint64, length int) (blockCount uint64, err error) {
+// countWrittenBlocks returns how many blocks a write would add to the file beyond its preallocation, and how many
+// published ones it would replace. It requires the inode's mutex and a lock.
+func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount, replacedCount int64, err error) {
+	preallocated := n.record.Load().Preallocation.Ranges
 	first, end := meta.GetChunkRange(offset, length)
 	for index := first; index < end; index++ {
 		oldLength, err := s.getChunkLength(ctx, n, index)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		_, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
-		blockCount += meta.CountBlocks(max(to, oldLength)) - meta.CountBlocks(oldLength)
+		start := index * meta.BlocksPerChunk
+		added := meta.BlockRange{Start: start + meta.CountBlocks(oldLength), End: start + meta.CountBlocks(max(to, oldLength))}
+		addedCount += int64(added.End - added.Start - preallocated.CountOverlap(added))
+		hasUnwrittenBlocks := preallocated.CountOverlap(meta.BlockRange{Start: added.Start, End: start + meta.BlocksPerChunk}) > 0
+		if !hasUnwrittenBlocks && (n.buffer == nil || !n.buffer.HasChunk(index)) {
+			replacedCount += int64(meta.CountBlocks(oldLength))
+		}
 	}
-	return blockCount, nil
+	return addedCount, replacedCount, nil
 }
 
 // getChunkLength returns how many bytes of a chunk are stored or buffered.
@@ -139,18 +164,6 @@ func (s *session) getChunkLength(ctx context.Context, n *inode, index uint64) (i
 	}
 	extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock)
 	return int(extentBlock.GetChunk(index).Length), err
-}
-
-// admitPreallocation assumes that all blocks of the file lie in the range of length bytes.
-func (s *session) admitPreallocation(ctx context.Context, n *inode, length uint64) error {
-	if !s.quotas.HasLimits() {
-		return nil
-	}
-	record, err := s.getRecentRecord(ctx, n)
-	if err != nil {
-		return err
-	}
-	return s.quotas.Admit(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: int64(meta.CountBlocks(int(length))) - int64(record.Blocks)})
 }
 
 // admitOwnerChange lets root exceed the limits of the new owner.
@@ -171,6 +184,6 @@ func (s *session) admitOwnerChange(ctx context.Context, n *inode, change Attribu
 	if err := s.quotas.Admit(ctx, request); err != nil {
 		return err
 	}
-	request.Resource, request.Amount = quota.Blocks, int64(n.record.Load().Blocks)
+	request.Resource, request.Amount = quota.Blocks, int64(n.record.Load().CountChargedBlocks())
 	return s.quotas.Admit(ctx, request)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
-	"github.com/leasefs/leasefs/internal/snapshot"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -176,6 +175,7 @@ func TestInodeLimitCoversInheritedAndChangedGroups(t *testing.T) {
 }
 
 func TestOvershootIsAtMostOneCreditOfEachOtherNode(t *testing.T) {
+	t.Parallel()
 	const nodeCount, writersPerNode, length, limit, maxCredit = 3, 4, 256 << 10, 96 << 20, 16 << 20
 	for _, isAppend := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -218,29 +218,27 @@ func TestOnlyFilesOfRootUseTheReserve(t *testing.T) {
 	})
 }
 
-// idleVolumeImage is the snapshot.Image of a volume whose files do not change.
-type idleVolumeImage struct{ *kv.Client }
-
-func (idleVolumeImage) Close() error { return nil }
-
 func TestBlocksOfSnapshotsDoNotReduceTheReserve(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const areaBytes = memvolume.AreaBlocks * disk.BlockSize
-		v, ctx := memvolume.Format(t, 100), t.Context()
-		fs := startNode(t, v, nil)
-		handle, _ := createFile(t, fs, "held")
-		require.NoError(t, handle.Write(ctx, 0, make([]byte, 2*areaBytes), vfs.WriteOptions{IsSynchronous: true}))
-		handle.Close()
-		_, err := snapshot.Create(ctx, v.Client, "snapshot", func() (snapshot.Image, error) { return idleVolumeImage{v.Client}, nil })
-		require.NoError(t, err)
-		require.NoError(t, fs.Remove(ctx, meta.RootInode, "held", false))
-		time.Sleep(time.Minute)
-
-		handle, _ = createUserFile(t, fs, "user")
-		require.EqualValues(t, 97*areaBytes, writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC))
-		handle, _ = createFile(t, fs, "root")
-		require.NoError(t, handle.Write(ctx, 0, make([]byte, areaBytes), vfs.WriteOptions{IsSynchronous: true}))
-	})
+	t.Parallel()
+	for _, change := range []string{"overwrite", "truncate", "truncate long before"} {
+		synctest.Test(t, func(t *testing.T) {
+			v, ctx := memvolume.Format(t, 100), t.Context()
+			fs := startNode(t, v, nil)
+			handle, number := createUserFile(t, fs, "held")
+			require.NoError(t, handle.Write(ctx, 0, make([]byte, 60*areaBytes), vfs.WriteOptions{IsSynchronous: true}))
+			createSnapshot(t, v)
+			if time.Sleep(3 * time.Second); change != "overwrite" {
+				_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(0))})
+				require.NoError(t, err)
+			}
+			if change == "truncate long before" {
+				time.Sleep(time.Minute)
+			}
+			require.EqualValues(t, 39*areaBytes, writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC), change)
+			handle, _ = createFile(t, fs, "root")
+			require.NoError(t, handle.Write(ctx, 0, make([]byte, areaBytes), vfs.WriteOptions{IsSynchronous: true}))
+		})
+	}
 }
 
 // The kernel locks the directory during a create, so a wait would stall other users.
@@ -262,6 +260,7 @@ func TestCreateAtTheInodeLimitWaitsForNoReclamation(t *testing.T) {
 
 // There are more owners than one merge step takes, and more inodes than one count step.
 func TestVolumeWithoutCountersIsCountedWhileItChanges(t *testing.T) {
+	t.Parallel()
 	const fileCount, ownerCount, workerCount = 5000, 150, 32
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.FormatWithAreaBlocks(t, 32, 1024), t.Context()

@@ -116,8 +116,8 @@ func (s *session) readChunks(ctx context.Context, number uint64, chunks []meta.C
 // readFromView reads the published version of a file without a lock, and caches nothing. The caller
 // holds the horizon from before it read v.
 func (s *session) readFromView(ctx context.Context, v *view, offset uint64, destination []byte) (int, error) {
-	var chunks []meta.Chunk
-	var chunkOffsets []uint64
+	chunks := make([]meta.Chunk, 0, 1)
+	chunkOffsets := make([]uint64, 0, 1)
 	compacted := clampToSize(destination, offset, v.record.Size)
 	first, end := meta.GetChunkRange(offset, len(compacted))
 	for index := first; index < end; index++ {
@@ -139,6 +139,9 @@ func (s *session) readFromView(ctx context.Context, v *view, offset uint64, dest
 		}
 	}
 	if destination = clampToSize(destination, offset, size); len(chunks) == 0 {
+		if err := s.WaitUntilValid(ctx); err != nil { // The caller's advisory lock may have passed on before v was read.
+			return 0, err
+		}
 		return len(destination), nil
 	}
 	contents, err := s.readChunks(ctx, v.record.Number, chunks)

@@ -9,8 +9,12 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// maxRenewalCount bounds the reads that extend the lease of one lookup.
-const maxRenewalCount = 6
+const (
+	// maxRenewalCount bounds the reads that extend the lease of one lookup.
+	maxRenewalCount = 6
+	// maxRenewalDelay is how long after its expiry a lease is renewed. It covers the gaps within a call on an overloaded node.
+	maxRenewalDelay = 500 * time.Millisecond
+)
 
 // entryLease is a read lease on the key of an entry. Its Duration is 0 if the store has granted none.
 type entryLease struct {
@@ -46,13 +50,15 @@ func (s *session) readEntry(ctx context.Context, key string) (entryRead, error) 
 	return newEntryRead(key, &snapshot, 0, start), nil
 }
 
-// leasedEntry is a file's record under a read lease on its entry. Every change of that record rewrites
+// leasedEntry is an inode's record under a read lease on its entry. Every change of that record rewrites
 // or deletes the entry, so the lease is a shared lock on the file that the store ends by itself. It
 // serves the requests that follow a lookup or a close.
 type leasedEntry struct {
 	view
 	entryLease
 	renewalCount int
+	// followsClose is set by askForClosingLease.
+	followsClose bool
 }
 
 // getLeasedEntry returns the state of a file if a read lease makes it current at this instant, or nil.
@@ -66,36 +72,40 @@ func (s *session) getLeasedEntry(n *inode) *leasedEntry {
 
 // isRenewable reports whether the call that took a lease may still be running, and the file is likely to be unchanged.
 func (s *session) isRenewable(leased *leasedEntry) bool {
-	return leased.renewalCount < maxRenewalCount && leased.record.Writer == 0 && s.Now() < leased.expiresAt+leased.Duration &&
-		!s.Client.HasWritten(leased.key, leased.ReadLease)
+	return leased.renewalCount < maxRenewalCount && leased.record.Writer == 0 && !leased.record.IsDirectory() &&
+		s.Now() < leased.expiresAt+maxRenewalDelay && !s.Client.HasWritten(leased.key, leased.ReadLease)
 }
 
-// renewLease reads the entry again. It returns a view that was current during the call, or nil if the file has changed.
-func (s *session) renewLease(ctx context.Context, n *inode, leased *leasedEntry) (*view, error) {
+// renewLease reads the entry again. It returns nil if the file has changed. The result was current during the call, but
+// need not have a valid lease.
+func (s *session) renewLease(ctx context.Context, n *inode, leased *leasedEntry) (*leasedEntry, error) {
 	read, err := s.readEntry(ctx, leased.key)
 	if err != nil {
 		return nil, err
 	}
-	var current *view
-	var renewed *leasedEntry
+	var current, granted *leasedEntry
 	if read.pair.ModRevision == leased.record.Revision {
 		s.fs.observe(n, leased.record, read.revision)
-		if current = (&view{revision: read.revision, record: leased.record}); read.Duration > 0 {
-			renewed = &leasedEntry{*current, read.entryLease, leased.renewalCount + 1}
-		}
+		current = &leasedEntry{view{revision: read.revision, record: leased.record}, read.entryLease, leased.renewalCount + 1, false}
 	}
-	n.leased.CompareAndSwap(leased, renewed)
+	if read.Duration > 0 {
+		granted = current
+	}
+	n.leased.CompareAndSwap(leased, granted)
 	return current, nil
 }
 
-// askForClosingLease follows meta.PutInode. If the operation ends the lock with which this node created the file, it asks
-// for a lease, because a rename or stat often follows. The result, unless it is nil, is for keepClosingLease. Both
+// askForClosingLease follows meta.PutInode. If the operation ends the lock with which this node created the file, or
+// changes its attributes within the lease of that close, it asks for a lease, because a rename or stat often follows.
+// The result, unless it is nil, is for keepClosingLease. Both
 // require the inode's mutex, which excludes this node's other writes of the entry.
 func (s *session) askForClosingLease(operation *kv.Operation, n *inode, record *meta.Inode) *leasedEntry {
-	if record.Writer != 0 || !n.hasCreationLock.Load() || record.Name == "" || record.SharedAppend || n.recallCount.Load() > 0 {
+	previous := n.leased.Load()
+	isNew := n.hasCreationLock.Load() || (previous != nil && previous.followsClose && previous.record.Revision == record.Revision && s.Now() < previous.expiresAt)
+	if record.Writer != 0 || !isNew || record.Name == "" || record.SharedAppend || n.recallCount.Load() > 0 {
 		return nil
 	}
-	leased := &leasedEntry{view: view{record: record}, entryLease: entryLease{key: meta.EntryKey(record.Parent, record.Name), expiresAt: s.Now()}}
+	leased := &leasedEntry{view: view{record: record}, entryLease: entryLease{key: meta.EntryKey(record.Parent, record.Name), expiresAt: s.Now()}, followsClose: true}
 	operation.AskForLease(leased.key, &leased.ReadLease)
 	return leased
 }
@@ -125,8 +135,10 @@ func (s *session) getView(ctx context.Context, n *inode, firstExtentBlock, endEx
 	}
 	// A renewal costs the same read, and also serves the next requests.
 	if leased := n.leased.Load(); leased != nil && hasExtentBlocks(&leased.view) && s.isRenewable(leased) {
-		if v, err := s.renewLease(ctx, n, leased); v != nil || err != nil {
-			return v, err
+		if renewed, err := s.renewLease(ctx, n, leased); err != nil {
+			return nil, err
+		} else if renewed != nil {
+			return &renewed.view, nil
 		}
 	}
 	return s.fs.readView(ctx, n, firstExtentBlock, endExtentBlock)

@@ -48,7 +48,7 @@ func (t *transaction) applyStallPolicy() {
 		return
 	}
 	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
-		t.awaitedAppends = r.awaitedAppends
+		t.awaitedAppends, t.checkedTrees = r.awaitedAppends, r.checkedTrees
 	}
 }
 
@@ -143,6 +143,7 @@ type Scope struct {
 type Reservation struct {
 	session        *session
 	awaitedAppends []uint64
+	checkedTrees   map[uint64]error
 }
 
 // Reserve waits for the locks that a change of scope has to recall. It holds no ticket for the change, which
@@ -156,7 +157,7 @@ func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, e
 		start := s.Now()
 		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil && (s.Now()-start < scopeLifetime || t.attempt > 0) {
-			return &Reservation{session: s, awaitedAppends: t.awaitedAppends}, nil
+			return &Reservation{session: s, awaitedAppends: t.awaitedAppends, checkedTrees: t.checkedTrees}, nil
 		} else if err == nil {
 			t.attempt++
 		} else if !errors.Is(err, kv.ErrConflict) {
@@ -170,7 +171,13 @@ func (t *transaction) reserveScope(scope Scope) error {
 	if err != nil || len(inodes) == 0 {
 		return err
 	}
-	if scope.Inode != 0 || scope.Source != scope.Target {
+	if scope.Source != scope.Target && inodes[0].record.Load().IsDirectory() {
+		if err := t.requireCompleteTree(inodes[0].number); errors.Is(err, ErrIncompleteFile) {
+			return nil // The rename reports it.
+		} else if err != nil {
+			return err
+		}
+	} else if scope.Inode != 0 || scope.Source != scope.Target {
 		if err := t.session.publishBeforeChange(t.ctx, inodes[0]); err != nil {
 			return err
 		} else if err := t.requireNoBufferedAppends(inodes[0]); err != nil {

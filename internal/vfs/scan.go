@@ -16,6 +16,8 @@ const (
 	unorderedLookupsBeforeLockAhead = 8
 	// maxLookupGap is the longest time between two lookups of one scan.
 	maxLookupGap = 100 * time.Millisecond
+	// maxSkippedNames is how many entries a scan may omit between two lookups, if its subdirectories are to be locked.
+	maxSkippedNames = 2
 	// quietAge is how long a directory and the files looked up in it have to be unchanged.
 	quietAge = time.Second
 
@@ -60,8 +62,14 @@ func (n *inode) wasListed() bool {
 	return scan != nil && scan.listedAt != 0
 }
 
-// advance returns how many entries to read, from firstName on.
-func (d *directoryScan) advance(name string, now time.Duration, isLocked bool) (firstName string, entryCount int) {
+// readAhead is a batch of entryCount entries from firstName on.
+type readAhead struct {
+	firstName  string
+	entryCount int
+}
+
+// advance returns the batch that follows a lookup, which may be empty. For lookups in order, it starts at the previous name.
+func (d *directoryScan) advance(name string, now time.Duration, isLocked bool) readAhead {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, hasPaused := d.lastName, !isLocked && now-d.lastLookupAt > maxLookupGap
@@ -73,15 +81,20 @@ func (d *directoryScan) advance(name string, now time.Duration, isLocked bool) (
 		d.unlockedLookupCount = 0
 	}
 	if name == previous || (isLocked && name <= d.readUntil) {
-		return "", 0
+		return readAhead{}
 	}
 	if d.runLength++; d.runLength >= lookupsBeforeLockAhead || hook.IsSet(hook.LockChildrenEagerly) {
-		return name, min(max(4*d.runLength, minReadAheadEntries), maxReadAheadEntries)
+		return readAhead{min(max(previous, d.readUntil), name), min(max(4*d.runLength, minReadAheadEntries), maxReadAheadEntries)}
 	}
 	if d.unlockedLookupCount++; d.unlockedLookupCount%unorderedLookupsBeforeLockAhead == 0 {
-		return "", maxReadAheadEntries
+		return readAhead{"", maxReadAheadEntries}
 	}
-	return "", 0
+	return readAhead{}
+}
+
+// isSparse reports whether the entries of the batch show that name followed the previous lookup by chance.
+func (r readAhead) isSparse(name string, entries []meta.Entry) bool {
+	return r.firstName != "" && len(entries) > maxSkippedNames+1 && entries[maxSkippedNames+1].Name < name
 }
 
 func (d *directoryScan) addBatch(entries []meta.Entry) {
@@ -120,13 +133,16 @@ func (s *session) lockAheadOfScan(key nameKey, entry *meta.Entry) {
 		return
 	}
 	scan, isLocked := directory.getScan(), s.fs.table.findHeldChildrenLock(key.parent) != nil
-	firstName, entryCount := scan.advance(key.name, s.Now(), isLocked)
-	if entryCount == 0 || (!isLocked && !scan.wasQuiet && s.hasJustChanged(directory)) {
+	batch := scan.advance(key.name, s.Now(), isLocked)
+	if batch.entryCount == 0 || (!isLocked && !scan.wasQuiet && s.hasJustChanged(directory)) {
 		return
 	}
 	s.runInBackground(directory, &scan.isReading, func() {
-		if isLocked || s.lockChildrenIfQuiet(s.Lifetime, directory) {
-			s.lockAhead(listSubdirectories(s.readEntriesAhead(s.Lifetime, directory, firstName, entryCount)), newLockBudget(scanLockBudget))
+		if !isLocked && !s.lockChildrenIfQuiet(s.Lifetime, directory) {
+			return
+		}
+		if entries := s.readEntriesAhead(s.Lifetime, directory, batch.firstName, batch.entryCount); !batch.isSparse(key.name, entries) {
+			s.lockAhead(listSubdirectories(entries), newLockBudget(scanLockBudget))
 		}
 	})
 }
@@ -152,6 +168,9 @@ func (s *session) readEntriesAhead(ctx context.Context, directory *inode, firstN
 	}
 	entries := decodeEntries(snapshot.Results[0].Pairs)
 	s.rememberEntries(directory, entries, snapshot.Revision)
+	if following.Start == meta.EntryKey(directory.number, "") && !snapshot.Results[0].More {
+		directory.cacheListing(entries, snapshot.Revision)
+	}
 	directory.getScan().addBatch(entries)
 	return entries
 }

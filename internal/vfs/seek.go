@@ -24,6 +24,9 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 		return 0, err
 	}
 	attributes, err := s.getAttributesWithStores(ctx, h.inode)
+	if err == nil {
+		err = s.WaitUntilValid(ctx) // As in readFromView.
+	}
 	if err != nil {
 		return 0, err
 	} else if offset >= attributes.Size {

@@ -42,11 +42,12 @@ type session struct {
 	fs        *FileSystem
 	allocator *alloc.Allocator
 	horizon   *alloc.Horizon
-	writer    *chunkio.Writer
 	storage   writeback.Storage
 	reclaimer *reclaim.Reclaimer
 	quotas    *quota.Tracker
 	tasks     wait.Pool
+	// idleSyncTasks holds values of *syncTask.
+	idleSyncTasks sync.Pool
 	// A read lease that was requested before startedAt is recorded for another incarnation.
 	startedAt time.Duration
 
@@ -81,15 +82,15 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	}
 	incarnation.Client.SetMember(incarnation.ID)
 	s := &session{Incarnation: incarnation, fs: fs, startedAt: incarnation.Now(), replaced: make(chan struct{})}
-	if s.quotas, err = quota.Start(ctx, incarnation, s.publishInodes); err != nil {
+	if s.quotas, err = quota.Start(ctx, incarnation, quota.Publisher{PublishInodes: s.publishInodes, StartPublishingAll: s.startPublishingAll}); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
 	context.AfterFunc(s.Lifetime, s.tasks.Close)
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
-	s.writer = chunkio.NewWriter(incarnation, s.allocator)
 	s.storage = writeback.Storage{
-		Lifetime: s.Lifetime, Writer: s.writer, Allocator: s.allocator, Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks,
+		Lifetime: s.Lifetime, Writer: chunkio.NewWriter(incarnation, s.allocator), Allocator: s.allocator,
+		Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks,
 	}
 	s.locks = lock.NewManager(incarnation)
 	s.advisories = lock.NewAdvisoryTable(s.locks, fs.config.Kernel.WaitForCloses)
@@ -145,11 +146,11 @@ func (s *session) lockInode(ctx context.Context, n *inode) error {
 func (s *session) runInBackground(n *inode, isRunning *atomic.Bool, task func()) {
 	if isRunning.CompareAndSwap(false, true) {
 		s.fs.table.retain(n)
-		go func() {
+		s.tasks.Go(func() {
 			defer s.fs.table.release(n)
 			defer isRunning.Store(false)
 			task()
-		}()
+		})
 	}
 }
 
@@ -171,7 +172,6 @@ func (s *session) maintainInodes(ctx context.Context) error {
 		}
 		s.pinIfLongOpen(n)
 		s.subscribeInBackground(n)
-		s.pollIfSubscriptionIsOverdue(n)
 		s.notifyInBackground(n)
 		s.fs.table.release(n)
 	}

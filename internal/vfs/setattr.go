@@ -83,12 +83,14 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 		return syscall.EPERM
 	}
 	change.apply(record, t.now)
+	t.promisesVisibility = change.setsPermissions()
 	if record.SharedAppend && (change.ModifyTime != nil || hasPrivileges(record)) {
 		return t.requestEndOfSharedAppend(n)
 	}
 	if change.ModifyTime != nil && record.IsDirectory() {
 		t.setDirectoryTime(n, record)
 	}
+	t.edits[0].mayTakeLease = true
 	return nil
 }
 
@@ -109,6 +111,7 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	changed := current.Clone()
 	change.apply(changed, s.fs.clock.getNext())
 	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
+	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.kernel.notifier.isNotified(n.record.Load()))
 	if n.buffer == nil {
 		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
 		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessExtentBlocks() || len(current.Xattrs) > 0 {
@@ -121,6 +124,8 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	// A failure is reported to the writers, and the change is then made without their data.
 	return s.publishBuffer(n, n.dropLockIf(n.open.countWriters() == 1)) == nil, nil
 }
+
+func (c AttributeChange) setsPermissions() bool { return c.Mode != nil || c.UID != nil || c.GID != nil }
 
 // apply makes every change except that of the size.
 func (c AttributeChange) apply(record *meta.Inode, now int64) {

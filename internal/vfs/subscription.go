@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -16,8 +18,8 @@ import (
 // subscription makes other nodes notify this one of changes to a file that it has open for reading, because
 // the kernel answers some calls on a descriptor from its own copy of the attributes. notification.go has both ends.
 //
-// It is a key, which is written only when nothing else keeps the file from changing: with the release of the
-// inode's lock, before the end of a read lease or children lock, or else during the open. So a short open writes none.
+// It is a key, which is written only when a writer would not otherwise learn of this node: with the release of the inode's
+// lock, before that of a children lock, soon after a read lease, or else during the open. So a short open writes none.
 type subscription struct {
 	// mutex is taken after the inode's mutex.
 	mutex       sync.Mutex
@@ -28,11 +30,12 @@ type subscription struct {
 	session  *session
 	revision int64
 	// The key is due when timer fires, or when childrenLock is released. Both can be nil.
-	timer        *subscriptionTimer
+	timer        atomic.Pointer[subscriptionTimer]
 	childrenLock *inode
-	isRenewing   atomic.Bool
-	// wasCommitting is the state of the key at the last maintenance pass.
-	wasCommitting, isPolling atomic.Bool
+	// hold keeps the store's record of the read lease under which the key is deferred. horizon is nil without one.
+	hold    alloc.Hold
+	horizon *alloc.Horizon
+	reuse   subscriptionReuse
 }
 
 // getState reports whether the file has a readable handle, and whether s has written its key.
@@ -88,22 +91,46 @@ func (s *session) deferDeletion(key string, revision int64) {
 
 // cancelDeferral requires mutex.
 func (u *subscription) cancelDeferral(n *inode) {
-	if u.timer != nil {
-		u.timer.removeReader(n)
+	if timer := u.timer.Swap(nil); timer != nil {
+		timer.removeReader(n)
 	}
 	if u.childrenLock != nil {
 		u.childrenLock.kernel.coveredReaders.remove(n)
 	}
-	u.timer, u.childrenLock = nil, nil
+	u.childrenLock = nil
+	u.releaseLease()
+}
+
+// holdLease requires mutex. It reports whether the store keeps reporting a lease that s has read at revision, or an
+// earlier one on the file, until releaseLease.
+func (u *subscription) holdLease(s *session, revision int64) bool {
+	if u.horizon != s.horizon {
+		if hold := s.horizon.AcquireAt(revision); hold != 0 && s.Lifetime.Err() == nil {
+			u.hold, u.horizon = hold, s.horizon
+		}
+	}
+	return u.horizon == s.horizon
+}
+
+// releaseLease requires mutex.
+func (u *subscription) releaseLease() {
+	if u.horizon != nil {
+		u.horizon.Release(u.hold)
+		u.horizon = nil
+	}
+}
+
+// noteLock leaves the key to the release of the inode's lock, for which a hold must not wait.
+func (u *subscription) noteLock() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.releaseLease()
 }
 
 // subscribeForOpen follows countReader. It defers the subscription if a read lease or children lock allows that.
 func (s *session) subscribeForOpen(ctx context.Context, n *inode) error {
-	if !s.needsSubscription(n) {
+	if !s.needsSubscription(n) || s.deferSubscription(n, s.getLeasedEntry(n)) {
 		return nil
-	}
-	if isDeferred, err := s.deferSubscriptionForOpen(ctx, n); isDeferred || err != nil {
-		return err
 	}
 	if v := s.getCoveredView(ctx, n); v != nil {
 		// A release that began before the addition may have missed it.
@@ -111,12 +138,20 @@ func (s *session) subscribeForOpen(ctx context.Context, n *inode) error {
 			return nil
 		}
 	}
+	if leased := n.leased.Load(); leased != nil && n.getMode() == unlocked && s.isRenewable(leased) {
+		if renewed, err := s.renewLease(ctx, n, leased); err != nil || s.deferSubscription(n, renewed) {
+			return err
+		}
+	}
 	return s.subscribeAndRefresh(ctx, n)
 }
 
 // subscribeInBackground also runs in each maintenance pass, which covers a fence and a full store.
 func (s *session) subscribeInBackground(n *inode) {
-	if hasReader, hasKey := n.kernel.subscription.getState(s); hasReader && (n.kernel.mayBeStale.Load() || (!hasKey && n.getMode() == unlocked)) {
+	s.applyOwnerChangeInBackground(n)
+	hasReader, hasKey := n.kernel.subscription.getState(s)
+	isKeyDue := !hasKey && n.getMode() == unlocked && n.kernel.subscription.timer.Load() != &s.leasedReaders
+	if hasReader && (isKeyDue || n.kernel.mayBeStale.Load()) {
 		s.runInBackground(n, &n.kernel.isSubscribing, func() { _ = s.subscribeAndRefresh(s.Lifetime, n) })
 	}
 }
@@ -157,11 +192,14 @@ func (n *inode) subscribeWithRelease(childrenLock *inode) {
 	childrenLock.kernel.coveredReaders.add(n)
 }
 
-// subscribeCoveredReaders precedes the release of a children lock.
+// subscribeCoveredReaders precedes the release of a lock. It also pins the open directories under that.
 func (s *session) subscribeCoveredReaders(childrenLock *inode) {
 	var group sync.WaitGroup
 	for _, n := range childrenLock.kernel.coveredReaders.list() {
 		group.Go(func() { _ = s.subscribe(s.Lifetime, n) }) // It fails only with the session.
+	}
+	for _, n := range childrenLock.kernel.owner.unpinned.list() {
+		group.Go(func() { s.pinIfDeferred(n) })
 	}
 	group.Wait()
 }
@@ -173,7 +211,8 @@ func (s *session) subscribeAndRefresh(ctx context.Context, n *inode) error {
 	return s.refreshKernelCopy(ctx, n)
 }
 
-// subscribe writes the key if the file needs one. A full store is no error, because it admits no change either.
+// subscribe writes the key if the file needs one. A full store is no error, because it admits no change either, and
+// afterwards all members are notified until their holds have ended.
 func (s *session) subscribe(ctx context.Context, n *inode) error {
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
@@ -184,33 +223,23 @@ func (s *session) subscribe(ctx context.Context, n *inode) error {
 		return nil
 	}
 	var operation, unconditional kv.Operation
-	leased := s.getLeasedEntry(n)
-	if meta.RequireUnchanged(&operation, record); leased != nil { // The key must reach the store before the lease ends.
-		operation.Expedite()
-		unconditional.Expedite()
-	}
+	meta.RequireUnchanged(&operation, record)
 	err := kv.ErrConflict
-	// An append does not change the record, and a conflict with a hidden write is reported only after the lease.
-	comparesAfterwards := leased != nil && s.Client.HasFollowerReads() && !record.SharedAppend
-	if !record.SharedAppend && !comparesAfterwards {
+	if !record.SharedAppend { // An append does not change the record.
 		_, err = s.commitAndSubscribe(&operation, n)
 	}
 	if errors.Is(err, kv.ErrConflict) {
 		_, err = s.commitAndSubscribe(&unconditional, n)
-		if err != nil || !comparesAfterwards || !s.hasRevision(ctx, leased.key, record.Revision) {
-			n.kernel.mayBeStale.Store(true)
-		}
+		n.kernel.mayBeStale.Store(true)
 	}
-	if errors.Is(err, kv.ErrStoreFull) {
+	if u := &n.kernel.subscription; errors.Is(err, kv.ErrStoreFull) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.holdLease(s, math.MaxInt64)
+		u.releaseIfClosed(n)
 		return nil
 	}
 	return err
-}
-
-// hasRevision reads key, and returns false after an error.
-func (s *session) hasRevision(ctx context.Context, key string, revision int64) bool {
-	pair, err := s.Client.ReadKey(ctx, key)
-	return err == nil && pair.ModRevision == revision
 }
 
 // commitAndSubscribe requires the inode's mutex. It commits an operation that does not change n, and after which n has no lock.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -20,42 +20,43 @@ import (
 
 var writeOnly = vfs.OpenOptions{IsWritable: true, IsWriteOnly: true}
 
-// sizeKernel keeps the size of one file.
+// sizeKernel keeps the size and mode of one file.
 type sizeKernel struct {
 	cachelessKernel
-	size, refreshCount atomic.Uint64
+	size, mode, refreshCount atomic.Uint64
 }
+
+func (k *sizeKernel) getSizeAndMode() [2]uint64 { return [2]uint64{k.size.Load(), k.mode.Load()} }
 
 func (k *sizeKernel) RefreshAttributes(_ context.Context, _ uint32, file *vfs.Attributes) bool {
 	time.Sleep(time.Millisecond)
 	k.size.Store(file.Size)
+	k.mode.Store(uint64(file.Mode))
 	k.refreshCount.Add(1)
 	return true
 }
 
 // subscriptionFixture is an empty file, a node that appends to it, and a node that opens it.
 type subscriptionFixture struct {
-	t              *testing.T
-	volume         *memvolume.Volume
-	writer, reader *vfs.FileSystem
-	kernel         sizeKernel
-	isReaderCutOff atomic.Bool
-	inode          uint64
+	t                  *testing.T
+	volume             *memvolume.Volume
+	writer, reader     *vfs.FileSystem
+	kernel             sizeKernel
+	isReaderCutOff     atomic.Bool
+	readerRequestCount atomic.Int64
+	readerReplyDelay   atomic.Int64
+	inode              uint64
 }
 
 func runWithSubscriptionFixture(t *testing.T, name string, test func(f *subscriptionFixture)) {
-	runWithLeaseSource(t, name, false, test)
-	runWithLeaseSource(t, name+" with follower leases", true, test)
-}
-
-func runWithLeaseSource(t *testing.T, name string, hasFollowerLeases bool, test func(f *subscriptionFixture)) {
 	t.Run(name, func(t *testing.T) {
+		t.Parallel()
 		synctest.Test(t, func(t *testing.T) {
 			f := &subscriptionFixture{t: t, volume: memvolume.Format(t, 4)}
-			f.volume.Store.HasFollowerLeases = hasFollowerLeases
 			f.writer = startNode(t, f.volume, nil)
 			f.reader = startNodeWithKernel(t, f.volume, func() memstore.Delivery {
-				return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: f.isReaderCutOff.Load()}
+				f.readerRequestCount.Add(1)
+				return memstore.Delivery{RequestDelay: time.Millisecond, ReplyDelay: time.Duration(f.readerReplyDelay.Load()), DropsRequest: f.isReaderCutOff.Load()}
 			}, &f.kernel)
 			attributes, err := f.writer.Make(t.Context(), describeFile("file"))
 			require.NoError(t, err)
@@ -155,11 +156,46 @@ func TestOnlyAnOpenReaderSubscribes(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	})
+	runWithSubscriptionFixture(t, "open for three lease durations", func(f *subscriptionFixture) {
+		time.Sleep(50 * time.Millisecond) // The background tasks make their first requests.
+		f.lookUpFile()
+		handle := f.openFile(f.reader, vfs.OpenOptions{})
+		requestCount := f.readerRequestCount.Load()
+		time.Sleep(3 * readlease.MinDuration)
+		handle.Close()
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(f.t, requestCount, f.readerRequestCount.Load())
+	})
 	runWithSubscriptionFixture(t, "closed reader beside a write-only handle", func(f *subscriptionFixture) {
 		f.appendAndFlush(f.openFile(f.reader, writeOnly))
 		f.openFile(f.reader, vfs.OpenOptions{}).Close()
 		time.Sleep(2 * time.Second)
 		f.requireNoSubscription()
+	})
+}
+
+func TestOpenDefersItsSubscriptionIfEachLeaseExpiresInTransit(t *testing.T) {
+	t.Parallel()
+	const replyDelay = 3 * readlease.MaxDuration
+	runWithSubscriptionFixture(t, "append after the open", func(f *subscriptionFixture) {
+		f.readerReplyDelay.Store(int64(replyDelay))
+		f.lookUpFile()
+		f.openFile(f.reader, vfs.OpenOptions{})
+		f.requireNoSubscription()
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "append during the open", func(f *subscriptionFixture) {
+		f.readerReplyDelay.Store(int64(replyDelay))
+		f.lookUpFile()
+		opened := make(chan *vfs.Handle, 1)
+		go func() { opened <- f.openFile(f.reader, vfs.OpenOptions{}) }()
+		synctest.Wait()
+		f.readerReplyDelay.Store(0)
+		time.Sleep(readlease.MinDuration)
+		f.requireAppendReachesKernel()
+		require.Empty(f.t, opened)
+		<-opened
+		f.requireAppendReachesKernel()
 	})
 }
 
@@ -226,26 +262,43 @@ func TestChangeWaitsForAReaderWhoseSubscriptionIsLate(t *testing.T) {
 	})
 }
 
-func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
+// No entry follows the versions of a file with hard links, so the store reports the reader's lease only once.
+func TestReaderSubscribesBeforeItAcknowledgesANotification(t *testing.T) {
 	t.Parallel()
-	for changeDelay, expected := range map[time.Duration]time.Duration{2 * time.Second: readlease.HistoryDuration, 3 * time.Second: 0} {
-		runWithSubscriptionFixture(t, fmt.Sprint("append after ", changeDelay), func(f *subscriptionFixture) {
-			f.lookUpFile()
-			f.isReaderCutOff.Store(true)
-			defer f.isReaderCutOff.Store(false)
-			time.Sleep(changeDelay)
-			start := time.Now()
-			f.appendAndFlush(f.openFile(f.writer, writeOnly))
-			require.InDelta(f.t, expected.Seconds(), time.Since(start).Seconds(), 0.1)
-		})
-	}
-	require.Greater(t, readlease.HistoryDuration, (membership.ValidityWindow+readlease.MaxDuration)*11/10)
+	runWithSubscriptionFixture(t, "two links", func(f *subscriptionFixture) {
+		f.lookUpFile()
+		f.openFile(f.reader, vfs.OpenOptions{})
+		_, err := f.writer.Link(f.t.Context(), f.inode, meta.RootInode, "link")
+		require.NoError(f.t, err)
+		for range 3 {
+			f.requireAppendReachesKernel()
+		}
+	})
 }
 
-func TestSubscriptionPrecedesTheEndOfEveryReadLease(t *testing.T) {
+// A node releases a read lease with its third horizon after the read.
+func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
+	t.Parallel()
+	const leaseTTL = 5 * time.Second
+	for deathDelay, expected := range map[time.Duration]time.Duration{0: leaseTTL, 4 * alloc.HorizonInterval: 0} {
+		runWithSubscriptionFixture(t, fmt.Sprint("cut off after ", deathDelay), func(f *subscriptionFixture) {
+			f.lookUpFile()
+			time.Sleep(deathDelay)
+			f.isReaderCutOff.Store(true)
+			start := time.Now()
+			f.appendAndFlush(f.openFile(f.writer, writeOnly))
+			duration := time.Since(start)
+			f.isReaderCutOff.Store(false)
+			time.Sleep(time.Minute)
+			require.InDelta(f.t, expected.Seconds(), duration.Seconds(), 0.1+expected.Seconds()/10)
+		})
+	}
+}
+
+func TestChangeAtAnyTimeAfterAnOpenReachesTheKernel(t *testing.T) {
 	t.Parallel()
 	for _, openDelay := range []int{0, 12, 19, 25} {
-		for changeDelay := 0; changeDelay < 90; changeDelay += 7 {
+		for changeDelay := 0; changeDelay < 130; changeDelay += 7 {
 			runWithSubscriptionFixture(t, fmt.Sprintf("open after %d ms, change after %d ms", openDelay, changeDelay), func(f *subscriptionFixture) {
 				f.lookUpFile()
 				time.Sleep(time.Duration(openDelay) * time.Millisecond)

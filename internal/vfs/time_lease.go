@@ -14,17 +14,22 @@ import (
 
 const (
 	usesBeforeProbe = 8
+	// heavyUseCount requests within quietAge cost many times more than a lease and its recall.
+	heavyUseCount = 256
 	// maxQuietDoublings bounds the quiet period at 16 times quietAge.
 	maxQuietDoublings = 4
 )
 
-// timeLease lets a node and its kernel cache the times of a quiet directory. It is immutable.
+// timeLease lets a node and its kernel cache the times of a directory that no other node changes. It is immutable.
 //
-// Every write of a directory's times requires that no node has a key of its time lease, not even the writer.
+// Every write of a directory's times requires that no other node has a key of its time lease.
 // The lease is an inode without a record in the table, so it is recalled, released and dropped like any
 // shared lock. It also expires; see lock.TimeLeaseDuration.
 type timeLease struct {
-	times meta.DirectoryTimeVersion
+	// times is current for as long as changes.startedCount is changeCount.
+	times       meta.DirectoryTimeVersion
+	changes     *leasedChanges
+	changeCount uint64
 	// lock has generation for as long as the lease is held.
 	lock         *inode
 	generation   uint64
@@ -35,6 +40,8 @@ type timeLease struct {
 type timeLeaseRenewal struct {
 	isNeeded   atomic.Bool
 	validUntil atomic.Int64
+	// These are for isMkdirLeaseWorthwhile.
+	noMkdirLeaseUntil, noTreeLeaseUntil atomic.Int64
 }
 
 func (s *session) renewTimeLeases(ctx context.Context) error {
@@ -46,11 +53,19 @@ func (s *session) renewTimeLeases(ctx context.Context) error {
 	return err
 }
 
-// getValidUntil returns 0 once a release has begun.
+// getValidUntil is getHeldUntil, but returns 0 once a change by this node has begun.
 func (l *timeLease) getValidUntil(s *session) time.Duration {
+	if l.changes.startedCount.Load() != l.changeCount {
+		return 0
+	}
+	return l.getHeldUntil(s)
+}
+
+// getHeldUntil returns 0 once a release has begun.
+func (l *timeLease) getHeldUntil(s *session) time.Duration {
 	// This load comes first, because a renewal after the release does not apply.
 	validUntil := max(l.grantedUntil, time.Duration(s.timeLeases.validUntil.Load()))
-	if l.lock.released.Load() != nil || l.lock.lockGeneration.Load() != l.generation {
+	if l.lock.released.Load() != nil || l.lock.lockGeneration.Load() != l.generation || s.Lifetime.Err() != nil {
 		return 0
 	}
 	if hook.IsSet(hook.SkipTimeLeaseExpiry) {
@@ -59,25 +74,24 @@ func (l *timeLease) getValidUntil(s *session) time.Duration {
 	return min(validUntil, s.GetValidUntil())
 }
 
-// findTimeLease returns the lease that makes a directory's times current at an instant of the call, or nil.
-func (s *session) findTimeLease(directory *inode) *timeLease {
-	l := s.fs.table.find(meta.GetTimeLease(directory.number))
+// findTimeLease counts a use of a directory's lease, which may have expired, and returns it or nil.
+func (s *session) findTimeLease(directory uint64) *timeLease {
+	l := s.fs.table.find(meta.GetTimeLease(directory))
 	if l == nil || l.getMode() != shared {
 		return nil
 	}
 	l.markUsed()
 	s.timeLeases.isNeeded.Store(true)
-	if lease := l.times.lease.Load(); lease != nil && s.Now() < lease.getValidUntil(s) && s.Lifetime.Err() == nil {
-		return lease
-	}
-	return nil
+	return l.times.lease.Load()
 }
 
 // quietDetector decides when to take a directory's time lease, so a wrong guess costs only time. A probe reads
 // the times, at most once in a quiet period. Each probe that finds a change doubles the period, so a
-// directory with regular changes is soon neither leased nor probed often.
+// directory with regular changes is soon neither leased nor probed often, unless it is in heavy use.
 type quietDetector struct {
 	useCount, doublingCount atomic.Int32
+	// countedAt is when useCount last was a multiple of heavyUseCount.
+	countedAt atomic.Int64
 	// probedRevision is the DirectoryTimeVersion.Revision that the probe at probedAt found, or 0.
 	probedAt, probedRevision atomic.Int64
 	isProbing                atomic.Bool
@@ -93,10 +107,12 @@ func (d *quietDetector) getPeriod() time.Duration {
 // countUnleasedUse starts a probe once a directory is being reused, unless it is known to have just changed.
 func (s *session) countUnleasedUse(directory *inode) {
 	d := &directory.times.detector
-	if d.useCount.Add(1) < usesBeforeProbe {
+	useCount := d.useCount.Add(1)
+	if useCount%usesBeforeProbe != 0 {
 		return
+	} else if now := s.Now(); useCount%heavyUseCount == 0 && now-time.Duration(d.countedAt.Swap(int64(now))) < quietAge {
+		d.doublingCount.Store(0)
 	}
-	d.useCount.Store(0)
 	period, sinceOwnChange := d.getPeriod(), s.getAge(directory.lastTouch.Load())
 	if (d.probedRevision.Load() != 0 && s.Now()-time.Duration(d.probedAt.Load()) < period) || sinceOwnChange.Abs() < period {
 		return
@@ -127,25 +143,36 @@ func (s *session) tryLeaseTimes(directory uint64, version meta.DirectoryTimeVers
 	var operation kv.Operation
 	meta.RequireUntouched(&operation, directory, version.Revision)
 	grantedUntil := s.Now() + lock.TimeLeaseDuration
-	s.tryLockWithoutRecord(s.Lifetime, meta.GetTimeLease(directory), &operation, func(l *inode, _ int64) {
-		l.times.lease.Store(&timeLease{version, l, l.lockGeneration.Load(), grantedUntil})
+	s.tryLockWithoutRecord(s.Lifetime, meta.GetTimeLease(directory), &operation, func(l *inode, revision int64) {
+		s.storeTimeLease(l, version, grantedUntil, revision, nil)
 	})
+}
+
+// storeTimeLease requires the mutex of l, whose mode the caller sets afterwards.
+func (s *session) storeTimeLease(l *inode, version meta.DirectoryTimeVersion, grantedUntil time.Duration, grantRevision int64, names *nameFilter) {
+	changes := &leasedChanges{key: lock.GetSharedKey(l.number, s.ID), grantRevision: grantRevision, names: names}
+	l.times.lease.Store(&timeLease{times: version, changes: changes, lock: l, generation: l.lockGeneration.Load(), grantedUntil: grantedUntil})
 }
 
 func getTimeLeaseKeys(directory uint64) kv.Query {
 	return lock.ListSharedKeys(meta.GetTimeLease(directory))
 }
 
-// requireUnleasedTimes adds the condition that no node holds a directory's time lease. It releases this node's own,
-// and keeps a running probe from taking it.
+// requireUnleasedTimes adds the condition that no other node holds a directory's time lease, and that this node's own
+// is as it knows. It keeps a running probe from taking one.
 func (t *transaction) requireUnleasedTimes(directory *inode) error {
-	s, number := t.session, meta.GetTimeLease(directory.number)
+	s, number, guard := t.session, meta.GetTimeLease(directory.number), directory.getDirectoryKeys().touch.Guard
 	isProbing, l := directory.times.detector.isProbing.Load(), s.fs.table.find(number)
 	if isProbing || (l != nil && l.getMode() == shared) {
 		l = t.acquire(number)
 		l.lockRetryAt.Store(int64(s.Now() + lockRetryDelay))
-		if err := s.releaseLock(l); err != nil {
+		if err := s.lockInode(t.ctx, l); err != nil { // This waits for a grant or release.
 			return err
+		}
+		lease := s.findTimeLease(directory.number)
+		if l.mutex.Unlock(); lease != nil {
+			guard.ExceptKey, guard.ExceptRevision = lease.changes.key, lease.changes.grantRevision
+			t.startLeasedChange(directory, lease)
 		}
 	}
 	if hook.IsSet(hook.SkipTimeLeaseRecall) {
@@ -155,7 +182,7 @@ func (t *transaction) requireUnleasedTimes(directory *inode) error {
 	if ticket != nil {
 		t.recordlessLocks = append(t.recordlessLocks, t.acquire(number))
 	}
-	if t.RequireEmpty(directory.getDirectoryKeys().touch.Guard); !t.isFresh {
+	if t.RequireGuard(guard); !t.isFresh {
 		return nil
 	}
 	snapshot, err := s.Client.Read(t.ctx, getTimeLeaseKeys(directory.number))

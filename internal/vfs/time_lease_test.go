@@ -178,3 +178,20 @@ func TestChangeDoesNotConflictWithItsOwnNodesProbe(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryInHeavyUseIsLeasedBetweenRegularChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
+		for index := range 6 {
+			makeFile(t, writer, fmt.Sprint(index))
+			var walkers sync.WaitGroup
+			for range 6 {
+				walkers.Go(func() { checkRootPermissions(t, reader, 4*time.Second) })
+			}
+			walkers.Wait()
+			require.True(t, statRoot(t, reader).Lease.IsOffered(), "after change %d", index)
+		}
+	})
+}

@@ -28,6 +28,9 @@ type editedInode struct {
 	previous *meta.Inode
 	// outcome is the inode's unstoredOutcome that record includes.
 	outcome *bufferOutcome
+	// With mayTakeLease, leased is the result of askForClosingLease.
+	mayTakeLease bool
+	leased       *leasedEntry
 }
 
 // transaction is an optimistic change to the namespace or to inodes.
@@ -45,6 +48,8 @@ type transaction struct {
 	keepsMutex bool
 	// isDeferred means that the kernel holds no lock of a directory during the commit.
 	isDeferred bool
+	// promisesVisibility means that the caller then waits until all kernels have the size and permissions of the edited inode.
+	promisesVisibility bool
 
 	// resolved has the bindings that this attempt has read from the store.
 	resolved []binding
@@ -56,6 +61,9 @@ type transaction struct {
 	locked, referenced []*inode
 	// uncovered count this attempt in their editCount, and recordlessLocks are the children locks and time leases that need a ticket.
 	uncovered, recordlessLocks []*inode
+	// addedNames may be new, and leasedChanges count this attempt as started.
+	addedNames    []nameKey
+	leasedChanges []*leasedChanges
 
 	attempt int
 	tickets map[*inode]*lock.Ticket
@@ -67,6 +75,8 @@ type transaction struct {
 	yieldCount int
 	// awaitedAppends has the inodes for which waitForAppenders has succeeded during this call.
 	awaitedAppends []uint64
+	// checkedTrees has the results of checkTree during this call.
+	checkedTrees map[uint64]error
 	// compactionTarget must leave shared append mode before the next attempt.
 	compactionTarget *inode
 
@@ -97,7 +107,10 @@ func clearSlice[T any](elements []T) []T {
 func (t *transaction) recycle() {
 	t.releaseTickets()
 	t.Reset()
-	*t = transaction{Operation: t.Operation, edits: t.edits, touched: t.touched, locked: t.locked, referenced: t.referenced, uncovered: t.uncovered}
+	*t = transaction{
+		Operation: t.Operation, edits: t.edits, touched: t.touched, locked: t.locked, referenced: t.referenced, uncovered: t.uncovered,
+		addedNames: t.addedNames, leasedChanges: t.leasedChanges,
+	}
 	idleTransactions.Put(t)
 }
 
@@ -119,6 +132,7 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 		} else {
 			err = t.confirmErrno(err)
 		}
+		t.endLeasedChanges()
 		recordlessLocks := t.endUncovering()
 		contended := append(t.unlockInodes(err == nil), recordlessLocks...)
 		_, isErrno := errors.AsType[syscall.Errno](err)
@@ -279,14 +293,17 @@ func (t *transaction) commit() error {
 		return err
 	}
 	changes := make([]inodeChange, 0, maxEdits)
-	for _, edit := range t.edits {
-		if changes = append(changes, edit.inode.describeChange(edit.record)); edit.record.IsDirectory() && edit.record.Links == 0 {
+	for index, edit := range t.edits {
+		if changes = append(changes, edit.inode.describeChange(edit.record, t.promisesVisibility)); edit.record.IsDirectory() && edit.record.Links == 0 {
 			t.Delete(meta.ClassInode.Key(edit.inode.number))
 			meta.DeleteDirectoryTime(&t.Operation, edit.inode.number)
 			s.quotas.LogChange(&t.Operation, edit.previous, nil)
 		} else {
 			meta.PutInode(&t.Operation, edit.record)
 			s.quotas.LogChange(&t.Operation, edit.previous, edit.record)
+		}
+		if edit.mayTakeLease {
+			t.edits[index].leased = s.askForClosingLease(&t.Operation, edit.inode, edit.record)
 		}
 	}
 	if t.orphaned != nil {
@@ -297,13 +314,17 @@ func (t *transaction) commit() error {
 	if err != nil {
 		return err
 	}
-	for _, edit := range t.edits {
+	for index, edit := range t.edits {
 		n, record := edit.inode, edit.record
+		if changes[index].affectsKernels || record.Revision == 0 {
+			n.kernel.notifier.markNotified(record)
+		}
 		if record.Revision == 0 && record.Writer == s.ID {
 			n.hasCreationLock.Store(true)
 		}
 		record.Revision = revision
 		s.fs.observe(n, record, revision)
+		n.keepClosingLease(edit.leased)
 		n.unstoredOutcome.CompareAndSwap(edit.outcome, nil)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.
 		s.fs.table.setName(n, nameKey{record.Parent, record.Name})

@@ -127,48 +127,6 @@ func (s *session) trimLinkedFile(ctx context.Context, number uint64) error {
 	return err
 }
 
-// AllocateOptions modify Allocate.
-type AllocateOptions struct {
-	KeepsSize bool
-	// Zeroes makes the range read as zeros, and frees the chunks that it covers.
-	Zeroes           bool
-	ClearsPrivileges bool
-}
-
-// Allocate implements fallocate. Data is never written in place, so it allocates no blocks; see preallocate.
-func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options AllocateOptions) error {
-	s, err := h.getSession(ctx)
-	if err != nil {
-		return err
-	}
-	n, end := h.inode, offset+length
-	if end > meta.MaxFileSize {
-		return syscall.EFBIG
-	}
-	if !options.Zeroes {
-		if err := s.admitPreallocation(ctx, n, length); err != nil {
-			return err
-		}
-	}
-	h.hasChangedFile.Store(true)
-	return s.modify(ctx, n, func() error {
-		record := n.record.Load()
-		if options.Zeroes {
-			err = s.zeroRange(n, offset, min(end, record.Size))
-		} else {
-			err = s.preallocate(ctx, record, offset, length)
-		}
-		if err != nil {
-			return err
-		}
-		working := s.getBuffer(n).Record
-		if s.markModified(working, options.ClearsPrivileges); !options.KeepsSize {
-			working.Size = max(working.Size, end)
-		}
-		return nil
-	})
-}
-
 // zeroRange requires the inode's mutex and the exclusive lock. It may publish in several steps.
 func (s *session) zeroRange(n *inode, offset, end uint64) error {
 	ctx := s.Lifetime

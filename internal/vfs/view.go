@@ -14,7 +14,12 @@ import (
 // errGone reports that an inode no longer exists.
 const errGone = syscall.ESTALE
 
-func isGone(err error) bool { return errors.Is(err, errGone) }
+func isGone(err error) bool {
+	if errno, isErrno := err.(syscall.Errno); isErrno { //nolint:errorlint // This spares the common ENOENT the cost of errors.Is.
+		return errno == errGone
+	}
+	return errors.Is(err, errGone)
+}
 
 // view is a consistent state of an inode, read from the store without a lock.
 type view struct {
@@ -25,6 +30,8 @@ type view struct {
 	directoryTime meta.DirectoryTimeVersion
 	// isGateOpen means that more appends can commit.
 	isGateOpen bool
+	// isFromEntry means that record is the copy in an entry, so directoryTime is not set.
+	isFromEntry bool
 	// lease is offered if the view comes from a children lock.
 	lease CacheLease
 }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -19,7 +20,7 @@ const (
 )
 
 // noteListing is called with the first page of a listing, which is the first batch if the directory
-// was locked ahead.
+// was locked ahead. revision is 0 if entries lack their records.
 func (s *session) noteListing(directory *inode, entries []meta.Entry, revision int64) {
 	hasJustChanged := func(entry meta.Entry) bool { return entry.Inode != nil && !s.isOld(entry.Inode.ChangeTime) }
 	scan := &directoryScan{listedAt: max(s.Now(), 1), wasQuiet: len(entries) > 0 && !slices.ContainsFunc(entries, hasJustChanged)}
@@ -59,7 +60,7 @@ func listSubdirectories(entries []meta.Entry) (numbers []uint64) {
 
 func selectSubdirectories(entries []meta.Entry) (selected []meta.Entry) {
 	for _, entry := range entries {
-		if entry.Inode != nil && entry.Inode.IsDirectory() && len(selected) < walkLockBudget {
+		if entry.Type == syscall.S_IFDIR && len(selected) < walkLockBudget {
 			selected = append(selected, entry)
 		}
 	}

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -77,4 +79,101 @@ func TestAWalkLocksABoundedNumberOfDirectoriesAndReleasesThem(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		require.Zero(t, v.CountKeys(meta.ClassLock))
 	})
+}
+
+// Each lock on a subdirectory would delay another node's next deletion in it.
+func TestAscendingLookupsOfScatteredNamesLockNoSubdirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		writer, reader := startNode(t, v, nil), startNode(t, v, nil)
+		makeTree(t, writer, meta.RootInode, 100)
+		countLocksAfterLookups := func(stride int) int {
+			time.Sleep(20 * time.Second)
+			_, err := reader.GetAttributes(t.Context(), meta.RootInode)
+			for index := 0; index < 4 && err == nil; index++ {
+				_, err = reader.Lookup(t.Context(), meta.RootInode, getScannedName(index*stride))
+			}
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+			return countLocksWithoutTimeLeases(v)
+		}
+		require.Equal(t, 1, countLocksAfterLookups(10))
+		require.Greater(t, countLocksAfterLookups(1), 50)
+	})
+}
+
+func TestLookupAndPermissionCheckOfADirectoryShareOneRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		writer, reader := startNode(t, v, nil), startNode(t, v, delayByMillisecond)
+		directory := makeTree(t, writer, meta.RootInode, 1)[0]
+		expectedMode := uint32(0o755)
+		for _, changer := range []*vfs.FileSystem{writer, reader} {
+			checkPermissions := func() {
+				attributes, err := reader.GetNeededAttributes(ctx, directory, func() bool { return false })
+				require.NoError(t, err)
+				require.Equal(t, syscall.S_IFDIR|expectedMode, attributes.Mode)
+			}
+			time.Sleep(time.Minute)
+			_, err := reader.Lookup(ctx, meta.RootInode, getScannedName(0))
+			require.NoError(t, err)
+			start := time.Now()
+			checkPermissions()
+			require.Zero(t, time.Since(start))
+
+			_, err = writer.Make(ctx, vfs.NewInode{Parent: directory, Name: getScannedName(int(expectedMode)), Mode: syscall.S_IFREG})
+			require.NoError(t, err)
+			actual, err := reader.GetAttributes(ctx, directory)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, actual.ModifyTime, start.UnixNano(), "the lease does not cover the times")
+
+			expectedMode--
+			_, err = changer.SetAttributes(ctx, directory, vfs.AttributeChange{Mode: new(expectedMode)})
+			require.NoError(t, err)
+			checkPermissions()
+		}
+	})
+}
+
+func TestAWalkListsFromMemoryUntilAnyNodeChangesTheDirectory(t *testing.T) {
+	for _, name := range []string{"own change", "other node's change", "partitioned walker"} {
+		synctest.Test(t, func(t *testing.T) {
+			var delay atomic.Int64
+			v := memvolume.Format(t, 4)
+			changer, walker := startNode(t, v, nil), startNode(t, v, func() memstore.Delivery {
+				return memstore.Delivery{RequestDelay: time.Millisecond + time.Duration(delay.Load()), ReplyDelay: time.Duration(delay.Load())}
+			})
+			path := makeTree(t, changer, meta.RootInode, 1, 1, 1, 2)
+			time.Sleep(20 * time.Second)
+			listDirectories(t, walker, 50*time.Millisecond, meta.RootInode, path[0], path[1])
+			listNames := func() (names []string, err error) {
+				listing := walker.OpenListing(path[2])
+				defer listing.Close()
+				err = listing.Read(t.Context(), 0, func(entry vfs.DirectoryEntry) bool {
+					names = append(names, entry.Name)
+					return true
+				})
+				return names, err
+			}
+			expected, start := []string{".", "..", getScannedName(0), getScannedName(1)}, time.Now()
+			names, err := listNames()
+			require.NoError(t, err)
+			require.Equal(t, expected, names)
+			require.Zero(t, time.Since(start))
+
+			switch name {
+			case "own change":
+				changer = walker
+			case "partitioned walker":
+				delay.Store(int64(3 * time.Second))
+			}
+			makeEntry(t, changer, path[2], "new", syscall.S_IFREG)
+			if delay.Store(0); changer == walker {
+				getModifyTime(t, walker, path[2]) // The lease has current times again.
+			}
+			if names, err = listNames(); err == nil || name != "partitioned walker" {
+				require.ElementsMatch(t, append(expected, "new"), names, name)
+			}
+		})
+	}
 }

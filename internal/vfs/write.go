@@ -46,7 +46,12 @@ type WriteOptions struct {
 }
 
 // Write buffers all of data, atomically with respect to other writers.
-func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options WriteOptions) error {
+func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options WriteOptions) (err error) {
+	defer func() {
+		if err != nil && h.getFailure() != nil {
+			h.reportsFailure.Store(true)
+		}
+	}()
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return err
@@ -196,19 +201,39 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 	return s.publishBuffer(n, release)
 }
 
+// syncTask is a reusable call of sync on another goroutine.
+type syncTask struct {
+	inode   *inode
+	release lockRelease
+	run     func()
+	done    chan error
+}
+
+func (s *session) newSyncTask() *syncTask {
+	task := &syncTask{done: make(chan error, 1)}
+	task.run = func() {
+		defer s.fs.table.release(task.inode)
+		task.done <- s.sync(s.Lifetime, task.inode, task.release)
+	}
+	return task
+}
+
 // syncInBackground is sync, except that the publication continues after ctx has ended.
 func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRelease) error {
 	if !n.hasUnpublishedWrites() {
 		return nil
 	}
-	done := make(chan error, 1)
+	task, isPooled := s.idleSyncTasks.Get().(*syncTask)
+	if !isPooled {
+		task = s.newSyncTask()
+	}
 	s.fs.table.retain(n)
-	s.tasks.Go(func() {
-		defer s.fs.table.release(n)
-		done <- s.sync(s.Lifetime, n, release)
-	})
+	task.inode, task.release = n, release
+	s.tasks.Go(task.run)
 	select {
-	case err := <-done:
+	case err := <-task.done:
+		task.inode = nil
+		s.idleSyncTasks.Put(task)
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -282,9 +307,10 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Operation) error {
 	meta.RequireUnchanged(operation, record)
 	s.quotas.LogChange(operation, n.record.Load(), record) // If the remembered version is a later one, the commit fails.
+	change := n.describeChange(record, true)
 	meta.PutInode(operation, record)
 	leased := s.askForClosingLease(operation, n, record)
-	revision, err := s.commitPublication(operation, n, record)
+	revision, err := s.commitPublication(operation, change, record)
 	if err == nil {
 		record.Revision = revision
 		s.fs.observe(n, record, revision)

@@ -47,7 +47,7 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 	if !isACL && namespace != "user" && namespace != "trusted" && namespace != "security" {
 		return syscall.EOPNOTSUPP
 	}
-	return fs.changeRecord(ctx, number, change.OwnerCheck, func(record *meta.Inode) error {
+	return fs.changeXattr(ctx, number, change.Name, change.OwnerCheck, func(record *meta.Inode) error {
 		if _, exists := record.GetXattr(change.Name); exists && change.Flags&unix.XATTR_CREATE != 0 {
 			return syscall.EEXIST
 		} else if !exists && change.Flags&unix.XATTR_REPLACE != 0 {
@@ -71,7 +71,7 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 
 // RemoveXattr removes an extended attribute.
 func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck) error {
-	return fs.changeRecord(ctx, number, ownerCheck, func(record *meta.Inode) error {
+	return fs.changeXattr(ctx, number, name, ownerCheck, func(record *meta.Inode) error {
 		if _, exists := record.GetXattr(name); !exists && name == meta.LostWritesXattr {
 			return acceptLostWrites(record)
 		} else if !exists && name != accessACLXattr && name != defaultACLXattr {
@@ -82,12 +82,15 @@ func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name strin
 	})
 }
 
-func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerCheck OwnerCheck, change func(*meta.Inode) error) error {
+func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck, change func(*meta.Inode) error) error {
 	s, n, err := fs.enter(ctx, number)
 	if err != nil {
 		return err
 	}
 	defer fs.table.release(n)
+	if s.tryPublishWithXattr(ctx, n, name, ownerCheck, change) {
+		return s.notifyAfterChange(ctx, n)
+	}
 	err = s.transact(ctx, func(t *transaction) error {
 		records, err := t.edit(n)
 		if err != nil {
@@ -95,7 +98,7 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerChec
 		} else if !ownerCheck.allowsChange(records[0]) {
 			return syscall.EPERM
 		}
-		records[0].ChangeTime = t.now
+		records[0].ChangeTime, t.promisesVisibility = t.now, name == accessACLXattr
 		if err = change(records[0]); err == nil && records[0].SharedAppend && hasPrivileges(records[0]) {
 			return t.requestEndOfSharedAppend(n)
 		}
@@ -105,4 +108,22 @@ func (fs *FileSystem) changeRecord(ctx context.Context, number uint64, ownerChec
 		return err
 	}
 	return s.notifyAfterChange(ctx, n)
+}
+
+// tryPublishWithXattr reports whether it has published change together with the file's buffered writes. A failure is reported
+// to their writers. As with a mode, cp sets the access ACL right before it closes the file.
+func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string, ownerCheck OwnerCheck, change func(*meta.Inode) error) bool {
+	if isHeld, _ := s.lockIfExclusive(ctx, n); !isHeld {
+		return false
+	}
+	defer n.mutex.Unlock()
+	if n.buffer == nil || !ownerCheck.allowsChange(n.buffer.Record) {
+		return false
+	}
+	changed := n.buffer.Record.Clone()
+	if changed.ChangeTime = s.fs.clock.getNext(); name == meta.LostWritesXattr || change(changed) != nil {
+		return false
+	}
+	n.buffer.Record = changed
+	return s.publishBuffer(n, n.dropLockIf(name == accessACLXattr && n.open.countWriters() == 1)) == nil
 }

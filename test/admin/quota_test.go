@@ -39,6 +39,9 @@ func TestQuotaLimitsWritesOnAllMounts(t *testing.T) {
 	require.NoError(t, os.Remove(cluster.GetMount(0, "first")))
 	writeFile(t, cluster.GetMount(1, "third"), make([]byte, limit))
 
+	cluster.Run("quota", "set", "--group", "root", "--inodes", "77").RequireSuccess(t)
+	require.Regexp(t, `group +0 .* 77 `, cluster.Run("quota", "list").RequireSuccess(t))
+	cluster.Run("quota", "set", "--user", "absent-user", "--inodes", "1").RequireFailure(t, `--user is "absent-user"`)
 	cluster.Run("quota", "set", "--bytes", "1").RequireFailure(t, "user group")
 	cluster.Run("quota", "set", "--user", "1", "--group", "1", "--bytes", "1").RequireFailure(t, "user group")
 	cluster.Run("quota", "set", "--user", "1").RequireFailure(t, "bytes inodes")

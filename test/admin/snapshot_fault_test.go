@@ -133,14 +133,8 @@ func TestInterruptedSnapshotCommands(t *testing.T) {
 		harness.WaitUntil(t, "the copy", func() bool { return len(testfs.ListNames(t, hookDirectory)) > 1 })
 		v.Use(func(member *headless.Node) {
 			v.removeFiles(member)
-			// Without the creator, reclamation and the merge of the frees would take two of these rounds.
-			for range 4 {
-				start := v.Client.GetRevision()
-				harness.WaitUntil(t, "the read horizon", func() bool {
-					safeRevision, _, err := alloc.ReadSafeRevision(t.Context(), v.Client)
-					return err == nil && safeRevision > start
-				})
-			}
+			v.WaitForPendingWork()
+			require.Empty(t, v.Check().Violations)
 			v.overwriteFreeBlocks(member)
 			require.NoError(t, os.Remove(hookPath))
 			creator.WaitForExit()

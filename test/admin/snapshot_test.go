@@ -41,11 +41,16 @@ func startSmallCluster(t *testing.T, store string) *harness.Cluster {
 }
 
 func mountSnapshot(t *testing.T, name string, volumeFlags ...string) string {
+	mount, _ := startSnapshotServer(t, name, volumeFlags...)
+	return mount
+}
+
+func startSnapshotServer(t *testing.T, name string, volumeFlags ...string) (string, *harness.Process) {
 	mount := harness.CreateDirectory(t)
 	process := harness.StartProcess(t, nil, append([]string{"mount", mount, "--snapshot", name}, volumeFlags...)...)
 	harness.WaitUntil(t, "the mount of "+name, func() bool { return strings.Contains(process.ReadLog(), "serving") || !process.IsAlive() })
 	require.True(t, process.IsAlive(), process.ReadLog())
-	return mount
+	return mount, process
 }
 
 func waitForSpace(t *testing.T, cluster *harness.Cluster, usedBytes, snapshotBytes uint64) {
@@ -232,6 +237,36 @@ func TestSnapshotMountListsManySegmentsAndChecksPermissions(t *testing.T) {
 	}
 	output, _ := reader.CombinedOutput()
 	require.Contains(t, string(output), "Permission denied")
+}
+
+func TestSnapshotMountEnforcesACLsAndLogsNoReads(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	t.Parallel()
+	cluster := startSmallCluster(t, "")
+	writeFile(t, cluster.GetMount(0, "denied"), nil)
+	setACL := func(name, permissionsOfUser1001, permissionsOfOthers string) {
+		const noID = "\x00\xff\xff\xff\xff"
+		acl := "\x02\x00\x00\x00" + "\x01\x00\x06" + noID + "\x02\x00" + permissionsOfUser1001 + "\x00\xe9\x03\x00\x00" +
+			"\x04\x00\x00" + noID + "\x10\x00\x04" + noID + "\x20\x00" + permissionsOfOthers + noID
+		require.NoError(t, unix.Setxattr(cluster.GetMount(0, name), "system.posix_acl_access", []byte(acl), 0))
+	}
+	setACL("held", "\x04", "\x00")
+	setACL("denied", "\x00", "\x04")
+	cluster.Run("snapshot", "create", "acl").RequireSuccess(t)
+	setACL("held", "\x00", "\x04")
+	mount, server := startSnapshotServer(t, "acl", "--dir", cluster.Directory)
+	for name, permittedUser := range map[string]uint32{"held": 1001, "denied": 1002} {
+		for _, user := range []uint32{1001, 1002} {
+			reader := exec.Command("dd", "if="+mount+"/"+name, "of=/dev/null", "bs=1M", "iflag=direct")
+			reader.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user}}
+			if output, err := reader.CombinedOutput(); user == permittedUser {
+				require.NoError(t, err, string(output))
+			} else {
+				require.Contains(t, string(output), "Permission denied")
+			}
+		}
+	}
+	require.NotContains(t, server.ReadLog(), "trySplice")
 }
 
 func TestBackupServiceKeepsTheLatestSnapshots(t *testing.T) {

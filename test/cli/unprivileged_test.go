@@ -31,10 +31,12 @@ func TestUpAsUnprivilegedUser(t *testing.T) {
 	}
 	result.RequireSuccess(t)
 	runAsNobody("sh", "-c", `echo content > "$0"`, cluster.GetMount(0, "file")).RequireSuccess(t)
-	// The opener exits, so node 1 has no path by which it could stat the file. 0x541B is FIONREAD.
-	const printKernelSize = `open(R, "+>", $ARGV[1]) or die; $opener = $$; exit if fork; select(undef, undef, undef, 0.01) while getppid == $opener;
-		open(W, ">>", $ARGV[0]) or die; print W "abc"; close W or die; ioctl(R, 0x541B, $size = "") or die; print unpack("i", $size)`
-	require.Equal(t, "3", runAsNobody("perl", "-e", printKernelSize, cluster.GetMount(0, "log"), cluster.GetMount(1, "log")).RequireSuccess(t))
+	// The opener exits, so node 1 finds no descriptor of the file, which has no name either. 0x541B is FIONREAD.
+	const printKernelSizes = `open(R, "+>", $ARGV[1]) or die; $opener = $$; exit if fork; select(undef, undef, undef, 0.01) while getppid == $opener;
+		sub print_size { ioctl(R, 0x541B, $size = "") or die; print unpack("i", $size) }
+		open(T, ">>", $ARGV[0]) and open(W, ">>", $ARGV[0]) and unlink $ARGV[0] or die;
+		print W "abc"; close W or die; print_size; truncate(T, 1) or die; print_size`
+	require.Equal(t, "31", runAsNobody("perl", "-e", printKernelSizes, cluster.GetMount(0, "log"), cluster.GetMount(1, "log")).RequireSuccess(t))
 	cluster.GetNode(1).Kill()
 	runAsNobody(binary, "up", "--detach", "--dir", cluster.Directory).RequireSuccess(t)
 	require.Equal(t, "content\n", runAsNobody("cat", cluster.GetMount(1, "file")).RequireSuccess(t))

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,7 +44,8 @@ func (c *cluster) watchQuietDirectory(writer, reader *node) *timeWatcher {
 		return nil
 	})
 	require.NoError(c.t, waitUntil("a time lease", waitTimeout, func() bool {
-		return strings.Contains(c.runCommand("locks", "/"+w.name).RequireSuccess(c.t), "times")
+		lines := strings.Split(c.runCommand("locks", "/"+w.name).RequireSuccess(c.t), "\n")
+		return slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "times") && strings.Contains(line, reader.name) })
 	}))
 	return w
 }
@@ -81,11 +83,14 @@ func TestOwnChangeOfAQuietDirectory(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
-	w := c.watchQuietDirectory(c.nodes[0], c.nodes[0])
-	testfs.WriteFile(t, c.nodes[0].getPath(w.name, "entry"), "")
-	status := testfs.GetStat(t, c.nodes[1].getPath(w.name))
-	w.minModifyTime.Store(status.Mtim.Nano())
-	require.NoError(t, w.stop())
+	// Node 0 gets the time lease with its own mkdir, or after the quiet period.
+	for _, creator := range c.nodes {
+		w := c.watchQuietDirectory(creator, c.nodes[0])
+		testfs.WriteFile(t, c.nodes[0].getPath(w.name, "entry"), "")
+		status := testfs.GetStat(t, c.nodes[1].getPath(w.name))
+		w.minModifyTime.Store(status.Mtim.Nano())
+		require.NoError(t, w.stop())
+	}
 }
 
 // The fence is blocked, so the create has to proceed on the expiry of the lease. The late reply must not be cached.

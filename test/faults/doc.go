@@ -1,3 +1,3 @@
 // Package faults tests the promises on real processes and mounts while nodes, replicas, the
-// network and the disk fail. docs/testing.md lists the faults and the flags.
+// network and the disk fail. journal/details/test-coverage.md lists the faults and the flags.
 package faults

@@ -11,7 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
@@ -65,7 +65,7 @@ func TestCloseWaitsForAReaderThatPausesBeforeItsSubscription(t *testing.T) {
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2, store: "builtin"})
 	writer, reader := c.nodes[0], c.nodes[1]
-	time.Sleep(readlease.HistoryDuration) // Until then, the first leader reports all members.
+	time.Sleep(5 * alloc.HorizonInterval) // Until the horizons have passed its election, the first leader reports all members.
 	for _, killsLeader := range []bool{false, true} {
 		leader, err := c.findLeader()
 		require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
@@ -96,6 +97,7 @@ func TestDirectoryThatIsMovedTwiceDuringARemovalStaysUsable(t *testing.T) {
 			descriptor, err := unix.Open(remover.getPath(base, target), unix.O_PATH|unix.O_CLOEXEC, 0)
 			require.NoError(t, err)
 			defer unix.Close(descriptor)
+			time.Sleep(readlease.MaxDuration) // Within the read lease of the open, the lookup of target would send no read.
 			finish := c.exchangeAfterReads(remover, movers, base, target, "spare")
 			require.NoError(t, remove(remover.getPath(base, target)), call)
 			if !finish() {

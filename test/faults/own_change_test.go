@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +31,27 @@ func readDirectoryState(path string) (directoryState, error) {
 	return directoryState{status.Ino, status.Nlink > 0}, nil
 }
 
+// startBusyParent has several threads walk through path and change its parent, until the result is called.
+func startBusyParent(path, sibling string) (stop func()) {
+	var threads sync.WaitGroup
+	var isStopped atomic.Bool
+	for index := range 3 {
+		threads.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			for name := fmt.Sprint(sibling, index); !isStopped.Load(); time.Sleep(time.Millisecond) {
+				_ = unix.Access(path+"/absent", 0)
+				_ = unix.Mkfifo(name, 0o644)
+				_ = unix.Unlink(name)
+			}
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		threads.Wait()
+	}
+}
+
 // These are the cases that TestLateCommitReplyLeavesNoStaleCache has no value for.
 func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 	if runInOwnProcess(t) {
@@ -39,11 +63,14 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 		// isRenamedFirst means that the kernel has cached the directory under another name.
 		isRenamedFirst     bool
 		isReadByDescriptor bool
-		change             func(path, sibling string) error
+		// hasBusyParent means that the node prepares the change before the kernel locks the parent.
+		hasBusyParent bool
+		change        func(path, sibling string) error
 	}{
-		"second rename":    {isRenamedFirst: true, change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
-		"replacement":      {change: func(path, sibling string) error { return unix.Rename(sibling, path) }},
-		"rmdir while open": {isReadByDescriptor: true, change: func(path, _ string) error { return unix.Rmdir(path) }},
+		"second rename":          {isRenamedFirst: true, change: func(path, _ string) error { return unix.Rename(path, path+".new") }},
+		"replacement":            {change: func(path, sibling string) error { return unix.Rename(sibling, path) }},
+		"rmdir in a busy parent": {hasBusyParent: true, change: func(path, _ string) error { return unix.Rmdir(path) }},
+		"rmdir while open":       {isReadByDescriptor: true, change: func(path, _ string) error { return unix.Rmdir(path) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			parent, directoryName := newFileName(), newFileName()
@@ -54,6 +81,9 @@ func TestOwnChangeIsNotCachedBetweenCommitAndReply(t *testing.T) {
 			}
 			require.NoError(t, os.MkdirAll(cachedPath, 0o755))
 			require.NoError(t, os.Mkdir(sibling, 0o755))
+			if testCase.hasBusyParent {
+				defer startBusyParent(path, sibling)()
+			}
 			time.Sleep(time.Second) // The kernel's timeouts grow with the age of the lock.
 			oldState, err := readDirectoryState(cachedPath)
 			require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 // Workload names a family of operations that has its own checker.
 type Workload string
 
-// The workloads. docs/testing.md describes each.
+// The workloads. journal/details/test-coverage.md describes each.
 const (
 	Names     Workload = "names"
 	Tree      Workload = "tree"
@@ -103,6 +103,8 @@ type Operation struct {
 	Section uint64 `json:"section,omitempty"`
 	// IsBlocking marks a request that waits for an advisory lock.
 	IsBlocking bool `json:"blocking,omitempty"`
+	// IsSynced marks an fsync, and a write with one or with O_SYNC.
+	IsSynced bool `json:"synced,omitempty"`
 
 	Inode       uint64  `json:"inode,omitempty"`
 	IsDirectory bool    `json:"directory,omitempty"`

@@ -65,7 +65,10 @@ func TestOperationsBetweenSharedAppends(t *testing.T) {
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these calls.
 func TestLargeAppendsStayWhole(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
+	testfs.RunWithVisibleAndHiddenCallers(t, addLargeAppendCases)
+}
+
+func addLargeAppendCases(suite *testfs.Suite) {
 	for name, testCase := range map[string]struct{ openFlags, writeFlags, bufferCount, bufferSize int }{
 		"one buffer":                 {unix.O_APPEND, 0, 1, 3*mib + 1},
 		"one buffer with O_DSYNC":    {unix.O_APPEND | unix.O_DSYNC, 0, 1, 3 * mib},
@@ -73,6 +76,9 @@ func TestLargeAppendsStayWhole(t *testing.T) {
 		"large buffers":              {unix.O_APPEND, 0, 3, 700 * kib},
 		"small buffers with O_DSYNC": {unix.O_APPEND | unix.O_DSYNC, 0, 1024, 3},
 	} {
+		if testCase.writeFlags != 0 && suite.HidesCallers {
+			continue // No request has the flags of a call.
+		}
 		suite.Run(name, func(t *testing.T, a, b string) {
 			files := []*os.File{
 				testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|testCase.openFlags),

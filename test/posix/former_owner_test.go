@@ -42,7 +42,7 @@ func chmodInUserNamespace(t *testing.T, file *os.File, userCount int) unix.Errno
 
 var accessModes = map[string]int{"write-only": unix.O_WRONLY, "read-only": unix.O_RDONLY}
 
-// These calls need no lookup, and a write-only descriptor has no subscription, so the kernel still has the old owner.
+// These calls need no lookup, so they send no request before the kernel has checked its own copy of the owner.
 func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 	const aclName = "system.posix_acl_access"
 	const aclOfMode777 = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x07\x00\xff\xff\xff\xff"

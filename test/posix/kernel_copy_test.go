@@ -6,7 +6,9 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -132,22 +134,40 @@ func TestKernelSizeFollowsOtherNodes(t *testing.T) {
 func TestKernelPermissionsFollowOtherNodes(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
 	testfs.SkipWithoutPrograms(t, "setfacl")
+	// The script runs on the other node before the open, with the opener's directory as $1.
+	descriptors := map[string]struct {
+		script string
+		flags  int
+		age    time.Duration
+	}{
+		"readable":          {":", unix.O_CREAT | unix.O_RDONLY, 0},
+		"write-only, new":   {":", unix.O_CREAT | unix.O_WRONLY, 0},
+		"write-only":        {"touch f", unix.O_WRONLY, 0},
+		"write-only, links": {"touch f; ln f g", unix.O_WRONLY, 0},
+		"write-only, old":   {"touch f", unix.O_WRONLY, 2500 * time.Millisecond},
+		"FIFO":              {"mkfifo f", unix.O_RDWR, 2500 * time.Millisecond},
+		"directory":         {"mkdir f", unix.O_RDONLY, 0},
+		"locked directory":  {`mkdir f; for i in {1..20}; do stat "$1/f"; done`, unix.O_RDONLY, 0},
+		"moved directory":   {`mkdir g; stat "$1/g"; mv g f`, unix.O_RDONLY, 0},
+	}
 	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("fchmod by the new owner", func(t *testing.T, a, b string) {
-			file := testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDONLY)
-			require.NoError(t, unix.Chown(a+"/f", owner.uid, owner.gid))
-			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
-		})
-
-		suite.Run("fgetxattr of an ACL", func(t *testing.T, a, b string) {
-			const aclName = "system.posix_acl_access"
-			file := testfs.OpenFile(t, b+"/f", unix.O_CREAT|unix.O_RDONLY)
-			for _, entry := range []string{"u:1001:r", "u:1002:r", "g:1003:r"} {
-				testfs.RunScript(t, a, "setfacl -m "+entry+" f")
-				require.Equal(t, getXattr(t, a+"/f", aclName), readSizedValue(t, func(buffer []byte) (int, error) {
-					return unix.Fgetxattr(int(file.Fd()), aclName, buffer)
-				}))
-			}
-		})
+		for name, descriptor := range descriptors {
+			suite.Run(name, func(t *testing.T, a, b string) {
+				const aclName = "system.posix_acl_access"
+				testfs.RunScript(t, a, descriptor.script, b)
+				file := testfs.OpenFile(t, b+"/f", descriptor.flags)
+				time.Sleep(descriptor.age)
+				for _, newOwner := range []user{owner, member} {
+					require.NoError(t, unix.Chown(a+"/f", newOwner.uid, newOwner.gid))
+					assert.NoError(t, newOwner.runCall(func() error { return file.Chmod(0o700) }), "fchmod by the new owner")
+				}
+				for _, entry := range []string{"u:1001:r", "u:1002:r", "g:1003:r"} {
+					testfs.RunScript(t, a, "setfacl -m "+entry+" f")
+					require.Equal(t, getXattr(t, a+"/f", aclName), readSizedValue(t, func(buffer []byte) (int, error) {
+						return unix.Fgetxattr(int(file.Fd()), aclName, buffer)
+					}))
+				}
+			})
+		}
 	})
 }

@@ -15,7 +15,10 @@ import (
 
 // The kernel decrements its link count after an unlink, and refuses to link a file whose count is 0.
 func TestUnlinkOfOneOfSeveralNames(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
+	testfs.RunWithVisibleAndHiddenCallers(t, addUnlinkCases)
+}
+
+func addUnlinkCases(suite *testfs.Suite) {
 	suite.Run("a concurrent link succeeds", func(t *testing.T, a, _ string) {
 		testfs.WriteFile(t, a+"/f", "data")
 		directories := []string{testfs.MakeDirectory(t, a+"/0"), testfs.MakeDirectory(t, a+"/1")}
@@ -23,6 +26,15 @@ func TestUnlinkOfOneOfSeveralNames(t *testing.T) {
 			for step := 0; step < 300 && err == nil; step++ {
 				path := fmt.Sprint(directories[index], "/", step)
 				err = errors.Join(os.Link(a+"/f", path), os.Remove(path))
+			}
+			return err
+		})
+	})
+	suite.Run("a concurrent open of the name succeeds or finds nothing", func(t *testing.T, a, _ string) {
+		testfs.WriteFile(t, a+"/f", "data")
+		testfs.RepeatDuring(t, func() error { return ignoreMissing(testfs.TryOpen(a+"/g", unix.O_RDONLY)) }, func() (err error) {
+			for step := 0; step < 100 && err == nil; step++ {
+				err = errors.Join(os.Link(a+"/f", a+"/g"), os.Remove(a+"/g"))
 			}
 			return err
 		})
@@ -41,5 +53,29 @@ func TestUnlinkOfOneOfSeveralNames(t *testing.T) {
 		testfs.RequireMissing(t, a+"/g")
 		require.NoError(t, os.Remove(a+"/f"))
 		require.Zero(t, testfs.GetDescriptorStat(t, file).Nlink)
+	})
+}
+
+// The kernel marks the directory that it has looked up as removed, even if the call replaces another or none.
+func TestDirectoryThatEscapesARenameOverItStaysUsable(t *testing.T) {
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("mkdirat", func(t *testing.T, a, b string) {
+			for round := range 100 {
+				base := fmt.Sprint("/", round)
+				testfs.MakeDirectory(t, b+base+"/source")
+				inode := testfs.GetStat(t, testfs.MakeDirectory(t, b+base+"/target")).Ino
+				target := testfs.OpenFile(t, a+base+"/target", unix.O_PATH)
+				testfs.RunConcurrently(t, 2, func(index int) error {
+					if index == 0 {
+						return unix.Rename(b+base+"/target", b+base+"/moved")
+					}
+					time.Sleep(time.Duration(round%10) * 200 * time.Microsecond)
+					return unix.Rename(a+base+"/source", a+base+"/target")
+				})
+				if testfs.GetStat(t, b+base+"/moved").Ino == inode {
+					require.NoError(t, unix.Mkdirat(int(target.Fd()), "child", 0o755), "round %d", round)
+				}
+			}
+		})
 	})
 }

@@ -1,6 +1,7 @@
 package posix
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -84,5 +85,68 @@ func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
 			require.NoError(t, unix.Fstatat(descriptor, "..", &status, 0))
 			require.Equal(t, testfs.GetStat(t, b+parents[1-index%2]).Ino, status.Ino, "move %d", index)
 		}
+	})
+}
+
+func TestRenameBelowAnAncestorThatAnotherNodeHasMoved(t *testing.T) {
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		for name, useCount := range map[string]int{"uncached": 0, "cached": 200} {
+			// moveAncestor returns a descriptor of p/d/e, after d has left p.
+			moveAncestor := func(t *testing.T, a, b string) int {
+				inner := int(testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/p/d/e"), unix.O_PATH).Fd())
+				testfs.MakeDirectory(t, a+"/p/d/e/child")
+				testfs.MakeDirectory(t, a+"/q")
+				for range useCount {
+					require.DirExists(t, a+"/p/d/e/child")
+					time.Sleep(10 * time.Millisecond)
+				}
+				testfs.RepeatDuring(t, func() error {
+					time.Sleep(time.Millisecond)
+					return errors.Join(unix.Access(a+"/p", unix.F_OK), unix.Fstatat(inner, "child", new(unix.Stat_t), 0))
+				}, func() error { return unix.Rename(b+"/p/d", b+"/q/d") })
+				return inner
+			}
+			suite.Run("the source is a former ancestor, "+name, func(t *testing.T, a, b string) {
+				require.NoError(t, unix.Renameat(unix.AT_FDCWD, a+"/p", moveAncestor(t, a, b), "p"))
+				require.DirExists(t, b+"/q/d/e/p")
+			})
+			suite.Run("the target is a former ancestor, "+name, func(t *testing.T, a, b string) {
+				require.NoError(t, unix.Renameat(moveAncestor(t, a, b), "child", unix.AT_FDCWD, a+"/p"))
+				require.Empty(t, testfs.ListNames(t, b+"/q/d/e"))
+			})
+		}
+	})
+}
+
+func TestParentThatTheNodeCannotCorrectIsRefused(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	openInner := func(t *testing.T, a string) int {
+		inner := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/p/d"), unix.O_PATH)
+		testfs.WriteFile(t, a+"/p/name", "")
+		return int(inner.Fd())
+	}
+	statAt := func(directory int, path string) error { return unix.Fstatat(directory, path, new(unix.Stat_t), 0) }
+
+	suite.Run("moved and removed", func(t *testing.T, a, b string) {
+		inner := openInner(t, a)
+		require.NoError(t, errors.Join(unix.Rename(b+"/p/d", b+"/d"), unix.Rmdir(b+"/d")))
+		require.ErrorIs(t, statAt(inner, "../name"), unix.ESTALE)
+		require.ErrorIs(t, unix.Unlinkat(inner, "../name", 0), unix.ESTALE)
+	})
+
+	suite.Run("removed by this node", func(t *testing.T, a, _ string) {
+		inner := openInner(t, a)
+		require.NoError(t, errors.Join(unix.Rmdir(a+"/p/d"), statAt(inner, "../name")))
+	})
+
+	suite.Run("moved to a path above PATH_MAX", func(t *testing.T, a, b string) {
+		inner := openInner(t, a)
+		testfs.RunScript(t, b, `touch p/d/file; ln -s ../name p/d/link
+			name=$(printf %0250d 0); for i in {1..20}; do mkdir $name; cd $name; done; mv "$0/p/d" .`)
+		require.NoError(t, statAt(inner, "file"))
+		require.ErrorIs(t, statAt(inner, "../name"), unix.ESTALE)
+		require.ErrorIs(t, statAt(inner, "link"), unix.ESTALE)
+		require.ErrorIs(t, unix.Unlinkat(inner, "../name", 0), unix.ESTALE)
+		require.NoError(t, unix.Unlinkat(inner, "file", 0))
 	})
 }

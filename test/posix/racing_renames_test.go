@@ -23,21 +23,28 @@ func ignoreMissing(err error) error {
 func TestRacingRenamesOfOneFile(t *testing.T) {
 	const fileCount = 150
 	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, targetPrefix := range map[string]string{"in one directory": "/target", "across directories": "/done/"} {
+		for name, testCase := range map[string]struct {
+			targetPrefix string
+			fileType     uint32
+		}{"in one directory": {"/target", unix.S_IFREG}, "across directories": {"/done/", unix.S_IFREG}, "for a FIFO": {"/target", unix.S_IFIFO}} {
 			suite.RunOnAllMounts("one succeeds "+name, func(t *testing.T, directories []string) {
 				testfs.MakeDirectory(t, directories[0]+"/done")
 				for index := range fileCount {
-					source, target := fmt.Sprint("/source", index), fmt.Sprint(targetPrefix, index)
-					testfs.WriteFile(t, directories[index%2]+source, "data")
+					source, target := fmt.Sprint("/source", index), fmt.Sprint(testCase.targetPrefix, index)
+					if testCase.fileType == unix.S_IFIFO {
+						require.NoError(t, unix.Mkfifo(directories[index%2]+source, 0o644))
+					} else {
+						testfs.WriteFile(t, directories[index%2]+source, "data")
+					}
 					var successCount atomic.Int32
 					testfs.RunConcurrently(t, 4, func(worker int) error {
 						directory := directories[worker%2]
-						openErr := ignoreMissing(testfs.TryOpen(directory+source, unix.O_RDONLY))
+						openErr := ignoreMissing(testfs.TryOpen(directory+source, unix.O_RDONLY|unix.O_NONBLOCK))
 						err := unix.Rename(directory+source, directory+target)
 						if err == nil {
 							successCount.Add(1)
 						}
-						return errors.Join(openErr, ignoreMissing(err), testfs.TryOpen(directory+target, unix.O_RDONLY))
+						return errors.Join(openErr, ignoreMissing(err), testfs.TryOpen(directory+target, unix.O_RDONLY|unix.O_NONBLOCK))
 					})
 					require.EqualValues(t, 1, successCount.Load(), "successful renames of file %d", index)
 				}

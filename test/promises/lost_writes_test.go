@@ -126,6 +126,7 @@ func TestLostWritesAfterACrash(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	cluster.Up()
 	requireUnpublishable(t, cluster, name)
+	require.Equal(t, unix.EIO, unix.Rename(b+"/directory", b+"/published"))
 	require.Equal(t, map[string]string{name: "writer-died", "/link": "writer-died"}, listLossCauses(t, cluster))
 	require.Contains(t, cluster.Run("lost-writes").RequireSuccess(t), fmt.Sprintf("%q", name))
 	require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")

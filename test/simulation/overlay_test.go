@@ -14,8 +14,8 @@ import (
 	"strings"
 )
 
-// instrumentedPackages get a pause point before every statement.
-var instrumentedPackages = []string{"alloc", "chunkio", "kv", "lock", "membership", "vfs"}
+// instrumentedPackages and their subpackages get a pause point before every statement.
+var instrumentedPackages = []string{"alloc", "chunkio", "kv", "lock", "membership", "quota", "vfs"}
 
 // counterPattern matches the declaration of a process-wide counter.
 var counterPattern = regexp.MustCompile(`(?m)^var (\w+) atomic\.Uint64$`)
@@ -116,14 +116,14 @@ func instrumentPackages(contents map[string]string) error {
 	}
 	statementCount := 0
 	for _, name := range instrumentedPackages {
-		paths, err := filepath.Glob(filepath.Join(root, name, "*.go"))
+		err := filepath.WalkDir(filepath.Join(root, name), func(path string, _ os.DirEntry, err error) error {
+			if err == nil && strings.HasSuffix(path, ".go") && !strings.HasSuffix(path, "_test.go") {
+				contents[path], err = instrumentFile(path, &statementCount)
+			}
+			return err
+		})
 		if err != nil {
 			return err
-		}
-		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
-			if contents[path], err = instrumentFile(path, &statementCount); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

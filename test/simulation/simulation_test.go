@@ -86,7 +86,7 @@ func TestRemovedMechanismIsDetected(t *testing.T) {
 	for _, name := range []hook.Name{
 		hook.SkipFence, hook.SkipIncarnationGuard, hook.SkipRecallWait, hook.SkipReadHorizon, hook.SkipWatchResync, hook.SkipReadLeaseExpiry,
 		hook.SkipOutcomeResolution, hook.SkipSync, hook.SkipChildrenLockRecall, hook.SkipTimeLeaseRecall, hook.SkipLostWritesCheck,
-		hook.SkipFinalSpill,
+		hook.SkipFinalSpill, hook.SkipSubscriberNotification,
 		hook.SkipPrefetchLease,
 	} {
 		t.Run(string(name), func(t *testing.T) {

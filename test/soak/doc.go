@@ -1,3 +1,3 @@
-// Package soak checks that memory and the store's size stay flat in a long run with faults, and reports
-// latency beside the CPU time that the host took away. It runs only with -soak.duration.
+// Package soak checks that memory and the store's size stay flat in a long run with faults, and that latency stays
+// near that of a new volume. It runs only with -soak.duration.
 package soak

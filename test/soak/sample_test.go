@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/bench"
 	"github.com/leasefs/leasefs/test/harness"
 )
 
@@ -22,37 +21,45 @@ const (
 	periodCount = 5
 	// maxGrowth bounds the median of the last period, relative to that of the second.
 	maxGrowth = 1.15
+	// maxLatencyRatio bounds the median, over the second half of the rounds, of the aged volume's latency divided by
+	// the new volume's in the same round.
+	maxLatencyRatio = 1.2
 )
 
 // sample holds the same measurements, in the same order, for each round.
 type sample []measurement
 
 type measurement struct {
-	name         string
-	value        float64
-	mustStayFlat bool
+	name  string
+	value float64
+	// check is nil for a measurement that is only reported. It receives the values of all rounds.
+	check func(t *testing.T, name string, values []float64)
 }
 
 func (current measurement) String() string {
-	return fmt.Sprintf("%s=%.1f", current.name, current.value)
+	return fmt.Sprintf("%s=%.2f", current.name, current.value)
 }
 
-func takeSample(t *testing.T, cluster *harness.Cluster, elapsed time.Duration, writes *bench.Operation, stealPercent float64) sample {
+func takeSample(t *testing.T, cluster *harness.Cluster, elapsed time.Duration, alternating, concurrent comparison, stealPercent float64) sample {
 	// A log's size depends on the replica's recent role, so the largest directory is the comparable one.
 	var directoryMiB float64
 	for _, replica := range cluster.GetState().Replicas {
 		directoryMiB = max(directoryMiB, measureDirectoryMiB(t, replica.DataDirectory))
 	}
 	return sample{
-		{"minutes", elapsed.Minutes(), false},
-		{"node_rss_mib", measureResidentMiB(t, cluster.GetNode(0)), true},
-		{"replica_rss_mib", measureResidentMiB(t, cluster.GetReplica(0)), true},
-		{"largest_directory_mib", directoryMiB, true},
-		{"write_p50_ms", writes.Latency.GetPercentile(50).Seconds() * 1000, false},
-		{"write_p99_ms", writes.Latency.GetPercentile(99).Seconds() * 1000, false},
-		{"steal_percent", stealPercent, false},
-		{"probe_write_us", measureSyncedWriteMicroseconds(t), false},
-		{"probe_memory_ns", measureMemoryLoadNanoseconds(), false},
+		{"minutes", elapsed.Minutes(), nil},
+		{"node_rss_mib", measureResidentMiB(t, cluster.GetNode(0)), checkGrowth},
+		{"replica_rss_mib", measureResidentMiB(t, cluster.GetReplica(0)), checkGrowth},
+		{"largest_directory_mib", directoryMiB, checkGrowth},
+		{"write_p50_ms", getMilliseconds(alternating.aged, 50), nil},
+		{"write_p99_ms", getMilliseconds(alternating.aged, 99), nil},
+		{"alternating_p50_ratio", alternating.computeRatio(50), checkLatencyRatio},
+		{"alternating_p99_ratio", alternating.computeRatio(99), checkLatencyRatio},
+		{"concurrent_p50_ratio", concurrent.computeRatio(50), checkLatencyRatio},
+		{"concurrent_p99_ratio", concurrent.computeRatio(99), checkLatencyRatio},
+		{"steal_percent", stealPercent, nil},
+		{"probe_write_us", measureSyncedWriteMicroseconds(t), nil},
+		{"probe_memory_ns", measureMemoryLoadNanoseconds(), nil},
 	}
 }
 
@@ -90,24 +97,41 @@ func startStealMeasurement(t *testing.T) func() float64 {
 	return func() float64 { return 100 * (readSecondsPerCPU() - initial) / time.Since(start).Seconds() }
 }
 
-// checkSamples logs each measurement by period, and checks those that must stay flat.
+// checkSamples logs each measurement by period, and runs its check.
 func checkSamples(t *testing.T, samples []sample) {
 	require.GreaterOrEqual(t, len(samples), periodCount, "rounds within -soak.duration")
 	for index, subject := range samples[0] {
-		var medians [periodCount]float64
+		var values []float64
+		for _, current := range samples {
+			values = append(values, current[index].value)
+		}
 		summary := subject.name
 		for period := range periodCount {
-			var values []float64
-			for _, current := range samples[period*len(samples)/periodCount : (period+1)*len(samples)/periodCount] {
-				values = append(values, current[index].value)
-			}
-			slices.Sort(values)
-			medians[period] = values[len(values)/2]
-			summary += fmt.Sprintf(" | %.1f (%.1f to %.1f)", medians[period], values[0], values[len(values)-1])
+			part := getPeriod(values, period)
+			summary += fmt.Sprintf(" | %.2f (%.2f to %.2f)", computeMedian(part), slices.Min(part), slices.Max(part))
 		}
 		t.Log(summary)
-		if subject.mustStayFlat {
-			assert.LessOrEqual(t, medians[periodCount-1], maxGrowth*medians[1], "median of %s in the last period", subject.name)
+		if subject.check != nil {
+			subject.check(t, subject.name, values)
 		}
 	}
+}
+
+func checkGrowth(t *testing.T, name string, values []float64) {
+	limit := maxGrowth * computeMedian(getPeriod(values, 1))
+	assert.LessOrEqual(t, computeMedian(getPeriod(values, periodCount-1)), limit, "median of %s in the last period", name)
+}
+
+func checkLatencyRatio(t *testing.T, name string, values []float64) {
+	median := computeMedian(values[len(values)/2:])
+	t.Logf("%s in the second half: %.2f", name, median)
+	assert.LessOrEqual(t, median, maxLatencyRatio, "median of %s in the second half", name)
+}
+
+func getPeriod(values []float64, period int) []float64 {
+	return values[period*len(values)/periodCount : (period+1)*len(values)/periodCount]
+}
+
+func computeMedian(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
 }

@@ -21,6 +21,7 @@ const (
 	nodeCount, replicaCount = 8, 3
 	diskBytes               = 2 << 30
 	faultsPerRound          = 2
+	roundsPerNewVolume      = 8
 	// faultDuration exceeds a node's lease.
 	faultDuration = 9 * time.Second
 )
@@ -31,43 +32,93 @@ var (
 	seedFlag     = flag.Uint64("soak.seed", 1, "seed of the faults")
 )
 
-// TestSoak alternates between a measured run of 'bench publish' and one with faults.
+// TestSoak ages one volume with runs of 'bench publish' under faults. Between those, it measures that volume and a
+// new one, so that a change in the machine's speed affects both.
 func TestSoak(t *testing.T) {
 	if *durationFlag == 0 {
 		t.Skip("needs -soak.duration")
 	}
-	cluster := harness.StartCluster(t, harness.Options{
-		Nodes: nodeCount, Replicas: replicaCount, DiskSize: diskBytes, Store: "builtin", UpArguments: []string{"--preallocate"},
-	})
-	initialFreeBytes := testfs.GetFreeBytes(t, cluster.GetMount(0))
+	aged := startCluster(t)
+	initialFreeBytes := testfs.GetFreeBytes(t, aged.GetMount(0))
 	random := rand.New(rand.NewPCG(*seedFlag, 0))
 	var samples []sample
 	var writtenBytes float64
 	for start := time.Now(); time.Since(start) < *durationFlag; {
-		measureSteal := startStealMeasurement(t)
-		steady := startLoad(t, cluster, "15s")()
-		assert.NoError(t, steady.CheckFailures(), "without a fault: %q", steady.Results[0].Failures)
-		samples = append(samples, takeSample(t, cluster, time.Since(start), getWrites(steady), measureSteal()))
-		t.Logf("round %d: %v", len(samples), samples[len(samples)-1])
+		t.Run("new_volume", func(t *testing.T) {
+			baseline := startCluster(t)
+			for round := 0; round < roundsPerNewVolume && time.Since(start) < *durationFlag; round++ {
+				measureSteal := startStealMeasurement(t)
+				alternating, concurrent := measureAlternately(t, aged, baseline, round%2 == 0), measureConcurrently(t, aged, baseline)
+				samples = append(samples, takeSample(t, aged, time.Since(start), alternating, concurrent, measureSteal()))
+				t.Logf("round %d: %v", len(samples), samples[len(samples)-1])
 
-		waitForReport := startLoad(t, cluster, "20s")
-		for range faultsPerRound {
-			time.Sleep(2 * time.Second)
-			injectFault(t, cluster, random)
-		}
-		faulty := waitForReport()
-		_, wrongAnswerCount := faulty.Results[0].CountFailures()
-		assert.Zero(t, wrongAnswerCount, "wrong answers during faults: %q", faulty.Results[0].Failures)
-		for _, report := range []*bench.Report{steady, faulty} {
-			writtenBytes += getWrites(report).BytesPerSecond * getWrites(report).Seconds
-		}
-		emptyVolume(t, cluster)
+				for _, writes := range []*bench.Operation{alternating.aged, concurrent.aged, writeDuringFaults(t, aged, random)} {
+					writtenBytes += writes.BytesPerSecond * writes.Seconds
+				}
+				emptyVolume(t, aged)
+			}
+		})
 	}
 	t.Logf("%d faults, %.0f GiB written outside the warm-ups", faultsPerRound*len(samples), writtenBytes/(1<<30))
 	assert.Greater(t, writtenBytes, 10.0*diskBytes, "bytes written")
 	checkSamples(t, samples)
-	testfs.WaitForFreeBytes(t, cluster.GetMount(0), initialFreeBytes)
-	cluster.Fsck("--checksums")
+	testfs.WaitForFreeBytes(t, aged.GetMount(0), initialFreeBytes)
+	aged.Fsck("--checksums")
+}
+
+func startCluster(t *testing.T) *harness.Cluster {
+	return harness.StartCluster(t, harness.Options{
+		Nodes: nodeCount, Replicas: replicaCount, DiskSize: diskBytes, Store: "builtin", UpArguments: []string{"--preallocate"},
+	})
+}
+
+// comparison has the writes of the same load on the aged volume and on a new one.
+type comparison struct{ aged, baseline *bench.Operation }
+
+func (c comparison) computeRatio(percentile float64) float64 {
+	return getMilliseconds(c.aged, percentile) / getMilliseconds(c.baseline, percentile)
+}
+
+func getMilliseconds(writes *bench.Operation, percentile float64) float64 {
+	return writes.Latency.GetPercentile(percentile).Seconds() * 1000
+}
+
+// measureAlternately keeps a costlier volume from slowing the other one.
+func measureAlternately(t *testing.T, aged, baseline *harness.Cluster, isAgedFirst bool) (result comparison) {
+	if isAgedFirst {
+		result.aged, result.baseline = startMeasurement(t, aged)(), startMeasurement(t, baseline)()
+	} else {
+		result.baseline, result.aged = startMeasurement(t, baseline)(), startMeasurement(t, aged)()
+	}
+	return result
+}
+
+// measureConcurrently also cancels noise that changes within seconds.
+func measureConcurrently(t *testing.T, aged, baseline *harness.Cluster) comparison {
+	waitForAged, waitForBaseline := startMeasurement(t, aged), startMeasurement(t, baseline)
+	return comparison{waitForAged(), waitForBaseline()}
+}
+
+// startMeasurement returns a function that waits for the end of a run without faults.
+func startMeasurement(t *testing.T, cluster *harness.Cluster) func() *bench.Operation {
+	waitForReport := startLoad(t, cluster, "10s")
+	return func() *bench.Operation {
+		report := waitForReport()
+		assert.NoError(t, report.CheckFailures(), "without a fault: %q", report.Results[0].Failures)
+		return getWrites(report)
+	}
+}
+
+func writeDuringFaults(t *testing.T, cluster *harness.Cluster, random *rand.Rand) *bench.Operation {
+	waitForReport := startLoad(t, cluster, "20s")
+	for range faultsPerRound {
+		time.Sleep(2 * time.Second)
+		injectFault(t, cluster, random)
+	}
+	report := waitForReport()
+	_, wrongAnswerCount := report.Results[0].CountFailures()
+	assert.Zero(t, wrongAnswerCount, "wrong answers during faults: %q", report.Results[0].Failures)
+	return getWrites(report)
 }
 
 func getWrites(report *bench.Report) *bench.Operation { return report.Results[0].GetOperation("write") }

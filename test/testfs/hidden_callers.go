@@ -27,7 +27,7 @@ func startHiddenSuite(t *testing.T) *Suite {
 	directory := harness.CreateDirectory(t)
 	pid := StartInNamespaces(t, hiddenClusterScript, harness.GetBinary(t), directory)
 	mountPrefix := fmt.Sprintf("/proc/%d/root%s/mnt/", pid, directory)
-	return &Suite{t: t, mounts: []string{mountPrefix + "0", mountPrefix + "1"}}
+	return &Suite{t: t, mounts: []string{mountPrefix + "0", mountPrefix + "1"}, HidesCallers: true}
 }
 
 // StartInNamespaces runs a shell script in new PID and mount namespaces, and returns the pid of the shell's parent

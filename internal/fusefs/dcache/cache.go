@@ -8,6 +8,7 @@ package dcache
 
 import (
 	"fmt"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -31,7 +32,7 @@ func (c *Cache) Attach(device *transport.Device, directories *nodeid.Directories
 		return fmt.Errorf("install the reply deadline handler: %w", err)
 	}
 	c.device, c.directories, c.mountPoint = device, directories, mountPoint
-	c.grants.names, c.refreshes.states = map[*grant]struct{}{}, map[uint64]*refreshState{}
+	c.grants.all, c.refreshes.states = map[*grant]struct{}{}, map[uint64]*refreshState{}
 	c.grants.walker, err = newWalker()
 	return err
 }
@@ -41,6 +42,7 @@ func (c *Cache) Attach(device *transport.Device, directories *nodeid.Directories
 func (c *Cache) RunWalker(isolate func(kept ...int) error) error {
 	err := isolate(c.grants.walker.input)
 	if err == nil {
+		c.device.IgnoreThread(uint32(syscall.Gettid()))
 		c.grants.walker.run()
 	}
 	return err
@@ -51,7 +53,8 @@ func (c *Cache) StopWalker() { c.grants.walker.close() }
 
 // InvalidateDirectory implements vfs.Kernel.
 func (c *Cache) InvalidateDirectory(inode uint64) {
-	c.grants.waitForExpiry(func(g *grant) bool { return g.inode == inode && g.coveringDirectory == 0 })
+	c.withdrawNames(func(g *grant) bool { return g.inode == inode })
+	c.withdrawGrants(func(g *grant) bool { return g.isBelow(inode) })
 	c.InvalidateAttributes(inode)
 }
 

@@ -32,7 +32,7 @@ func (t *grantTracker) mayCacheCovered(attributes *vfs.Attributes) bool {
 
 // InvalidateChildren implements vfs.Kernel.
 func (c *Cache) InvalidateChildren(directory uint64) {
-	c.withdrawGrants(func(g *grant) bool { return g.coveringDirectory == directory })
+	c.withdrawGrants(func(g *grant) bool { return g.coveringDirectory == directory || g.isBelow(directory) })
 }
 
 // InvalidateChild implements vfs.Kernel. The kernel discards the attributes in replies to earlier requests, provided

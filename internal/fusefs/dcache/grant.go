@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxTimeout is below one second, so that a reply's timeouts fit its nanosecond fields.
+	// maxTimeout is for attributes. It is below one second, so that it fits a reply's nanosecond field.
 	maxTimeout = 950 * time.Millisecond
 	// minTimeout is for a lock that was just taken. Timeouts grow with the lock's age, so that
 	// changing a short-lived directory from another node does not wait long.
@@ -41,6 +41,12 @@ type grantedName struct {
 	parentNode uint64
 }
 
+// Ancestor has the lease that keeps an ancestor of a directory in its parent, if there is one.
+type Ancestor struct {
+	nodeid.Ancestor
+	Lease vfs.CacheLease
+}
+
 // grant is a reply to the walker that lets the kernel cache a directory, or only the attributes of a covered one.
 type grant struct {
 	// node is the id under which the kernel knows inode.
@@ -49,27 +55,32 @@ type grant struct {
 	coveringDirectory uint64
 	// grantedName has a zero entry for attributes alone.
 	grantedName
-	timeout time.Duration
+	// ancestors is set for attributes, which the end of any of its leases withdraws.
+	ancestors []Ancestor
+	timeout   time.Duration
 	// writeBy is the boot time after which the reply must go out with zero timeouts.
 	writeBy time.Duration
 	// previousWalkEnd and startedBy are finish times of the walker. startedBy is 0 until it has changed.
 	previousWalkEnd, startedBy time.Duration
+	// These are for a name. isRenamed counts from the start of the latest withdrawal.
+	isWithdrawing, isWithdrawn, isRenamed, mayBeReplaced bool
 }
 
-// grantTracker knows until when the kernel may use the name of each directory.
-//
-// A name cannot be withdrawn safely: the notification is lost if it overtakes a reply, and it blocks
-// uninterruptibly behind other calls in the parent. So a recall waits until the name has expired.
+func (g *grant) isBelow(directory uint64) bool {
+	return slices.ContainsFunc(g.ancestors, func(a Ancestor) bool { return a.Inode == directory || a.Parent == directory })
+}
+
+// grantTracker knows until when the kernel may use the name and attributes of each directory.
 type grantTracker struct {
 	walker     *walker
 	servedACLs servedACLs
 
 	mutex sync.Mutex
 	// latest is the grant for the last request of the walker.
-	latest *grant
-	// names has the grants with a name, and those under a children lock.
-	names    map[*grant]struct{}
-	prunedAt time.Duration
+	latest          *grant
+	all             map[*grant]struct{}
+	prunedAt        time.Duration
+	withdrawalCount int
 	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
 	// the directory itself, and everyName for all its entries.
 	forbidden map[nodeid.Entry]int
@@ -77,32 +88,35 @@ type grantTracker struct {
 
 // GrantTimeout returns the timeout that the reply to a request may carry, which can be 0. entry is zero if
 // the reply has no name.
-func (c *Cache) GrantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry) time.Duration {
+func (c *Cache) GrantTimeout(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry, ancestors ...Ancestor) time.Duration {
 	isCovered := attributes.Lease.GetCoveringDirectory() != 0
-	if !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR || getTimeoutsOffset(header.Opcode) == 0 ||
-		(isCovered && !c.grants.mayCacheCovered(attributes)) {
+	if !attributes.Lease.IsOffered() || attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR ||
+		(header.Opcode != transport.OpLookup && header.Opcode != transport.OpGetAttributes) || (isCovered && (entry != nodeid.Entry{} || !c.grants.mayCacheCovered(attributes))) {
 		return 0
 	}
+	expectedTimeout := maxTimeout
 	if header.Opcode == transport.OpGetAttributes {
 		c.refreshes.noteQuiet(node)
+	} else {
+		expectedTimeout = getNameTimeout(attributes.Lease.GetAge())
 	}
 	switch {
 	case c.grants.walker.findTarget(header.Pid) != node:
-		c.noteMiss(node, attributes.Inode, isCovered)
+		c.noteMiss(node, attributes.Inode, expectedTimeout, isCovered)
 	case len(c.directories.ListInodes(nodeid.Entry{Parent: header.NodeId, Name: entry.Name})) > 1:
 		// If the dentry has another node id, the walk goes on to wait for the parent's lock.
 	default:
-		return c.grants.start(header, attributes, node, entry)
+		return c.grants.start(header, attributes, node, entry, ancestors)
 	}
 	return 0
 }
 
 // start is GrantTimeout for a request of the walker about the target of its walk. Earlier components get no timeout,
 // because the rest of the walk, for which a recall would wait, can block on a lock that a program holds.
-func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry) time.Duration {
+func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, node uint64, entry nodeid.Entry, ancestors []Ancestor) time.Duration {
 	coveringDirectory, longestTimeout := attributes.Lease.GetCoveringDirectory(), maxTimeout
 	if coveringDirectory != 0 {
-		entry, longestTimeout = nodeid.Entry{}, minTimeout
+		longestTimeout = minTimeout
 	}
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
@@ -111,16 +125,23 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
+	for _, ancestor := range ancestors {
+		if !ancestor.Lease.IsOffered() {
+			return 0
+		}
+		ancestorValidUntil, _ := ancestor.Lease.Confirm()
+		validUntil = min(validUntil, ancestorValidUntil)
+	}
 	now := wait.GetBootTime()
 	latestExpiry := validUntil - walkerDelay - tickSlack
-	g := &grant{inode: attributes.Inode, node: node, coveringDirectory: coveringDirectory, previousWalkEnd: t.walker.getFinishTime(), grantedName: grantedName{entry, header.NodeId}}
+	g := &grant{inode: attributes.Inode, node: node, ancestors: ancestors, coveringDirectory: coveringDirectory, previousWalkEnd: t.walker.getFinishTime(), grantedName: grantedName{entry, header.NodeId}}
 	if g.timeout = min(max(now-lockedAt, minTimeout), longestTimeout, latestExpiry-writeAllowance-now); g.timeout < minTimeout {
 		return 0
+	} else if entry != (nodeid.Entry{}) {
+		g.timeout = getNameTimeout(now - lockedAt)
 	}
 	t.removeExpired(now)
-	if g.writeBy, t.latest = latestExpiry-g.timeout, g; entry != (nodeid.Entry{}) || coveringDirectory != 0 {
-		t.names[g] = struct{}{}
-	}
+	g.writeBy, t.latest, t.all[g] = latestExpiry-g.timeout, g, struct{}{}
 	return g.timeout
 }
 
@@ -131,7 +152,7 @@ func (t *grantTracker) removeExpired(now time.Duration) {
 	}
 	if now-t.prunedAt >= maxTimeout {
 		t.prunedAt = now
-		maps.DeleteFunc(t.names, func(g *grant, _ struct{}) bool { return t.hasExpired(g, now) })
+		maps.DeleteFunc(t.all, func(g *grant, _ struct{}) bool { return t.hasExpired(g, now) })
 	}
 }
 
@@ -145,13 +166,13 @@ func (t *grantTracker) hasStarted(g *grant) bool {
 
 // hasExpired requires the mutex.
 func (t *grantTracker) hasExpired(g *grant, now time.Duration) bool {
-	return t.hasStarted(g) && now > g.startedBy+g.timeout+tickSlack
+	return g.isWithdrawn || (t.hasStarted(g) && now > g.startedBy+g.timeout+tickSlack)
 }
 
 func (t *grantTracker) listGrants(matches func(*grant) bool) (grants []*grant) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for g := range t.names {
+	for g := range t.all {
 		if matches(g) {
 			grants = append(grants, g)
 		}
@@ -164,13 +185,6 @@ func (t *grantTracker) haveExpired(grants []*grant) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return !slices.ContainsFunc(grants, func(g *grant) bool { return !t.hasExpired(g, now) })
-}
-
-// waitForExpiry returns once every matching grant of a name so far has expired.
-func (t *grantTracker) waitForExpiry(matches func(*grant) bool) {
-	for grants := t.listGrants(matches); !t.haveExpired(grants); {
-		time.Sleep(PollInterval)
-	}
 }
 
 // forbid refuses grants of entry until the first call of the result.
@@ -195,47 +209,43 @@ func (c *Cache) NoteRename(from, to nodeid.Entry) {
 		return grantedName{nodeid.Entry{Parent: c.directories.GetInode(entry.Parent), Name: entry.Name}, entry.Parent}
 	}
 	source, target := describeName(from), describeName(to)
+	if from.Parent != to.Parent { // The grants of attributes lack the leases of the new ancestors.
+		c.withdrawGrants(func(g *grant) bool { return g.entry == nodeid.Entry{} })
+	}
 	c.grants.mutex.Lock()
 	defer c.grants.mutex.Unlock()
-	for g := range c.grants.names {
+	for g := range c.grants.all {
 		switch g.grantedName {
 		case source:
-			g.grantedName = target
+			g.grantedName, g.isRenamed = target, true
 		case target: // Unless the rename is an exchange, this dentry is gone, and its grant is merely redundant.
-			g.grantedName = source
+			g.grantedName, g.isRenamed = source, true
 		}
 	}
 }
 
-// ForbidCaching refuses timeouts for entry, which has an inode number, until the first call of the result. The empty name stands
-// for the directory itself.
-func (c *Cache) ForbidCaching(entry nodeid.Entry) (allow func()) { return c.grants.forbid(entry) }
-
-// getTimeoutsOffset returns the position of the timeouts in a reply, or 0 if it may have none.
-func getTimeoutsOffset(opcode uint32) int {
-	switch opcode {
-	case transport.OpLookup:
-		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.EntryOut{}.EntryValidNsec))
-	case transport.OpGetAttributes:
-		return int(unsafe.Sizeof(fuse.OutHeader{}) + unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
-	}
-	return 0
+func hasNameTimeout(opcode uint32, reply []byte) bool {
+	return opcode == transport.OpLookup && len(reply) > transport.ReplyHeaderBytes &&
+		transport.CastPrefix[fuse.EntryOut](reply[transport.ReplyHeaderBytes:]).EntryTimeout() != 0
 }
 
-// findTimeouts returns the 8 bytes of a reply that hold its timeouts, or nil if they are zero.
+// findTimeouts returns the 8 bytes of a reply that hold the timeout of its attributes, or nil if they are zero.
 func findTimeouts(opcode uint32, reply []byte) *uint64 {
-	offset := getTimeoutsOffset(opcode)
-	if offset == 0 || len(reply) <= offset || *transport.CastPrefix[uint64](reply[offset:]) == 0 {
+	const offset = transport.ReplyHeaderBytes + int(unsafe.Offsetof(fuse.AttrOut{}.AttrValidNsec))
+	if opcode != transport.OpGetAttributes || len(reply) <= offset || *transport.CastPrefix[uint64](reply[offset:]) == 0 {
 		return nil
 	}
 	return transport.CastPrefix[uint64](reply[offset:])
 }
 
-// WriteReply writes the reply to a request with opcode, under a deadline if it has a result of GrantTimeout.
+// WriteReply writes the reply to a request with opcode, under a deadline if its attributes have a timeout.
 func (c *Cache) WriteReply(opcode uint32, reply []byte) {
 	timeouts := findTimeouts(opcode, reply)
 	if timeouts == nil {
-		c.device.WriteReply(reply)
+		if hasNameTimeout(opcode, reply) {
+			hook.Pause(hook.BeforeCachingReply)
+		}
+		c.device.StartReply(reply)
 		return
 	}
 	c.grants.mutex.Lock()

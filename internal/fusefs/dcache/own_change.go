@@ -34,7 +34,7 @@ func (c *Cache) removeAfterReturn(ctx context.Context, barrier *Barrier, parentN
 	if barrier.thread != 0 {
 		barrier.RemoveWhen(WatchSystemCall(ctx, barrier.thread))
 	} else { // A caller outside this process's PID namespace cannot be watched, so its next removals are to need no barrier.
-		time.AfterFunc(2*maxTimeout, c.grants.forbid(nodeid.Entry{Parent: barrier.inode, Name: everyName}))
+		time.AfterFunc(2*maxNameTimeout, c.grants.forbid(nodeid.Entry{Parent: barrier.inode, Name: everyName}))
 	}
 	barrier.RemoveWhen(func() bool {
 		c.device.ExpireName(parentNode&^nodeid.MovedBit, name)
@@ -47,9 +47,9 @@ func (c *Cache) removeAfterReturn(ctx context.Context, barrier *Barrier, parentN
 func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint64, name string) (finish func(fuse.Status)) {
 	entry := nodeid.Entry{Parent: c.directories.GetInode(parentNode), Name: name}
 	cleanups := []func(){c.grants.forbid(entry)}
-	// The kernel updates only the dentry under parentNode, so one under another node id has to expire first.
+	// The kernel updates only the dentry under parentNode, so one under another node id is withdrawn first.
 	if len(c.directories.ListAliases(entry.Parent)) > 0 {
-		c.grants.waitForExpiry(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })
+		c.withdrawNames(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })
 	}
 	var grants []*grant
 	if directories := c.directories.ListInodes(nodeid.Entry{Parent: parentNode, Name: name}); len(directories) > 0 {
@@ -72,7 +72,9 @@ func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint6
 		case status.Ok():
 			barrier.HasSucceeded.Store(true)
 			c.removeAfterReturn(ctx, barrier, parentNode, name)
-		case status != fuse.EIO: // After EIO the change may have committed, but the kernel keeps the name.
+		case status == fuse.EIO: // The change may have committed, but the kernel keeps the name.
+			barrier.RemoveWhen(func() bool { return c.tryWithdrawNames(grants) })
+		default:
 			barrier.Remove()
 		}
 	}

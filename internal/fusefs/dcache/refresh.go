@@ -16,10 +16,12 @@ import (
 
 const (
 	minRefreshInterval = time.Millisecond
-	// A refresh costs about three requests, so it needs a miss within maxMissGap of the last one or of the expiry.
+	// A refresh costs about three requests, so it needs a miss within 1/minHitCount of its timeout after the last one or the expiry.
 	// A tree walk visits each covered directory once, so that needs several.
-	maxMissGap                 = maxTimeout / 8
+	minHitCount                = 6
 	coveredMissesBeforeRefresh = 4
+	// The requests of a serial caller are several times cheaper than the walker's, which also delay them.
+	serialMissesBeforeRefresh = 64
 	// A walk makes the mount busy, and umount(8) examines the root just before it unmounts.
 	rootRefreshDelay = 10 * time.Millisecond
 
@@ -46,16 +48,16 @@ type refreshState struct {
 }
 
 // planRefresh counts a miss. It reports whether to refresh, and how long to hold other walks back before that.
-func (r *refreshState) planRefresh(now time.Duration, isCovered bool) (isDue bool, drainTime time.Duration) {
+func (r *refreshState) planRefresh(now, timeout time.Duration, isCovered, isSerial bool) (isDue bool, drainTime time.Duration) {
 	if now < r.nextAttemptAt {
 		return false, 0
 	}
-	isRare := now > r.usedUntil+maxMissGap
-	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isCovered && r.missCount < coveredMissesBeforeRefresh) {
+	isRare := now > r.usedUntil+timeout/minHitCount
+	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isCovered && r.missCount < coveredMissesBeforeRefresh) || (isSerial && r.missCount < serialMissesBeforeRefresh) {
 		return false, 0
 	}
-	r.usedUntil += maxTimeout
-	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 {
+	r.usedUntil += timeout
+	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 || (isCovered && isSerial) {
 		r.failureCount = 0
 	}
 	switch r.missCount = 0; {
@@ -90,7 +92,7 @@ func (t *refreshTable) noteQuiet(node uint64) {
 	t.getState(node, wait.GetBootTime()).wasQuiet = true
 }
 
-func (c *Cache) noteMiss(node, inode uint64, isCovered bool) {
+func (c *Cache) noteMiss(node, inode uint64, timeout time.Duration, isCovered bool) {
 	c.refreshes.mutex.Lock()
 	defer c.refreshes.mutex.Unlock()
 	now := wait.GetBootTime()
@@ -98,7 +100,7 @@ func (c *Cache) noteMiss(node, inode uint64, isCovered bool) {
 	if !c.grants.walker.hasFinished(state.sequence) {
 		return
 	}
-	isDue, drainTime := state.planRefresh(now, isCovered)
+	isDue, drainTime := state.planRefresh(now, timeout, isCovered, c.device.HasSerialCaller())
 	delay := drainTime
 	if isDue && delay == 0 && node == fuse.FUSE_ROOT_ID {
 		delay, state.nextAttemptAt = rootRefreshDelay, state.nextAttemptAt+rootRefreshDelay

@@ -111,26 +111,18 @@ func (w *walker) run() {
 	w.thread.Store(uint32(unix.Gettid()))
 	defer w.thread.Store(0)
 	// The thread handles no signal while it waits for a reply, so it must not be chosen for one of the process.
-	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, nil)
+	rawio.BlockSignals()
 	w.runOutsideScheduler()
 }
-
-//go:linkname enterBlockingCall runtime.entersyscallblock
-func enterBlockingCall()
-
-//go:linkname exitCall runtime.exitsyscall
-func exitCall()
 
 //go:nosplit
 //go:norace
 func (w *walker) runOutsideScheduler() {
-	enterBlockingCall()
+	rawio.EnterBlockingCall()
 	w.walkUntilClosed()
-	exitCall()
+	rawio.ExitBlockingCall()
 }
 
-// walkUntilClosed counts as one system call, so it may not allocate, grow its stack or write a pointer.
-//
 //go:nosplit
 //go:norace
 //go:nocheckptr

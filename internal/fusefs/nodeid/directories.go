@@ -28,6 +28,12 @@ const aliasBit = 1 << 63
 // ambiguousInode is the number of no inode.
 const ambiguousInode = aliasBit
 
+// InodeDirectory is the node id of a synthetic directory.
+const InodeDirectory = aliasBit | MovedBit
+
+// maxDepth ends a walk through entries that form a cycle.
+const maxDepth = 2048
+
 // directoryNode is a directory that the kernel knows under one name.
 type directoryNode struct {
 	id, inode uint64
@@ -143,6 +149,24 @@ func (d *Directories) GetParent(id uint64) uint64 {
 	return node.entry.Parent &^ MovedBit
 }
 
+// Ancestor is a directory above a dentry. Parent is the inode under which the kernel has it.
+type Ancestor struct{ Node, Inode, Parent uint64 }
+
+// ListAncestors returns the ancestors of a node id, the nearest first. It omits the root and the root's children, whose
+// moves cannot take an ancestor away.
+func (d *Directories) ListAncestors(id uint64) (ancestors []Ancestor) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for node, depth := d.byID[id], 0; node != nil && depth < maxDepth; depth++ {
+		parent := d.byID[node.entry.Parent&^MovedBit]
+		if parent != nil && depth > 0 {
+			ancestors = append(ancestors, Ancestor{node.id, node.inode, parent.inode})
+		}
+		node = parent
+	}
+	return ancestors
+}
+
 // TryAddLookup counts a reply that moves a node id to entry, unless another id of its directory is there.
 func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 	d.mutex.Lock()
@@ -220,7 +244,6 @@ func (d *Directories) ListAliases(inode uint64) (ids []uint64) {
 
 // AppendReversedPath appends the names under which the kernel knows a directory and its ancestors, from last to first.
 func (d *Directories) AppendReversedPath(names []string, id uint64) (_ []string, isKnown bool) {
-	const maxDepth = 2048
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for id != fuse.FUSE_ROOT_ID {

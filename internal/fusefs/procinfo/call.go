@@ -5,9 +5,10 @@ import "golang.org/x/sys/unix"
 // Call is the system call in which a thread is blocked. It has what FUSE leaves out of a request.
 type Call struct {
 	Thread uint32
-	// Number is one of unix.SYS_*. The calls of 32-bit programs have other numbers, and are reported as unknown.
+	// Number is one of unix.SYS_*, except for the calls of 32-bit programs that no user of this package tests for.
 	Number    uint64
 	Arguments [6]uint64
+	Is32Bit   bool
 }
 
 // PathArgument is a path that a call resolves.
@@ -45,6 +46,12 @@ func (c Call) getPathEffect() pathEffect {
 // WalksPathWithoutTimes reports whether the call is on the allow list of those that resolve a path and return no
 // timestamp to the program.
 func (c Call) WalksPathWithoutTimes() bool { return c.getPathEffect() != mayReturnTimes }
+
+// IsStat reports whether the call is of the stat family.
+func (c Call) IsStat() bool {
+	layout, isListed := pathCalls[c.Number]
+	return c.Number == unix.SYS_FSTAT || (isListed && layout.effect == mayReturnTimes)
+}
 
 // IsRename reports whether the call is a rename.
 func (c Call) IsRename() bool { return c.getPathEffect() == renamesEntry }

@@ -29,7 +29,7 @@ const (
 type ThreadState int
 
 const (
-	// Unknown means that the thread is hidden, has exited, runs 32-bit code, or has blocked outside a system call.
+	// Unknown means that the thread is hidden, has exited, or has blocked outside a system call.
 	Unknown ThreadState = iota
 	// BlockedInCall means that the Call is valid.
 	BlockedInCall
@@ -83,7 +83,7 @@ func (r *Reader) sampleCall(thread uint32, awaitsReply bool) (Call, ThreadState)
 	if errors.Is(err, os.ErrPermission) {
 		warnOfHiddenCaller()
 	}
-	return parseCall(thread, line[:length])
+	return r.parseCall(thread, line[:length])
 }
 
 var warnOfHiddenCaller = sync.OnceFunc(func() {
@@ -91,7 +91,7 @@ var warnOfHiddenCaller = sync.OnceFunc(func() {
 		"run the node as root in the host's PID namespace, and see docs/consistency.md")
 })
 
-func parseCall(thread uint32, line []byte) (Call, ThreadState) {
+func (r *Reader) parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	if line = bytes.TrimSpace(line); string(line) == "running" {
 		return Call{}, StillRunning
 	}
@@ -111,9 +111,17 @@ func parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	}
 	stackPointer, programCounter := values[7], values[8]
 	// A worker of io_uring has no user stack, and the other registers of the thread that started it.
-	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
-	if index < len(values)-1 || stackPointer == 0 || max(stackPointer, programCounter) <= math.MaxUint32 {
+	if index < len(values)-1 || stackPointer == 0 {
 		return Call{}, Unknown
 	}
-	return Call{thread, values[0], [6]uint64(values[1:])}, BlockedInCall
+	call := Call{Thread: thread, Number: values[0], Arguments: [6]uint64(values[1:])}
+	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
+	if max(stackPointer, programCounter) <= math.MaxUint32 {
+		if is32Bit, isKnown := r.Is32Bit(thread); !isKnown {
+			return Call{}, Unknown
+		} else if is32Bit {
+			call = translateCompatCall(call)
+		}
+	}
+	return call, BlockedInCall
 }

@@ -29,7 +29,7 @@ func TestSampleCall(t *testing.T) {
 	}{
 		"64-bit program":         {"82" + arguments + "0x7ffc00000000 0x7f0000000000\n", BlockedInCall},
 		"static 64-bit program":  {"82" + arguments + "0xc000040000 0x401000\n", BlockedInCall},
-		"32-bit program":         {"82" + arguments + "0xffd00000 0xf7f00579\n", Unknown},
+		"unknown ABI":            {"82" + arguments + "0xffd00000 0xf7f00579\n", Unknown},
 		"io_uring worker":        {"82" + arguments + "0x0 0x7f0000000000\n", Unknown},
 		"blocked outside a call": {"-1 0x7ffc00000000 0x7f0000000000\n", Unknown},
 		"truncated line":         {"82 0x1", Unknown},
@@ -39,9 +39,25 @@ func TestSampleCall(t *testing.T) {
 		call, state := createFake(t, map[string]string{"7/syscall": test.line}).sampleCall(7, true)
 		require.Equal(t, test.expected, state, name)
 		if state == BlockedInCall {
-			require.Equal(t, Call{7, 82, [6]uint64{1, 2, 3, 4, 5, 1<<64 - 100}}, call, name)
+			require.Equal(t, Call{7, 82, [6]uint64{1, 2, 3, 4, 5, 1<<64 - 100}, false}, call, name)
 		}
 	}
+}
+
+func TestCallsAtLowAddresses(t *testing.T) {
+	const vector32, vector64 = "\x20\x00\x00\x00\x70\x05\xf0\xf7", "\x21\x00\x00\x00\x00\x00\x00\x00"
+	sampleCall := func(vector string, number int) Call {
+		line := fmt.Sprint(number, " 0x3 0xd 0x3 0x4 0x5 0x6 0xffd00000 0xf7f00579\n")
+		call, state := createFake(t, map[string]string{"7/syscall": line, "7/auxv": vector}).sampleCall(7, true)
+		require.Equal(t, BlockedInCall, state)
+		return call
+	}
+	require.True(t, sampleCall(vector32, 38).IsRename())
+	require.True(t, sampleCall(vector32, 221).SetsProcessLock())
+	require.EqualValues(t, 5<<32|4, sampleCall(vector32, map[string]int{"amd64": 333, "arm64": 361}[runtime.GOARCH]).Arguments[3], "offset of preadv")
+	require.False(t, sampleCall(vector32, unix.SYS_RENAMEAT).IsRename())
+	require.True(t, sampleCall(vector64, unix.SYS_RENAMEAT).IsRename())
+	require.EqualValues(t, unix.SYS_IO_URING_ENTER, sampleCall(vector32, unix.SYS_IO_URING_ENTER).Number)
 }
 
 func TestPollCallGivesUpOnAThreadThatKeepsRunning(t *testing.T) {

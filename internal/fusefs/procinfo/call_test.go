@@ -33,7 +33,7 @@ func TestCallClassification(t *testing.T) {
 
 func TestPathArguments(t *testing.T) {
 	reader := createFake(t, map[string]string{"7/mem": "-old\x00new/name\x00unterminated"})
-	call := Call{7, unix.SYS_RENAMEAT, [6]uint64{1<<32 - 100, 1, 4, 5}}
+	call := Call{7, unix.SYS_RENAMEAT, [6]uint64{1<<32 - 100, 1, 4, 5}, false}
 	for index, expected := range []struct {
 		directory int
 		path      string

@@ -12,6 +12,11 @@ func (r *Reader) GetDescriptorPath(thread uint32, descriptor int) string {
 	return r.getThreadPath(thread, fmt.Sprintf("fd/%d", descriptor))
 }
 
+// ReadPosition returns the position of a thread's descriptor, which a read or write advances only at its end.
+func (r *Reader) ReadPosition(thread uint32, descriptor int) (position uint64, isKnown bool) {
+	return r.readField(thread, fmt.Sprintf("fdinfo/%d", descriptor), "pos", "%d")
+}
+
 // ListDescriptors returns the open descriptors of thread, or nil if they are unknown.
 func (r *Reader) ListDescriptors(thread uint32) []int {
 	descriptors, _ := listDescriptors(r.getThreadPath(thread, "fd"))

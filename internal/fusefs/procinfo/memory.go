@@ -17,6 +17,16 @@ func readProcessMemory(thread uint32, address uint64, buffer []byte) int {
 	return max(length, 0)
 }
 
+// WriteMemory copies data to address in the memory of thread. It returns unix.EFAULT if a part is not writable.
+func WriteMemory(thread uint32, address uint64, data []byte) error {
+	source := unix.Iovec{Base: unsafe.SliceData(data), Len: uint64(len(data))}
+	length, err := unix.ProcessVMWritev(int(thread), []unix.Iovec{source}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(data)}}, 0)
+	if err == nil && length < len(data) {
+		return unix.EFAULT
+	}
+	return err
+}
+
 // ReadArray returns count elements from the memory of thread, or nil if they are not readable. Element must
 // contain no pointer.
 func ReadArray[Element any](r *Reader, thread uint32, address, count uint64) []Element {

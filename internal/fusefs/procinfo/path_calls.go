@@ -1,6 +1,10 @@
 package procinfo
 
-import "golang.org/x/sys/unix"
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
 
 // pathEffect is what a call does with the paths that it resolves.
 type pathEffect int
@@ -35,6 +39,7 @@ type pathCall struct {
 var (
 	onePath    = []pathPosition{{0, false}}
 	onePathAt  = []pathPosition{{1, true}}
+	twoPaths   = []pathPosition{{0, false}, {1, false}}
 	twoPathsAt = []pathPosition{{1, true}, {3, true}}
 )
 
@@ -71,3 +76,35 @@ var pathCalls = addLegacyPathCalls(map[uint64]pathCall{
 	unix.SYS_REMOVEXATTR:  {changesXattr, onePath, 0},
 	unix.SYS_LREMOVEXATTR: {changesXattr, onePath, 0},
 })
+
+// addLegacyPathCalls adds the calls that predate the *at family, and that arm64 lacks, to calls and returns it.
+func addLegacyPathCalls(calls map[uint64]pathCall) map[uint64]pathCall {
+	for _, legacy := range []struct {
+		compatNumber, amd64Number uint64
+		pathCall
+	}{
+		{195, 4, pathCall{mayReturnTimes, onePath, 0}},                  // stat
+		{196, 6, pathCall{mayReturnTimes, onePath, 0}},                  // lstat
+		{5, 2, pathCall{opensFile, onePath, 0}},                         // open
+		{8, 85, pathCall{createsEntry, onePath, 0}},                     // creat
+		{39, 83, pathCall{createsEntry, onePath, 0}},                    // mkdir
+		{14, 133, pathCall{createsEntry, onePath, 0}},                   // mknod
+		{85, 89, pathCall{otherEffect, onePath, 0}},                     // readlink
+		{33, 21, pathCall{otherEffect, onePath, 0}},                     // access
+		{83, 88, pathCall{createsEntry, []pathPosition{{1, false}}, 0}}, // symlink
+		{10, 87, pathCall{removesEntry, onePath, 0}},                    // unlink
+		{40, 84, pathCall{removesEntry, onePath, 0}},                    // rmdir
+		{38, 82, pathCall{renamesEntry, twoPaths, 0}},                   // rename
+		{9, 86, pathCall{linksEntry, twoPaths, 0}},                      // link
+		{15, 90, pathCall{setsAttributes, onePath, 0}},                  // chmod
+		{212, 92, pathCall{setsAttributes, onePath, 0}},                 // chown
+		{198, 94, pathCall{setsAttributes, onePath, 0}},                 // lchown
+		{30, 132, pathCall{setsAttributes, onePath, 0}},                 // utime
+		{271, 235, pathCall{setsAttributes, onePath, 0}},                // utimes
+	} {
+		if calls[legacy.compatNumber|compatBit] = legacy.pathCall; runtime.GOARCH == "amd64" {
+			calls[legacy.amd64Number] = legacy.pathCall
+		}
+	}
+	return calls
+}

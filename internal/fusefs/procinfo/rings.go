@@ -1,7 +1,6 @@
 package procinfo
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
@@ -10,21 +9,9 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-// ringMapping is a line of /proc/TID/maps. Each ring has an inode of its own.
-type ringMapping struct{ start, end, offset, inode uint64 }
-
-func (r *Reader) listRingMappings(thread uint32) (mappings []ringMapping, isKnown bool) {
-	content, isKnown := r.readThreadFile(thread, "maps")
-	for line := range strings.Lines(content) {
-		if !strings.HasSuffix(line, " anon_inode:[io_uring]\n") {
-			continue
-		}
-		var m ringMapping
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &m.start, &m.end, new(string), &m.offset, new(string), &m.inode); err == nil {
-			mappings = append(mappings, m)
-		}
-	}
-	return mappings, isKnown
+// listRingMappings returns the mappings of io_uring. Each ring has an inode of its own.
+func (r *Reader) listRingMappings(thread uint32) (mappings []Mapping, isKnown bool) {
+	return r.listMappings(thread, func(line string) bool { return strings.HasSuffix(line, " anon_inode:[io_uring]\n") })
 }
 
 // HasRing reports whether the process of thread has mapped an io_uring queue. Yama does not restrict it.
@@ -42,7 +29,7 @@ func (r *Reader) ReadSubmissionQueues(thread uint32) (queues [][]uring.Entry) {
 		if m.offset != 0 {
 			continue
 		}
-		if headAndTail := ReadArray[uint32](r, thread, m.start, 2); headAndTail != nil {
+		if headAndTail := ReadArray[uint32](r, thread, m.Start, 2); headAndTail != nil {
 			tailsByInode[m.inode] = headAndTail[1]
 		}
 	}
@@ -50,7 +37,7 @@ func (r *Reader) ReadSubmissionQueues(thread uint32) (queues [][]uring.Entry) {
 		if m.offset != uring.EntriesOffset {
 			continue
 		}
-		entries := ReadArray[uring.Entry](r, thread, m.start, (m.end-m.start)/uint64(unsafe.Sizeof(uring.Entry{})))
+		entries := ReadArray[uring.Entry](r, thread, m.Start, (m.End-m.Start)/uint64(unsafe.Sizeof(uring.Entry{})))
 		// The number of slots is a power of two, and the rest of the last page is zero.
 		for len(entries) > 0 && entries[len(entries)-1] == (uring.Entry{}) {
 			entries = entries[:len(entries)-1]

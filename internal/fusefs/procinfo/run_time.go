@@ -2,6 +2,8 @@ package procinfo
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -32,4 +34,15 @@ func (m *runTimeMeter) measure() time.Duration {
 		m.start = total
 	}
 	return total - m.start
+}
+
+// ReadCPU returns the CPU on which thread ran last. It can block until a FLUSH of the thread is answered.
+func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
+	const indexAfterName = 36
+	content, _ := r.readThreadFile(thread, "stat")
+	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > indexAfterName {
+		cpu, err := strconv.Atoi(fields[indexAfterName])
+		return cpu, err == nil
+	}
+	return 0, false
 }

@@ -15,17 +15,18 @@ type dryRun struct {
 	err   error
 }
 
-// FindRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil.
-func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name) *Pending {
-	p := t.byThread.Get(thread)
+// FindRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil. mayBeRemoval
+// replaces the call of a thread without an id.
+func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name, mayBeRemoval func() bool) *Pending {
+	p := t.byCaller.Get(newCallerKey(thread, entry))
 	if p == nil || p.remove == nil || p.scope.Target.Name != entry.Name || (entry == p.scope.Source && p.scope.Source != p.scope.Target) {
 		return nil
 	}
 	p.lastDryRun.Store(nil)
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsRemoval() {
-		return nil
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); (isKnown && call.IsRemoval()) || (thread == 0 && mayBeRemoval()) {
+		return p
 	}
-	return p
+	return nil
 }
 
 // CanRemove reports whether the retry would now remove the directory inode at entry. Only then does that get

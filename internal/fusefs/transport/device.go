@@ -1,16 +1,18 @@
 // Package transport mounts a FUSE file system, reads its requests, and writes its replies and notifications.
 // It uses go-fuse's message types but not its server, which costs a thread and an allocation for each request.
 //
-// Lock order: workerPool.mutex is a leaf.
+// Lock order: Device.reading, then Device.closing or workerPool.mutex.
 package transport
 
 import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
@@ -43,7 +45,10 @@ type Device struct {
 	source  *eventloop.Source
 	closing sync.Mutex
 
-	// These belong to the event loop.
+	// hasPollingWorker is set during pollOnWorker.
+	hasPollingWorker atomic.Bool
+	// reading guards the rest. Nobody waits for it, because the device is level-triggered.
+	reading  sync.Mutex
 	buffer   []byte
 	detector serialDetector
 }
@@ -65,6 +70,7 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 		return nil, errors.Join(err, d.Close(), d.Unmount())
 	}
 	d.Number = unix.Mkdev(status.Dev_major, status.Dev_minor)
+	d.watchdog.bindConnection(d.Number)
 	return d, nil
 }
 
@@ -83,6 +89,7 @@ func (d *Device) stop(err error) {
 	if d.source != nil {
 		d.source.Remove()
 	}
+	d.detector.relay.stop()
 	select {
 	case d.result <- err:
 	default:
@@ -92,12 +99,13 @@ func (d *Device) stop(err error) {
 // Serve passes requests to handler until the mount is removed or the device is closed.
 func (d *Device) Serve(handler Handler) (err error) {
 	d.workers.handler, d.buffer = handler, chunkio.GetBuffer(chunkio.MessageBytes)
+	d.workers.poll = d.pollOnWorker
 	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
 	d.closing.Lock()
 	if len(d.result) == 0 {
 		d.descriptor.Use(func(number uintptr) {
 			if d.source, err = eventloop.Watch(int(number), 0, d.readRequest); err == nil {
-				d.source.SpinWhile(d.detector.yield)
+				d.source.SpinWhile(func() bool { return eventloop.HasOneProcessor() && d.yield() })
 				d.source.SetEvents(unix.EPOLLIN)
 			}
 		})
@@ -108,8 +116,54 @@ func (d *Device) Serve(handler Handler) (err error) {
 	return <-d.result
 }
 
+// RunRelay speeds up the replies to a serial caller, until Serve ends. It needs a locked thread that ends after it.
+func (d *Device) RunRelay() { d.descriptor.Use(d.detector.relay.run) }
+
+// IgnoreThread keeps the requests of one thread of this process from ending the series of a caller.
+func (d *Device) IgnoreThread(thread uint32) { d.detector.ignoredThread.Store(thread) }
+
+// HasSerialCaller reports whether one thread has recently made request after request, on a machine with idle CPUs.
+func (d *Device) HasSerialCaller() bool { return d.detector.isSerial.Load() }
+
+func (d *Device) yield() bool {
+	if !d.detector.isSerial.Load() || !d.reading.TryLock() {
+		return d.detector.isSerial.Load()
+	}
+	defer d.reading.Unlock()
+	return d.detector.yield()
+}
+
+// pollOnWorker has an idle worker poll in place of the event loop while the process has several processors. It then gets
+// the next request of a serial caller itself, whereas each hand-off between goroutines would wake another thread.
+func (d *Device) pollOnWorker(w *worker) {
+	if eventloop.HasOneProcessor() || !d.detector.isSerial.Load() || !d.hasPollingWorker.CompareAndSwap(false, true) {
+		return
+	}
+	defer d.hasPollingWorker.Store(false)
+	shouldPoll := func() bool {
+		return len(w.requests) == 0 && d.yield() && !eventloop.HasOneProcessor() && d.workers.isNext(w) && !d.memory.isOverLimit()
+	}
+	if !shouldPoll() {
+		return
+	}
+	_ = d.source.SetSuspended(true) // It fails only for a descriptor that is not watched.
+	start := wait.GetMonotonicTime()
+	readStart := start
+	for d.readRequest(0); shouldPoll(); d.readRequest(0) {
+		readStart = wait.GetMonotonicTime()
+	}
+	eventloop.AddSpinTime(readStart - start)
+	if err := d.source.SetSuspended(false); err != nil {
+		d.stop(fmt.Errorf("watch /dev/fuse again: %w", err))
+	}
+}
+
 // readRequest reads one request. The device is level-triggered, so no second read has to find it empty.
 func (d *Device) readRequest(uint32) {
+	if !d.reading.TryLock() {
+		return
+	}
+	defer d.reading.Unlock()
 	readStart := wait.GetMonotonicTime()
 	length, errno := d.descriptor.Transfer(syscall.SYS_READ, d.buffer)
 	switch errno { //nolint:exhaustive // Any other error ends the connection.
@@ -124,7 +178,7 @@ func (d *Device) readRequest(uint32) {
 		return
 	}
 	r := Request(d.buffer[:length])
-	if d.detector.noteRequest(r.GetHeader().Pid, readStart); !d.workers.handler.Inspect(r) {
+	if d.detector.noteRequest(r, readStart); !d.workers.handler.Inspect(r) {
 		return
 	}
 	w := d.workers.take(r.GetHeader())
@@ -138,7 +192,6 @@ func (d *Device) readRequest(uint32) {
 	}
 	isOverLimit := false
 	if byteCount := countDataBytes(r); byteCount > 0 {
-		d.detector.noteLargeTransfer()
 		isOverLimit = d.memory.add(byteCount)
 	}
 	if w.requests <- r; isOverLimit {
@@ -162,16 +215,29 @@ func (d *Device) SuspendMemoryLimit() (resume func()) { return d.memory.suspendL
 // WriteReply ignores errors, which mean that the request or the connection no longer exists.
 func (d *Device) WriteReply(reply []byte) {
 	_, _ = d.descriptor.Transfer(syscall.SYS_WRITE, reply)
-	d.detector.noteReply()
+	d.detector.noteReply(CastPrefix[fuse.OutHeader](reply).Unique)
 }
 
-// WriteReplyParts is WriteReply for a reply in several buffers. It reports whether the kernel took it.
-func (d *Device) WriteReplyParts(parts []unix.Iovec) (isSent bool) {
+// StartReply is WriteReply, except that a copy of reply may reach the kernel only after the return.
+func (d *Device) StartReply(reply []byte) {
+	if unique := CastPrefix[fuse.OutHeader](reply).Unique; d.detector.tryRelay(unique, NewPart(reply)) {
+		d.detector.noteReply(unique)
+	} else {
+		d.WriteReply(reply)
+	}
+}
+
+// StartReplyInParts is StartReply for a reply in several buffers. It reports false if the kernel has refused it.
+func (d *Device) StartReplyInParts(parts []unix.Iovec) (isSent bool) {
+	unique := (*fuse.OutHeader)(unsafe.Pointer(parts[0].Base)).Unique
+	defer d.detector.noteReply(unique)
+	if d.detector.tryRelay(unique, parts...) {
+		return true
+	}
 	d.descriptor.Use(func(number uintptr) {
 		_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, number, uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts)))
 		isSent = errno == 0
 	})
-	d.detector.noteReply()
 	return isSent
 }
 
@@ -194,6 +260,6 @@ func NewPart(data []byte) unix.Iovec {
 func (d *Device) NotifyAndWait(parts ...unix.Iovec) (isKnown bool) {
 	eventloop.ReserveProcessors()
 	defer eventloop.ReleaseProcessors()
-	d.watchdog.start(d.Number)
+	d.watchdog.start()
 	return d.Notify(parts...)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/rawio"
 )
 
 // InvalidatePageRange writes back and drops pages. A length of 0 means up to the end of the file.
@@ -32,8 +34,8 @@ func encodeInvalidation(invalidation fuse.NotifyInvalInodeOut) unix.Iovec {
 	return NewPart(message)
 }
 
-// ExpireName returns once the kernel has no valid dentry of a name. If it has one, that needs the parent's lock.
-func (d *Device) ExpireName(parentNode uint64, name string) {
+// ExpireName returns once the kernel has no valid dentry of a name. It needs the parent's lock.
+func (d *Device) ExpireName(parentNode uint64, name string) (isFound bool) {
 	const expireOnly = 1 // FUSE_EXPIRE_ONLY
 	type notification struct {
 		fuse.OutHeader
@@ -44,5 +46,7 @@ func (d *Device) ExpireName(parentNode uint64, name string) {
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_ENTRY},
 		fuse.NotifyInvalEntryOut{Parent: parentNode, NameLen: uint32(len(name)), Flags: expireOnly},
 	}
-	d.NotifyAndWait(NewPart(message))
+	d.watchdog.start()
+	d.descriptor.Use(func(number uintptr) { isFound = rawio.WriteWithoutProcessor(number, message) == 0 })
+	return isFound
 }

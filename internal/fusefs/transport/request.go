@@ -43,6 +43,14 @@ func (r Request) GetPayloadLimit() int {
 	return 0
 }
 
+// getTransferBytes returns the size of a READ or WRITE, which have it at the same offset, and 0 for other requests.
+func (r Request) getTransferBytes() int {
+	if opcode := r.GetHeader().Opcode; opcode != OpRead && opcode != OpWrite {
+		return 0
+	}
+	return int(CastPrefix[fuse.ReadIn](r).Size)
+}
+
 // MayOverlapNextRequest reports whether the thread's next request can arrive while r runs: with
 // asynchronous I/O, or in the kernel's readahead and writeback.
 func (r Request) MayOverlapNextRequest() bool {

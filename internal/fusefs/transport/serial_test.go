@@ -5,12 +5,36 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/wait"
 )
+
+const requestID = 2
+
+func newRequestOfThread(thread uint32) Request {
+	r := make(Request, unsafe.Sizeof(fuse.InHeader{}))
+	r.GetHeader().Pid, r.GetHeader().Unique = thread, requestID
+	return r
+}
+
+func TestIgnoredThreadDoesNotEndASeries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector serialDetector
+		detector.ignoredThread.Store(2)
+		for index := range uint32(maxPollScore) {
+			detector.noteRequest(newRequestOfThread(1+index%2), wait.GetMonotonicTime())
+		}
+		time.Sleep(maxAnswerTime - time.Nanosecond)
+		require.True(t, detector.yield(), "the last request has no reply")
+		time.Sleep(time.Nanosecond)
+		require.False(t, detector.yield())
+	})
+}
 
 func TestOnlyASeriesOfRequestsFromOneThreadIsPolledFor(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -30,12 +54,12 @@ func TestOnlyASeriesOfRequestsFromOneThreadIsPolledFor(t *testing.T) {
 					time.Sleep(test.callerTime)
 					readStart := wait.GetMonotonicTime()
 					time.Sleep(2 * pollWindow) // The read of a large request.
-					detector.noteRequest(1+index%test.threadCount, readStart)
+					detector.noteRequest(newRequestOfThread(1+index%test.threadCount), readStart)
 					time.Sleep(test.answerTime)
-					detector.noteReply()
+					detector.noteReply(requestID)
 				}
 				require.Equal(t, test.expectsPolling, detector.yield())
-				time.Sleep(pollWindow)
+				time.Sleep(pollWindow * maxPollScore / minPollScore)
 				require.False(t, detector.yield())
 			})
 		})
@@ -51,7 +75,7 @@ func TestSeriesIsSuspendedWhileTheMachineIsOverloaded(t *testing.T) {
 			runnableCount = runtime.NumCPU() + excess
 			time.Sleep(cpuLoadInterval)
 			for range maxPollScore {
-				detector.noteRequest(1, wait.GetMonotonicTime())
+				detector.noteRequest(newRequestOfThread(1), wait.GetMonotonicTime())
 			}
 			require.Equal(t, excess == 0, detector.yield())
 		}

@@ -22,16 +22,26 @@ const watchdogScript = `trap '' HUP INT TERM; trap 'echo 1 >&3; exit' USR1; echo
 // An invalidation of pages waits uninterruptibly for pages whose requests only this process answers. If
 // the process is killed then, that thread never exits and keeps all descriptors open: the mount hangs,
 // and the file fence can neither reach the write buffers nor see the disk closed.
-type watchdog struct{ startOnce sync.Once }
+type watchdog struct {
+	startOnce sync.Once
+	abortFile *os.File
+	openErr   error
+}
+
+// bindConnection must run while the mount exists. Afterwards the kernel gives deviceNumber to another mount,
+// whereas an open abort file never refers to another connection.
+func (w *watchdog) bindConnection(deviceNumber uint64) {
+	w.abortFile, w.openErr = openAbortFile(deviceNumber)
+}
 
 // start returns once the watchdog runs. A node that never caches pages needs none.
-func (w *watchdog) start(deviceNumber uint64) {
+func (w *watchdog) start() {
 	w.startOnce.Do(func() {
 		started := make(chan struct{})
 		go func() {
 			// The signal is sent when this thread ends, which SIGKILL achieves whatever other threads wait for.
 			runtime.LockOSThread()
-			command, err := startWatchdogProcess(deviceNumber)
+			command, err := w.startProcess()
 			if close(started); err == nil {
 				err = command.Wait()
 			}
@@ -41,18 +51,18 @@ func (w *watchdog) start(deviceNumber uint64) {
 	})
 }
 
-func startWatchdogProcess(deviceNumber uint64) (*exec.Cmd, error) {
-	abortFile, err := openAbortFile(deviceNumber)
-	if err != nil {
-		return nil, err
+func (w *watchdog) startProcess() (*exec.Cmd, error) {
+	if w.openErr != nil {
+		return nil, w.openErr
 	}
-	defer abortFile.Close()
+	defer w.abortFile.Close()
 	command := exec.Command("/bin/sh", "-c", watchdogScript) //nolint:noctx // It lives as long as this process.
-	command.Dir, command.ExtraFiles = "/", []*os.File{abortFile}
+	command.Dir, command.ExtraFiles = "/", []*os.File{w.abortFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1}
 	_, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
-	if err = errors.Join(inputErr, outputErr); err == nil {
+	err := errors.Join(inputErr, outputErr)
+	if err == nil {
 		err = command.Start()
 	}
 	if err == nil {

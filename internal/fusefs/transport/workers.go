@@ -35,6 +35,8 @@ type worker struct {
 type workerPool struct {
 	handler Handler
 	memory  *requestMemory
+	// poll runs on a worker that has become idle.
+	poll func(*worker)
 
 	mutex sync.Mutex
 	idle  []*worker
@@ -74,6 +76,9 @@ func (p *workerPool) take(header *fuse.InHeader) (w *worker) {
 func (p *workerPool) runWorker(w *worker) {
 	defer close(w.claim.Finished)
 	for isNeeded := true; isNeeded; isNeeded = p.release(w) {
+		if len(w.requests) == 0 {
+			p.poll(w)
+		}
 		r := <-w.requests
 		p.handler.Answer(w.cancel, r, w.scratch[:], &w.claim)
 		if byteCount := countDataBytes(r); byteCount > 0 {
@@ -83,6 +88,13 @@ func (p *workerPool) runWorker(w *worker) {
 			chunkio.PutBuffer(r)
 		}
 	}
+}
+
+// isNext reports whether take would return w.
+func (p *workerPool) isNext(w *worker) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.idle) > 0 && p.idle[len(p.idle)-1] == w
 }
 
 // release reports whether w stays in the pool.

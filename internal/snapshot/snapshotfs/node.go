@@ -49,7 +49,7 @@ func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk
 		return nil, err
 	}
 	options := &fs.Options{
-		MountOptions: fuse.MountOptions{MaxWrite: transport.MaxTransferBytes, EnableAcl: true},
+		MountOptions: fuse.MountOptions{MaxWrite: transport.MaxTransferBytes, EnableAcl: true, DisableSplice: true},
 		EntryTimeout: new(cacheTimeout), AttrTimeout: new(cacheTimeout), NegativeTimeout: new(cacheTimeout),
 		NullPermissions: true, RootStableAttr: &fs.StableAttr{Ino: meta.RootInode},
 	}

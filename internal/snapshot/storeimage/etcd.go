@@ -69,11 +69,11 @@ func (b *etcdBackup) indexKeys(prefix string) error {
 	return err
 }
 
-func (b *etcdBackup) Scan(start, end string, visit func(key, value string, modRevision int64) bool) error {
+func (b *etcdBackup) Scan(start, end string, visit func(key string, value []byte, modRevision int64) bool) error {
 	first, _ := slices.BinarySearch(b.sortedKeys, start)
 	for _, key := range b.sortedKeys[first:] {
 		var stored mvccpb.KeyValue
-		if err := proto.Unmarshal(b.values[key], &stored); err != nil || key >= end || !visit(key, string(stored.GetValue()), stored.GetModRevision()) {
+		if err := proto.Unmarshal(b.values[key], &stored); err != nil || key >= end || !visit(key, stored.GetValue(), stored.GetModRevision()) {
 			return err
 		}
 	}

@@ -10,18 +10,9 @@ import (
 	"iter"
 	"os"
 
-	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
-
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/store"
 	"github.com/leasefs/leasefs/internal/store/state"
-)
-
-const (
-	// downloadBytesPerSecond leaves most of the leader's network and disk to the nodes.
-	downloadBytesPerSecond = 128 << 20
-	downloadBurstBytes     = 1 << 20
 )
 
 // Image is a backup in an unlinked temporary file.
@@ -32,24 +23,13 @@ type Image struct {
 }
 
 type backupReader interface {
-	Scan(start, end string, visit func(key, value string, modRevision int64) bool) error
+	Scan(start, end string, visit func(key string, value []byte, modRevision int64) bool) error
 	io.Closer
 }
 
-// pacedWriter starts the writeback of each write at once, because a burst would delay other programs' syncs.
-type pacedWriter struct {
-	file *os.File
-	wait func(byteCount int) error
-}
-
-func (w pacedWriter) Write(data []byte) (int, error) {
-	byteCount, err := w.file.Write(data)
-	_ = unix.SyncFileRange(int(w.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // The file need not be durable.
-	return byteCount, errors.Join(err, w.wait(min(byteCount, downloadBurstBytes)))
-}
-
-// Download saves a backup from the store's leader in $TMPDIR, or else in /var/tmp.
-func Download(ctx context.Context, config kv.Config) (*Image, error) {
+// Download saves a backup from the store's leader in $TMPDIR, or else in /var/tmp. It calls reportStart once
+// the backup's revision is fixed.
+func Download(ctx context.Context, config kv.Config, reportStart func() error) (*Image, error) {
 	directory := cmp.Or(os.Getenv("TMPDIR"), "/var/tmp")
 	file, err := os.CreateTemp(directory, "leasefs-snapshot-")
 	if err != nil {
@@ -57,7 +37,7 @@ func Download(ctx context.Context, config kv.Config) (*Image, error) {
 	}
 	image := &Image{file: file, prefix: kv.GetVolumePrefix(config.Volume)}
 	if err = os.Remove(file.Name()); err == nil {
-		err = image.load(ctx, config)
+		err = image.load(ctx, config, reportStart)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("copy the key store to %q: %w", directory, err), file.Close())
@@ -65,7 +45,7 @@ func Download(ctx context.Context, config kv.Config) (*Image, error) {
 	return image, nil
 }
 
-func (i *Image) load(ctx context.Context, config kv.Config) error {
+func (i *Image) load(ctx context.Context, config kv.Config, reportStart func() error) error {
 	endpoints := make([]string, len(config.Endpoints))
 	for index, endpoint := range config.Endpoints {
 		endpoints[index] = kv.GetAddress(endpoint)
@@ -79,8 +59,7 @@ func (i *Image) load(ctx context.Context, config kv.Config) error {
 		return err
 	}
 	defer connection.Close()
-	limiter := rate.NewLimiter(downloadBytesPerSecond, downloadBurstBytes)
-	if err := store.StreamBackup(ctx, connection, pacedWriter{i.file, func(byteCount int) error { return limiter.WaitN(ctx, byteCount) }}); err != nil {
+	if err := store.DownloadBackup(ctx, connection, i.file, reportStart); err != nil {
 		return err
 	}
 	content, err := store.VerifyBackup(i.file)
@@ -94,12 +73,12 @@ func (i *Image) load(ctx context.Context, config kv.Config) error {
 	return err
 }
 
-// Scan yields the pairs of span in key order.
+// Scan implements snapshot.Source.
 func (i *Image) Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, error] {
 	return func(yield func(kv.Pair, error) bool) {
 		continues := true
-		err := i.reader.Scan(i.prefix+span.Start, i.prefix+span.End, func(key, value string, modRevision int64) bool {
-			continues = yield(kv.Pair{Key: key[len(i.prefix):], Value: []byte(value), ModRevision: modRevision}, ctx.Err())
+		err := i.reader.Scan(i.prefix+span.Start, i.prefix+span.End, func(key string, value []byte, modRevision int64) bool {
+			continues = yield(kv.Pair{Key: key[len(i.prefix):], Value: value, ModRevision: modRevision}, ctx.Err())
 			return continues
 		})
 		if err != nil && continues {

@@ -87,7 +87,7 @@ func (c *clientConnection) runCall(ctx context.Context, call *clientCall, reques
 		c.queueFrame(call.id, &request)
 		eventloop.ScheduleFlush(c.stream)
 	} else {
-		go c.sendFragments(call.id, Message{request.Kind, request.Argument, slices.Clone(request.Payload)}, func() {})
+		go c.sendFragments(call.id, Message{Kind: request.Kind, Argument: request.Argument, Payload: slices.Clone(request.Payload)}, func() {})
 	}
 	if ctx.Done() == nil {
 		<-call.done

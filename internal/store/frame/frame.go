@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,8 +23,6 @@ const (
 	Preface = "leasefs frames 1\r\n\r\n\r\n\r\n"
 	// VersionMetadata follows a "+" in the version that a store with this protocol reports.
 	VersionMetadata = "leasefs-frames-1"
-	// FollowerReadsSuffix follows VersionMetadata if the replica takes part in follower reads.
-	FollowerReadsSuffix = ".follower-reads"
 	// MaxPayloadBytes is the limit of one frame.
 	MaxPayloadBytes = 1<<16 - 1
 	// MaxFrameBytes is the buffer size that Decode needs.
@@ -44,18 +43,16 @@ const (
 	KindError Kind = iota
 	// KindTxn has etcd's TxnRequest or TxnResponse.
 	KindTxn
-	// KindFollowerRead is KindTxn without writes, which only a follower with a lease answers. After an error the client
-	// asks the leader, and unless the code is Aborted it avoids the follower.
-	KindFollowerRead
 )
 
 // Message is a request or a response.
 type Message struct {
 	Kind Kind
-	// Argument of a request is the lowest revision that may answer it. That of a response is the member id of the
-	// leader, as far as the server knows it. 0 means none.
+	// Argument of a response is the member id of the leader, as far as the server knows it, or 0.
 	Argument uint64
 	Payload  []byte
+	// SendInterval of a response is the time that the client should keep between its packets.
+	SendInterval time.Duration
 }
 
 // NewErrorMessage returns the response that reports err.
@@ -81,9 +78,9 @@ func (m Message) getError() error {
 func (m *Message) splitFrame(callID uint8) (header [headerBytes]byte, payload []byte) {
 	length := min(len(m.Payload), MaxPayloadBytes)
 	binary.LittleEndian.PutUint16(header[:], uint16(length))
-	header[2], header[3] = callID, byte(m.Kind)
+	header[2], header[3], header[4] = callID, byte(m.Kind), byte(m.SendInterval/sendIntervalUnit)<<1
 	if payload, m.Payload = m.Payload[:length], m.Payload[length:]; len(m.Payload) > 0 {
-		header[4] = flagHasMore
+		header[4] |= flagHasMore
 	}
 	binary.LittleEndian.PutUint64(header[5:], m.Argument)
 	return header, payload
@@ -117,15 +114,15 @@ type Decoder struct {
 func (d *Decoder) Decode(input []byte) (consumed int, err error) {
 	for ; err == nil && len(input)-consumed >= headerBytes; consumed += headerBytes {
 		frame := input[consumed:]
-		length, callID, flags := int(binary.LittleEndian.Uint16(frame)), frame[2], frame[4]
-		if flags > flagHasMore || flags == flagHasMore && length != MaxPayloadBytes {
-			return consumed, fmt.Errorf("a frame of call %d has invalid flags %#x for length %d", callID, flags, length)
+		length, callID, hasMore := int(binary.LittleEndian.Uint16(frame)), frame[2], frame[4]&flagHasMore != 0
+		if hasMore && length != MaxPayloadBytes {
+			return consumed, fmt.Errorf("a frame of call %d has invalid flags %#x for length %d", callID, frame[4], length)
 		} else if len(frame) < headerBytes+length {
 			break
 		}
-		message := Message{Kind(frame[3]), binary.LittleEndian.Uint64(frame[5:]), frame[headerBytes:][:length]}
-		if consumed += length; flags == flagHasMore || d.fragmentBytes > 0 && callID == d.fragmentID {
-			err = d.addFragment(callID, message, flags != flagHasMore)
+		message := Message{Kind(frame[3]), binary.LittleEndian.Uint64(frame[5:]), frame[headerBytes:][:length], time.Duration(frame[4]>>1) * sendIntervalUnit}
+		if consumed += length; hasMore || d.fragmentBytes > 0 && callID == d.fragmentID {
+			err = d.addFragment(callID, message, !hasMore)
 		} else {
 			err = d.Deliver(callID, message)
 		}

@@ -44,6 +44,7 @@ const (
 )
 
 type testServer struct {
+	pacing          Pacing
 	address         string
 	tls             *tls.Config
 	connectionCount atomic.Int32
@@ -66,7 +67,7 @@ func createMutualTLS(t *testing.T) *tls.Config {
 }
 
 func tryServeTestCall(call *Call) bool {
-	response := Message{KindTxn, call.Request.Argument, bytes.Clone(call.Request.Payload)}
+	response := Message{Kind: KindTxn, Argument: call.Request.Argument, Payload: bytes.Clone(call.Request.Payload)}
 	switch response.Argument {
 	case echoInline:
 		call.Respond(response)
@@ -93,7 +94,7 @@ func (s *testServer) serveRequest(_ context.Context, request Message) Message {
 	case sendError:
 		return NewErrorMessage(status.Error(codes.NotFound, string(request.Payload)))
 	}
-	return Message{KindTxn, request.Argument, bytes.Clone(request.Payload)}
+	return Message{Kind: KindTxn, Argument: request.Argument, Payload: bytes.Clone(request.Payload)}
 }
 
 func listenOnLoopback(t *testing.T) *net.TCPListener {
@@ -109,7 +110,7 @@ func startServer(t *testing.T, tlsConfig *tls.Config) *testServer {
 		address: listener.Addr().String(), tls: tlsConfig,
 		connectionErrors: make(chan error, 16), held: make(chan struct{}, 2*MaxCalls), released: make(chan struct{}),
 	}
-	server := &Server{MaxRequestBytes: testRequestLimit, TryServe: tryServeTestCall, Serve: s.serveRequest}
+	server := &Server{MaxRequestBytes: testRequestLimit, Pacing: &s.pacing, TryServe: tryServeTestCall, Serve: s.serveRequest}
 	serveConnection := func(accepted *net.TCPConn) error {
 		defer accepted.Close()
 		socket, err := rawio.WrapSocket(accepted)
@@ -154,7 +155,7 @@ func (s *testServer) dialSocket(t *testing.T) net.Conn {
 }
 
 func assertEcho(t *testing.T, client *Client, mode uint64, payload []byte) {
-	response, err := client.Call(context.Background(), Message{KindTxn, mode, payload}, testTimeout)
+	response, err := client.Call(context.Background(), Message{Kind: KindTxn, Argument: mode, Payload: payload}, testTimeout)
 	if assert.NoError(t, err) {
 		assert.True(t, response.Argument == mode && bytes.Equal(payload, response.Payload), "mode %d, %d bytes", mode, len(payload))
 	}
@@ -183,9 +184,9 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 
 func TestErrorsAndOversizedRequestsKeepTheConnection(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, server *testServer, client *Client) {
-		_, err := client.Call(t.Context(), Message{KindTxn, sendError, []byte("no such lease")}, testTimeout)
+		_, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: sendError, Payload: []byte("no such lease")}, testTimeout)
 		require.ErrorIs(t, err, status.Error(codes.NotFound, "no such lease"))
-		_, err = client.Call(t.Context(), Message{KindTxn, echoInline, make([]byte, testRequestLimit+1)}, testTimeout)
+		_, err = client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoInline, Payload: make([]byte, testRequestLimit+1)}, testTimeout)
 		require.ErrorIs(t, err, status.Error(codes.ResourceExhausted, "leasefs store: message has 2097153 bytes, the limit is 2097152"))
 		assertEcho(t, client, echoInline, make([]byte, testRequestLimit))
 		require.EqualValues(t, 1, server.connectionCount.Load())
@@ -212,7 +213,7 @@ func TestLateResponseReachesNoOtherCall(t *testing.T) {
 		<-server.held
 	}
 	startHeldCall("outlasts a timeout")
-	_, err := client.Call(t.Context(), Message{KindTxn, echoAfterRelease, []byte("timed out")}, 20*time.Millisecond)
+	_, err := client.Call(t.Context(), Message{Kind: KindTxn, Argument: echoAfterRelease, Payload: []byte("timed out")}, 20*time.Millisecond)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	<-server.held
 
@@ -222,7 +223,7 @@ func TestLateResponseReachesNoOtherCall(t *testing.T) {
 		<-server.held
 		cancel()
 	})
-	_, err = client.Call(ctx, Message{KindTxn, echoAfterRelease, []byte("cancelled")}, testTimeout)
+	_, err = client.Call(ctx, Message{Kind: KindTxn, Argument: echoAfterRelease, Payload: []byte("cancelled")}, testTimeout)
 	require.ErrorIs(t, err, context.Canceled)
 
 	startHeldCall("follows both")
@@ -294,7 +295,6 @@ func TestProtocolViolationsEndOnlyTheirConnection(t *testing.T) {
 		return Message{Kind: KindTxn, Payload: make([]byte, MaxPayloadBytes+1)}.AppendFrames(nil, callID)[:MaxFrameBytes]
 	}
 	violations := map[string][]byte{
-		"a frame of call 7 has invalid flags 0x2 for length 0":       {0, 0, 7, 1, 2, 12: 0},
 		"a frame of call 7 has invalid flags 0x1 for length 0":       {0, 0, 7, 1, flagHasMore, 12: 0},
 		"a fragment of call 2 arrived before the last one of call 1": append(buildFragment(1), buildFragment(2)...),
 		"call id 3 is still in use":                                  bytes.Repeat(Message{Kind: KindTxn, Argument: sendLargeResponse}.AppendFrames(nil, 3), 2),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -32,6 +33,7 @@ var errResponsesWaiting = status.Errorf(codes.Unavailable,
 // Server answers the calls of connections.
 type Server struct {
 	MaxRequestBytes int
+	Pacing          *Pacing
 	// TryServe runs on an event loop, so it must not block. It either returns false, or arranges exactly one call of
 	// Respond or RunHandler.
 	TryServe func(*Call) bool
@@ -55,6 +57,8 @@ type serverConnection struct {
 	loop   eventloop.ID
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// isLoopback means that its packets put no load on the network.
+	isLoopback bool
 
 	activeRequestBytes, waitingResponseBytes atomic.Int64
 
@@ -78,7 +82,8 @@ func (server *Server) ServeConnection(ctx context.Context, socket net.Conn, loop
 	if err != nil {
 		return err
 	}
-	c := &serverConnection{sender: sender{stream: stream}, server: server, loop: loop}
+	client, isTCP := socket.RemoteAddr().(*net.TCPAddr)
+	c := &serverConnection{sender: sender{stream: stream}, server: server, loop: loop, isLoopback: isTCP && client.IP.IsLoopback()}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.decoder = Decoder{MaxMessageBytes: server.MaxRequestBytes, Deliver: c.startCall}
 	for id := range c.calls {
@@ -101,6 +106,9 @@ func (c *serverConnection) Receive(input []byte) (int, error) {
 	defer c.receiveMutex.Unlock()
 	if err := c.ctx.Err(); err != nil {
 		return 0, err
+	}
+	if !c.isLoopback {
+		c.server.Pacing.packetCount.Add(1)
 	}
 	defer c.stream.Flush()
 	return c.decoder.Decode(input)
@@ -132,7 +140,11 @@ func (c *serverConnection) startHandler(handle func()) {
 	c.handlerMutex.Lock()
 	defer c.handlerMutex.Unlock()
 	if c.ctx.Err() == nil {
-		c.handlers.Go(handle)
+		c.handlers.Add(1)
+		wait.Go(func() {
+			defer c.handlers.Done()
+			handle()
+		})
 	}
 }
 
@@ -159,6 +171,7 @@ func (call *Call) Respond(response Message) {
 // queueResponse keeps a payload that exceeds one frame.
 func (call *Call) queueResponse(response Message) {
 	c := call.connection
+	response.SendInterval = c.server.Pacing.GetInterval()
 	if length := int64(len(response.Payload)); length > MaxPayloadBytes {
 		if c.waitingResponseBytes.Add(length)-length <= maxWaitingResponseBytes {
 			call.startFragments(response)

@@ -11,7 +11,7 @@ import (
 
 // IsAnnounced reports whether a store with this version in its Status has the frame protocol.
 func IsAnnounced(version string) bool {
-	return strings.HasSuffix(strings.TrimSuffix(version, FollowerReadsSuffix), "+"+VersionMetadata)
+	return strings.HasSuffix(version, "+"+VersionMetadata)
 }
 
 // CallTxn is Call for a transaction in etcd's generated types.

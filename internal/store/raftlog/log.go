@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
@@ -28,8 +30,10 @@ const (
 	// demandHistoryLength is the number of calls of Release after which the spare segments of a peak are deleted.
 	demandHistoryLength = 16
 	// zeroFillSize is small enough that filling a segment does not delay concurrent appends.
-	zeroFillSize = 256 << 10
-	writeFlags   = os.O_WRONLY | unix.O_DIRECT | unix.O_DSYNC
+	zeroFillSize = 128 << 10
+	// zeroFillPause follows each of those writes while the fill is ahead of the appends. Replicas switch segments together.
+	zeroFillPause = 5 * time.Millisecond
+	writeFlags    = os.O_WRONLY | unix.O_DIRECT | unix.O_DSYNC
 )
 
 type segment struct {
@@ -52,6 +56,8 @@ type Log struct {
 	frameNumber uint64
 	buffer      []byte
 	next        chan preparedSegment
+	// neededBytes of the next segment are filled without a pause.
+	neededBytes atomic.Int64
 
 	mutex         sync.Mutex
 	full          []segment
@@ -85,6 +91,7 @@ func Open(directory string, firstIndex uint64) (*Log, Contents, error) {
 		}
 	}
 	log.demand[0] = len(log.full)
+	log.neededBytes.Store(segmentSize)
 	if log.file, err = log.prepareSegment(log.current.number); err != nil {
 		return nil, contents, err
 	}
@@ -151,6 +158,7 @@ func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 		return err
 	}
 	log.offset, log.frameNumber = log.offset+length, appended.number
+	log.neededBytes.Store(int64(log.offset) * 3 / 2)
 	if len(entries) > 0 {
 		log.current.maxIndex = max(log.current.maxIndex, entries[len(entries)-1].GetIndex())
 	}
@@ -160,8 +168,13 @@ func (log *Log) Append(hardState HardState, entries []*raftpb.Entry) error {
 // GetFrameNumber returns the number of appends since the log was created.
 func (log *Log) GetFrameNumber() uint64 { return log.frameNumber }
 
+func (log *Log) takePreparedSegment() preparedSegment {
+	log.neededBytes.Store(segmentSize)
+	return <-log.next
+}
+
 func (log *Log) switchSegment() error {
-	prepared := <-log.next
+	prepared := log.takePreparedSegment()
 	if prepared.err != nil {
 		log.next <- prepared
 		return prepared.err
@@ -178,6 +191,7 @@ func (log *Log) switchSegment() error {
 
 func (log *Log) startPreparation() {
 	number := log.current.number + 1
+	log.neededBytes.Store(0)
 	go func() {
 		file, err := log.prepareSegment(number)
 		log.next <- preparedSegment{file, err}
@@ -218,7 +232,7 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	source, found := log.takeReleased(0)
 	if !found {
 		source = filepath.Join(log.directory, "zero-filled.tmp")
-		if err := writeZeroSegment(source); err != nil {
+		if err := log.writeZeroSegment(source); err != nil {
 			return nil, err
 		}
 	}
@@ -228,7 +242,7 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	return os.OpenFile(path, writeFlags, 0)
 }
 
-func writeZeroSegment(path string) error {
+func (log *Log) writeZeroSegment(path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DIRECT, 0o600)
 	if errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("the data directory's file system does not support O_DIRECT: %w", err)
@@ -237,7 +251,9 @@ func writeZeroSegment(path string) error {
 	}
 	zeros := aligned.Allocate(zeroFillSize, blockSize)
 	for offset := int64(0); offset < segmentSize && err == nil; offset += zeroFillSize {
-		_, err = file.WriteAt(zeros, offset)
+		if _, err = file.WriteAt(zeros, offset); offset >= log.neededBytes.Load() {
+			time.Sleep(zeroFillPause)
+		}
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
@@ -253,7 +269,7 @@ func (log *Log) Release(index uint64) {
 
 // Close waits for the background goroutine and closes all files.
 func (log *Log) Close() error {
-	prepared := <-log.next
+	prepared := log.takePreparedSegment()
 	if prepared.err == nil {
 		prepared.err = prepared.file.Close()
 	}

@@ -1,23 +1,27 @@
 package readlease
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const (
-	// HistoryDuration is how long after a grant its holder is reported. It exceeds the validity of a node's caches,
-	// plus MaxDuration and the drift of clocks.
-	HistoryDuration = 2300 * time.Millisecond
-
 	historyShardBits = 10
 	groupCount       = 63
+
+	// A shard is compacted when it has doubled. One that keeps more than maxShardLeases forgets its oldest.
+	minShardLeases = 32
+	maxShardLeases = 512
+	// maxHorizons bounds the holders whose horizons are known.
+	maxHorizons = 4096
 )
 
 // Groups is a set of holder groups. Each holder id is in one group, which its client chooses.
@@ -26,7 +30,7 @@ type Groups uint64
 const (
 	// Reported is in every report, so that an empty one differs from none.
 	Reported Groups = 1 << groupCount
-	// AllGroups is the report of a replica that does not know all recent leases.
+	// AllGroups is the report of a replica that does not know all unreleased leases.
 	AllGroups Groups = math.MaxUint64
 )
 
@@ -38,100 +42,182 @@ func getGroup(holder uint64) Groups { return 1 << (holder % 64) }
 // HasMember reports whether the set has the group of member.
 func (groups Groups) HasMember(member uint64) bool { return groups>>(member%groupCount)&1 != 0 }
 
-// AppendHolderQuery extends the value of wire.FieldFormerHolders in a request. The query selects the leases on values
-// that begin with the varint subject, and that were written at minRevision or later.
+// AddMember returns the set with the group of member.
+func (groups Groups) AddMember(member uint64) Groups { return groups | 1<<(member%groupCount) }
+
+// HasAllMembers reports whether the set has every group.
+func (groups Groups) HasAllMembers() bool { return groups|Reported == AllGroups }
+
+// AppendHorizons starts the value of wire.FieldFormerHolders in a request. Its holder releases the leases that it has read
+// before the revision horizon, and all holders that matter to it have released theirs before safeRevision.
+func AppendHorizons(queries []byte, horizon, safeRevision int64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(queries, uint64(horizon)), uint64(safeRevision))
+}
+
+// AppendHolderQuery follows AppendHorizons. The query selects the unreleased leases on values that begin with the
+// varint subject, and that were written at minRevision or later.
 func AppendHolderQuery(queries []byte, subject uint64, minRevision int64) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(queries, subject), uint64(minRevision))
 }
 
+// readVarintPair removes two varints from the start of queries.
+func readVarintPair(queries *[]byte) (first, second uint64, isValid bool) {
+	first, firstLength := binary.Uvarint(*queries)
+	second, secondLength := binary.Uvarint((*queries)[max(firstLength, 0):])
+	if isValid = firstLength > 0 && secondLength > 0; isValid {
+		*queries = (*queries)[firstLength+secondLength:]
+	}
+	return first, second, isValid
+}
+
 type formerLease struct {
-	subject, holder uint64
-	modRevision     int64
-	grantedAt       time.Duration
+	subject, holder           uint64
+	modRevision, readRevision int64
 }
 
 type historyShard struct {
-	// mutex is taken last.
+	// mutex precedes that of the history.
 	mutex sync.Mutex
-	// leases is in order of grantedAt.
+	// leases is in order of their grants.
 	leases []formerLease
+	// compactionLength is the length of leases at which the released ones are removed.
+	compactionLength int
 }
 
-// history has the leases on read values that this replica has granted within HistoryDuration. They are indexed by
-// subject and not by key, so a value that has moved to another key is still found.
+// history has the leases on read values that this replica has granted, until their holders release them. They are
+// indexed by subject and not by key, so a value that has moved to another key is still found.
 type history struct {
 	shards [1 << historyShardBits]historyShard
-	// completeAt is when the leases of the leaders before term no longer matter. It is set before term.
-	completeAt atomic.Int64
-	term       atomic.Uint64
+	// The history may lack leases that were read before completeRevision. It includes the terms before term.
+	completeRevision atomic.Int64
+	term             atomic.Uint64
+
+	// mutex guards horizons, and changes of the two fields above.
+	mutex    sync.RWMutex
+	horizons map[uint64]int64
 }
 
-// lockHistoryShard returns the locked shard of subject without its outdated leases, and the current time.
-func (table *Table) lockHistoryShard(subject uint64) (*historyShard, time.Duration) {
+func (h *history) lockShard(subject uint64) *historyShard {
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	s := &table.history.shards[subject*fibonacciMultiplier>>(64-historyShardBits)]
+	s := &h.shards[subject*fibonacciMultiplier>>(64-historyShardBits)]
 	s.mutex.Lock()
-	now := time.Since(table.start)
-	for len(s.leases) > 0 && now-s.leases[0].grantedAt > HistoryDuration {
-		s.leases = s.leases[1:]
-	}
-	return s, now
+	return s
 }
 
 // recordLease precedes the grant on an encoded KeyValue, so a write that sees the lease also sees the record.
-func (table *Table) recordLease(holder uint64, pair string) {
+func (h *history) recordLease(holder uint64, pair string, readRevision int64) {
 	subject, modRevision := wire.DecodeSubject(pair)
-	s, now := table.lockHistoryShard(subject)
+	s := h.lockShard(subject)
 	defer s.mutex.Unlock()
-	added := formerLease{subject, holder, modRevision, now}
-	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{subject, holder, modRevision, s.leases[last].grantedAt}) {
-		s.leases[last] = added
-	} else {
-		s.leases = append(s.leases, added)
+	if last := len(s.leases) - 1; last >= 0 && s.leases[last] == (formerLease{subject, holder, modRevision, s.leases[last].readRevision}) {
+		s.leases[last].readRevision = max(s.leases[last].readRevision, readRevision)
+		return
+	} else if len(s.leases) >= s.compactionLength {
+		h.compactShard(s)
+	}
+	s.leases = append(s.leases, formerLease{subject, holder, modRevision, readRevision})
+}
+
+// isReleased requires mutex.
+func (h *history) isReleased(recorded formerLease) bool {
+	return recorded.readRevision < h.horizons[recorded.holder]
+}
+
+func (h *history) compactShard(s *historyShard) {
+	h.mutex.RLock()
+	s.leases = slices.DeleteFunc(s.leases, h.isReleased)
+	h.mutex.RUnlock()
+	if excessCount := len(s.leases) - maxShardLeases; excessCount > 0 {
+		newest := slices.MaxFunc(s.leases[:excessCount], func(x, y formerLease) int { return cmp.Compare(x.readRevision, y.readRevision) })
+		h.noteUnknownLeases(newest.readRevision, 0)
+		s.leases = slices.Delete(s.leases, 0, excessCount)
+	}
+	s.compactionLength = max(2*len(s.leases), minShardLeases)
+}
+
+// noteUnknownLeases records that the history may lack leases up to lastRevision, which include those before term.
+func (h *history) noteUnknownLeases(lastRevision int64, term uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.completeRevision.Store(max(h.completeRevision.Load(), lastRevision+1))
+	h.term.Store(max(h.term.Load(), term))
+}
+
+func (h *history) raiseHorizon(holder uint64, horizon int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.horizons[holder] = max(h.horizons[holder], horizon); len(h.horizons) > maxHorizons {
+		median := slices.Sorted(maps.Values(h.horizons))[maxHorizons/2]
+		maps.DeleteFunc(h.horizons, func(_ uint64, other int64) bool { return other <= median })
 	}
 }
 
-// NoteLeadership precedes each write that this replica proposes in term.
-func (table *Table) NoteLeadership(term uint64) {
-	if h := &table.history; term > h.term.Load() {
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		h.completeAt.Store(int64(time.Since(table.start) + HistoryDuration))
-		h.term.Store(max(term, h.term.Load()))
-	}
-}
-
-// FindFormerHolders follows BeginWrite, and returns the groups of the holders other than writer that queries select.
-func (table *Table) FindFormerHolders(writer uint64, queries []byte) (groups Groups) {
-	for len(queries) > 0 {
-		subject, subjectLength := binary.Uvarint(queries)
-		minRevision, revisionLength := binary.Uvarint(queries[max(subjectLength, 0):])
-		if subjectLength <= 0 || revisionLength <= 0 {
-			return AllGroups
+func (h *history) findHolders(writer, subject uint64, minRevision int64) (groups Groups) {
+	s := h.lockShard(subject)
+	defer s.mutex.Unlock()
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, other := range s.leases {
+		if other.subject == subject && other.holder != writer && other.modRevision >= minRevision && !h.isReleased(other) {
+			groups |= getGroup(other.holder)
 		}
-		queries = queries[subjectLength+revisionLength:]
-		s, _ := table.lockHistoryShard(subject)
-		for _, other := range s.leases {
-			if other.subject == subject && other.holder != writer && other.modRevision >= int64(minRevision) {
-				groups |= getGroup(other.holder)
-			}
-		}
-		s.mutex.Unlock()
 	}
 	return groups
 }
 
-// AppendFormerHolders adds the leader's answer to queries to the response of an applied write. followerGroups has
-// the answers of the followers.
-func (table *Table) AppendFormerHolders(response []byte, writer uint64, queries []byte, followerGroups Groups) []byte {
+// FindFormerHolders follows BeginWrite, and returns the groups of the holders other than writer that queries select. It
+// precedes the apply, so what a holder has committed before a release is visible to the write.
+func (table *Table) FindFormerHolders(writer uint64, queries []byte) (groups Groups) {
 	if len(queries) == 0 {
-		return response
+		return 0
 	}
-	groups := AllGroups
-	if int64(time.Since(table.start)) >= table.history.completeAt.Load() {
-		groups = Reported | followerGroups | table.FindFormerHolders(writer, queries)
+	h := &table.history
+	horizon, safeRevision, isValid := readVarintPair(&queries)
+	if isValid {
+		h.raiseHorizon(writer, int64(horizon))
+	}
+	for isValid && len(queries) > 0 {
+		var subject, minRevision uint64
+		subject, minRevision, isValid = readVarintPair(&queries)
+		groups |= h.findHolders(writer, subject, int64(minRevision))
+	}
+	if !isValid || int64(safeRevision) < h.completeRevision.Load() {
+		return AllGroups
+	}
+	return groups
+}
+
+// HolderReport is the leader's answer to the queries of one write.
+type HolderReport struct {
+	term         uint64
+	safeRevision int64
+	// groups is 0 if the write has no queries.
+	groups Groups
+}
+
+// StartHolderReport is FindFormerHolders on the leader of term.
+func (table *Table) StartHolderReport(term uint64, request *wire.Operation) HolderReport {
+	if request.HolderQueries == "" {
+		return HolderReport{term: term}
+	}
+	queries := []byte(request.HolderQueries)
+	groups := Reported | table.FindFormerHolders(request.Holder, queries)
+	_, safeRevision, _ := readVarintPair(&queries)
+	return HolderReport{term, int64(safeRevision), groups}
+}
+
+// AppendHolderReport completes the response of every applied write.
+func (table *Table) AppendHolderReport(response []byte, report HolderReport) []byte {
+	h := &table.history
+	if report.term > h.term.Load() {
+		h.noteUnknownLeases(wire.DecodeRevision(response), report.term)
+	}
+	if report.groups == 0 {
+		return response
+	} else if report.safeRevision < h.completeRevision.Load() {
+		report.groups = AllGroups
 	}
 	encoder := wire.Encoder{Buffer: response}
-	encoder.AppendInteger(wire.FieldFormerHolders, int64(groups))
+	encoder.AppendInteger(wire.FieldFormerHolders, int64(report.groups))
 	return encoder.Buffer
 }

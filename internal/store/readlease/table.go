@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/store/prefetch"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -26,8 +27,11 @@ const (
 	// each delays writes for 1 to 3% of the time at most.
 	suspension = 2 * time.Second
 
-	leaderBucketCount = 4096
+	// leaderBucketCount exceeds the pending keys of a saturated leader. A false conflict refuses a lease, which costs more writes.
+	leaderBucketCount = 32768
 	shardCount        = 2048
+	// scannedShardCount shards are searched for a range at a time, so that their cache misses overlap.
+	scannedShardCount = 64
 	// maxLeasedQueries is the width of the bitmap in a response.
 	maxLeasedQueries = 128
 )
@@ -59,7 +63,12 @@ type shard struct {
 	leases []lease
 	// lastExpiry is the latest expiresAt.
 	lastExpiry time.Duration
+	// filter has getFilterBit of each lease.
+	filter uint64
+	_      [16]byte // A shard fills one cache line.
 }
+
+func getFilterBit(hash uint64) uint64 { return 1 << (hash >> 58) }
 
 // Table holds the leases that a leader has granted. It is safe for concurrent use.
 //
@@ -68,28 +77,54 @@ type shard struct {
 // granted only under the leader's own lease, which is before any later leader is elected, and every
 // leader delays its first write until a lease of MaxDuration has expired.
 type Table struct {
+	shards  [shardCount]shard
 	writes  *WriteTracker
 	history history
 
 	// All times count from start.
-	start  time.Time
-	shards [shardCount]shard
+	start time.Time
 
-	// mutex follows that of a shard. It guards suspendedUntil, and changes of the other fields.
+	// mutex follows those of shards, which are taken in ascending order. It guards suspendedUntil, and changes of the other fields.
 	mutex sync.RWMutex
 	term  atomic.Uint64
 	// inheritedUntil is when the leases of earlier terms have expired. It is set before term.
 	inheritedUntil atomic.Int64
 	suspendedUntil map[account]time.Duration
+	// suspensionEnd is the latest of suspendedUntil.
+	suspensionEnd atomic.Int64
 }
 
 // NewTable returns a table without leases.
 func NewTable() *Table {
-	return &Table{writes: NewWriteTracker(leaderBucketCount), start: time.Now(), suspendedUntil: map[account]time.Duration{}}
+	return &Table{
+		writes: NewWriteTracker(leaderBucketCount), history: history{horizons: map[uint64]int64{}},
+		start: time.Now(), suspendedUntil: map[account]time.Duration{},
+	}
 }
 
 // GetMark must precede the confirmation of leadership and the read whose response is passed to Grant.
 func (table *Table) GetMark() Mark { return table.writes.GetMark() }
+
+// PrepareGrant starts to load what Grant will need for request, so that the read hides the cache misses.
+func (table *Table) PrepareGrant(request *wire.Operation) {
+	for index := range request.Success {
+		if query := &request.Success[index]; query.LeaseScope != wire.LeaseNever {
+			table.prefetchKey(hashKey(query.Key))
+		}
+	}
+}
+
+// PrepareWrite is PrepareGrant for GrantForWrite and BeginWrite.
+func (table *Table) PrepareWrite(keys *KeySet) {
+	for _, hash := range keys.hashes {
+		table.prefetchKey(hash)
+	}
+}
+
+func (table *Table) prefetchKey(hash uint64) {
+	prefetch.ForWrite(&table.shards[hash%shardCount])
+	prefetch.ForWrite(table.writes.getBucket(hash))
+}
 
 // Grant leases the keys that request asks for, as its encoded response buffer[offset:] has them. It appends
 // the grant to the response, and returns the buffer.
@@ -98,11 +133,15 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 		return buffer
 	}
 	var bitmap [maxLeasedQueries / 8]byte
+	var revision int64
 	duration, byteCount, isPartial := getDuration(request), 0, false
 	for index, pair := range wire.ListLeasableQueries(request, buffer[offset:]) {
 		exists := pair != ""
 		if exists {
-			table.recordLease(request.Holder, pair)
+			if revision == 0 {
+				revision = wire.DecodeRevision(buffer[offset:])
+			}
+			table.history.recordLease(request.Holder, pair, revision)
 		}
 		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists}, request.Success[index].Key, mark, duration) {
 			bitmap[index/8] |= 1 << (index % 8)
@@ -167,10 +206,17 @@ func (table *Table) tryAddLease(owner account, key string, mark Mark, duration t
 		return other.expiresAt <= now || (other.account == owner && other.key == key && other.expiresAt <= expiresAt)
 	})
 	s.leases, s.lastExpiry = append(others, lease{owner, strings.Clone(key), hash, expiresAt}), max(s.lastExpiry, expiresAt)
+	s.filter = 0
+	for index := range s.leases {
+		s.filter |= getFilterBit(s.leases[index].hash)
+	}
 	return true
 }
 
 func (table *Table) isSuspended(owner account, now time.Duration) bool {
+	if int64(now) >= table.suspensionEnd.Load() {
+		return false
+	}
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
 	return now < table.suspendedUntil[owner]
@@ -183,6 +229,7 @@ func (table *Table) suspendAccount(owner account, now time.Duration) {
 		maps.DeleteFunc(table.suspendedUntil, func(_ account, until time.Duration) bool { return until < now })
 	}
 	table.suspendedUntil[owner] = now + suspension
+	table.suspensionEnd.Store(max(table.suspensionEnd.Load(), int64(now+suspension)))
 }
 
 // getInheritedExpiry relies on a term's first write following its election.
@@ -203,9 +250,7 @@ func (table *Table) BeginWrite(term, holder uint64, keys *KeySet) time.Duration 
 	table.writes.Begin(keys)
 	until := table.getInheritedExpiry(term)
 	now := time.Since(table.start)
-	scanShard := func(s *shard, isWritten func(*lease) bool) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+	waitForLeases := func(s *shard, isWritten func(*lease) bool) {
 		for index := 0; s.lastExpiry > now && index < len(s.leases); index++ {
 			if other := &s.leases[index]; other.holder != holder && other.expiresAt > now && isWritten(other) {
 				until = max(until, other.expiresAt)
@@ -214,12 +259,41 @@ func (table *Table) BeginWrite(term, holder uint64, keys *KeySet) time.Duration 
 		}
 	}
 	for _, hash := range keys.hashes {
-		scanShard(&table.shards[hash%shardCount], func(other *lease) bool { return other.hash == hash })
+		s := &table.shards[hash%shardCount]
+		if s.mutex.Lock(); s.filter&getFilterBit(hash) != 0 {
+			waitForLeases(s, func(other *lease) bool { return other.hash == hash })
+		}
+		s.mutex.Unlock()
 	}
-	for index := 0; len(keys.ranges) > 0 && index < shardCount; index++ {
-		scanShard(&table.shards[index], func(other *lease) bool { return isInRanges(other.key, keys.ranges) })
+	if len(keys.ranges) > 0 {
+		table.visitShards(now, func(s *shard) {
+			waitForLeases(s, func(other *lease) bool { return isInRanges(other.key, keys.ranges) })
+		})
 	}
 	return max(until-now, 0)
+}
+
+// visitShards calls visit with the mutex of each shard, after it has prefetched the leases that are valid at now.
+func (table *Table) visitShards(now time.Duration, visit func(*shard)) {
+	for group := range slices.Chunk(table.shards[:], scannedShardCount) {
+		for index := range group {
+			prefetch.ForWrite(&group[index])
+		}
+		for index := range group {
+			if group[index].mutex.Lock(); group[index].lastExpiry > now {
+				prefetch.Slice(group[index].leases)
+			}
+		}
+		for index := range group {
+			for s, position := &group[index], 0; s.lastExpiry > now && position < len(s.leases); position++ {
+				prefetch.String(s.leases[position].key)
+			}
+		}
+		for index := range group {
+			visit(&group[index])
+			group[index].mutex.Unlock()
+		}
+	}
 }
 
 // EndWrite allows grants on keys again.

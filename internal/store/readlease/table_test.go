@@ -143,3 +143,17 @@ func TestTrackerRarelyReportsTheWritesOfOtherKeys(t *testing.T) {
 	t.Logf("%d of %d keys are falsely reported", falseCount, keyCount)
 	require.Less(t, falseCount, keyCount/20)
 }
+
+func TestBacklogOfWritesRefusesFewLeasesOfOtherKeys(t *testing.T) {
+	const pendingKeyCount, readCount = 20_000, 1000
+	table, refusalCount := NewTable(), 0
+	for index := range pendingKeyCount {
+		table.BeginWrite(0, 2, newKeySet(fmt.Sprint("written", index), ""))
+	}
+	for index := range readCount {
+		if !grantLease(t, table, 1, fmt.Sprint("read", index), table.GetMark()) {
+			refusalCount++
+		}
+	}
+	require.Less(t, refusalCount, readCount/50)
+}

@@ -1,12 +1,15 @@
 package readlease
 
 import (
-	"hash/fnv"
+	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/leasefs/leasefs/internal/store/prefetch"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -43,11 +46,7 @@ func (set *KeySet) AddWrites(request *wire.Operation) {
 // Reset empties the set and keeps its memory.
 func (set *KeySet) Reset() { set.hashes, set.ranges = set.hashes[:0], nil }
 
-func hashKey(key string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(key))
-	return hash.Sum64()
-}
+func hashKey(key string) uint64 { return xxhash.Sum64String(key) }
 
 func isInRanges(key string, ranges []wire.Span) bool {
 	return slices.ContainsFunc(ranges, func(span wire.Span) bool {
@@ -129,8 +128,11 @@ type endedRanges struct {
 // WriteTracker tells whether a key may have been written since a Mark. Keys share buckets, so it can rarely
 // report a write that was for another key, but it never misses one. It is safe for concurrent use.
 type WriteTracker struct {
-	now     atomic.Uint64
 	buckets []bucket
+	// lastRangeEnd is the end of the latest range deletion, or the highest Mark while one is pending. It changes under rangeMutex.
+	lastRangeEnd atomic.Uint64
+	_            [prefetch.LineBytes]byte
+	now          atomic.Uint64
 
 	rangeMutex    sync.RWMutex
 	pendingRanges []*KeySet
@@ -148,8 +150,15 @@ func (tracker *WriteTracker) getBucket(hash uint64) *bucket {
 	return &tracker.buckets[hash%uint64(len(tracker.buckets))]
 }
 
+func (tracker *WriteTracker) prefetchBuckets(keys *KeySet) {
+	for _, hash := range keys.hashes {
+		prefetch.ForWrite(tracker.getBucket(hash))
+	}
+}
+
 // Begin must precede the earliest instant at which the write can take effect.
 func (tracker *WriteTracker) Begin(keys *KeySet) {
+	tracker.prefetchBuckets(keys)
 	for _, hash := range keys.hashes {
 		tracker.getBucket(hash).beginWrite(getTag(hash))
 	}
@@ -157,11 +166,13 @@ func (tracker *WriteTracker) Begin(keys *KeySet) {
 		tracker.rangeMutex.Lock()
 		defer tracker.rangeMutex.Unlock()
 		tracker.pendingRanges = append(tracker.pendingRanges, keys)
+		tracker.lastRangeEnd.Store(math.MaxUint64)
 	}
 }
 
 // End must follow the latest instant at which the write can take effect. keys is as in Begin.
 func (tracker *WriteTracker) End(keys *KeySet) {
+	tracker.prefetchBuckets(keys)
 	end := Mark(tracker.now.Add(1))
 	for _, hash := range keys.hashes {
 		tracker.getBucket(hash).endWrite(getTag(hash), end)
@@ -175,6 +186,9 @@ func (tracker *WriteTracker) End(keys *KeySet) {
 	if tracker.endedRanges = append(tracker.endedRanges, endedRanges{keys.ranges, tracker.GetMark()}); len(tracker.endedRanges) > maxEndedRanges {
 		tracker.forgottenEnd, tracker.endedRanges = tracker.endedRanges[0].end, tracker.endedRanges[1:]
 	}
+	if len(tracker.pendingRanges) == 0 {
+		tracker.lastRangeEnd.Store(tracker.now.Load())
+	}
 }
 
 // GetMark returns the current position.
@@ -185,9 +199,14 @@ func (tracker *WriteTracker) GetMark() Mark {
 // IsUnwrittenSince reports whether no write of key was pending at any time from mark until now.
 func (tracker *WriteTracker) IsUnwrittenSince(key string, mark Mark) bool {
 	hash := hashKey(key)
+	if tracker.getBucket(hash).isWrittenSince(getTag(hash), mark) {
+		return false
+	} else if Mark(tracker.lastRangeEnd.Load()) <= mark {
+		return true
+	}
 	tracker.rangeMutex.RLock()
 	defer tracker.rangeMutex.RUnlock()
-	if tracker.getBucket(hash).isWrittenSince(getTag(hash), mark) || tracker.forgottenEnd > mark {
+	if tracker.forgottenEnd > mark {
 		return false
 	}
 	for _, ended := range slices.Backward(tracker.endedRanges) {

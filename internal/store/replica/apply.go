@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,21 +10,24 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/store/prefetch"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
-// Queued messages are merged up to these sizes, so that the engine can apply them in parallel. The leader's
+// Queued messages are merged up to these sizes, so that they share the copies of tree nodes. The leader's
 // limit is lower, because the first response waits for the last command.
 const (
 	maxLeaderApplyBytes   = 256 << 10
 	maxFollowerApplyBytes = 2 << 20
 )
 
-// maxInlineResponses is how many clients the goroutine that has applied their requests answers itself. A larger group
+// maxInlineResponses is how many clients the goroutine that has executed their requests answers itself. A larger group
 // means that apply is busy, and the next one would wait for the socket writes.
 const maxInlineResponses = 2
 
 func (replica *Replica) applyGroup(messages []*raftpb.Message) error {
+	hook.Pause(hook.BeforeStoreApply)
 	limitBytes := maxFollowerApplyBytes
 	if replica.GetStatus().Serving {
 		limitBytes = maxLeaderApplyBytes
@@ -83,18 +85,19 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 			entries[index].Commands = committed.Data[batchIDSize:]
 		}
 	}
-	proposals := replica.attachProposals(message.Entries, entries)
-	var hidden map[*state.Result]time.Duration
-	if replica.followerReads != nil {
-		hidden = replica.followerReads.hideCommands(entries)
+	proposals, isExecuted := replica.attachProposals(message.Entries, entries)
+	for _, proposal := range proposals {
+		prefetch.Object(proposal)
 	}
 	if err := replica.Engine.Apply(entries); err != nil {
 		rejectProposals(proposals, rpctypes.ErrGRPCStopped)
 		return err
-	} else if hidden != nil {
-		proposals = deferHiddenProposals(proposals, hidden)
 	}
-	if len(proposals) > maxInlineResponses {
+	for _, proposal := range proposals {
+		prefetch.Slice(proposal.Response)
+	}
+	outcomes := encodeOutcomes(entries)
+	if len(proposals) > maxInlineResponses && !isExecuted {
 		defer func() { go func() { flushResponses(finishProposals(proposals)) }() }()
 	} else {
 		defer flushResponses(finishProposals(proposals)) // the socket writes overlap the next apply
@@ -106,6 +109,7 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	}
 	replica.driveRaft(func() {
 		replica.applyQueue.isClaimed = !endsGroup
+		replica.queueOutcomes(outcomes)
 		replica.advanceApplied(entryID{last.Term, last.Index})
 		for index, entry := range entries {
 			// Raft has already taken the configuration of a later snapshot.
@@ -121,23 +125,17 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	return nil
 }
 
-// attachProposals sets the Results of the entries that this replica proposed.
-func (replica *Replica) attachProposals(committed []*raftpb.Entry, entries []state.Entry) (proposals []*Proposal) {
+// attachProposals sets the Results of the entries that this replica proposed. isExecuted means that the speculator has run all.
+func (replica *Replica) attachProposals(committed []*raftpb.Entry, entries []state.Entry) (proposals []*Proposal, isExecuted bool) {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	for index := range entries {
-		if entries[index].Commands == nil {
-			continue
-		}
-		if batch := replica.takeBatch(binary.LittleEndian.Uint64(committed[index].Data)); batch != nil {
-			entries[index].Results = make([]*state.Result, len(batch))
-			for position, proposal := range batch {
-				entries[index].Results[position] = &proposal.Result
-			}
-			proposals = append(proposals, batch...)
+		entries[index].Outcomes = replica.takeOutcomes(entryID{entries[index].Term, entries[index].Index})
+		if own := replica.findBatch(committed[index]); own != nil {
+			entries[index].Results, proposals = own.entry.Results, append(proposals, replica.takeBatch(own)...)
 		}
 	}
-	return proposals
+	return proposals, entries[len(entries)-1].Index <= replica.executedIndex
 }
 
 // advanceApplied records that the engine reflects id. The caller holds mutex.
@@ -145,8 +143,6 @@ func (replica *Replica) advanceApplied(id entryID) {
 	if id.Index <= replica.applied.Index {
 		return
 	}
-	if replica.applied = id; replica.followerReads != nil {
-		replica.unblockEntries()
-	}
+	replica.applied = id
 	replica.publishStatus()
 }

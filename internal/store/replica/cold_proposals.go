@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // maxLoaderCount bounds the proposals whose keys are read at one time.
@@ -33,7 +35,7 @@ func (replica *Replica) divertColdProposal(proposal *Proposal) bool {
 	queue.proposals, queue.bytes = append(queue.proposals, proposal), queue.bytes+len(proposal.Payload)
 	if queue.loaderCount < maxLoaderCount {
 		queue.loaderCount++
-		go replica.runLoader()
+		wait.Go(replica.runLoader)
 	}
 	return true
 }

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasefs/leasefs/internal/store/frame"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -23,6 +24,8 @@ const (
 func readBootTime() int64 { return wait.GetBootTime().Nanoseconds() }
 
 type leaseState struct {
+	// Pacing follows the round trips of the heartbeats.
+	Pacing      frame.Pacing
 	voteEmbargo int64
 	// acknowledged has the send time of the last heartbeat that each peer answered in this term.
 	acknowledged map[uint64]int64
@@ -42,7 +45,11 @@ func (replica *Replica) recordHeartbeatResponse(response *raftpb.Message) {
 		replica.acknowledged = map[uint64]int64{}
 	}
 	replica.acknowledged[response.GetFrom()] = max(replica.acknowledged[response.GetFrom()], int64(binary.LittleEndian.Uint64(response.Context)))
+	previous := replica.leaseExpiry.Load()
 	replica.updateLease()
+	if expiry, now := replica.leaseExpiry.Load(), readBootTime(); expiry > previous {
+		replica.Pacing.NoteRoundTrip(time.Duration(now-expiry+leaseDuration), time.Duration(now))
+	}
 }
 
 func (replica *Replica) updateLease() {
@@ -72,6 +79,7 @@ func (replica *Replica) setLeaseExpiry(expiry int64) {
 // resignLeadership runs before any message of the replica's new role is sent.
 func (replica *Replica) resignLeadership() {
 	replica.acknowledged = nil
+	replica.Pacing.Reset()
 	replica.setLeaseExpiry(0)
 	replica.failProposals()
 }

@@ -31,7 +31,8 @@ type deferredAppends struct {
 // peerLink is the pair of connections to one peer. Appends and their responses have their own,
 // because their reader may wait for its disk, which must not delay heartbeats and votes.
 type peerLink struct {
-	control, log *peer.Sender
+	control, log   *peer.Sender
+	unsentOutcomes []byte
 }
 
 func (link *peerLink) stopSenders() {
@@ -92,7 +93,10 @@ func (replica *Replica) releaseDeferredAppends() {
 	now, nextCommit := wait.GetMonotonicTime(), replica.hardState.Commit+1
 	isCommitSlow := nextCommit <= replica.stableIndex && now-replica.proposalTimes[nextCommit%maxUncommittedEntries] >= slowCommitTime
 	if isCommitSlow || now-replica.deferred.since >= maxDeferral {
-		replica.unflushed, replica.deferred.senders = append(replica.unflushed, replica.deferred.senders...), replica.deferred.senders[:0]
+		for _, sender := range replica.deferred.senders {
+			go sender.Flush() // The caller would encode and compress them before its log write or its responses.
+		}
+		replica.deferred.senders = replica.deferred.senders[:0]
 	}
 }
 

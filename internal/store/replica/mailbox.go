@@ -6,7 +6,6 @@ import (
 	"time"
 	"unsafe"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/rawio"
@@ -21,33 +20,33 @@ const (
 	futexWakePrivate = 129
 )
 
-// mailbox passes one group of messages at a time to one worker.
+// mailbox passes one task at a time to one worker.
 //
 // A send on a channel wakes two threads, of which the first sleeps once more before it steals the receiver. A
-// worker that gets frequent messages therefore keeps its thread and waits on a futex, which costs one wake-up.
-type mailbox struct {
-	groups chan []*raftpb.Message
+// worker that gets frequent tasks therefore keeps its thread and waits on a futex, which costs one wake-up.
+type mailbox[T any] struct {
+	tasks chan T
 	// futex is 1 while the worker may wait on it.
 	futex atomic.Uint32
 	// lastWait belongs to the worker.
 	lastWait time.Duration
 }
 
-func newMailbox() *mailbox { return &mailbox{groups: make(chan []*raftpb.Message, 1)} }
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{tasks: make(chan T, 1)} }
 
-// sendGroup does not block if the worker has received the previous group.
-func (current *mailbox) sendGroup(messages []*raftpb.Message) {
-	if current.groups <- messages; current.futex.Swap(0) == 1 {
+// sendTask does not block if the worker has received the previous task.
+func (current *mailbox[T]) sendTask(task T) {
+	if current.tasks <- task; current.futex.Swap(0) == 1 {
 		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&current.futex)), futexWakePrivate, 1)
 	}
 }
 
-// receiveGroup returns nil once ctx has ended.
-func (current *mailbox) receiveGroup(ctx context.Context) (messages []*raftpb.Message) {
+// receiveTask returns the zero value once ctx has ended.
+func (current *mailbox[T]) receiveTask(ctx context.Context) (task T) {
 	start := wait.GetMonotonicTime()
 	if current.lastWait < maxFutexWait {
 		rawio.RenewTimeSlice()
-		if current.futex.Store(1); len(current.groups) == 0 {
+		if current.futex.Store(1); len(current.tasks) == 0 {
 			// After a timeout or a signal, the channel does the waiting.
 			timeout := unix.NsecToTimespec(maxFutexWait.Nanoseconds())
 			_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&current.futex)), futexWaitPrivate, 1, uintptr(unsafe.Pointer(&timeout)), 0, 0)
@@ -56,8 +55,8 @@ func (current *mailbox) receiveGroup(ctx context.Context) (messages []*raftpb.Me
 	}
 	select {
 	case <-ctx.Done():
-	case messages = <-current.groups:
+	case task = <-current.tasks:
 	}
 	current.lastWait = wait.GetMonotonicTime() - start
-	return messages
+	return task
 }

@@ -69,9 +69,12 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 	}
 	connection.Timeout = 0
 	var messages []*raftpb.Message
+	throttle := appendThrottle{replica: replica}
 	for {
 		message, err := connection.ReadMessage()
 		if err != nil {
+			return err
+		} else if err := throttle.waitForRoom(message); err != nil {
 			return err
 		}
 		if messages = append(messages, message); connection.HasBufferedInput() && len(messages) < maxMessagesPerStep && hello.Purpose == peer.PurposeLog {

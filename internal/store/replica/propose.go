@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	maxUncommittedEntries = 4
+	maxUncommittedEntries = 8
+	// With maxUnexecutedEntries waiting for the speculator, a further entry would only be smaller and not sooner.
+	maxUnexecutedEntries = 2
+	maxSerialResponses   = 8
 	// maxOutstandingBytes bounds the proposals that are accepted but not applied.
 	maxOutstandingBytes = 64 << 20
 	batchIDSize         = 8
@@ -40,10 +43,20 @@ type Proposal struct {
 	Flush func()
 }
 
-// proposalState groups proposals into batches. A batch is one log entry: a random ID, then commands.
+// batch is the proposals of one log entry, which has a random ID and then their commands.
+type batch struct {
+	id        uint64
+	proposals []*Proposal
+	// entry is set once Raft has appended it.
+	entry state.Entry
+	// isExecuting means that the speculator uses the proposals, so that only Apply may finish them.
+	isExecuting bool
+}
+
+// proposalState groups proposals into batches.
 type proposalState struct {
 	queued           []*Proposal
-	batches          map[uint64][]*Proposal
+	batches          map[uint64]*batch
 	outstandingBytes int
 	entryBuffer      []byte
 	// proposalTimes has the monotonic times of the latest batches, by their index.
@@ -113,7 +126,8 @@ func (replica *Replica) queueProposals(proposals []*Proposal) error {
 // hasPipelineRoom makes proposals that arrive during a log write share the next one. That write starts
 // when the previous one ends, and so overlaps the round trip to the followers. The caller holds mutex.
 func (replica *Replica) hasPipelineRoom() bool {
-	return replica.stableIndex >= replica.lastEntry.Index && replica.lastEntry.Index < replica.hardState.Commit+maxUncommittedEntries
+	return replica.stableIndex >= replica.lastEntry.Index && replica.lastEntry.Index < replica.hardState.Commit+maxUncommittedEntries &&
+		(replica.claimed == nil || len(replica.unexecuted) < maxUnexecutedEntries)
 }
 
 // flushProposals proposes one batch if the pipeline has room. The caller holds mutex.
@@ -128,31 +142,30 @@ func (replica *Replica) flushProposals() bool {
 	if !replica.hasPipelineRoom() && size < maxMessageBytes {
 		return false
 	}
-	batch, batchID := replica.queued[:count:count], rand.Uint64()
+	proposed := &batch{id: rand.Uint64(), proposals: replica.queued[:count:count]}
 	if replica.queued = replica.queued[count:]; len(replica.queued) == 0 {
 		replica.queued = make([]*Proposal, 0, count)
 	}
 	// Raft copies the data, so the buffer is reused.
-	replica.entryBuffer = binary.LittleEndian.AppendUint64(replica.entryBuffer[:0], batchID)
-	for _, proposal := range batch {
+	replica.entryBuffer = binary.LittleEndian.AppendUint64(replica.entryBuffer[:0], proposed.id)
+	for _, proposal := range proposed.proposals {
 		replica.entryBuffer = proposal.AppendTo(replica.entryBuffer)
 	}
-	replica.batches[batchID], replica.proposalTimes[(replica.lastEntry.Index+1)%maxUncommittedEntries] = batch, wait.GetMonotonicTime()
+	replica.batches[proposed.id], replica.proposalTimes[(replica.lastEntry.Index+1)%maxUncommittedEntries] = proposed, wait.GetMonotonicTime()
 	if replica.raw.Propose(replica.entryBuffer) != nil {
-		rejectProposals(replica.takeBatch(batchID), ErrNotLeader)
+		rejectProposals(replica.takeBatch(proposed), ErrNotLeader)
 	}
 	batchSizes.Observe(float64(count))
 	return true
 }
 
 // takeBatch transfers the duty to finish a batch to the caller, who holds mutex.
-func (replica *Replica) takeBatch(batchID uint64) []*Proposal {
-	batch := replica.batches[batchID]
-	delete(replica.batches, batchID)
-	for _, proposal := range batch {
+func (replica *Replica) takeBatch(taken *batch) []*Proposal {
+	delete(replica.batches, taken.id)
+	for _, proposal := range taken.proposals {
 		replica.outstandingBytes -= len(proposal.Payload)
 	}
-	return batch
+	return taken.proposals
 }
 
 // finishProposals returns those that have Flush, in the memory of proposals. The others end with Finish.
@@ -170,7 +183,11 @@ func finishProposals(proposals []*Proposal) (unflushed []*Proposal) {
 	return unflushed
 }
 
+// flushResponses shares a large group between goroutines, because each socket write takes up to 20 µs.
 func flushResponses(proposals []*Proposal) {
+	for ; len(proposals) > maxSerialResponses*3/2; proposals = proposals[maxSerialResponses:] {
+		go flushResponses(proposals[:maxSerialResponses])
+	}
 	for _, proposal := range proposals {
 		proposal.Flush()
 	}
@@ -184,9 +201,11 @@ func rejectProposals(proposals []*Proposal, err error) {
 }
 
 func (replica *Replica) failProposals() {
-	for batchID := range replica.batches {
-		rejectProposals(replica.takeBatch(batchID), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+	for _, failed := range replica.batches {
+		if !failed.isExecuting {
+			rejectProposals(replica.takeBatch(failed), rpctypes.ErrGRPCTimeoutDueToLeaderFail)
+		}
 	}
-	rejectProposals(replica.queued, ErrNotLeader)
-	replica.queued, replica.outstandingBytes = nil, 0
+	rejectProposals(replica.takeBatch(&batch{proposals: replica.queued}), ErrNotLeader)
+	replica.queued, replica.unexecuted, replica.executedIndex = nil, nil, 0
 }

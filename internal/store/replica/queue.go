@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -17,7 +19,7 @@ type storageQueue struct {
 	bytes     int
 	isClaimed bool
 	process   func([]*raftpb.Message) error
-	worker    *mailbox
+	worker    *mailbox[[]*raftpb.Message]
 }
 
 // claimedGroup is the result of a claim. It may be empty.
@@ -49,12 +51,33 @@ func (queue *storageQueue) claimGroup() (group claimedGroup) {
 	return group
 }
 
-// processGroup processes a small group if mayBlock is set, and passes any other to the worker.
-func (replica *Replica) processGroup(group claimedGroup, mayBlock bool) {
+// claimUpTo is claimGroup for the messages whose entries end at lastIndex or before.
+func (queue *storageQueue) claimUpTo(lastIndex uint64) claimedGroup {
+	count := slices.IndexFunc(queue.messages, func(message *raftpb.Message) bool { return getLastIndex(message) > lastIndex })
+	if count < 0 || queue.isClaimed {
+		return queue.claimGroup()
+	} else if count == 0 {
+		return claimedGroup{}
+	}
+	waiting := queue.messages[count:]
+	queue.messages = queue.messages[:count:count]
+	group := queue.claimGroup()
+	for _, message := range waiting {
+		queue.pushMessage(message)
+	}
+	return group
+}
+
+func getLastIndex(message *raftpb.Message) uint64 {
+	return message.Entries[len(message.Entries)-1].GetIndex()
+}
+
+// processGroup processes group, or passes it to the worker.
+func (replica *Replica) processGroup(group claimedGroup, isInline bool) {
 	switch {
 	case group.queue == nil:
-	case !mayBlock || !group.isSmall:
-		group.queue.worker.sendGroup(group.messages)
+	case !isInline:
+		group.queue.worker.sendTask(group.messages)
 	default:
 		if err := group.queue.process(group.messages); err != nil {
 			replica.fail(err)
@@ -64,7 +87,7 @@ func (replica *Replica) processGroup(group claimedGroup, mayBlock bool) {
 
 func (replica *Replica) runQueueWorker(queue *storageQueue) error {
 	for {
-		messages := queue.worker.receiveGroup(replica.ctx)
+		messages := queue.worker.receiveTask(replica.ctx)
 		if messages == nil {
 			return nil
 		} else if err := queue.process(messages); err != nil {

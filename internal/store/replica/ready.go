@@ -23,6 +23,13 @@ func (replica *Replica) driveRaft(action func()) bool { return replica.driveRaft
 // driveRaftAndWork is driveRaft. With mayBlock, the caller saves the hand-off that a client would wait
 // for: on a follower it writes the log, and on the leader it applies.
 func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
+	return replica.runRaftStep(stepOptions{mayBlock: mayBlock, mayPropose: true}, action)
+}
+
+// stepOptions selects the work that the caller of a step does itself.
+type stepOptions struct{ mayBlock, mayPropose bool }
+
+func (replica *Replica) runRaftStep(options stepOptions, action func()) bool {
 	replica.mutex.Lock()
 	if replica.raw == nil {
 		replica.mutex.Unlock()
@@ -30,28 +37,28 @@ func (replica *Replica) driveRaftAndWork(mayBlock bool, action func()) bool {
 	}
 	action()
 	replica.dispatchReady(false)
-	for replica.flushProposals() {
+	for options.mayPropose && replica.flushProposals() {
 		replica.dispatchReady(false)
 	}
 	replica.releaseDeferredAppends()
-	isLeader, toAppend, toApply := replica.isLeader(), replica.appendQueue.claimGroup(), claimedGroup{}
-	if isApplyDue := isLeader || replica.isApplyDue || replica.applyQueue.bytes > lazyApplyBytes; replica.followerReads != nil {
-		toApply = replica.claimAcknowledgedGroup(isApplyDue)
-	} else if isApplyDue {
-		toApply = replica.applyQueue.claimGroup()
-	}
+	isLeader, toAppend, toSpeculate := replica.isLeader(), replica.appendQueue.claimGroup(), replica.claimSpeculation()
+	toApply := replica.claimApplyGroup()
+	appliesInline := options.mayBlock && isLeader && toApply.isSmall
 	senders := append(make([]*peer.Sender, 0, 8), replica.unflushed...)
 	replica.unflushed, replica.isApplyDue = replica.unflushed[:0], false
 	replica.mutex.Unlock()
+	if !appliesInline {
+		replica.processGroup(toApply, false)
+	}
+	if toSpeculate != nil {
+		replica.speculator.sendTask(toSpeculate)
+	}
 	for _, sender := range senders {
 		sender.Flush()
 	}
-	if isLeader {
-		replica.processGroup(toAppend, false)
-		replica.processGroup(toApply, mayBlock)
-	} else {
-		replica.processGroup(toApply, false)
-		replica.processGroup(toAppend, mayBlock)
+	replica.processGroup(toAppend, options.mayBlock && !isLeader && toAppend.isSmall)
+	if appliesInline {
+		replica.processGroup(toApply, true)
 	}
 	return true
 }
@@ -81,8 +88,8 @@ func (replica *Replica) dispatchReady(sendEmptyAppends bool) {
 		if count := len(ready.Entries); count > 0 {
 			replica.lastEntry = entryID{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
 		}
-		if replica.followerReads != nil {
-			replica.blockEntries(&ready)
+		if replica.isLeader() {
+			replica.bindBatches(ready.Entries)
 		}
 		replica.publishStatus()
 		for _, message := range ready.Messages {
@@ -133,20 +140,18 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		if replica.stalledTicks > maxStalledTicks {
 			return
 		}
+		if message.GetType() == raftpb.MsgApp {
+			message.Context, link.unsentOutcomes = link.unsentOutcomes, nil
+		}
 		// No follower may apply an entry before the leader does. See ConfirmLeadership.
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
 	default:
 	}
-	if replica.followerReads == nil || replica.extendMessage(link, message) {
-		replica.queueMessage(link, message)
-	}
+	replica.queueMessage(link, message)
 }
 
 // stepPeerMessage processes a message from a peer. The caller holds mutex.
 func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
-	if replica.followerReads != nil && !replica.interceptMessage(message) {
-		return
-	}
 	replica.noteLeaderMessage(message)
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -167,6 +172,8 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 		if replica.lastEntry.Term != message.GetTerm() {
 			message.Commit = nil
 		}
+	case raftpb.MsgApp:
+		replica.receiveOutcomes(message)
 	case raftpb.MsgHeartbeatResp:
 		replica.recordHeartbeatResponse(message)
 		message.Context = nil

@@ -20,10 +20,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/leasefs/leasefs/internal/store/followerread"
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
-	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
@@ -67,12 +65,6 @@ type Config struct {
 	DistrustData, TrustData bool
 	// AcceptDataLoss lets recovery proceed although most replicas have lost their data.
 	AcceptDataLoss bool
-	// FollowerReads lets followers answer linearizable reads, which takes most reads off the leader. It is off because
-	// each write then waits for the slowest such follower, and for 200 ms when one fails. Turn it on, on all
-	// replicas, when reads saturate the leader. See journal/follower-reads.md.
-	FollowerReads bool
-	// ReadLeases has the read leases that this replica grants.
-	ReadLeases *readlease.Table
 }
 
 // Status is a replica's view of the cluster.
@@ -95,7 +87,8 @@ type Status struct {
 // mutex guards the RawNode and is never held during I/O. Whichever goroutine has an event (a
 // proposal, a message, a tick, a finished write) steps the RawNode and sends the resulting
 // messages, so there is no hand-off to a Raft goroutine. One goroutine at a time appends to the log and
-// one applies; see storageQueue. Another writes checkpoints. Lock order: mutex, then a Sender's.
+// one applies; see storageQueue. Another executes the leader's entries while they
+// are replicated, and another writes checkpoints. Lock order: mutex, then a Sender's.
 type Replica struct {
 	Engine *state.Engine
 
@@ -107,7 +100,6 @@ type Replica struct {
 	log           *raftlog.Log
 	highWaterMark *highWaterMark
 	storage       logStorage
-	followerReads *followerReads // nil without Config.FollowerReads
 
 	status atomic.Pointer[Status]
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
@@ -143,13 +135,15 @@ type Replica struct {
 
 	appendQueue, applyQueue storageQueue
 	// isApplyDue makes a follower apply. It does so once per tick, while its caches are warm.
-	isApplyDue bool
+	isApplyDue       bool
+	receivedOutcomes []entryOutcomes
 
 	recoveryState
 	electionState
 	transferState
 	leaseState
 	proposalState
+	speculationState
 	snapshotState
 }
 
@@ -196,10 +190,6 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(err, replica.closeFiles())
 	}
 	replica.ctx, replica.fail = context.WithCancelCause(ctx)
-	if config.FollowerReads {
-		replica.followerReads = &followerReads{notices: map[uint64]commitNotice{}, appliedIndex: replica.applied.Index}
-		time.Sleep(followerread.LeaseDuration) // The leases that the previous process granted still forbid applying its log.
-	}
 	replica.recovery = "starting"
 	replica.status.Store(&Status{Recovery: replica.recovery, Changed: make(chan struct{})})
 	return replica, nil
@@ -255,18 +245,19 @@ func (replica *Replica) startRaft() error {
 	}
 	replica.raw, replica.voteEmbargo = raw, readBootTime()+voteEmbargoDuration
 	replica.stableIndex = replica.lastEntry.Index
-	replica.batches = map[uint64][]*Proposal{}
+	replica.batches, replica.speculator = map[uint64]*batch{}, newMailbox[*batch]()
 	replica.setMembers(replica.members)
 	replica.publishStatus()
 	replica.loggedState = hardState
-	replica.appendQueue = storageQueue{process: replica.appendGroup, worker: newMailbox()}
-	replica.applyQueue = storageQueue{process: replica.applyGroup, worker: newMailbox()}
+	replica.appendQueue = storageQueue{process: replica.appendGroup, worker: newMailbox[[]*raftpb.Message]()}
+	replica.applyQueue = storageQueue{process: replica.applyGroup, worker: newMailbox[[]*raftpb.Message]()}
 	replica.appenderStopped.Add(1)
 	replica.startWorker(func() error {
 		defer replica.appenderStopped.Done()
 		return replica.runQueueWorker(&replica.appendQueue)
 	})
 	replica.startWorker(func() error { return replica.runQueueWorker(&replica.applyQueue) })
+	replica.startWorker(replica.runSpeculator)
 	replica.startWorker(replica.runCheckpointer)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)

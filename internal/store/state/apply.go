@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/store/prefetch"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -18,6 +18,9 @@ const (
 	kindGrantLease wire.Kind = iota + 16
 	kindRevokeLease
 )
+
+// typicalOutcomeBytes is what a buffer reserves for the outcomes of one command.
+const typicalOutcomeBytes = 16
 
 // Command is one replicated request. For a key-value request, Payload is the client's protobuf.
 type Command struct {
@@ -34,6 +37,8 @@ func NewGrantCommand(id, ttl int64) Command {
 func NewRevokeCommand(id int64) Command {
 	return Command{kindRevokeLease, binary.LittleEndian.AppendUint64(nil, uint64(id))}
 }
+
+func (command Command) isForLease() bool { return command.Kind >= kindGrantLease }
 
 // AppendTo appends the command in the format of Entry.Commands.
 func (command Command) AppendTo(commands []byte) []byte {
@@ -54,8 +59,10 @@ type Result struct {
 	Err      error
 	// Request, if the proposer sets it, is the parsed command. Apply then does not parse it again.
 	Request *wire.Operation
-	// FormerHolders has the followers' answers to the command's holder queries. Apply does not use it.
-	FormerHolders readlease.Groups
+
+	// responseBytes is what the last execution has appended to Response.
+	responseBytes int
+	outcomes      wire.Outcomes
 }
 
 // Entry is a committed log entry.
@@ -64,14 +71,29 @@ type Entry struct {
 	Commands    []byte
 	// Results has one element per command, or is nil if no client waits on this replica.
 	Results []*Result
+	// Outcomes is empty, or what AppendOutcomes has returned for this entry on another replica.
+	Outcomes string
 	// Members, if not nil, replaces the member list.
 	Members []Member
+}
+
+// AppendOutcomes follows Apply of an entry with Results, and encodes the outcomes of its compares.
+func (entry Entry) AppendOutcomes(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, typicalOutcomeBytes*len(entry.Results))
+	for _, result := range entry.Results {
+		buffer = protowire.AppendString(protowire.AppendTag(buffer, 1, protowire.BytesType), string(result.outcomes))
+	}
+	return buffer
 }
 
 // pendingCommand is a command of the entries in Apply. result is nil if no client waits on this replica.
 type pendingCommand struct {
 	Command
-	result *Result
+	result   *Result
+	outcomes wire.Outcomes
+	// prepareCommands sets one of these, unless the command is for a lease.
+	request  *wire.Operation
+	parseErr error
 }
 
 // getParsedRequest returns the request if the proposer has parsed it, or nil.
@@ -85,37 +107,53 @@ func (command pendingCommand) getParsedRequest() *wire.Operation {
 // Apply applies entries in order and skips those that the state already reflects. After an error
 // the state is undefined and the engine must be closed.
 func (engine *Engine) Apply(entries []Entry) error {
+	engine.mutex.applied.Lock()
+	entries = engine.commitSpeculations(entries)
+	if engine.mutex.applied.Unlock(); len(entries) == 0 {
+		return nil
+	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
+	if entries = engine.commitSpeculations(entries); len(entries) == 0 {
+		return nil
+	}
+	engine.discardSpeculations()
+	defer engine.clearCommands()
 	for _, entry := range entries {
 		if entry.Index <= engine.metadata.Index {
 			continue
 		}
-		if err := engine.queueEntry(entry); err != nil {
+		if err := engine.queueCommands(entry); err != nil {
 			engine.failure = fmt.Errorf("apply log entry %d: %w", entry.Index, err)
 			return engine.failure
 		}
+		if entry.Members != nil {
+			engine.metadata.Members = entry.Members
+		}
+		engine.metadata.Index, engine.metadata.Term = entry.Index, entry.Term
 	}
-	engine.cache.insertRanges(engine.loads.takeRanges())
-	engine.loadForeignKeys(engine.commands)
-	engine.applyCommands(engine.commands)
-	clear(engine.commands)
-	engine.commands = engine.commands[:0]
+	engine.executeCommands(true)
 	if err := engine.cache.disk.err; err != nil {
 		engine.failure = fmt.Errorf("apply log entries up to %d: %w", engine.metadata.Index, err)
 		return engine.failure
 	}
 	engine.refreshView()
-	engine.revision.Store(engine.metadata.Revision)
-	engine.History.appendEvents(engine.events, engine.metadata.Revision)
-	engine.parallel.partitions.sampleEvents(engine.events)
-	clear(engine.events)
-	engine.events = engine.events[:0]
+	engine.events = engine.publishEvents(engine.events, engine.cache.revision)
 	return nil
 }
 
-// queueEntry appends the commands of entry to engine.commands, and applies the rest of it.
-func (engine *Engine) queueEntry(entry Entry) error {
+// publishEvents follows the view of revision. It returns the memory of events. The caller holds mutex.applied.
+func (engine *Engine) publishEvents(events []event, revision int64) []event {
+	engine.metadata.Revision = revision
+	engine.revision.Store(revision)
+	engine.History.appendEvents(events, revision)
+	clear(events)
+	return events[:0]
+}
+
+// queueCommands appends the commands of entry to engine.commands.
+func (engine *Engine) queueCommands(entry Entry) error {
+	outcomes := wire.FieldReader{Remaining: entry.Outcomes}
 	for index, remaining := 0, entry.Commands; len(remaining) > 0; index++ {
 		var command pendingCommand
 		var ok bool
@@ -124,50 +162,81 @@ func (engine *Engine) queueEntry(entry Entry) error {
 		}
 		if entry.Results != nil {
 			command.result = entry.Results[index]
+			prefetch.Object(command.result)
+		} else if outcomes.ReadNext() {
+			command.outcomes = wire.Outcomes(outcomes.Bytes)
 		}
 		engine.commands = append(engine.commands, command)
 	}
-	if entry.Members != nil {
-		engine.metadata.Members = entry.Members
-	}
-	engine.metadata.Index, engine.metadata.Term = entry.Index, entry.Term
 	return nil
 }
 
-func (engine *Engine) applySerially(commands []pendingCommand) {
+func (engine *Engine) clearCommands() {
+	clear(engine.commands)
+	engine.commands = engine.commands[:0]
+}
+
+// executeCommands runs engine.commands on the cache. The caller holds mutex.cache, and with isCommitted all of mutex.
+func (engine *Engine) executeCommands(isCommitted bool) {
+	engine.cache.insertRanges(engine.loads.takeRanges())
+	engine.loadForeignKeys(engine.commands)
+	for remaining := engine.commands; len(remaining) > 0; {
+		count := engine.prepareCommands(remaining)
+		engine.warmer.warmCommands(&engine.cache.tree, remaining[:count])
+		engine.executePrepared(remaining[:count], isCommitted)
+		remaining = remaining[count:]
+	}
+}
+
+// prepareCommands parses the first commands, up to warmedBytes, and returns their number.
+func (engine *Engine) prepareCommands(commands []pendingCommand) (count int) {
+	engine.parser.Reset()
+	for size := 0; count < len(commands) && size < warmedBytes; count++ {
+		command := &commands[count]
+		if command.request = command.getParsedRequest(); command.request == nil && !command.isForLease() {
+			if command.request, command.parseErr = engine.parser.ParseNext(command.Kind, command.Payload, command.outcomes); command.parseErr != nil {
+				command.request = nil
+			}
+		}
+		size += len(command.Payload)
+	}
+	return count
+}
+
+func (engine *Engine) executePrepared(commands []pendingCommand, isCommitted bool) {
 	var discarded Result
+	engine.executor.outcomes = make([]byte, 0, typicalOutcomeBytes*len(commands))
 	for _, command := range commands {
 		if engine.cache.disk.err != nil {
 			return
 		}
 		result := command.result
 		if result == nil {
-			result, discarded.Response = &discarded, engine.executor.Buffer[:0]
+			result, discarded = &discarded, Result{Response: engine.executor.Buffer[:0]}
 		}
+		prefix, eventStart := result.Response[:len(result.Response)-result.responseBytes], len(engine.events)
 		engine.executor = executor{
-			Encoder: wire.Encoder{Buffer: result.Response}, writer: &engine.writer, leases: engine.metadata.Leases, disk: &engine.cache.disk,
-			revision: engine.metadata.Revision, writeRevision: engine.metadata.Revision + 1,
-			discardResponse: command.result == nil, matches: engine.executor.matches,
+			Encoder: wire.Encoder{Buffer: prefix}, writer: &engine.writer, leases: engine.metadata.Leases, disk: &engine.cache.disk,
+			revision: engine.cache.revision, writeRevision: engine.cache.revision + 1,
+			discardResponse: command.result == nil, matches: engine.executor.matches, outcomes: engine.executor.outcomes[len(engine.executor.outcomes):],
 		}
-		result.Err = engine.applyCommand(command.Command, command.getParsedRequest())
-		result.Response, engine.metadata.Revision = engine.executor.Buffer, engine.executor.revision
+		result.Err = engine.executeCommand(command)
+		result.Response, result.responseBytes = engine.executor.Buffer, len(engine.executor.Buffer)-len(prefix)
+		result.outcomes = wire.Outcomes(wire.ViewAsString(engine.executor.outcomes))
+		if engine.cache.revision = engine.executor.revision; isCommitted && !command.isForLease() {
+			engine.updateLeaseKeys(engine.events[eventStart:])
+		}
 		if command.result != nil {
 			engine.executor.Buffer = nil // the buffer belongs to the client's goroutine
 		}
 	}
 }
 
-func (engine *Engine) applyCommand(command Command, operation *wire.Operation) (err error) {
-	if command.Kind < kindGrantLease {
-		if operation == nil {
-			if operation, err = engine.parser.Parse(command.Kind, command.Payload); err != nil {
-				return err
-			}
-		}
-		eventStart := len(engine.events)
-		err = engine.executor.executeRequest(operation)
-		engine.updateLeaseKeys(engine.events[eventStart:])
-		return err
+func (engine *Engine) executeCommand(command pendingCommand) error {
+	if command.request != nil {
+		return engine.executor.executeRequest(command.request)
+	} else if command.parseErr != nil {
+		return command.parseErr
 	}
 	id := int64(binary.LittleEndian.Uint64(command.Payload))
 	lease := engine.metadata.Leases[id]

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // ArchiveReader reads the keys in the output of WriteArchive without extracting it.
@@ -79,12 +81,19 @@ func OpenArchive(input *io.SectionReader) (*ArchiveReader, error) {
 	return &ArchiveReader{db}, err
 }
 
-// Scan visits the keys in [start, end) in order, until visit returns false.
-func (archive *ArchiveReader) Scan(start, end string, visit func(key, value string, modRevision int64) bool) error {
-	reader := diskReader{snapshot: &diskSnapshot{data: archive.db.NewSnapshot()}}
-	reader.scanRecords(start, end, func(stored *record) bool { return visit(stored.getKey(), stored.getValue(), stored.modRevision) })
-	reader.closeIterator()
-	return errors.Join(reader.err, reader.snapshot.data.Close())
+// Scan visits the keys in [start, end) in order, until visit returns false. key and value are valid only during a visit.
+func (archive *ArchiveReader) Scan(start, end string, visit func(key string, value []byte, modRevision int64) bool) error {
+	iterator, err := archive.db.NewIter(&pebble.IterOptions{LowerBound: appendDiskKey(nil, start), UpperBound: appendDiskKey(nil, end)})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		numbers, value, err := splitDiskValue(iterator.Key(), iterator.Value())
+		if err != nil || !visit(wire.ViewAsString(iterator.Key()[1:]), value, numbers[0]+numbers[1]) {
+			return errors.Join(err, iterator.Close())
+		}
+	}
+	return iterator.Close()
 }
 
 // Close releases the reader's memory.

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // maxLoadCount bounds the records that one miss of a range adds to the cache.
 const maxLoadCount = 64
@@ -17,11 +14,11 @@ type cache struct {
 	tree
 	disk  diskReader
 	epoch uint32
+	// revision is that of the last executed write.
+	revision int64
 	// frozenRevision is the revision of the last checkpoint that was started.
 	frozenRevision int64
 	missCount      uint64
-	// A partition covers [startKey, endKey), and always has a record of startKey. Both are empty in the whole cache.
-	startKey, endKey string
 }
 
 // resolveKey seeks the floor of key, after loading whatever is needed to know the state of key.
@@ -48,7 +45,7 @@ func (current *cache) isKnownEmpty(start, end string) bool {
 // that is at least end, the next cached record, or maxLoadCount records.
 func (current *cache) loadRange(start, end string) {
 	current.missCount++
-	loaded := storedRange{start: start, end: end, gapEnd: cmp.Or(current.root.findSuccessorKey(start), current.endKey), maxCount: maxLoadCount}
+	loaded := storedRange{start: start, end: end, gapEnd: current.root.findSuccessorKey(start), maxCount: maxLoadCount}
 	loaded.readRecords(&current.disk)
 	current.insertRanges([]storedRange{loaded})
 }
@@ -62,7 +59,7 @@ func (current *cache) insertRanges(ranges []storedRange) {
 		if len(records) == 0 || loaded.snapshot != current.disk.snapshot || current.seekFloor(records[0].getKey()).coversKey(records[0].getKey()) {
 			continue
 		}
-		gapEnd := cmp.Or(current.getSuccessorKey(), current.endKey)
+		gapEnd := current.getSuccessorKey()
 		if loaded.gapEnd != "" && isBelowBound(loaded.gapEnd, gapEnd) { // the gap has grown beyond what was read
 			records[len(records)-1].gapKnown = false
 		}
@@ -95,7 +92,7 @@ func (current *cache) putKey(key, value string, lease, revision int64) (written,
 // deleteAtPosition deletes previous, at which the tree is positioned. A key that no checkpoint has written leaves no tombstone.
 func (current *cache) deleteAtPosition(previous *record, revision int64) {
 	key := previous.getKey()
-	if previous.firstRevision > current.frozenRevision && key != current.startKey && current.isGapBeforeKnown() == previous.gapKnown {
+	if previous.firstRevision > current.frozenRevision && current.isGapBeforeKnown() == previous.gapKnown {
 		current.removeAtPosition()
 		return
 	}
@@ -103,21 +100,6 @@ func (current *cache) deleteAtPosition(previous *record, revision int64) {
 	tombstone.modRevision, tombstone.firstRevision = revision, previous.firstRevision
 	tombstone.epoch, tombstone.gapKnown = current.epoch, previous.gapKnown
 	current.setAtPosition(tombstone)
-}
-
-// revertEvents reverts the events from firstRevision on. They must be the latest changes, with no eviction since.
-func (current *cache) revertEvents(events []event, firstRevision int64) {
-	for _, change := range slices.Backward(events) {
-		if change.revision < firstRevision {
-			return
-		}
-		current.seekFloor(change.subject.getKey())
-		if replaced := change.getReplaced(); replaced != nil {
-			current.setAtPosition(replaced)
-		} else {
-			current.removeAtPosition()
-		}
-	}
 }
 
 // evictKey removes the record of key if it was not modified after cleanRevision and is either a

@@ -52,19 +52,19 @@ func TestCheckpointsKeepTheCacheWithinItsBudget(t *testing.T) {
 	for round := range 30 {
 		putAndCheckpoint(t, engine, fmt.Sprint(round/2, "/"), 300) // every other round overwrites
 		cachedBytes := 0
-		engine.cache.root.visitGenerations(0, func(item *record) { cachedBytes += item.estimateSize() })
+		engine.cache.root.visitRecords(func(item *record) { cachedBytes += item.estimateSize() })
 		require.Equal(t, cachedBytes, engine.cache.recordBytes, "round %d", round)
 		require.LessOrEqual(t, cachedBytes, budgetBytes, "round %d", round)
 	}
 	require.Greater(t, engine.cache.recordBytes, budgetBytes/2)
 }
 
-func TestParallelEvictionKeepsAllKeysAndRemovesRedundantTombstones(t *testing.T) {
+func TestEvictionKeepsAllKeysAndRemovesRedundantTombstones(t *testing.T) {
 	t.Parallel()
 	for _, budgetBytes := range []int{1 << 20, 1 << 30} {
-		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20, WorkerBytes: 1 << 20})
+		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20})
 		require.NoError(t, err)
-		const keyCount = 2*parallelGroupSize + 100
+		const keyCount = 12000
 		for _, prefix := range []string{"a", "b", "c"} {
 			putAndCheckpoint(t, engine, prefix, keyCount)
 		}

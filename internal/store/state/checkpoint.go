@@ -11,12 +11,12 @@ const batchOverheadBytes = 32
 
 // checkpoint is a frozen state of the cache.
 type checkpoint struct {
-	root *node
+	version
+	// isOldest means that no earlier version is in use.
+	isOldest bool
 	// firstGeneration is the lowest of the nodes that were written since the previous checkpoint.
 	firstGeneration uint64
-	revision        int64
 	epoch           uint32
-	cachedBytes     int
 	// modified are the records to write. batchBytes is their size in a Pebble batch.
 	modified   []*record
 	batchBytes int
@@ -27,18 +27,27 @@ type checkpoint struct {
 
 // collectChanges reads each record once, because most have left the processor's cache.
 func (frozen *checkpoint) collectChanges(cleanRevision int64) {
-	frozen.root.visitGenerations(frozen.firstGeneration, func(item *record) {
-		if !item.exists() && item.getKey() != "" {
-			frozen.tombstoneKeys = append(frozen.tombstoneKeys, item.getKey())
-		}
-		if item.modRevision <= cleanRevision {
-			return
-		}
-		frozen.modified = append(frozen.modified, item)
-		if frozen.batchBytes += len(item.getKey()) + len(item.getValue()) + batchOverheadBytes; !item.exists() {
-			frozen.deletedBytes += item.estimateSize()
+	frozen.root.visitLeaves(frozen.isOldest, func(leaf *node) {
+		if leaf.generation >= frozen.firstGeneration {
+			prefetchRecords(leaf.records[:leaf.width])
+			for _, item := range leaf.records[:leaf.width] {
+				frozen.collectRecord(item, cleanRevision)
+			}
 		}
 	})
+}
+
+func (frozen *checkpoint) collectRecord(item *record, cleanRevision int64) {
+	if !item.exists() && item.getKey() != "" {
+		frozen.tombstoneKeys = append(frozen.tombstoneKeys, item.getKey())
+	}
+	if item.modRevision <= cleanRevision {
+		return
+	}
+	frozen.modified = append(frozen.modified, item)
+	if frozen.batchBytes += len(item.getKey()) + len(item.getValue()) + batchOverheadBytes; !item.exists() {
+		frozen.deletedBytes += item.estimateSize()
+	}
 }
 
 // Bootstrap makes the state of a new cluster durable as log entry 1 of term 1.
@@ -84,19 +93,20 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 		}
 		return failure
 	}
+	engine.discardSpeculations() // Their deletions left no tombstones for the keys that are about to be saved.
 	index, cleanRevision := engine.metadata.Index, engine.cache.frozenRevision
-	frozen := checkpoint{
-		root: engine.cache.takeSnapshot(), firstGeneration: engine.checkpointGeneration,
-		revision: engine.metadata.Revision, epoch: engine.cache.epoch, cachedBytes: engine.cache.recordBytes,
-	}
+	engine.publishView()
+	held := engine.published.Load()
+	held.Add(1)
+	frozen := checkpoint{version: held.version, isOldest: len(engine.replacedViews) == 0, firstGeneration: engine.checkpointGeneration, epoch: engine.cache.epoch}
 	metadata, err := engine.metadata.encode()
 	engine.cache.frozenRevision, engine.checkpointGeneration = frozen.revision, engine.cache.generation
 	engine.cache.epoch++
-	engine.dropFreeNodes()
-	clear(engine.parallel.segments[:]) // they refer to old requests and records
 	engine.mutex.Unlock()
 
 	frozen.collectChanges(cleanRevision)
+	victimKeys, minimumEpoch := frozen.selectVictims(engine.options.RecordCacheBytes)
+	held.release()
 	if err == nil {
 		err = frozen.writeRecords(engine.db, metadata)
 		engine.db.updatePacing()
@@ -112,7 +122,7 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	engine.mutex.Unlock()
 	if err == nil {
 		reportDurable()
-		engine.shrinkCache(frozen, hooks.HasTime)
+		engine.evictKeys(victimKeys, frozen.revision, minimumEpoch, hooks.HasTime)
 	}
 	return err
 }

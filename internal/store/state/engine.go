@@ -36,16 +36,36 @@ type Options struct {
 	BlockCacheBytes  int64
 	// HistoryBytes bounds the events kept for watches.
 	HistoryBytes int
-	// WorkerBytes is the size of commands in one call of Apply for which it uses one more core. With 0, it uses one.
-	WorkerBytes int
+}
+
+// engineMutex has two parts, so that one entry can be committed while the next is executed. Its methods take both.
+type engineMutex struct{ cache, applied sync.Mutex }
+
+func (mutex *engineMutex) Lock() {
+	mutex.cache.Lock()
+	mutex.applied.Lock()
+}
+
+// TryLock can wait for applied alone, which is never held for long.
+func (mutex *engineMutex) TryLock() bool {
+	if !mutex.cache.TryLock() {
+		return false
+	}
+	mutex.applied.Lock()
+	return true
+}
+
+func (mutex *engineMutex) Unlock() {
+	mutex.applied.Unlock()
+	mutex.cache.Unlock()
 }
 
 // Engine is the state machine.
 //
-// One goroutine calls Apply, which holds mutex. Readers take no lock: they load the published view,
+// One goroutine at a time calls Apply, and one Speculate. Readers take no lock: they load the published view,
 // which Apply replaces before it returns results or delivers events. A checkpoint holds mutex only
-// to freeze the tree and to evict records in small groups. Lock order: checkpointMutex, mutex,
-// then History.mutex or that of loads.
+// to freeze the tree and to evict records in small groups. Lock order: checkpointMutex, mutex.cache,
+// mutex.applied, then History.mutex or that of loads.
 type Engine struct {
 	History *History
 
@@ -54,23 +74,34 @@ type Engine struct {
 	revision   atomic.Int64
 	admissions *rate.Limiter
 	loads      loadQueue
+	misses     missHistory
 
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
 
-	mutex   sync.Mutex
-	db      *database // written under both mutexes
+	// Both parts of mutex guard changes of failure, of cache.disk.snapshot and of the set of leases.
+	mutex   engineMutex
+	db      *database // written under checkpointMutex too
 	failure error     // set once the state must no longer be read or saved
+
+	// mutex.cache guards these.
 	writer
-	metadata       Metadata
-	eagerPublishes int
-	// replacedViews may still have readers. Checkpoints use only generations below checkpointGeneration.
-	replacedViews        []*view
+	// Checkpoints use only generations below checkpointGeneration.
 	checkpointGeneration uint64
 	parser               wire.Parser
 	executor             executor
+	warmer               warmer
 	commands             []pendingCommand
-	parallel             parallelApplier
+
+	// mutex.applied guards these.
+	metadata Metadata
+	// applied is the version that metadata describes, if there is a published view or a speculation.
+	applied        version
+	speculations   []speculation
+	spareEvents    []event
+	eagerPublishes int
+	// replacedViews may still have readers.
+	replacedViews []*view
 }
 
 const databasePattern = "state-????????????????"
@@ -113,11 +144,12 @@ func (engine *Engine) switchDatabase(directory string) error {
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
+	engine.discardSpeculations()
 	engine.replaceView(nil)
 	engine.replaceDiskSnapshot(db.takeSnapshot())
 	engine.db, engine.metadata, engine.checkpointIndex = db, metadata, metadata.Index
 	engine.cache.resetTo(&record{})
-	engine.cache.frozenRevision = metadata.Revision
+	engine.cache.revision, engine.cache.frozenRevision = metadata.Revision, metadata.Revision
 	engine.cache.loadRange("\x00", "\x00")
 	engine.cache.setRecord(&record{gapKnown: true}) // no key lies between "" and "\x00"
 	engine.revision.Store(metadata.Revision)
@@ -172,8 +204,10 @@ func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInlin
 	err = reader.executeRequest(operation)
 	disk.closeIterator()
 	if disk.err != nil {
-		err = disk.err
-	} else if miss := reader.lastMiss; miss.start != "" && engine.admissions.Allow() {
+		return reader.Buffer, disk.err
+	}
+	engine.admitRepeatedMisses(current, reader.missedRecords)
+	if miss := reader.lastMiss; miss.start != "" && engine.admissions.Allow() {
 		engine.admitRange(current, miss.start, miss.end)
 	}
 	return reader.Buffer, err
@@ -195,15 +229,13 @@ func (engine *Engine) GetMetadata() Metadata {
 type Statistics struct {
 	DiskBytes      uint64
 	CacheMissCount uint64
-	// ParallelCount counts the commands that were applied in parallel, and FallbackCount those that interrupted that.
-	ParallelCount, FallbackCount uint64
 }
 
 // GetStatistics returns current statistics, or zeros after Close.
 func (engine *Engine) GetStatistics() Statistics {
 	engine.mutex.Lock()
 	snapshot := engine.cache.disk.snapshot
-	statistics := Statistics{CacheMissCount: engine.cache.missCount, ParallelCount: engine.parallel.appliedCount, FallbackCount: engine.parallel.fallbackCount}
+	statistics := Statistics{CacheMissCount: engine.cache.missCount}
 	isOpen := snapshot != nil && snapshot.tryAcquire()
 	engine.mutex.Unlock()
 	if !isOpen {

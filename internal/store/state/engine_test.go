@@ -190,20 +190,39 @@ func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
 	require.NoError(t, engine.Close())
 }
 
-func TestHeldViewIsNotChangedByNodeReuse(t *testing.T) {
-	t.Run("serial", func(t *testing.T) { checkHeldViews(t, 0) })
-	t.Run("parallel", func(t *testing.T) { checkHeldViews(t, 1) })
+func countVersions(root snapshot) (maxCount int) {
+	root.visitLeaves(false, func(leaf *node) {
+		for count := 1; leaf != nil; leaf, count = leaf.older, count+1 {
+			maxCount = max(maxCount, count)
+		}
+	})
+	return maxCount
 }
 
-func checkHeldViews(t *testing.T, workerBytes int) {
-	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30, WorkerBytes: workerBytes})
+// The tree grows and shrinks in turn, and each third entry replaces a speculation.
+func TestHeldViewIsNotChangedByNodeReuse(t *testing.T) {
+	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30})
 	require.NoError(t, err)
 	random, expected := rand.New(rand.NewPCG(1, 0)), map[*view][]*record{}
+	generateEntry := func(index, term uint64) Entry {
+		entry := Entry{Index: index + 1, Term: term}
+		for range 4 {
+			if key := fmt.Append(nil, random.IntN(500)); index/600%2 == 0 {
+				entry.Commands = append(entry.Commands, encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: key})...)
+			} else {
+				entry.Commands = append(entry.Commands, encodeCommand(t, wire.KindDeleteRange, &pb.DeleteRangeRequest{Key: key})...)
+			}
+		}
+		return entry
+	}
 	for index := range uint64(3000) {
-		require.NoError(t, engine.Apply([]Entry{{Index: index + 1, Results: []*Result{{}}, Commands: encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, random.IntN(500))})}}))
+		if index%3 == 0 {
+			require.True(t, engine.Speculate(generateEntry(index, 1)))
+		}
+		require.NoError(t, engine.Apply([]Entry{generateEntry(index, 2)}))
 		for held, records := range expected {
 			require.True(t, slices.Equal(records, listRecords(held.root)), "view of revision %d at index %d", held.revision, index)
-			if int64(index) >= held.revision+held.revision%9 {
+			if engine.cache.generation > held.root.generation+held.root.generation%17 {
 				held.release()
 				delete(expected, held)
 			}
@@ -214,8 +233,25 @@ func checkHeldViews(t *testing.T, workerBytes int) {
 			expected[held] = listRecords(held.root)
 		}
 	}
-	require.NotEmpty(t, engine.cache.recycler.freeLeaves)
-	require.Equal(t, workerBytes > 0, engine.GetStatistics().ParallelCount > 0)
+	require.NotEmpty(t, engine.cache.freeLeaves)
+	require.NoError(t, engine.Close())
+}
+
+func TestLongReadKeepsOnlyItsOwnVersions(t *testing.T) {
+	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 1 << 30})
+	require.NoError(t, err)
+	putAndCheckpoint(t, engine, "key", 100)
+	held, err := engine.acquireView(true)
+	require.NoError(t, err)
+	expected := listRecords(held.root)
+	for index := range uint64(1000) {
+		require.NoError(t, engine.Apply([]Entry{{Index: index + 2, Commands: encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: fmt.Append(nil, "key", index%100)})}}))
+	}
+	require.True(t, slices.Equal(expected, listRecords(held.root)))
+	require.LessOrEqual(t, countVersions(engine.cache.root), 3)
+	held.release()
+	putAndCheckpoint(t, engine, "other", 1)
+	require.Equal(t, 1, countVersions(engine.cache.root))
 	require.NoError(t, engine.Close())
 }
 

@@ -23,10 +23,8 @@ type executor struct {
 	wire.Encoder
 	writer *writer // nil for a read-only request
 	leases map[int64]*Lease
-	root   *node // the view of a read-only request
+	root   snapshot // the view of a read-only request
 	disk   *diskReader
-	// replayed, if not nil, has the outputs of the writes, which partitions have executed.
-	replayed *segment
 	// revision becomes writeRevision at the first write.
 	revision, writeRevision int64
 	// discardResponse skips reads whose only effect is the response.
@@ -34,8 +32,12 @@ type executor struct {
 	// overflowed means that a sorted range exceeded maxResponseBytes.
 	overflowed bool
 	matches    []*record
+	// outcomes has the wire.Outcomes of a request that writes.
+	outcomes []byte
 	// lastMiss is the last interval for which a read-only request needed the disk.
 	lastMiss struct{ start, end string }
+	// missedRecords are the single keys that it found there.
+	missedRecords []*record
 }
 
 // visitSpan visits the existing keys of span in order until visit returns false.
@@ -64,7 +66,11 @@ func (current *executor) getRecord(key string) *record {
 		floor = current.writer.cache.resolveKey(key)
 	} else if floor = current.root.findFloor(key); !floor.coversKey(key) {
 		current.lastMiss.start, current.lastMiss.end = key, key
-		return current.disk.getRecord(key)
+		stored := current.disk.getRecord(key)
+		if stored != nil {
+			current.missedRecords = append(current.missedRecords, stored)
+		}
+		return stored
 	}
 	if floor.exists() && floor.getKey() == key {
 		return floor
@@ -77,11 +83,6 @@ func (current *executor) executeRequest(operation *wire.Operation) error {
 	if err := current.planOperation(operation); err != nil {
 		return err
 	}
-	return current.executePlannedRequest(operation)
-}
-
-// executePlannedRequest runs the branches that Succeeded selects.
-func (current *executor) executePlannedRequest(operation *wire.Operation) error {
 	current.executeOperation(operation)
 	if operation.Kind == wire.KindTxn {
 		current.AppendHeader(wire.Header{Revision: current.revision})
@@ -96,12 +97,15 @@ func (current *executor) planOperation(operation *wire.Operation) error {
 	if operation.Lease != 0 && current.leases[operation.Lease] == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	operation.Succeeded = true
+	outcome := byte(1)
 	for index := range operation.Compares {
 		if !current.evaluateCompare(&operation.Compares[index]) {
-			operation.Succeeded = false
+			outcome = 0
 			break
 		}
+	}
+	if operation.Succeeded = outcome == 1; len(operation.Compares) > 0 && current.writer != nil {
+		current.outcomes = append(current.outcomes, outcome)
 	}
 	branch := operation.SelectBranch()
 	for index := range branch {
@@ -163,32 +167,19 @@ func (current *executor) executeOperation(operation *wire.Operation) {
 		if !current.discardResponse {
 			current.executeRange(operation)
 		}
-	case wire.KindPut, wire.KindDeleteRange:
-		current.executeWrite(operation)
+	case wire.KindPut:
+		current.revision = current.writeRevision
+		if previous := current.writer.putKey(operation, current.writeRevision); previous != nil && operation.PrevKV {
+			current.appendKeyValue(2, previous, false)
+		}
+	case wire.KindDeleteRange:
+		current.executeDeleteRange(operation)
 	case wire.KindTxn:
 		current.executeTxn(operation)
 		return
 	}
 	if !current.discardResponse {
 		current.AppendHeader(wire.Header{Revision: current.revision})
-	}
-}
-
-// executeWrite runs a put or a delete, and encodes its response without the header.
-func (current *executor) executeWrite(operation *wire.Operation) {
-	switch {
-	case current.replayed != nil:
-		response, hasEvents := current.replayed.replayWrite()
-		if current.Buffer = append(current.Buffer, response...); hasEvents {
-			current.revision = current.writeRevision
-		}
-	case operation.Kind == wire.KindPut:
-		current.revision = current.writeRevision
-		if previous := current.writer.putKey(operation, current.writeRevision); previous != nil && operation.PrevKV {
-			current.appendKeyValue(2, previous, false)
-		}
-	default:
-		current.executeDeleteRange(operation)
 	}
 }
 

@@ -12,6 +12,10 @@ const (
 	// One goroutine reads each rangesPerReader ranges of a load, up to maxReaderCount goroutines.
 	rangesPerReader = 16
 	maxReaderCount  = 16
+	// One goroutine searches each bytesPerFinder of a follower's commands for cold keys. The leader does that on its event
+	// loops, so with one goroutine a follower would be the slower.
+	bytesPerFinder = 256 << 10
+	maxFinderCount = 6
 )
 
 // storedRange is a part of an unknown gap of the cache: from start up to the first key that is at
@@ -55,7 +59,7 @@ func (loaded *storedRange) readRecords(disk *diskReader) {
 // readRanges reads ranges concurrently. It ignores errors, which Apply gets again from its own read.
 func readRanges(snapshot *diskSnapshot, ranges []storedRange) {
 	readerCount := min((len(ranges)+rangesPerReader-1)/rangesPerReader, maxReaderCount)
-	runTasks(readerCount, readerCount, func(reader int) {
+	runTasks(readerCount, func(reader int) {
 		disk := diskReader{snapshot: snapshot}
 		defer disk.closeIterator()
 		for index := reader; index < len(ranges); index += readerCount {
@@ -67,7 +71,7 @@ func readRanges(snapshot *diskSnapshot, ranges []storedRange) {
 // missFinder collects the parts of unknown gaps that requests may access, in any branch.
 type missFinder struct {
 	parser wire.Parser
-	root   *node
+	root   snapshot
 	// skipsReads is set where nobody waits for the response.
 	skipsReads bool
 	misses     []storedRange
@@ -77,18 +81,19 @@ type missFinder struct {
 var missFinders = sync.Pool{New: func() any { return &missFinder{missedKeys: map[string]struct{}{}} }}
 
 // findMisses returns ranges whose bounds alias the commands.
-func findMisses(root *node, commands []pendingCommand, skipsReads bool) []storedRange {
+func findMisses(root snapshot, commands []pendingCommand, skipsReads bool) []storedRange {
 	finder := missFinders.Get().(*missFinder)
 	finder.root, finder.skipsReads = root, skipsReads
 	for _, command := range commands {
+		finder.parser.Reset()
 		if request := command.getParsedRequest(); request != nil {
 			finder.visitOperation(request)
-		} else if request, err := finder.parser.Parse(command.Kind, command.Payload); err == nil {
+		} else if request, err := finder.parser.ParseNext(command.Kind, command.Payload, command.outcomes); err == nil {
 			finder.visitOperation(request)
 		}
 	}
 	misses := finder.misses
-	finder.root, finder.misses = nil, nil
+	finder.root, finder.misses = snapshot{}, nil
 	clear(finder.missedKeys)
 	missFinders.Put(finder)
 	return misses
@@ -190,7 +195,7 @@ func (engine *Engine) HasColdKeys(command Command, result *Result) bool {
 		return true
 	}
 	defer current.release()
-	return current.root.unknownGaps != 0 && len(findMisses(current.root, []pendingCommand{{command, result}}, false)) > 0
+	return current.root.unknownGaps != 0 && len(findMisses(current.root, []pendingCommand{{Command: command, result: result}}, false)) > 0
 }
 
 // LoadKeys reads the cold keys of command for the next call of Apply. It delays neither Apply nor readers, and
@@ -201,7 +206,7 @@ func (engine *Engine) LoadKeys(command Command, result *Result) {
 		if err != nil {
 			return
 		}
-		misses := findMisses(current.root, []pendingCommand{{command, result}}, result == nil)
+		misses := findMisses(current.root, []pendingCommand{{Command: command, result: result}}, result == nil)
 		readRanges(current.disk, misses)
 		engine.loads.pushRanges(misses)
 		current.release()
@@ -217,9 +222,13 @@ func (engine *Engine) loadForeignKeys(commands []pendingCommand) {
 	if engine.cache.root.unknownGaps == 0 || len(commands) == 0 || commands[0].result != nil {
 		return
 	}
-	var misses [maxWorkerCount][]storedRange
-	taskCount := max(engine.selectWorkerLimit(commands), 1)
-	runTasks(taskCount, taskCount, func(task int) {
+	size := 0
+	for _, command := range commands {
+		size += len(command.Payload)
+	}
+	var misses [maxFinderCount][]storedRange
+	taskCount := min(1+size/bytesPerFinder, maxFinderCount)
+	runTasks(taskCount, func(task int) {
 		misses[task] = findMisses(engine.cache.root, commands[task*len(commands)/taskCount:(task+1)*len(commands)/taskCount], true)
 		readRanges(engine.cache.disk.snapshot, misses[task])
 	})

@@ -96,6 +96,20 @@ func TestExecutionDoesNotReadTheDiskForColdKeys(t *testing.T) {
 	}
 }
 
+func TestSecondReadOfAKeyCachesIt(t *testing.T) {
+	engine := openColdEngine(t)
+	engine.admissions.SetBurst(0)
+	keys, _ := listModelSpan(engine.model, wire.Span{Key: "0", End: "9"})
+	for _, isCached := range []bool{false, true} {
+		span := wire.Span{Key: keys[len(keys)-1]}
+		readSpan(t, engine.Engine, span)
+		other := encodeCommand(t, wire.KindPut, &pb.PutRequest{Key: []byte("other")})
+		require.NoError(t, engine.Apply([]Entry{{Index: engine.metadata.Index + 1, Term: 1, Commands: other}}))
+		_, err := engine.TryRead(&wire.Operation{Kind: wire.KindRange, Span: span}, nil)
+		require.Equal(t, isCached, err == nil)
+	}
+}
+
 func TestOverlappingColdRangesOfOneEntryAreLoaded(t *testing.T) {
 	engine := openColdEngine(t)
 	entry, initialMissCount := Entry{Index: engine.metadata.Index + 1, Term: 1}, engine.GetStatistics().CacheMissCount

@@ -1,22 +1,34 @@
 package state
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/leasefs/leasefs/internal/store/prefetch"
+)
 
 const (
-	cacheLineBytes = 64
-	leafLines      = int(unsafe.Sizeof(node{})) / cacheLineBytes
-	// recordLines covers the header and a typical key.
-	recordLines = 2
+	leafLines  = int(unsafe.Sizeof(node{})) / prefetch.LineBytes
+	innerLines = leafLines + int(unsafe.Sizeof(innerSlots{}))/prefetch.LineBytes
+	// recordLines covers the header and a typical key and value.
+	recordLines = 3
 	// prefetchDistance is how many records ahead a scan prefetches.
 	prefetchDistance = 24
 )
 
-func prefetchKey(key string) { prefetchLines(unsafe.Pointer(unsafe.StringData(key)), recordLines) }
+// prefetchChild returns the newest version of the child in slot index.
+func (current *node) prefetchChild(index int) *node {
+	child, lineCount := loadLink(&current.children[index]), innerLines
+	if current.height == 1 {
+		lineCount = leafLines
+	}
+	prefetch.Lines(unsafe.Pointer(child), lineCount)
+	return child
+}
 
-func prefetchRecord(item *record) { prefetchLines(unsafe.Pointer(item), recordLines) }
+func prefetchRecord(item *record) { prefetch.Lines(unsafe.Pointer(item), recordLines) }
 
-func (current *node) prefetchRecords() {
-	for _, item := range current.records[:current.width] {
+func prefetchRecords(records []*record) {
+	for _, item := range records {
 		prefetchRecord(item)
 	}
 }

@@ -95,7 +95,7 @@ func (reader *diskReader) scanRecords(start, end string, visit func(*record) boo
 
 // scanMerged visits the existing keys in [start, end): cached records, and stored records in the
 // gaps that the cache does not know. It returns the start of the first such gap, or "".
-func (reader *diskReader) scanMerged(root *node, start, end string, visit func(*record) bool) (firstMiss string) {
+func (reader *diskReader) scanMerged(root snapshot, start, end string, visit func(*record) bool) (firstMiss string) {
 	var beforeGap *record // the previous record, if an unknown gap follows it
 	scanGap := func(gapEnd string) bool {
 		gapStart := max(start, beforeGap.getKey()+"\x00")

@@ -87,17 +87,25 @@ func appendDiskValue(buffer []byte, current *record) []byte {
 	return append(buffer, current.getValue()...)
 }
 
-// decodeDiskRecord returns a record that does not alias its arguments.
-func decodeDiskRecord(diskKey, diskValue []byte) (*record, error) {
-	var numbers [4]int64
+// splitDiskValue is the inverse of appendDiskValue.
+func splitDiskValue(diskKey, diskValue []byte) (numbers [4]int64, value []byte, _ error) {
 	for index := range numbers {
 		number, length := binary.Uvarint(diskValue)
 		if length <= 0 {
-			return nil, fmt.Errorf("stored value of key %q is truncated", diskKey[1:])
+			return numbers, nil, fmt.Errorf("stored value of key %q is truncated", diskKey[1:])
 		}
 		numbers[index], diskValue = int64(number), diskValue[length:]
 	}
-	decoded := newRecord(wire.ViewAsString(diskKey[1:]), wire.ViewAsString(diskValue))
+	return numbers, diskValue, nil
+}
+
+// decodeDiskRecord returns a record that does not alias its arguments.
+func decodeDiskRecord(diskKey, diskValue []byte) (*record, error) {
+	numbers, value, err := splitDiskValue(diskKey, diskValue)
+	if err != nil {
+		return nil, err
+	}
+	decoded := newRecord(wire.ViewAsString(diskKey[1:]), wire.ViewAsString(value))
 	decoded.createRevision, decoded.modRevision = numbers[0], numbers[0]+numbers[1]
 	decoded.version, decoded.lease = numbers[2], numbers[3]
 	return decoded, nil

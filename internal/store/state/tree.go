@@ -1,29 +1,27 @@
 package state
 
 import (
-	"encoding/binary"
-	"math/bits"
+	"math"
 	"slices"
 	"strings"
-	"unsafe"
-
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 const (
 	maxNodeWidth = 16
 	mergeWidth   = maxNodeWidth / 2
 	// maxPrefixLength makes a leaf fill the allocator's 320-byte size class.
-	maxPrefixLength = 37
+	maxPrefixLength = 32
 )
 
-// tree is a copy-on-write B+ tree of records. It always holds the empty key, so every key has a
-// floor. A node is modified in place only if it was created after the last takeSnapshot.
+// tree is a multi-version B+ tree of records. It always holds the empty key, so every key has a
+// floor. A node is modified in place only if it was created after the last takeSnapshot. Otherwise a copy
+// replaces it in its parent and points to it, so a snapshot skips the versions that are too new.
 //
 // A general-purpose B-tree dereferences a record and its key at each comparison. This one searches
 // an array of integers in each node; see journal/store-state-machine.md.
 type tree struct {
-	root       *node
+	// root has the highest generation, so it includes all writes.
+	root       snapshot
 	generation uint64
 	// recordBytes is the sum of estimateSize over all records.
 	recordBytes int
@@ -32,7 +30,10 @@ type tree struct {
 	path      []int
 	leaf      *node
 	leafBound *record
-	recycler  recycler
+	// replacements is in order of time, and has those whose original a snapshot may use.
+	replacements []replacement
+	freeLeaves   []*node
+	hints        hintTable
 }
 
 // node holds up to maxNodeWidth slots. In a leaf, records are the items. In an inner node,
@@ -43,11 +44,20 @@ type tree struct {
 type node struct {
 	*innerSlots // nil in a leaf
 	generation  uint64
-	width       int
+	// older is the version that this node has replaced, while a snapshot may need it. It and children are the only
+	// fields that change in a shared node, through loadLink and storeLink.
+	older *node
+	nodeKeys
+}
+
+// nodeKeys is what a copy of a node takes over.
+type nodeKeys struct {
 	// unknownGaps has bit i set if a record in or under slot i lacks gapKnown.
-	unknownGaps   uint16
-	prefixLength  uint8
-	prefix        [maxPrefixLength]byte
+	unknownGaps         uint16
+	width, prefixLength uint8
+	// height is 0 in a leaf.
+	height        uint8
+	prefix        keyPrefix
 	abbreviations [maxNodeWidth]uint64
 	records       [maxNodeWidth]*record
 }
@@ -72,176 +82,45 @@ func newNode(isLeaf bool, generation uint64) *node {
 
 func (current *node) isLeaf() bool { return current.innerSlots == nil }
 
-func (current *node) getPrefix() string {
-	return wire.ViewAsString(current.prefix[:current.prefixLength])
-}
+func (current *node) getWidth() int { return int(current.width) }
 
 // resetTo replaces all records with the one of the empty key.
 func (current *tree) resetTo(sentinel *record) {
-	current.root, current.recordBytes = newNode(true, current.generation), sentinel.estimateSize()
+	current.root, current.recordBytes = snapshot{newNode(true, current.generation), math.MaxUint64}, sentinel.estimateSize()
 	current.root.insertSlot(0, sentinel, nil)
 }
 
-// takeSnapshot returns a root that later writes do not modify.
-func (current *tree) takeSnapshot() *node {
+// takeSnapshot returns a state that later writes do not modify.
+func (current *tree) takeSnapshot() snapshot {
 	current.generation++
-	return current.root
-}
-
-// abbreviateKey returns the 8 bytes of key from offset on, padded with zeros.
-func abbreviateKey(key string, offset int) uint64 {
-	data := unsafe.Slice(unsafe.StringData(key), len(key))
-	switch excess := offset + 8 - len(data); {
-	case excess <= 0:
-		return binary.BigEndian.Uint64(data[offset:])
-	case len(data) >= 8:
-		return binary.BigEndian.Uint64(data[len(data)-8:]) << (8 * uint(excess))
-	}
-	var padded [8]byte
-	copy(padded[:], data[min(offset, len(data)):])
-	return binary.BigEndian.Uint64(padded[:])
-}
-
-// countBelow returns how many of numbers are below limit. It has no branch to mispredict.
-func countBelow(numbers []uint64, limit uint64) int {
-	var count uint64
-	for _, number := range numbers {
-		_, borrow := bits.Sub64(number, limit, 0)
-		count += borrow
-	}
-	return int(count)
-}
-
-// narrowSlots returns the part of [low, high) in which the sorted numbers equal number.
-func narrowSlots(numbers *[maxNodeWidth]uint64, low, high int, number uint64) (int, int) {
-	low += countBelow(numbers[low:high], number)
-	end := low
-	for end < high && numbers[end] == number {
-		end++
-	}
-	return low, end
-}
-
-// findTies returns the slots [low, high) that the abbreviations cannot order relative to key.
-func (current *node) findTies(key string) (low, high int) {
-	prefix := current.getPrefix()
-	if !strings.HasPrefix(key, prefix) {
-		if key < prefix {
-			return 1, 1
-		}
-		return current.width, current.width
-	}
-	low, high = narrowSlots(&current.abbreviations, 1, current.width, abbreviateKey(key, len(prefix)))
-	if low < high && !current.isLeaf() {
-		low, high = narrowSlots(&current.tails, low, high, abbreviateKey(key, len(prefix)+8))
-	}
-	return low, high
-}
-
-// findFloorIndex returns the last slot whose key is at most key, or 0 if there is none.
-func (current *node) findFloorIndex(key string) int {
-	low, high := current.findTies(key)
-	for low < high {
-		if middle := (low + high) / 2; current.records[middle].getKey() <= key {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low - 1
-}
-
-// findFloor returns the record with the highest key that is at most key.
-func (current *node) findFloor(key string) *record {
-	for !current.isLeaf() {
-		current = current.children[current.findFloorIndex(key)]
-	}
-	return current.records[current.findFloorIndex(key)]
-}
-
-// isCached reports whether the tree tells the state of key. It stops above any subtree without an unknown gap.
-func (current *node) isCached(key string) bool {
-	for {
-		index := current.findFloorIndex(key)
-		if current.unknownGaps>>index&1 == 0 {
-			return true
-		} else if current.isLeaf() {
-			return current.records[index].getKey() == key
-		}
-		current = current.children[index]
-	}
-}
-
-// findSuccessorKey returns the lowest key above key, or "" if there is none.
-func (current *node) findSuccessorKey(key string) (successor string) {
-	current.ascendFromFloor(key, func(cached *record) bool {
-		if cached.getKey() > key {
-			successor = cached.getKey()
-		}
-		return successor == ""
-	})
-	return successor
-}
-
-// ascendFromFloor visits the floor of key and all later records until visit returns false.
-func (current *node) ascendFromFloor(key string, visit func(*record) bool) bool {
-	index := 0
-	if key != "" {
-		index = current.findFloorIndex(key)
-	} else if current.isLeaf() { // the scan has crossed a leaf, so it is likely to be long
-		current.prefetchRecords()
-	}
-	for ; index < current.width; index, key = index+1, "" {
-		if current.isLeaf() {
-			if !visit(current.records[index]) {
-				return false
-			}
-		} else if !current.children[index].ascendFromFloor(key, visit) {
-			return false
-		}
-	}
-	return true
-}
-
-// visitGenerations visits, in order, the records of the leaves that were written in firstGeneration or later.
-func (current *node) visitGenerations(firstGeneration uint64, visit func(*record)) {
-	switch {
-	case current.generation < firstGeneration: // no node is newer than its parent
-	case current.isLeaf():
-		current.prefetchRecords()
-		for _, item := range current.records[:current.width] {
-			visit(item)
-		}
-	default:
-		for _, child := range current.children[:current.width] {
-			child.visitGenerations(firstGeneration, visit)
-		}
-	}
+	return snapshot{current.root.node, current.generation - 1}
 }
 
 func (current *node) abbreviateSlot(index int) {
-	key := current.records[index].getKey()
-	if current.abbreviations[index] = abbreviateKey(key, int(current.prefixLength)); !current.isLeaf() {
-		current.tails[index] = abbreviateKey(key, int(current.prefixLength)+8)
+	var padded paddedKey
+	copy(padded[:], current.records[index].getKey())
+	if current.abbreviations[index] = padded.getWord(current.prefixLength); !current.isLeaf() {
+		current.tails[index] = padded.getWord(current.prefixLength + 8)
 	}
 }
 
 // extendPrefix reads the node's records only if their abbreviations start with the same byte.
 func (current *node) extendPrefix() {
-	if (current.abbreviations[1]^current.abbreviations[current.width-1])>>56 == 0 {
+	if (current.abbreviations[1]^current.abbreviations[current.getWidth()-1])>>56 == 0 {
 		current.recomputeAbbreviations()
 	}
 }
 
 func (current *node) recomputeAbbreviations() {
-	current.prefetchRecords()
-	first, last := current.records[min(1, current.width-1)].getKey(), current.records[current.width-1].getKey()
+	prefetchRecords(current.records[:current.getWidth()])
+	first, last := current.records[min(1, current.getWidth()-1)].getKey(), current.records[current.getWidth()-1].getKey()
 	length := 0
 	for length < min(len(first), len(last), maxPrefixLength) && first[length] == last[length] {
 		length++
 	}
+	current.prefix = keyPrefix{}
 	current.prefixLength = uint8(copy(current.prefix[:], first[:length]))
-	for index := 1; index < current.width; index++ {
+	for index := 1; index < current.getWidth(); index++ {
 		current.abbreviateSlot(index)
 	}
 }
@@ -256,20 +135,24 @@ func (current *node) setSlot(index int, item *record) {
 	}
 }
 
+func (current *node) isGapBitStale(index int) bool {
+	hasUnknownGap := current.isLeaf() && !current.records[index].gapKnown || !current.isLeaf() && current.children[index].unknownGaps != 0
+	return hasUnknownGap != (current.unknownGaps>>index&1 == 1)
+}
+
 // updateGapBit follows a change of the record or of the child in slot index.
 func (current *node) updateGapBit(index int) {
-	current.unknownGaps &^= 1 << index
-	if current.isLeaf() && !current.records[index].gapKnown || !current.isLeaf() && current.children[index].unknownGaps != 0 {
-		current.unknownGaps |= 1 << index
+	if current.isGapBitStale(index) {
+		current.unknownGaps ^= 1 << index
 	}
 }
 
 func (current *node) insertSlot(index int, item *record, child *node) {
-	copy(current.records[index+1:], current.records[index:current.width])
-	copy(current.abbreviations[index+1:], current.abbreviations[index:current.width])
+	copy(current.records[index+1:], current.records[index:current.getWidth()])
+	copy(current.abbreviations[index+1:], current.abbreviations[index:current.getWidth()])
 	if child != nil {
-		copy(current.tails[index+1:], current.tails[index:current.width])
-		_ = slices.Insert(current.children[:current.width], index, child)
+		copy(current.tails[index+1:], current.tails[index:current.getWidth()])
+		_ = slices.Insert(current.children[:current.getWidth()], index, child)
 	}
 	current.width++
 	current.unknownGaps = current.unknownGaps&(1<<index-1) | current.unknownGaps>>index<<(index+1)
@@ -278,41 +161,30 @@ func (current *node) insertSlot(index int, item *record, child *node) {
 }
 
 func (current *node) removeSlots(start, end int) {
-	_ = slices.Delete(current.records[:current.width], start, end)
-	copy(current.abbreviations[start:], current.abbreviations[end:current.width])
+	_ = slices.Delete(current.records[:current.getWidth()], start, end)
+	copy(current.abbreviations[start:], current.abbreviations[end:current.getWidth()])
 	if !current.isLeaf() {
-		copy(current.tails[start:], current.tails[end:current.width])
-		_ = slices.Delete(current.children[:current.width], start, end)
+		copy(current.tails[start:], current.tails[end:current.getWidth()])
+		_ = slices.Delete(current.children[:current.getWidth()], start, end)
 	}
-	current.width -= end - start
+	current.width -= uint8(end - start)
 	current.unknownGaps = current.unknownGaps&(1<<start-1) | current.unknownGaps>>end<<start
 }
 
 // appendSlots appends the slots of source.
 func (current *node) appendSlots(source *node) {
-	start := current.width
+	start := current.getWidth()
 	current.unknownGaps |= source.unknownGaps << start
 	if !source.isLeaf() {
-		copy(current.children[start:], source.children[:source.width])
-		copy(current.tails[start:], source.tails[:source.width])
+		copy(current.children[start:], source.children[:source.getWidth()])
+		copy(current.tails[start:], source.tails[:source.getWidth()])
 	}
-	copy(current.abbreviations[start:], source.abbreviations[:source.width])
-	if current.width += copy(current.records[start:], source.records[:source.width]); source.width > 1 && current.getPrefix() != source.getPrefix() {
+	copy(current.abbreviations[start:], source.abbreviations[:source.getWidth()])
+	if current.width += uint8(copy(current.records[start:], source.records[:source.getWidth()])); source.getWidth() > 1 && current.getPrefix() != source.getPrefix() {
 		current.recomputeAbbreviations()
-	} else if source.width > 0 {
+	} else if source.getWidth() > 0 {
 		current.setSlot(start, source.records[0])
 	}
-}
-
-// makeWritable replaces *link with a copy if a snapshot may share it.
-func (current *tree) makeWritable(link **node) *node {
-	if (*link).generation != current.generation {
-		clone := current.recycler.copyNode(*link)
-		current.recycler.retireNode(*link)
-		clone.generation = current.generation
-		*link = clone
-	}
-	return *link
 }
 
 // setRecord inserts item or replaces the record with its key.
@@ -324,13 +196,14 @@ func (current *tree) setRecord(item *record) {
 // setAtPosition is setRecord for a tree that is positioned at the floor of item's key.
 func (current *tree) setAtPosition(item *record) {
 	current.recordBytes += item.estimateSize()
-	if sibling := current.setBelow(&current.root, current.path, item); sibling != nil {
-		current.root = current.newParent(current.root, sibling)
+	if sibling := current.setBelow(&current.root.node, current.path, item); sibling != nil {
+		current.root.node = current.newParent(current.root.node, sibling)
 	}
 }
 
 func (current *tree) newParent(children ...*node) *node {
 	parent := newNode(false, current.generation)
+	parent.height = children[0].height + 1
 	for index, child := range children {
 		parent.insertSlot(index, child.records[0], child)
 	}
@@ -339,22 +212,25 @@ func (current *tree) newParent(children ...*node) *node {
 
 // setBelow returns the new right sibling of *link if the node was split.
 func (current *tree) setBelow(link **node, path []int, item *record) *node {
-	target := current.makeWritable(link)
-	index := path[0]
+	target, index := *link, path[0]
 	if !target.isLeaf() {
 		sibling := current.setBelow(&target.children[index], path[1:], item)
+		if sibling == nil && !target.isGapBitStale(index) {
+			return nil
+		}
+		target = current.makeWritable(link)
 		if target.updateGapBit(index); sibling == nil {
 			return nil
 		}
 		target.insertSlot(index+1, sibling.records[0], sibling)
-	} else if target.records[index].getKey() == item.getKey() {
+	} else if target = current.makeWritable(link); target.records[index].getKey() == item.getKey() {
 		current.recordBytes -= target.records[index].estimateSize()
 		target.records[index] = item
 		target.updateGapBit(index)
 	} else {
 		target.insertSlot(index+1, item, nil)
 	}
-	if target.width < maxNodeWidth {
+	if target.getWidth() < maxNodeWidth {
 		return nil
 	}
 	splitIndex := maxNodeWidth / 2
@@ -369,46 +245,49 @@ func (current *tree) setBelow(link **node, path []int, item *record) *node {
 
 // splitNode moves the slots of the writable target from index on to a new node with the same prefix.
 func (current *tree) splitNode(target *node, index int) *node {
-	sibling := current.recycler.copyNode(target)
+	sibling := current.copyNode(target)
 	sibling.removeSlots(0, index)
-	target.removeSlots(index, target.width)
+	target.removeSlots(index, target.getWidth())
 	return sibling
 }
 
 // removeAtPosition removes the record at the position, which must not be the empty key.
 func (current *tree) removeAtPosition() {
-	current.removeBelow(&current.root, current.path)
-	current.collapseRoot()
+	current.removeBelow(&current.root.node, current.path)
+	for !current.root.isLeaf() && current.root.getWidth() == 1 {
+		current.root.node = current.root.children[0]
+	}
 }
 
-func (current *tree) collapseRoot() {
-	for !current.root.isLeaf() && current.root.width == 1 {
-		current.root = current.root.children[0]
-	}
+func isLeftmostPath(path []int) bool {
+	return !slices.ContainsFunc(path, func(slot int) bool { return slot != 0 })
 }
 
 func (current *tree) removeBelow(link **node, path []int) {
-	target := current.makeWritable(link)
-	index := path[0]
+	target, index := *link, path[0]
 	if target.isLeaf() {
 		current.recordBytes -= target.records[index].estimateSize()
-		target.removeSlots(index, index+1)
+		current.makeWritable(link).removeSlots(index, index+1)
 		return
 	}
 	current.removeBelow(&target.children[index], path[1:])
-	child := target.children[index]
+	child, isFirstKey := target.children[index], isLeftmostPath(path[1:])
 	if child.width == 0 {
-		target.removeSlots(index, index+1)
+		current.makeWritable(link).removeSlots(index, index+1)
 		return
 	}
-	if target.updateGapBit(index); isLeftmostPath(path[1:]) {
-		target.setSlot(index, child.records[0])
+	if isFirstKey || target.isGapBitStale(index) {
+		target = current.makeWritable(link)
+		if target.updateGapBit(index); isFirstKey {
+			target.setSlot(index, child.records[0])
+		}
 	}
 	if child.width >= mergeWidth/2 {
 		return
 	}
-	for left := max(index-1, 0); left <= index && left+1 < target.width; left++ {
-		if target.children[left].width+target.children[left+1].width <= mergeWidth {
+	for left := max(index-1, 0); left <= index && left+1 < target.getWidth(); left++ {
+		if target.children[left].getWidth()+target.children[left+1].getWidth() <= mergeWidth {
+			target = current.makeWritable(link)
 			current.makeWritable(&target.children[left]).appendSlots(target.children[left+1])
 			target.removeSlots(left+1, left+2)
 			return

@@ -17,12 +17,17 @@ func (references *referenceCount) tryAcquire() bool {
 	}
 }
 
-// view is an immutable state: a tree, and the disk snapshot that its unknown gaps refer to.
-type view struct {
-	root        *node
-	generation  uint64
-	disk        *diskSnapshot
+// version is an immutable state of the cache.
+type version struct {
+	root        snapshot
+	recordBytes int
 	revision    int64
+}
+
+// view is a version, and the disk snapshot that its unknown gaps refer to.
+type view struct {
+	version
+	disk        *diskSnapshot
 	wasAcquired atomic.Bool
 	referenceCount
 }
@@ -50,34 +55,40 @@ func (engine *Engine) refreshView() {
 	if engine.eagerPublishes > 0 && engine.failure == nil {
 		engine.eagerPublishes--
 		engine.publishView()
-	} else {
-		engine.replaceView(nil)
+	} else if engine.replaceView(nil); len(engine.speculations) == 0 {
+		engine.applied = version{}
+		engine.releaseVersions(engine.cache.generation)
 	}
 }
 
-// publishView publishes the current state. The caller holds mutex.
+// publishView publishes the applied state. The caller holds mutex.
 func (engine *Engine) publishView() {
-	engine.replacedViews = slices.DeleteFunc(engine.replacedViews, func(replaced *view) bool { return replaced.Load() == 0 })
-	firstFreeGeneration := engine.checkpointGeneration
-	for _, replaced := range engine.replacedViews {
-		firstFreeGeneration = max(firstFreeGeneration, replaced.generation+1)
+	if len(engine.speculations) > 0 {
+		engine.publishVersion(engine.applied)
+	} else {
+		engine.publishVersion(engine.takeVersion())
 	}
-	if engine.cache.generation%recyclerLifetime == 0 {
-		engine.dropFreeNodes()
-	}
-	engine.cache.recycler.advanceView(firstFreeGeneration)
-	engine.parallel.partitions.advanceView(firstFreeGeneration)
-	next := &view{generation: engine.cache.generation, disk: engine.cache.disk.snapshot, revision: engine.metadata.Revision}
-	next.root = engine.cache.takeSnapshot()
+}
+
+// publishVersion requires mutex.applied.
+func (engine *Engine) publishVersion(applied version) {
+	next := &view{version: applied, disk: engine.cache.disk.snapshot}
 	next.disk.Add(1)
 	next.Store(1)
+	engine.applied = applied
 	engine.replaceView(next)
 }
 
-// dropFreeNodes empties all recyclers. The caller holds mutex.
-func (engine *Engine) dropFreeNodes() {
-	engine.cache.recycler = recycler{}
-	clear(engine.parallel.partitions.writers[:])
+// takeVersion returns the current state of the cache, and frees the nodes that no version uses. The caller holds mutex.
+func (engine *Engine) takeVersion() version {
+	engine.releaseVersions(engine.applied.root.generation)
+	return version{engine.cache.takeSnapshot(), engine.cache.recordBytes, engine.cache.revision}
+}
+
+// releaseVersions requires mutex. Only replacedViews may be older than firstUsedGeneration.
+func (engine *Engine) releaseVersions(firstUsedGeneration uint64) {
+	engine.replacedViews = slices.DeleteFunc(engine.replacedViews, func(replaced *view) bool { return replaced.Load() == 0 })
+	engine.cache.releaseVersions(firstUsedGeneration, engine.replacedViews)
 }
 
 // acquireView fails with errWouldBlock if it would have to wait for mutex, unless mayBlock is set.
@@ -87,7 +98,9 @@ func (engine *Engine) acquireView(mayBlock bool) (*view, error) {
 			if !current.tryAcquire() {
 				continue // it was replaced meanwhile
 			}
-			current.wasAcquired.Store(true)
+			if !current.wasAcquired.Load() {
+				current.wasAcquired.Store(true)
+			}
 			return current, nil
 		}
 		if mayBlock {

@@ -13,7 +13,7 @@ const (
 	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
 	// FieldLeaseDuration. Replicas of 0.3.0 do not send it.
 	FieldLeasedQueries = 14
-	// FieldFormerHolders has queries for the holders of recent leases in a TxnRequest that writes, and their groups
+	// FieldFormerHolders has queries for the holders of unreleased leases in a TxnRequest that writes, and their groups
 	// in its TxnResponse.
 	FieldFormerHolders = 13
 )
@@ -22,6 +22,17 @@ const (
 func DecodeSubject(pair string) (subject uint64, modRevision int64) {
 	value := FieldReader{Remaining: findField(pair, fieldValue).Bytes}
 	return value.readVarint(), findField(pair, fieldModRevision).Integer
+}
+
+// DecodeRevision returns the revision of an encoded response, whose header may be in several fields.
+func DecodeRevision(response []byte) (revision int64) {
+	const fieldHeader, fieldRevision = 1, 3
+	for field := (FieldReader{Remaining: ViewAsString(response)}); field.ReadNext(); {
+		if field.Number == fieldHeader {
+			revision = max(revision, findField(field.Bytes, fieldRevision).Integer)
+		}
+	}
+	return revision
 }
 
 // LeaseScope tells in which case a key is to be leased.

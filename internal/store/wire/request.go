@@ -98,6 +98,9 @@ func (operation *Operation) SelectBranch() []Operation {
 	return operation.Failure
 }
 
+// Outcomes has a byte for each transaction with compares that a request has evaluated, in that order: 1 if all held, and otherwise 0.
+type Outcomes string
+
 // Parser decodes requests into reused memory. It is not safe for concurrent use.
 type Parser struct {
 	// HasWrites reports whether the last request has a put or a delete in any branch.
@@ -106,12 +109,13 @@ type Parser struct {
 	operations []Operation
 	compares   []Compare
 	duplicates duplicateChecker
+	outcomes   Outcomes
 }
 
 // Parse decodes and validates a request. The result is valid until the next call.
 func (parser *Parser) Parse(kind Kind, request []byte) (*Operation, error) {
 	parser.Reset()
-	return parser.ParseNext(kind, request)
+	return parser.ParseNext(kind, request, "")
 }
 
 // Reset invalidates all results and keeps their memory.
@@ -119,9 +123,10 @@ func (parser *Parser) Reset() {
 	parser.operations, parser.compares = parser.operations[:0], parser.compares[:0]
 }
 
-// ParseNext is Parse without Reset, so earlier results stay valid.
-func (parser *Parser) ParseNext(kind Kind, request []byte) (*Operation, error) {
-	parser.HasWrites = false
+// ParseNext is Parse without Reset, so earlier results stay valid. As far as outcomes reach, a transaction has no
+// compares, and Success is the branch that they have selected.
+func (parser *Parser) ParseNext(kind Kind, request []byte, outcomes Outcomes) (*Operation, error) {
+	parser.HasWrites, parser.outcomes = false, outcomes
 	operation := &reserveElements(&parser.operations, 1)[0]
 	return operation, parser.parseOperation(operation, kind, ViewAsString(request), 0)
 }
@@ -285,6 +290,14 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			counts[field.Number]++
 		}
 	}
+	if parser.outcomes != "" {
+		branchField := uint64(2)
+		if counts[1] > 0 {
+			branchField, parser.outcomes = 3-uint64(parser.outcomes[0]&1), parser.outcomes[1:]
+		}
+		txn.Success = reserveElements(&parser.operations, counts[branchField])
+		return parser.parseBranch(txn.Success, branchField, message, depth)
+	}
 	txn.Compares = reserveElements(&parser.compares, counts[1])
 	txn.Success = reserveElements(&parser.operations, counts[2])
 	txn.Failure = reserveElements(&parser.operations, counts[3])
@@ -304,6 +317,15 @@ func (parser *Parser) parseTxn(txn *Operation, message string, depth int) error 
 			txn.HolderQueries = field.Bytes
 		case FieldLeaseDuration:
 			txn.LeaseDuration = time.Duration(field.Integer)
+		}
+	}
+	return err
+}
+
+func (parser *Parser) parseBranch(branch []Operation, branchField uint64, txn string, depth int) (err error) {
+	for field := (FieldReader{Remaining: txn}); err == nil && len(branch) > 0 && field.ReadNext(); {
+		if field.Number == branchField {
+			err, branch = parser.parseRequestOp(&branch[0], field.Bytes, depth), branch[1:]
 		}
 	}
 	return err

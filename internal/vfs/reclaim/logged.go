@@ -59,7 +59,7 @@ func (r *Reclaimer) deleteUnchanged(ctx context.Context, records []*meta.Inode) 
 			unpinned = append(unpinned, numberRange{first: record.Number})
 		}
 		unpinned[len(unpinned)-1].last, previousIndex = record.Number, index
-		key := meta.ClassInode.Key(record.Number)
+		key := meta.ClassInode.BuildKey(&operation, record.Number)
 		operation.RequireRevision(key, record.Revision)
 		operation.Delete(key)
 		r.quotas.LogChange(&operation, record, nil)

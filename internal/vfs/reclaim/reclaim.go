@@ -27,8 +27,8 @@ import (
 const (
 	concurrency = 8
 	// intervalPerMember spaces a node's passes, each of which lists all horizons, so that all nodes
-	// together make at most 200 a second.
-	intervalPerMember = 5 * time.Millisecond
+	// together make at most 100 a second.
+	intervalPerMember = 10 * time.Millisecond
 )
 
 // keyedOrphan is an inode whose orphan key was written at revision or later.

@@ -87,11 +87,18 @@ type Buffer struct {
 	// compactCount is the number of chunks with isCompact.
 	compactCount int
 	writeErr     error
+
+	// These save the allocations for a file of one chunk.
+	firstChunk   dirtyChunk
+	chunksArray  [1]*dirtyChunk
+	finalRequest request
 }
 
 // NewBuffer starts from a copy of published. getExtentBlock returns the extent blocks of that version.
 func (s *Storage) NewBuffer(published *meta.Inode, getExtentBlock func(context.Context, uint64) (meta.ExtentBlock, error)) *Buffer {
-	return &Buffer{storage: s, number: published.Number, Record: published.Clone(), getExtentBlock: getExtentBlock}
+	b := &Buffer{storage: s, number: published.Number, Record: published.Clone(), getExtentBlock: getExtentBlock}
+	b.chunks = b.chunksArray[:0]
+	return b
 }
 
 // findPosition returns the position in chunks of the first one from index on.
@@ -130,8 +137,7 @@ func (b *Buffer) IsFull() bool {
 
 // EstimateBlocks never reports 0 for a file with data, which archivers would take for one hole.
 func (b *Buffer) EstimateBlocks() uint64 {
-	blocksPerChunk := meta.CountBlocks(meta.ChunkSize)
-	return min(b.Record.Blocks+uint64(len(b.chunks))*blocksPerChunk, meta.CountBlocks(int(b.Record.Size)))
+	return max(min(b.Record.Blocks+uint64(len(b.chunks))*meta.BlocksPerChunk, meta.CountBlocks(int(b.Record.Size))), b.Record.CountChargedBlocks())
 }
 
 func (b *Buffer) setData(chunk *dirtyChunk, data []byte) {
@@ -158,7 +164,11 @@ func (b *Buffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error
 	if first := index - index%meta.ChunksPerExtentBlock; b.findPosition(first) == b.findPosition(first+meta.ChunksPerExtentBlock) {
 		b.dirtyExtentBlockCount++
 	}
-	chunk := &dirtyChunk{index: index, stored: extentBlock.GetChunk(index)}
+	chunk := &b.firstChunk
+	if len(b.chunks) > 0 {
+		chunk = new(dirtyChunk)
+	}
+	chunk.index, chunk.stored = index, extentBlock.GetChunk(index)
 	b.chunks = slices.Insert(b.chunks, b.findPosition(index), chunk)
 	return chunk, nil
 }
@@ -275,7 +285,8 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 	if err := b.WriteOut(); err != nil {
 		return nil, err
 	}
-	allocated, freed := make([]meta.Chunk, 0, len(b.chunks)), alsoFreed
+	allocated, freed := slices.Grow(make([]meta.Chunk, 0, 1), len(b.chunks)), alsoFreed
+	preallocation := &b.Record.Preallocation
 	var end int
 	for first := 0; first < len(b.chunks); first = end {
 		extentBlockIndex := b.chunks[first].index / meta.ChunksPerExtentBlock
@@ -293,6 +304,7 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 					freed = append(freed, *replaced)
 				}
 				b.Record.Blocks += chunk.stored.CountBlocks() - replaced.CountBlocks()
+				preallocation.UnwrittenBlocks += preallocation.Ranges.CountStored(chunk.index, *replaced) - preallocation.Ranges.CountStored(chunk.index, chunk.stored)
 			}
 			*replaced = chunk.stored
 		}
@@ -302,6 +314,9 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 			}
 			extentBlocks[extentBlockIndex] = extentBlock
 		}
+	}
+	if preallocation.UnwrittenBlocks == 0 {
+		preallocation.Ranges = nil
 	}
 	b.storage.Allocator.LogAllocated(operation, allocated)
 	b.storage.Allocator.LogFreed(operation, freed)
@@ -348,6 +363,11 @@ func (b *Buffer) Close() {
 // SetSize leaves whole extent blocks beyond size to the caller.
 func (b *Buffer) SetSize(ctx context.Context, size uint64) error {
 	oldSize := b.Record.Size
+	if size <= oldSize {
+		if err := b.ReleasePreallocation(ctx, meta.BlockRange{Start: meta.CountBlocks(int(size)), End: meta.CountBlocks(meta.MaxFileSize)}); err != nil {
+			return err
+		}
+	}
 	if b.Record.Size = size; size == 0 {
 		b.Record.LostWrites = meta.LostWrites{}
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// request is a background disk write. contents, chunks and err are final when done is closed.
+// request is a disk write. If it runs in the background, contents, chunks and err are final when done is closed.
 type request struct {
 	// members has first the chunks that were in memory, then those of which patched has copies.
 	members []*dirtyChunk
@@ -15,11 +15,15 @@ type request struct {
 	done     chan struct{}
 	chunks   []meta.Chunk
 	err      error
+
+	membersArray  [1]*dirtyChunk
+	contentsArray [1][]byte
 }
 
-// newRequest claims those candidates that have changes in memory and are not yet being written.
-func newRequest(candidates []*dirtyChunk) *request {
-	r := &request{done: make(chan struct{})}
+// claimChunks initializes r with those candidates that have changes in memory and are not yet being written.
+func (r *request) claimChunks(candidates []*dirtyChunk) {
+	*r = request{done: r.done}
+	r.members, r.contents = r.membersArray[:0], r.contentsArray[:0]
 	for _, chunk := range candidates {
 		if chunk.data != nil && chunk.request == nil {
 			chunk.request, r.members, r.contents = r, append(r.members, chunk), append(r.contents, chunk.data)
@@ -30,7 +34,6 @@ func newRequest(candidates []*dirtyChunk) *request {
 			chunk.request, r.members, r.patched = r, append(r.members, chunk), append(r.patched, *chunk)
 		}
 	}
-	return r
 }
 
 func (b *Buffer) runRequest(r *request) {
@@ -43,25 +46,37 @@ func (b *Buffer) runRequest(r *request) {
 	if len(r.contents) > 0 && r.err == nil {
 		r.chunks, r.err = s.Writer.Write(s.Lifetime, r.contents)
 	}
-	close(r.done)
 }
 
 func (b *Buffer) startRequest(candidates []*dirtyChunk) {
 	for len(b.requests) >= maxRequests || (len(b.requests) > 0 && wait.IsClosed(b.requests[0].done)) {
 		b.finishOldestRequest()
 	}
-	r := newRequest(candidates)
+	r := &request{done: make(chan struct{})}
+	r.claimChunks(candidates)
 	b.requests = append(b.requests, r)
-	go b.runRequest(r)
+	go func() {
+		b.runRequest(r)
+		close(r.done)
+	}()
 }
 
 func (b *Buffer) finishOldestRequest() {
 	r := b.requests[0]
 	b.requests = b.requests[1:]
-	if <-r.done; b.writeErr == nil {
+	<-r.done
+	b.finishRequest(r)
+}
+
+func (b *Buffer) finishRequest(r *request) {
+	if b.writeErr == nil {
 		b.writeErr = r.err
 	}
-	b.staged = append(b.staged, r.chunks...)
+	if b.staged == nil {
+		b.staged = r.chunks
+	} else {
+		b.staged = append(b.staged, r.chunks...)
+	}
 	for position, chunk := range r.members {
 		if chunk.request = nil; position >= len(r.members)-len(r.patched) && position < len(r.contents) {
 			b.setData(chunk, r.contents[position])
@@ -91,10 +106,11 @@ func (b *Buffer) WriteOut() error {
 	for ; len(patched) > chunksPerRequest; patched = patched[chunksPerRequest:] {
 		b.startRequest(patched[:chunksPerRequest])
 	}
-	r := newRequest(b.chunks)
-	b.requests, b.nextRequest = append(b.requests, r), nil
-	for b.runRequest(r); len(b.requests) > 0; {
+	b.finalRequest.claimChunks(b.chunks)
+	b.nextRequest = nil
+	for b.runRequest(&b.finalRequest); len(b.requests) > 0; {
 		b.finishOldestRequest()
 	}
+	b.finishRequest(&b.finalRequest)
 	return b.writeErr
 }

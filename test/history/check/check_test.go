@@ -243,6 +243,12 @@ func TestCheckErrors(t *testing.T) {
 	failure := operation{Workload: history.Names, Error: "EIO"}
 	staleRead := operation{Workload: history.Publish, Action: history.Read, Error: "ESTALE"}
 	machineFailure := operation{Workload: history.Faults, Action: MachineFailure}
+	lostWrite := operation{Workload: history.Registers, Object: "f#0", Action: history.Write, Error: "EIO"}
+	lostWriteAgain := lostWrite
+	lostWriteAgain.Call = 201 * second
+	failedSync := func(object string) operation {
+		return operation{Node: 1, Workload: history.Registers, Object: object, Action: history.Write, IsSynced: true, Error: "EIO"}
+	}
 	retained := failure
 	retained.OpenedAt = 50 * second
 	runScenarios(t, func(operations []operation) *Violation {
@@ -251,27 +257,35 @@ func TestCheckErrors(t *testing.T) {
 		}
 		return nil
 	}, map[string]scenario{
-		"after a fault":              {[]operation{fault, failure}, ""},
-		"descriptor of a fault":      {[]operation{fault, {}, retained}, ""},
-		"long after a fault":         {[]operation{fault, {}, failure}, "no such fault"},
-		"fault of another node":      {[]operation{fault, withNode(failure, 1)}, "no such fault"},
-		"ENOSPC with free space":     {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
-		"ESTALE":                     {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
-		"EINTR without a wait":       {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
-		"EINTR of a blocked call":    {[]operation{fault, {Error: interrupted}}, ""},
-		"early EINTR with a quorum":  {[]operation{fault, {Node: 1, Error: interrupted}}, "no fault may cause"},
-		"late EINTR with a quorum":   {[]operation{{Error: interrupted, Return: 120 * second}}, ""},
-		"EINTR of a wait for a lock": {[]operation{{Action: history.LockShared, IsBlocking: true, Error: interrupted}}, ""},
-		"EINTR of a lock attempt":    {[]operation{{Action: history.LockShared, Error: interrupted}}, "no fault may cause"},
-		"early EINTR of a close":     {[]operation{fault, {Action: history.Close, Error: interrupted}}, "no fault may cause"},
-		"EIO on a full volume":       {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
-		"ESTALE after a fence":       {[]operation{fault, staleRead}, ""},
-		"ESTALE without a fence":     {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
-		"call never returns":         {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
-		"recorder is killed":         {[]operation{{Error: history.NoReturn}, machineFailure}, ""},
-		"another recorder is killed": {[]operation{{Node: 1, Error: history.NoReturn}, machineFailure}, "no fault may cause"},
-		"no return after a restart":  {[]operation{machineFailure, {Error: history.NoReturn}}, "no fault may cause"},
-		"audit":                      {[]operation{fault, withAudit(failure)}, "audit"},
+		"after a fault":                    {[]operation{fault, failure}, ""},
+		"descriptor of a fault":            {[]operation{fault, {}, retained}, ""},
+		"long after a fault":               {[]operation{fault, {}, failure}, "no such fault"},
+		"fault of another node":            {[]operation{fault, withNode(failure, 1)}, "no such fault"},
+		"ENOSPC with free space":           {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
+		"ESTALE":                           {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
+		"EINTR without a wait":             {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
+		"EINTR of a blocked call":          {[]operation{fault, {Error: interrupted}}, ""},
+		"early EINTR with a quorum":        {[]operation{fault, {Node: 1, Error: interrupted}}, "no fault may cause"},
+		"late EINTR with a quorum":         {[]operation{{Error: interrupted, Return: 120 * second}}, ""},
+		"EINTR of a wait for a lock":       {[]operation{{Action: history.LockShared, IsBlocking: true, Error: interrupted}}, ""},
+		"EINTR of a lock attempt":          {[]operation{{Action: history.LockShared, Error: interrupted}}, "no fault may cause"},
+		"early EINTR of a close":           {[]operation{fault, {Action: history.Close, Error: interrupted}}, "no fault may cause"},
+		"EIO on a full volume":             {[]operation{{Workload: history.Faults, Action: FullVolume, Return: 199 * second}, failure}, "no such fault"},
+		"fsync after a lost write":         {[]operation{fault, lostWrite, failedSync("f#1")}, ""},
+		"second fsync after it":            {[]operation{fault, lostWrite, failedSync("f#1"), failedSync("f#2")}, "no such fault"},
+		"two fsyncs after two lost writes": {[]operation{fault, lostWrite, lostWriteAgain, failedSync("f#1"), failedSync("f#2")}, "no such fault"},
+		"fsync after a successful one":     {[]operation{fault, lostWrite, {Object: "f#1", IsSynced: true}, failedSync("f#1")}, "no such fault"},
+		"fsync after a killed writer":      {[]operation{{Object: "f#0", Action: history.Write, Error: history.Killed}, failedSync("f#1")}, "no such fault"},
+		"fsync before it":                  {[]operation{fault, failedSync("f#1"), lostWrite}, "no such fault"},
+		"fsync of another file":            {[]operation{fault, lostWrite, failedSync("g#0")}, "no such fault"},
+		"close after a lost write":         {[]operation{fault, lostWrite, withNode(lostWrite, 1)}, "no such fault"},
+		"ESTALE after a fence":             {[]operation{fault, staleRead}, ""},
+		"ESTALE without a fence":           {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
+		"call never returns":               {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
+		"recorder is killed":               {[]operation{{Error: history.NoReturn}, machineFailure}, ""},
+		"another recorder is killed":       {[]operation{{Node: 1, Error: history.NoReturn}, machineFailure}, "no fault may cause"},
+		"no return after a restart":        {[]operation{machineFailure, {Error: history.NoReturn}}, "no fault may cause"},
+		"audit":                            {[]operation{fault, withAudit(failure)}, "audit"},
 	})
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,11 +52,11 @@ func checkErrors(operations []operation, options Options) []Violation {
 	const evidenceLimit = 3
 	faults := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return o.Workload != history.Faults })
 	failures := map[string][]operation{}
-	for _, o := range operations {
-		if !o.HasFailed() || o.Workload == history.Faults {
-			continue
-		}
-		if reason := explainFailure(o, faults, options); reason != "" {
+	failed := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.HasFailed() || o.Workload == history.Faults })
+	slices.SortStableFunc(failed, func(x, y operation) int { return cmp.Compare(x.Return, y.Return) })
+	losses := listPossibleLosses(operations, faults, options)
+	for _, o := range failed {
+		if reason := explainFailure(o, faults, options); reason != "" && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}

@@ -41,10 +41,12 @@ func newRegistersStep(c *client) func() {
 func (c *client) recordDurableWrite(request operation, path string, flags int, write func(int, *operation) error) {
 	switch c.random.IntN(5) {
 	case 0:
+		request.IsSynced = true
 		c.recordFileCall(request, path, flags|unix.O_SYNC, true, write)
 	case 1, 2:
 		c.recordFileCall(request, path, flags, false, write)
 	default:
+		request.IsSynced = true
 		c.recordFileCall(request, path, flags, true, func(fd int, result *operation) error {
 			if err := write(fd, result); err != nil {
 				return err

@@ -105,7 +105,7 @@ func (w *versionsWriter) runStep() {
 		request.Action, request.Size = history.Truncate, w.size
 		w.recordTransfer(request, func(*operation) error { return unix.Ftruncate(file.fd, w.size) })
 	case choice < 7:
-		request.Action, request.Name = history.Commit, "fsync"
+		request.Action, request.Name, request.IsSynced = history.Commit, "fsync", true
 		w.record(request, func(*operation) error { return unix.Fsync(file.fd) })
 	default:
 		request.Action, request.Name = history.Commit, "close"

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -132,7 +131,6 @@ func (c *Connection) WatchPuts(ctx context.Context, start, end []byte, revision 
 		if err != nil {
 			return err
 		}
-		time.Sleep(c.Store.hidden.applyRequest(&wire.Operation{Kind: wire.KindRange, Span: wire.Span{Key: string(start), End: string(end)}}, false, 0, func() {}))
 		delivery := c.planDelivery()
 		if delivery.DropsReply || delivery.ResetsConnection {
 			return errUnavailable

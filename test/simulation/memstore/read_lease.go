@@ -30,15 +30,9 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 		defer s.readLeases.EndWrite(&keys)
 		delay = s.readLeases.BeginWrite(0, operation.Holder, &keys)
 	}
-	mark := s.readLeases.GetMark()
-	var response *pb.TxnResponse
-	if s.HasFollowerLeases {
-		hiddenDelay := s.hidden.applyRequest(operation, parser.HasWrites, delay, func() { response, err = s.Txn(request) })
-		defer time.Sleep(hiddenDelay)
-	} else {
-		time.Sleep(delay)
-		response, err = s.Txn(request)
-	}
+	mark, report := s.readLeases.GetMark(), s.readLeases.StartHolderReport(0, operation)
+	time.Sleep(delay)
+	response, err := s.Txn(request)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +40,6 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	if err == nil && !parser.HasWrites {
 		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
 	}
-	encodedResponse = s.readLeases.AppendFormerHolders(encodedResponse, operation.Holder, []byte(operation.HolderQueries), 0)
+	encodedResponse = s.readLeases.AppendHolderReport(encodedResponse, report)
 	return writeGrant.AppendTo(encodedResponse), err
 }

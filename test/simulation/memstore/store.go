@@ -31,11 +31,8 @@ type Store struct {
 	OnCompare func(*pb.Compare)
 	// OnInvalidRequest, if set, receives the error for a request that breaks one of etcd's rules.
 	OnInvalidRequest func(error)
-	// HasFollowerLeases treats each read lease as a follower's, which hides a write instead of delaying it.
-	HasFollowerLeases bool
 
 	readLeases *readlease.Table
-	hidden     hiddenWrites
 
 	mutex    sync.Mutex
 	revision int64

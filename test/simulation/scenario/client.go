@@ -37,6 +37,7 @@ var actions = []action{
 	{2, (*client).removePath},
 	{3, (*client).renamePath},
 	{1, (*client).publishUnsavedFile},
+	{1, (*client).watchKernelSize},
 	{1, (*client).changeMode},
 	{1, (*client).changeXattr},
 	{1, (*client).getXattr},

@@ -187,6 +187,6 @@ func (c *client) allocateRange(f *openFile) {
 	}
 	c.callFile(f, operation, func(ctx context.Context) error {
 		return f.handle.Allocate(ctx, operation.Offset, operation.Length,
-			vfs.AllocateOptions{KeepsSize: operation.Kind == model.PunchHole, Zeroes: operation.Kind != model.Extend})
+			vfs.AllocateOptions{KeepsSize: operation.Kind == model.PunchHole, Releases: operation.Kind == model.PunchHole, Zeroes: operation.Kind != model.Extend})
 	})
 }

@@ -35,6 +35,8 @@ type kernel struct {
 	// A fill, writeback or invalidation of a page holds its lock.
 	pageLocks  map[pageKey]*wait.Mutex
 	dirtyPages map[pageKey]*dirtyPage
+	// sizes has the results of RefreshAttributes, by inode.
+	sizes map[uint64]uint64
 	// changeCount counts the starts and ends of local changes.
 	changeCount, runningChangeCount int
 }
@@ -42,7 +44,7 @@ type kernel struct {
 func newKernel(p *process) *kernel {
 	return &kernel{
 		process: p, names: map[model.Path]cachedName{}, covered: map[uint64]cachedName{}, directories: map[uint64]cachedName{},
-		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]*wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{},
+		pages: map[pageKey]cleanPage{}, pageLocks: map[pageKey]*wait.Mutex{}, dirtyPages: map[pageKey]*dirtyPage{}, sizes: map[uint64]uint64{},
 	}
 }
 
@@ -138,8 +140,6 @@ func (k *kernel) InvalidateAttributes(directory uint64) {
 	time.Sleep(k.process.random.DrawDuration(time.Microsecond, 10*time.Millisecond))
 	k.InvalidateChild(directory)
 }
-
-func (k *kernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool { return true }
 
 func (k *kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 

@@ -31,8 +31,7 @@ type profile struct {
 
 	maxStoreLatency, maxDiskLatency time.Duration
 	// shortPauseRate is the share of the file system's statements that often pause for a moment.
-	shortPauseRate    float64
-	hasFollowerLeases bool
+	shortPauseRate float64
 }
 
 func drawWeights(source random.Source, count int, getBase func(index int) int) []int {
@@ -71,7 +70,6 @@ func drawProfile(source random.Source) profile {
 		shortPauseRate:  random.Choose(source, 0, 0.005, 0.03),
 	}
 	p.clientCount, p.actionsPerRound = 2+source.IntN(5), 20
-	p.hasFollowerLeases = p.clientCount%3 == 0
 	if p.isSequential {
 		p.clientCount, p.actionsPerRound = 1, 80
 	}

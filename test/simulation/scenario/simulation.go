@@ -76,7 +76,6 @@ func (s *simulation) connect() *kv.Client {
 
 func (s *simulation) run() {
 	s.start, s.store = time.Now(), memstore.New()
-	s.store.HasFollowerLeases = s.hasFollowerLeases
 	s.logf("profile %+v", s.profile)
 	s.startMonitor()
 	administrator := s.connect()

@@ -1,0 +1,153 @@
+package fusefs
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// The kernel pins the buffer of a read before it sends the request. If that buffer is a shared mapping of a file on this
+// mount, any invalidation, such as that of a recall, removes the pinned pages from the file, and the reply goes to pages that
+// nobody sees. So the node also stores the data through the caller's address space, before it replies.
+
+const (
+	// mappingListLifetime is shorter than the time in which the kernel reuses a thread id.
+	mappingListLifetime = 100 * time.Millisecond
+	// A piece needs one page fill at most, after which a recall leaves its pages for a moment.
+	storedPieceBytes = 64 << 10
+	maxStoreAttempts = 100
+)
+
+type mappingList struct {
+	mappings  []procinfo.Mapping
+	fillCount uint64
+	expiresAt time.Duration
+}
+
+// callerMappings has each thread's shared mappings of this mount. A new mapping starts without pages, so a list is
+// complete until the next page fill.
+type callerMappings struct {
+	// mutex is a leaf.
+	mutex    sync.Mutex
+	byThread recentMap[uint32, mappingList]
+}
+
+func (c *callerMappings) listMappings(thread uint32, device, fillCount uint64) []procinfo.Mapping {
+	c.mutex.Lock()
+	list, now := c.byThread.get(thread), wait.GetMonotonicTime()
+	if c.mutex.Unlock(); list.fillCount == fillCount && now < list.expiresAt {
+		return list.mappings
+	}
+	list = mappingList{procinfo.Host.ListSharedMappings(thread, device), fillCount, now + mappingListLifetime}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.byThread.set(thread, list)
+	return list.mappings
+}
+
+// mappedPart says that the bytes from start to end of a reply belong at address, in a shared mapping of this mount.
+type mappedPart struct {
+	byteRange
+	address uint64
+}
+
+// findMappedParts costs one load while no open file has had writable pages.
+func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []mappedPart) {
+	fillCount := s.operations.fs.CountWritableFills()
+	if fillCount == 0 {
+		return nil
+	}
+	mappings := s.callerMappings.listMappings(in.Pid, s.device.Number, fillCount)
+	if len(mappings) == 0 {
+		return nil
+	}
+	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
+	if !isKnown {
+		return nil
+	}
+	for _, read := range s.listReads(call, in.NodeId) {
+		offset := read.offset
+		for _, buffer := range read.buffers {
+			// first and end are the offsets in the file that the request has in common with the buffer.
+			first, end := max(offset, in.Offset), min(offset+uint64(buffer.Len), in.Offset+uint64(in.Size))
+			address := uint64(buffer.Base) + first - offset
+			for index := 0; first < end && index < len(mappings); index++ {
+				if low, high := max(address, mappings[index].Start), min(address+end-first, mappings[index].End); low < high {
+					start := first - in.Offset + low - address
+					parts = append(parts, mappedPart{byteRange{start, start + high - low}, low})
+				}
+			}
+			offset += uint64(buffer.Len)
+		}
+	}
+	if parts != nil && call.Number != unix.SYS_IO_SUBMIT && !s.isPathOf(procinfo.Host.GetDescriptorPath(in.Pid, call.GetDescriptor()), in.NodeId) {
+		return nil // A stacked file system has sent the request.
+	}
+	return parts
+}
+
+// listReads returns the reads of call that can be for inode.
+func (s *Server) listReads(call procinfo.Call, inode uint64) []submission {
+	offset, isVector := call.Arguments[3], slices.Contains([]uint64{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, call.Number)
+	switch {
+	case call.Number == unix.SYS_IO_SUBMIT:
+		return s.listSubmittedTransfers(call, inode, readSubmission)
+	case !isVector && call.Number != unix.SYS_READ && call.Number != unix.SYS_PREAD64:
+		return nil
+	case call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || int64(offset) == -1:
+		var isKnown bool
+		if offset, isKnown = procinfo.Host.ReadPosition(call.Thread, call.GetDescriptor()); !isKnown {
+			return nil
+		}
+	}
+	return []submission{{offset: offset, buffers: listBuffers(call, call.Arguments[1], call.Arguments[2], isVector)}}
+}
+
+// storeMappedParts returns once each of parts of reply is in the page cache, or has been written back from there.
+func (s *Server) storeMappedParts(thread uint32, parts []mappedPart, reply []byte) error {
+	defer s.device.SuspendMemoryLimit()()
+	exit, err := runOnIsolatedThread(context.Background(), func() error {
+		for _, part := range parts {
+			address, length := part.address, uint64(len(reply))
+			for piece := range slices.Chunk(reply[min(part.start, length):min(part.end, length)], storedPieceBytes) {
+				if err := storeAndVerify(thread, address, piece); err != nil {
+					return err
+				}
+				address += storedPieceBytes
+			}
+		}
+		return nil
+	})
+	exit()
+	return err
+}
+
+// storeAndVerify reads data back, because its own store pins the pages too.
+func storeAndVerify(thread uint32, address uint64, data []byte) error {
+	for range maxStoreAttempts {
+		if err := procinfo.WriteMemory(thread, address, data); errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.ENOSYS) {
+			warnOfRefusedStore()
+			return nil // The caller then counts as hidden.
+		} else if err != nil {
+			return syscall.EFAULT
+		} else if bytes.Equal(data, procinfo.ReadArray[byte](procinfo.Host, thread, address, uint64(len(data)))) {
+			return nil
+		}
+	}
+	return syscall.EIO
+}
+
+var warnOfRefusedStore = sync.OnceFunc(func() {
+	slog.Warn("process_vm_writev is refused, so a read into a shared mapping can lose data; see docs/consistency.md")
+})

@@ -1,0 +1,34 @@
+package fusefs
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+)
+
+// The kernel refuses a rename without a request if its source or target is an ancestor of the other's dentry. A relative path
+// does not pass through those ancestors, so only the permission check of its directory can correct them.
+
+// followAncestors runs before the reply to a GETATTR of a directory. For a call that can be a rename, it moves the dentry of an
+// ancestor that another node has moved. It returns the leases without which the kernel must repeat the GETATTR.
+func (o *operations) followAncestors(ctx context.Context, header *fuse.InHeader) (ancestors []dcache.Ancestor, _ error) {
+	for _, entry := range o.server.directories.ListAncestors(header.NodeId) {
+		ancestors = append(ancestors, dcache.Ancestor{Ancestor: entry, Lease: o.fs.FindParentLease(ctx, entry.Inode, entry.Parent)})
+	}
+	for _, ancestor := range ancestors {
+		if ancestor.Lease.IsOffered() {
+			continue
+		} else if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && !call.IsRename() {
+			break
+		}
+		attributes, err := o.fs.GetNeededAttributes(ctx, ancestor.Inode, func() bool { return false })
+		if err == nil && o.hasOldParent(ancestor.Node, &attributes) {
+			_, err = o.moveDentry(ctx, header.Pid, ancestor.Node, ancestor.Inode, true)
+			return ancestors, err // The lookups of the move have confirmed the new ancestors.
+		}
+	}
+	return ancestors, ctx.Err()
+}

@@ -1,0 +1,76 @@
+package procinfo
+
+import (
+	"fmt"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Mapping is a line of /proc/TID/maps.
+type Mapping struct {
+	Start, End            uint64
+	offset, device, inode uint64
+}
+
+func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) (mappings []Mapping, isKnown bool) {
+	content, isKnown := r.readThreadFile(thread, "maps")
+	for line := range strings.Lines(content) {
+		if !isSelected(line) {
+			continue
+		}
+		var m Mapping
+		var major, minor uint32
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.Start, &m.End, new(string), &m.offset, &major, &minor, &m.inode); err == nil {
+			m.device = unix.Mkdev(major, minor)
+			mappings = append(mappings, m)
+		}
+	}
+	return mappings, isKnown
+}
+
+// ListSharedMappings returns the MAP_SHARED mappings of files on device in the process of thread, or nil if they are unknown.
+func (r *Reader) ListSharedMappings(thread uint32, device uint64) (mappings []Mapping) {
+	all, isSupported := r.querySharedMappings(thread)
+	if !isSupported {
+		all, _ = r.listMappings(thread, func(line string) bool {
+			_, permissions, _ := strings.Cut(line, " ")
+			return len(permissions) > 3 && permissions[3] == 's'
+		})
+	}
+	for _, m := range all {
+		if m.device == device {
+			mappings = append(mappings, m)
+		}
+	}
+	return mappings
+}
+
+// mappingQuery is struct procmap_query of linux/fs.h.
+type mappingQuery struct {
+	size, flags, address            uint64
+	start, end, _, _, offset, inode uint64
+	major, minor                    uint32
+	_                               [3]uint64
+}
+
+// querySharedMappings uses PROCMAP_QUERY of Linux 6.11, which formats no text for the other mappings.
+func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSupported bool) {
+	const (
+		request = 3<<30 | unsafe.Sizeof(mappingQuery{})<<16 | 'f'<<8 | 17
+		flags   = 0x08 | 0x10 | 0x20 // VMA_SHARED, COVERING_OR_NEXT_VMA and FILE_BACKED_VMA
+	)
+	descriptor, err := unix.Open(r.getThreadPath(thread, "maps"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, true
+	}
+	defer unix.Close(descriptor)
+	for address := uint64(0); ; {
+		query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: flags, address: address}
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(&query))); errno != 0 {
+			return mappings, errno == unix.ENOENT
+		}
+		mappings, address = append(mappings, Mapping{query.start, query.end, query.offset, unix.Mkdev(query.major, query.minor), query.inode}), query.end
+	}
+}

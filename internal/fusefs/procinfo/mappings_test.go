@@ -1,0 +1,36 @@
+package procinfo
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestListSharedMappings(t *testing.T) {
+	root := t.TempDir()
+	file, err := os.Create(filepath.Join(root, "mapped"))
+	require.NoError(t, err)
+	defer file.Close()
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstat(int(file.Fd()), &status))
+	var sharedStart uint64
+	for _, flags := range []int{unix.MAP_PRIVATE, unix.MAP_SHARED | unix.MAP_ANONYMOUS, unix.MAP_SHARED} {
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, flags)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
+		sharedStart = uint64(uintptr(unsafe.Pointer(&mapping[0])))
+	}
+	text, err := os.ReadFile("/proc/self/maps")
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(root, "1"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "1", "maps"), text, 0o644))
+
+	mappings := Host.ListSharedMappings(uint32(os.Getpid()), status.Dev)
+	require.Equal(t, []Mapping{{sharedStart, sharedStart + uint64(os.Getpagesize()), 0, status.Dev, status.Ino}}, mappings)
+	require.Equal(t, mappings, NewFake(root).ListSharedMappings(1, status.Dev), "the result without PROCMAP_QUERY")
+	require.Empty(t, Host.ListSharedMappings(0, status.Dev), "a hidden thread")
+}

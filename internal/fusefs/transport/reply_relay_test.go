@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// startRelay returns a relay that writes to a pipe, and polls on the CPU of the main thread.
+func startRelay(t *testing.T) (relay *replyRelay, output, input *os.File) {
+	if os.Geteuid() != 0 || hasRaceDetector() {
+		t.Skip("the relay needs CAP_SYS_NICE and a build without -race")
+	}
+	output, input, err := os.Pipe()
+	require.NoError(t, err)
+	relay, exited := new(replyRelay), make(chan struct{})
+	go func() {
+		defer close(exited)
+		runtime.LockOSThread()
+		relay.run(input.Fd())
+	}()
+	t.Cleanup(func() {
+		relay.stop()
+		<-exited
+		_, _ = output.Close(), input.Close()
+	})
+	require.Eventually(t, func() bool {
+		relay.follow(uint32(os.Getpid()), wait.GetMonotonicTime())
+		return atomic.LoadUint32(&relay.command) == relayPolls
+	}, time.Minute, time.Millisecond)
+	return relay, output, input
+}
+
+func TestEachReplyIsWrittenOnceByTheRelayOrItsSender(t *testing.T) {
+	const senderCount, minRelayedCount, replyBytes = 2, 20, 16
+	relay, output, _ := startRelay(t)
+	var lastID, relayedCount atomic.Uint64
+	var expectedIDs [senderCount][]uint64
+	var senders sync.WaitGroup
+	deadline := time.Now().Add(time.Second)
+	for index := range senderCount {
+		senders.Go(func() {
+			for count := uint64(0); count < minRelayedCount || (count < 100*minRelayedCount && time.Now().Before(deadline)); count = relayedCount.Load() {
+				id := lastID.Add(1)
+				if half := binary.LittleEndian.AppendUint64(nil, id); relay.tryWrite(NewPart(half), NewPart(half)) {
+					expectedIDs[index] = append(expectedIDs[index], id)
+					relayedCount.Add(1)
+					clear(half)
+				}
+			}
+		})
+	}
+	senders.Wait()
+	var writtenIDs []uint64
+	for reply := make([]byte, replyBytes); len(writtenIDs) < int(relayedCount.Load()); {
+		_, err := io.ReadFull(output, reply)
+		require.NoError(t, err)
+		require.Equal(t, reply[:8], reply[8:])
+		writtenIDs = append(writtenIDs, binary.LittleEndian.Uint64(reply))
+	}
+	require.ElementsMatch(t, append(expectedIDs[0], expectedIDs[1]...), writtenIDs)
+}
+
+func TestStalledRelayDeclinesRepliesAndFinishesAtNormalPriority(t *testing.T) {
+	relay, output, input := startRelay(t)
+	capacity, err := unix.FcntlInt(input.Fd(), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	_, err = input.Write(make([]byte, capacity))
+	require.NoError(t, err)
+	for !relay.tryWrite(NewPart([]byte("taken"))) {
+		runtime.Gosched()
+	}
+	require.False(t, relay.tryWrite(NewPart([]byte("other"))))
+
+	getPolicy := func() uint32 {
+		attributes, err := unix.SchedGetAttr(int(relay.thread.Load()), 0)
+		require.NoError(t, err)
+		return attributes.Policy
+	}
+	require.EqualValues(t, unix.SCHED_IDLE, getPolicy())
+	relay.suspend()
+	require.EqualValues(t, unix.SCHED_NORMAL, getPolicy())
+	content := make([]byte, capacity+len("taken"))
+	_, err = io.ReadFull(output, content)
+	require.NoError(t, err)
+	require.Equal(t, "taken", string(content[capacity:]))
+}
+
+func TestReplyThatTheRelayDoesNotTakeIsWithdrawn(t *testing.T) {
+	relay := &replyRelay{command: relayPolls}
+	require.False(t, relay.tryWrite(NewPart([]byte("reply"))))
+	require.Equal(t, slotEmpty, relay.slot)
+}

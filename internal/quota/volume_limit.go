@@ -1,0 +1,94 @@
+package quota
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+const (
+	// reserveShare is the inverse of the share of a volume that only files of root can use.
+	reserveShare = 100
+	// The volume's limit is enforced while the free space is below 1/marginShare of it, or below minMarginBlocks.
+	// That has to last until the merged counters show a write.
+	marginShare     = 10
+	minMarginBlocks = 4 << 30 / disk.BlockSize
+	// A small volume keeps slackBlocks free beside its preallocations, but at most 1/slackShare of its size.
+	slackBlocks = 64 << 20 / disk.BlockSize
+	slackShare  = 32
+)
+
+// GetReservedBlocks returns how many of a volume's totalBlocks only files of root can use.
+func GetReservedBlocks(totalBlocks uint64) uint64 { return totalBlocks / reserveShare }
+
+// volumeLimit keeps the reserve of root and the preallocated blocks free.
+type volumeLimit struct {
+	totalBlocks uint64
+	// isEnforced applies to root only with hasPreallocations.
+	isEnforced, hasPreallocations bool
+	// hasSnapshots means that an overwrite or a deletion may free nothing.
+	hasSnapshots bool
+}
+
+func (v volumeLimit) isNearlyFull(usage meta.AccountUsage) bool {
+	return int64(v.totalBlocks)-usage.Blocks < max(int64(v.totalBlocks)/marginShare, minMarginBlocks)
+}
+
+// getBlockLimit also leaves room for overwrites and for the overshoot if hasUnwrittenBlocks.
+func (v volumeLimit) getBlockLimit(isRoot, hasUnwrittenBlocks bool) int64 {
+	var keptBlocks uint64
+	if !isRoot {
+		keptBlocks = GetReservedBlocks(v.totalBlocks)
+	}
+	if hasUnwrittenBlocks {
+		keptBlocks = max(keptBlocks, v.totalBlocks/creditShare, min(slackBlocks, v.totalBlocks/slackShare))
+	}
+	return int64(v.totalBlocks - keptBlocks)
+}
+
+// exactUsage is the usage of accounts at one revision. That of the volume includes the blocks of snapshots.
+type exactUsage struct {
+	counters    map[meta.Account]Counter
+	memberCount int64
+}
+
+func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) (exactUsage, error) {
+	var queries []kv.Query
+	readsFrees := false
+	for _, account := range accounts {
+		queries, readsFrees = append(queries, getCounterQuery(account)), readsFrees || (account == meta.Account{} && t.getVolumeLimit().hasSnapshots)
+	}
+	queries = append(queries, kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true}, kv.Get(meta.ClassMergeState.Key()))
+	if readsFrees {
+		queries = append(queries, kv.Get(meta.ClassVolume.Key()), kv.List(meta.ClassFreeLog.Key()))
+	}
+	logs, err := readLogs(ctx, t.incarnation.Client, queries...)
+	if err != nil {
+		return exactUsage{}, err
+	}
+	counters, results := logs.sumCounters(logs.results[:len(accounts)]...), logs.results[len(accounts):]
+	space, _ := meta.DecodeMergeState(results[1].GetFirst())
+	held := meta.AccountUsage{Blocks: int64(space.HeldBlocks)}
+	if readsFrees { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
+		volume, err := meta.DecodeVolume(results[2].GetFirst())
+		if err != nil {
+			return exactUsage{}, err
+		}
+		held.OrphanBlocks = countLoggedBlocks(volume, results[3].Pairs)
+		held.Blocks += held.OrphanBlocks
+	}
+	counters[meta.Account{}] = Counter{AccountUsage: counters[meta.Account{}].Add(held)}
+	return exactUsage{counters, max(results[0].Count, 1)}, nil
+}
+
+func countLoggedBlocks(volume meta.Volume, pairs []kv.Pair) (blockCount int64) {
+	for _, pair := range pairs {
+		runs, _ := volume.DecodeRuns(pair)
+		for _, run := range runs {
+			blockCount += int64(run.Count)
+		}
+	}
+	return blockCount
+}

@@ -1,0 +1,75 @@
+package readlease
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/store/wire"
+)
+
+const (
+	testSubject, testMember = 7, 5
+	testRevision            = 100
+	onlyTestMember          = Reported | 1<<testMember
+)
+
+func recordTestLease(table *Table, holder uint64, revision int64) {
+	const fieldModRevision, fieldValue = 3, 5
+	var pair wire.Encoder
+	pair.AppendInteger(fieldModRevision, revision)
+	pair.AppendBytes(fieldValue, string(binary.AppendUvarint(nil, testSubject)))
+	table.history.recordLease(holder, string(pair.Buffer), revision)
+}
+
+// reportedWrite is a write that asks for the holders of testSubject, and is applied at testRevision.
+type reportedWrite struct {
+	term, holder          uint64
+	horizon, safeRevision int64
+}
+
+func (w reportedWrite) getReport(table *Table) Groups {
+	queries := AppendHolderQuery(AppendHorizons(nil, w.horizon, w.safeRevision), testSubject, 0)
+	report := table.StartHolderReport(w.term, &wire.Operation{Holder: w.holder, HolderQueries: string(queries)})
+	var header wire.Encoder
+	header.AppendHeader(wire.Header{Revision: testRevision})
+	field := wire.FieldReader{Remaining: string(table.AppendHolderReport(header.Buffer, report)[len(header.Buffer):])}
+	field.ReadNext()
+	return Groups(field.Integer)
+}
+
+func TestLeaseIsReportedUntilItsHolderReleasesIt(t *testing.T) {
+	table, holder := NewTable(), NewHolderID(testMember)
+	recordTestLease(table, holder, testRevision)
+	require.Equal(t, onlyTestMember, reportedWrite{holder: NewHolderID(testMember), horizon: testRevision + 1}.getReport(table), "after the release of another holder")
+	require.Equal(t, Reported, reportedWrite{holder: holder, horizon: testRevision}.getReport(table), "the report to the holder")
+	require.Equal(t, onlyTestMember, reportedWrite{}.getReport(table))
+	reportedWrite{holder: holder, horizon: testRevision + 1}.getReport(table)
+	reportedWrite{holder: holder, horizon: 1}.getReport(table)
+	require.Equal(t, Reported, reportedWrite{}.getReport(table))
+}
+
+func TestReportHasAllGroupsUntilUnknownLeasesAreReleased(t *testing.T) {
+	first := reportedWrite{term: 1}
+	table := NewTable()
+	require.Equal(t, AllGroups, first.getReport(table))
+	require.Equal(t, AllGroups, reportedWrite{term: first.term, safeRevision: testRevision}.getReport(table))
+	require.Equal(t, Reported, reportedWrite{term: first.term, safeRevision: testRevision + 1}.getReport(table))
+}
+
+func TestHistoryIsBounded(t *testing.T) {
+	const leaseCount = 10 * maxShardLeases
+	table, holder := NewTable(), NewHolderID(testMember)
+	for revision := range int64(leaseCount) {
+		recordTestLease(table, holder, 1+revision)
+		table.history.raiseHorizon(uint64(revision), revision)
+	}
+	shard := table.history.lockShard(testSubject)
+	shard.mutex.Unlock()
+	require.LessOrEqual(t, len(shard.leases), 2*maxShardLeases)
+	require.LessOrEqual(t, len(table.history.horizons), maxHorizons)
+	oldestRevision := shard.leases[0].readRevision
+	require.Equal(t, AllGroups, reportedWrite{safeRevision: oldestRevision - 1}.getReport(table))
+	require.Equal(t, onlyTestMember, reportedWrite{safeRevision: oldestRevision}.getReport(table))
+}

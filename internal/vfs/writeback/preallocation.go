@@ -1,0 +1,48 @@
+package writeback
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// PlanPreallocation returns the preallocation of Record with the blocks of added.
+func (b *Buffer) PlanPreallocation(ctx context.Context, added meta.BlockRange) (meta.Preallocation, error) {
+	current := b.Record.Preallocation
+	ranges := current.Ranges.Add(added)
+	if len(ranges) > meta.MaxPreallocatedRanges {
+		return current, syscall.EOPNOTSUPP
+	}
+	blockCount, err := b.countUnwritten(ctx, current.Ranges.ListGaps(added))
+	return meta.Preallocation{Ranges: ranges, UnwrittenBlocks: current.UnwrittenBlocks + blockCount}, err
+}
+
+// ReleasePreallocation removes blocks from the preallocation of Record, unless that would leave too many ranges.
+func (b *Buffer) ReleasePreallocation(ctx context.Context, released meta.BlockRange) (err error) {
+	current := b.Record.Preallocation
+	ranges, blockCount := current.Ranges.Subtract(released), current.UnwrittenBlocks
+	if len(ranges) > 0 {
+		blockCount, err = b.countUnwritten(ctx, current.Ranges.Intersect(released))
+	}
+	if err == nil && len(ranges) <= meta.MaxPreallocatedRanges {
+		b.Record.Preallocation = meta.Preallocation{Ranges: ranges, UnwrittenBlocks: current.UnwrittenBlocks - blockCount}
+	}
+	return err
+}
+
+// countUnwritten returns the number of blocks in ranges that the published version does not store.
+func (b *Buffer) countUnwritten(ctx context.Context, ranges meta.BlockRanges) (blockCount uint64, _ error) {
+	const blocksPerExtentBlock = meta.BlocksPerChunk * meta.ChunksPerExtentBlock
+	for _, current := range ranges {
+		blockCount += current.End - current.Start
+		for index := current.Start / blocksPerExtentBlock; index*blocksPerExtentBlock < current.End && index < max(b.Record.ExtentBlockLimit, 1); index++ {
+			extentBlock, err := b.getExtentBlock(ctx, index)
+			if err != nil {
+				return 0, err
+			}
+			blockCount -= meta.BlockRanges{current}.CountStored(index*meta.ChunksPerExtentBlock, extentBlock...)
+		}
+	}
+	return blockCount, nil
+}

@@ -1,0 +1,35 @@
+# Frames and extension fields of the store
+
+[The manual](../../docs/store.md#frame-protocol) has the mechanisms.
+
+## Frames
+
+The client sends `leasefs frames 1` and four CRLF, and the server repeats that. Frames follow, with little-endian integers:
+
+| Bytes | Field |
+|---|---|
+| 2 | Length of the payload |
+| 1 | Call id. The response has that of its request, and responses come in any order |
+| 1 | Kind. 1: a `TxnRequest` or `TxnResponse`. 0: an error, as a gRPC status code in one byte and its message |
+| 1 | Bit 0: the message continues in a later frame, and the length is 65,535. Other bits: the [send interval](../../docs/store.md#pacing) in units of 0.25 ms |
+| 8 | In a response, the leader's member id, or 0 |
+
+| Limit for each connection | Beyond it |
+|---|---|
+| 10 MiB in a request; 64 MiB of unanswered fragmented requests | `ResourceExhausted`, without effect |
+| 64 MiB of fragmented responses that wait for the client | Further ones are replaced with `Unavailable` |
+| 16 MiB of other unread responses; an invalid frame; a call id that is in use | The connection is closed |
+
+## Read leases
+
+| Message | Field 15 | Field 14 |
+|---|---|---|
+| `TxnRequest` | The client's random holder id. A write that carries it does not wait for that holder's leases | The requested duration in nanoseconds. Without it, all keys are leased for 20 ms or none is |
+| `RangeRequest` for one key, in a transaction without comparisons | 1 asks for a lease if the key exists, and 2 also if it is absent | |
+| `PutRequest` | 2 asks for a lease on the written key | |
+| `TxnResponse` | The duration in nanoseconds, counted from before the request was sent. Absent if nothing was granted | A bitmap of the leased queries |
+
+A write can ask for the holders of unreleased leases. Field 13 of its `TxnRequest` has pairs
+of varints. The first has the revisions before which this client, and all that matter to it, have released their leases. Each other has
+the varint with which a leased value begins, and its lowest revision. In field 13 of the `TxnResponse`, bit 63 is set, and for each holder the bit of
+its id modulo 64. All bits are set if the leader may not know such a lease, as after an election.

@@ -1,0 +1,81 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func splitBuffer(buffer []byte) [][]byte {
+	return [][]byte{buffer[:1], buffer[1 : len(buffer)/3], buffer[len(buffer)/3:]}
+}
+
+// The kernel pins the pages of a read's buffer, which does not keep an invalidation from removing them from their file.
+func TestReadIntoAMappingBesideInvalidations(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	const readBytes, readCount = 5*mib/4 + 1, 2
+	expected := testfs.GenerateBytes(1, readBytes*readCount)
+	for callName, read := range map[string]func(transfer) (int, error){
+		"read":      func(r transfer) (int, error) { return unix.Read(int(r.file.Fd()), r.buffer) },
+		"readv":     func(r transfer) (int, error) { return unix.Readv(int(r.file.Fd()), splitBuffer(r.buffer)) },
+		"pread":     transferByPread,
+		"io_submit": transferByAIO,
+	} {
+		for cause, invalidate := range map[string]func(mapped *os.File, remotePath string) error{
+			"stat on another node": func(_ *os.File, remotePath string) error { return unix.Stat(remotePath, &unix.Stat_t{}) },
+			"second mapping": func(mapped *os.File, _ string) error {
+				mapping, err := unix.Mmap(int(mapped.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+				return errors.Join(err, unix.Munmap(mapping))
+			},
+		} {
+			suite.Run(fmt.Sprintf("%s beside a %s", callName, cause), func(t *testing.T, a, b string) {
+				testfs.WriteFile(t, a+"/input", expected)
+				input, output := testfs.OpenFile(t, a+"/input", unix.O_RDONLY), testfs.OpenFile(t, a+"/output", unix.O_CREAT|unix.O_RDWR)
+				if suite.Cluster != nil { // A local file system refuses unaligned reads with O_DIRECT.
+					input = testfs.OpenFile(t, a+"/input", unix.O_RDONLY|unix.O_DIRECT)
+				}
+				require.NoError(t, output.Truncate(int64(len(expected))))
+				mapping := testfs.MapFile(t, output, len(expected), unix.MAP_SHARED)
+				testfs.RepeatDuring(t, func() error {
+					time.Sleep(time.Millisecond)
+					return invalidate(output, b+"/output")
+				}, func() error {
+					for offset := 0; offset < len(expected); offset += readBytes {
+						if length, err := read(transfer{file: input, buffer: mapping[offset:][:readBytes], offset: offset}); length != readBytes {
+							return fmt.Errorf("read %d of %d bytes at offset %d: %w", length, readBytes, offset, err)
+						}
+					}
+					return nil
+				})
+				testfs.RequireBytes(t, expected, mapping, "the mapping")
+				testfs.RequireContent(t, b+"/output", expected)
+			})
+		}
+	}
+}
+
+// The kernel locks each page of the buffer to mark it dirty. After an asynchronous request, the node's reply would wait for
+// those locks, which a page fault or an invalidation can hold while it waits for the node.
+func TestDirectReadIntoAMappingEndsWithinItsSubmission(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	if suite.Cluster == nil {
+		t.Skip("a local file system completes the read later")
+	}
+	suite.Run("io_submit", func(t *testing.T, a, b string) {
+		expected := testfs.GenerateBytes(1, 2*mib)
+		testfs.WriteFile(t, b+"/input", expected)
+		testfs.WriteFile(t, b+"/output", make([]byte, len(expected)))
+		mapping := testfs.MapFile(t, testfs.OpenFile(t, a+"/output", unix.O_RDWR), len(expected), unix.MAP_SHARED)
+		requireTransfer(t, transferByAIO, transfer{
+			file: testfs.OpenFile(t, a+"/input", unix.O_RDONLY|unix.O_DIRECT), buffer: mapping,
+			afterSubmit: func() { testfs.RequireBytes(t, expected, mapping, "the mapping after io_submit") },
+		})
+	})
+}

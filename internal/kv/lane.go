@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -46,6 +47,7 @@ func (l *lane) getMarkerKey(index int) string { return l.sequenceKey + string([]
 func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	b, start := &l.batch, wait.GetMonotonicTime()
 	defer b.reset()
+	hasSpillRequest := l.inlineLog.isSpilling
 	l.sequence++
 	sequenceValue := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), l.sequence)
 	request := l.encodeBatch(b, sequenceValue, planSpill)
@@ -68,6 +70,11 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 	holder.commitLatency.addSample(latency)
 	metrics.StoreCommitDuration.Observe(latency.Seconds())
 	metrics.StoreOperations.Add(float64(len(b.submissions)))
+	if err != nil && len(b.submissions) > 1 && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrStoreFull) {
+		l.inlineLog.isSpilling = hasSpillRequest // That request is the first submission.
+		l.commitSeparately(ctx, planSpill)
+		return
+	}
 	for index, s := range b.submissions {
 		switch {
 		case err != nil:
@@ -80,6 +87,17 @@ func (l *lane) commit(ctx context.Context, planSpill func(*Operation, []byte)) {
 			s.operation.setLeases(l.leaseDuration, holder)
 			s.complete(l.sequenceRevision, nil)
 		}
+	}
+}
+
+// commitSeparately sends each submission of a rejected batch alone. The store rejects a whole transaction for one
+// invalid operation, and no attempt of that transaction can commit.
+func (l *lane) commitSeparately(ctx context.Context, planSpill func(*Operation, []byte)) {
+	submissions := slices.Clone(l.batch.submissions)
+	l.batch.reset()
+	for _, s := range submissions {
+		l.batch.tryAdd(s)
+		l.commit(ctx, planSpill)
 	}
 }
 

@@ -250,6 +250,8 @@ func (t *transaction) requireUnlocked(n *inode) (*meta.Inode, error) {
 			slices.ContainsFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey })
 	}
 	switch mode := n.getMode(); {
+	case record.IsDirectory() && record.Links == 0:
+		return nil, errGone // Only this node's memory has the record of a removed directory.
 	case ticket != nil:
 		ticket.Consume(&t.Operation)
 	case mode == exclusive:

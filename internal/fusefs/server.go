@@ -103,6 +103,7 @@ func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.warnOfLocalLocks(ctx)
+	go s.interruptOwnLookups(ctx)
 	runOnDisposableThread(func() {
 		if err := s.RunWalker(detachDescriptors); err != nil {
 			slog.Warn("the kernel will not cache directories", "error", err)

@@ -137,3 +137,16 @@ func (d *Device) FindCaller(unique uint64) (thread uint32, isRunning bool) {
 	}
 	return 0, false
 }
+
+// InterruptMatching closes the cancel channel of each running request that matches accepts. matches must not block.
+func (d *Device) InterruptMatching(matches func(opcode, thread uint32) bool) {
+	d.workers.mutex.Lock()
+	defer d.workers.mutex.Unlock()
+	for _, w := range d.workers.busy {
+		for ; w != nil; w = w.nextInBucket {
+			if matches(w.opcode, w.thread) {
+				w.interrupt()
+			}
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,4 +64,36 @@ func TestWriteReportsFormerHoldersAcrossAChangeOfLeader(t *testing.T) {
 		require.True(t, groups == 0 || groups == readlease.AllGroups, "groups %x", groups)
 		return groups != 0
 	})
+}
+
+// A write that no inherited lease delays is served without a goroutine, into a buffer with a prefix.
+func TestLeaderReportsAllGroupsAfterAnInlineFirstResponse(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	cluster.replicas[0].putKey(t, "key", string(leaseSubject))
+	previousLeader, followers := cluster.findRoles()
+	response, err := pb.NewKVClient(previousLeader.connection).Txn(t.Context(), buildLeasingRead(readlease.NewHolderID(leaseMember)))
+	require.NoError(t, err)
+	previousLeader.process.Kill()
+	var leader *testReplica
+	harness.WaitUntil(t, "another leader is elected", func() bool {
+		return slices.ContainsFunc(followers, func(follower *testReplica) bool {
+			status, err := follower.getStatus()
+			leader = follower
+			return err == nil && status.Leader == status.Header.MemberId
+		})
+	})
+	time.Sleep(4 * readlease.MaxDuration)
+	// The first write starts the wait for inherited leases. It gets no response, so the next one is the first of the term with a response.
+	ctx, cancel := context.WithTimeout(t.Context(), readlease.MaxDuration/2)
+	defer cancel()
+	_, _ = pb.NewKVClient(leader.connection).Put(ctx, &pb.PutRequest{Key: []byte("other")})
+	time.Sleep(4 * readlease.MaxDuration)
+	leader.putKey(t, "other", "")
+	var groups readlease.Groups
+	harness.WaitUntil(t, "a report of that leader", func() bool {
+		groups = findFormerHolders(t, leader, response.Header.Revision)
+		return groups != 0
+	})
+	require.Equal(t, readlease.AllGroups, groups)
 }

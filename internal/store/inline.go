@@ -151,7 +151,7 @@ func (request *inlineRequest) respondToWrite() {
 		request.call.RunHandler()
 		return
 	} else if write.Err == nil {
-		request.response = write.buildResponse()
+		request.response = write.buildResponse(rpc.PrefixSize)
 	}
 	request.call.respond(request.response, write.server.replica.GetStatus(), write.Err)
 	writeSeconds.Observe((wait.GetMonotonicTime() - request.writeStart).Seconds())

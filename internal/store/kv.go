@@ -68,9 +68,9 @@ type leaseGuardedWrite struct {
 	server *server
 }
 
-// buildResponse follows the apply.
-func (write *leaseGuardedWrite) buildResponse() []byte {
-	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), write.report)
+// buildResponse follows the apply, which has appended its response to the first prefixSize bytes of write.Response.
+func (write *leaseGuardedWrite) buildResponse(prefixSize int) []byte {
+	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), prefixSize, write.report)
 }
 
 func newLeaseGuardedWrite() *leaseGuardedWrite {
@@ -162,5 +162,5 @@ func (current *server) proposeWrite(ctx context.Context, command state.Command, 
 		return nil, err
 	}
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return write.buildResponse(), nil
+	return write.buildResponse(0), nil
 }

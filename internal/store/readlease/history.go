@@ -206,11 +206,11 @@ func (table *Table) StartHolderReport(term uint64, request *wire.Operation) Hold
 	return HolderReport{term, int64(safeRevision), groups}
 }
 
-// AppendHolderReport completes the response of every applied write.
-func (table *Table) AppendHolderReport(response []byte, report HolderReport) []byte {
+// AppendHolderReport completes the response of every applied write, which starts at offset in response.
+func (table *Table) AppendHolderReport(response []byte, offset int, report HolderReport) []byte {
 	h := &table.history
 	if report.term > h.term.Load() {
-		h.noteUnknownLeases(wire.DecodeRevision(response), report.term)
+		h.noteUnknownLeases(wire.DecodeRevision(response[offset:]), report.term)
 	}
 	if report.groups == 0 {
 		return response

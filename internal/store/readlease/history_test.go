@@ -34,7 +34,7 @@ func (w reportedWrite) getReport(table *Table) Groups {
 	report := table.StartHolderReport(w.term, &wire.Operation{Holder: w.holder, HolderQueries: string(queries)})
 	var header wire.Encoder
 	header.AppendHeader(wire.Header{Revision: testRevision})
-	field := wire.FieldReader{Remaining: string(table.AppendHolderReport(header.Buffer, report)[len(header.Buffer):])}
+	field := wire.FieldReader{Remaining: string(table.AppendHolderReport(header.Buffer, 0, report)[len(header.Buffer):])}
 	field.ReadNext()
 	return Groups(field.Integer)
 }

@@ -40,6 +40,6 @@ func (s *Store) serveTxn(encoded []byte) ([]byte, error) {
 	if err == nil && !parser.HasWrites {
 		encodedResponse = s.readLeases.Grant(operation, mark, encodedResponse, 0)
 	}
-	encodedResponse = s.readLeases.AppendHolderReport(encodedResponse, report)
+	encodedResponse = s.readLeases.AppendHolderReport(encodedResponse, 0, report)
 	return writeGrant.AppendTo(encodedResponse), err
 }

@@ -70,10 +70,25 @@ func copyRecords(ctx context.Context, scanSource scanFunction, target *kv.Client
 	return c.writeFrees(ctx)
 }
 
+// deleteKeys empties span in small transactions, each of which requires that the volume record has volumeRevision.
+func deleteKeys(ctx context.Context, client *kv.Client, span kv.Span, volumeRevision int64, reportDeletion func(keyCount int)) error {
+	return records.Scan(ctx, client, kv.Query{Span: span, KeysOnly: true}, func(pairs []kv.Pair) error {
+		if len(pairs) == 0 {
+			return nil
+		}
+		var operation kv.Operation
+		operation.RequireRevision(meta.ClassVolume.Key(), volumeRevision)
+		operation.DeleteSpan(kv.Span{Start: pairs[0].Key, End: pairs[len(pairs)-1].Key + "\x00"})
+		_, err := client.Apply(ctx, &operation)
+		reportDeletion(len(pairs))
+		return err
+	})
+}
+
 // withholdPair reports whether pair must not be written in the order of the scan.
 func (c *copier) withholdPair(pair kv.Pair) bool {
 	switch class := records.GetClass(pair.Key); class {
-	case meta.ClassVolume, meta.ClassPendingFence, meta.ClassSnapshotCreator, meta.ClassLateChange:
+	case meta.ClassVolume, meta.ClassOfflineLock, meta.ClassPendingFence, meta.ClassSnapshotCreator, meta.ClassLateChange:
 		return true
 	case meta.ClassEntry:
 		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,16 +24,21 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 	if err := CheckNotRestored(ctx, client, device); err != nil {
 		return Growth{}, err
 	}
-	diskSize, err := prepareDisk(device, diskSize)
+	state, _, err := meta.ReadVolumeState(ctx, client)
 	if err != nil {
+		return Growth{}, err
+	} else if err := state.WaitUntilWritable(ctx); err != nil {
+		return Growth{}, err
+	} else if diskSize, err = prepareDisk(device, state.Volume, diskSize); err != nil {
 		return Growth{}, err
 	}
 	var growth Growth
 	for {
-		volume, revision, err := meta.ReadVolume(ctx, client)
+		state, _, err := meta.ReadVolumeState(ctx, client)
 		if err != nil {
 			return Growth{}, err
 		}
+		volume, revision := state.Volume, state.VolumeRevision
 		growth.NewBytes = volume.CountBlocks() * disk.BlockSize
 		if growth.OldBytes == 0 {
 			growth.OldBytes = growth.NewBytes
@@ -46,20 +52,24 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 		var operation kv.Operation
 		operation.RequireRevision(meta.ClassVolume.Key(), revision)
 		operation.Put(meta.ClassVolume.Key(), volume.Encode())
-		if _, err := client.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
+		if _, err := state.Commit(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 			return Growth{}, err
 		}
 	}
 }
 
 // prepareDisk returns the number of bytes for the volume to span, once the disk durably has them.
-func prepareDisk(device *disk.Device, requestedSize int64) (int64, error) {
+func prepareDisk(device *disk.Device, volume meta.Volume, requestedSize int64) (int64, error) {
 	currentSize, err := device.Size()
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case requestedSize == 0:
-		requestedSize = currentSize
+	}
+	requestedSize = cmp.Or(requestedSize, currentSize)
+	volume.AreaCount = max(volume.AreaCount, volume.CountAreas(requestedSize))
+	if err := volume.CheckGeometry(); err != nil {
+		return 0, fmt.Errorf("cannot grow to %d bytes: %w", requestedSize, err)
+	}
+	switch {
 	case requestedSize > currentSize && device.IsBlockDevice():
 		return 0, fmt.Errorf("block device %q has %d bytes, fewer than the requested %d; enlarge it and rescan it on every host", device.Path(), currentSize, requestedSize)
 	case requestedSize > currentSize && device.IsRemote():

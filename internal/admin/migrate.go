@@ -14,7 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// Migrate moves a volume without members from the store of source to the empty one of target.
+// Migrate moves a volume without members from the store of source to that of target, which must be empty
+// or hold an unfinished copy of that volume.
 //
 // Two stores must never both serve one disk. A node mounts only a store whose volume record has the
 // disk's UUID, so the copy gets a random UUID, then the source gets the same, and only then the copy
@@ -25,16 +26,18 @@ func Migrate(ctx context.Context, source, target *kv.Client, device *disk.Device
 		return err
 	}
 	volume, _, err := meta.ReadVolume(ctx, source)
+	var revision int64
+	if errors.Is(err, meta.ErrRetired) {
+		volume, revision, err = findCompleteCopy(ctx, target, volume, superblock.UUID)
+	} else if err != nil {
+		err = fmt.Errorf("source: %w", err)
+	} else {
+		volume, revision, err = copyAndRetire(ctx, source, target, device, progress)
+	}
 	if err != nil {
-		return fmt.Errorf("source: %w", err)
+		return err
 	}
-	copied, revision, err := meta.ReadVolume(ctx, target)
-	if err != nil || copied.UUID != volume.UUID || volume.UUID == superblock.UUID {
-		if revision, err = copyAndRetire(ctx, source, target, device, progress); err != nil {
-			return err
-		}
-	}
-	volume.UUID = superblock.UUID
+	volume.UUID, volume.MigrationRole, volume.DiskUUID = superblock.UUID, "", uuid.Nil
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassVolume.Key(), revision)
 	operation.Put(meta.ClassVolume.Key(), volume.Encode())
@@ -45,31 +48,60 @@ func Migrate(ctx context.Context, source, target *kv.Client, device *disk.Device
 	return err
 }
 
-// copyAndRetire returns the revision of the target's volume record.
-func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.Device, progress func(string, int)) (int64, error) {
-	offline, err := records.StartOffline(ctx, source)
+// findCompleteCopy returns the target's volume record and its revision, if retired was retired in favor of that record.
+func findCompleteCopy(ctx context.Context, target *kv.Client, retired meta.Volume, diskUUID uuid.UUID) (meta.Volume, int64, error) {
+	pair, err := target.ReadKey(ctx, meta.ClassVolume.Key())
+	copied, _ := meta.DecodeVolume(pair)
+	if err == nil && (copied.UUID != retired.UUID || !isUnfinishedCopy(copied, diskUUID)) {
+		err = fmt.Errorf("source: %w", meta.ErrRetired)
+	}
+	return copied, pair.ModRevision, err
+}
+
+func isUnfinishedCopy(volume meta.Volume, diskUUID uuid.UUID) bool {
+	return volume.MigrationRole == meta.MigrationTarget && volume.DiskUUID == diskUUID
+}
+
+// copyAndRetire returns the target's volume record and its revision.
+func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.Device, progress func(string, int)) (meta.Volume, int64, error) {
+	// The first check keeps a run with the wrong disk from taking the lock.
+	if err := CheckNotRestored(ctx, source, device); err != nil {
+		return meta.Volume{}, 0, fmt.Errorf("source: %w", err)
+	}
+	offline, err := records.StartOffline(ctx, source, "migrate")
 	if err != nil {
-		return 0, err
+		return meta.Volume{}, 0, err
 	}
-	_, sourceRevision, err := meta.ReadVolume(ctx, source)
+	defer offline.Close(ctx)
+	if err := CheckNotRestored(ctx, source, device); err != nil {
+		return meta.Volume{}, 0, fmt.Errorf("source: %w", err)
+	}
+	copied := offline.Volume
+	copied.UUID, copied.MigrationRole, copied.DiskUUID = uuid.New(), meta.MigrationTarget, copied.UUID
+	targetRevision, err := copyAndCheck(ctx, source, target, offline, copied, progress)
 	if err != nil {
-		return 0, err
+		return meta.Volume{}, 0, err
 	}
-	volume, err := meta.LoadVolume(ctx, source, device)
-	if err == nil {
-		err = CheckNotRestored(ctx, source, device)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("source: %w", err)
-	}
+	offline.Volume = copied
+	// Older programs would ignore the role.
+	offline.Volume.MigrationRole, offline.Volume.FormatVersion = meta.MigrationSource, meta.FormatVersion
+	return copied, targetRevision, offline.CommitVolume(ctx, &kv.Operation{})
+}
+
+// copyAndCheck returns the revision at which the target has the volume record copied.
+func copyAndCheck(ctx context.Context, source, target *kv.Client, offline *records.Offline, copied meta.Volume, progress func(string, int)) (int64, error) {
 	expected, err := fsck.Check(ctx, source, nil, fsck.Options{Progress: progress})
 	if err := errors.Join(err, expected.Err()); err != nil {
 		return 0, fmt.Errorf("check the source: %w", err)
 	}
-	volume.UUID = uuid.New()
-	targetRevision, err := claimTarget(ctx, target, volume)
+	targetRevision, err := claimTarget(ctx, target, offline, copied)
 	if err != nil {
 		return 0, err
+	}
+	for _, span := range []kv.Span{{Start: allKeys.Start, End: meta.ClassVolume.Key()}, allKeys.After(meta.ClassVolume.Key())} {
+		if err := deleteKeys(ctx, target, span, targetRevision, func(keyCount int) { progress("delete: keys", keyCount) }); err != nil {
+			return 0, fmt.Errorf("delete the unfinished copy: %w", err)
+		}
 	}
 	scanSource := func(span kv.Span, visit func([]kv.Pair) error) error {
 		return records.Scan(ctx, source, kv.Query{Span: span}, visit)
@@ -83,22 +115,28 @@ func copyAndRetire(ctx context.Context, source, target *kv.Client, device *disk.
 	} else if actual.Totals != expected.Totals || actual.PendingWork != expected.PendingWork {
 		return 0, fmt.Errorf("the copy has %+v, but the source had %+v", actual, expected)
 	}
-	var retirement kv.Operation
-	retirement.RequireRevision(meta.ClassVolume.Key(), sourceRevision)
-	retirement.Put(meta.ClassVolume.Key(), volume.Encode())
-	return targetRevision, offline.Commit(ctx, &retirement)
+	return targetRevision, nil
 }
 
-// claimTarget writes the volume record, which no disk matches, and returns its revision.
-func claimTarget(ctx context.Context, target *kv.Client, volume meta.Volume) (int64, error) {
+// claimTarget writes the volume record, which no disk matches, and returns its revision. That stops the writes of an earlier run.
+func claimTarget(ctx context.Context, target *kv.Client, source *records.Offline, volume meta.Volume) (int64, error) {
+	previous, previousRevision, err := meta.ReadVolume(ctx, target)
 	var operation kv.Operation
-	operation.RequireEmpty(allKeys)
+	if err == nil && isUnfinishedCopy(previous, volume.DiskUUID) {
+		// If another run has overtaken this one, previous may be the only valid copy.
+		if err := source.Commit(ctx, &kv.Operation{}); err != nil {
+			return 0, err
+		}
+		operation.RequireRevision(meta.ClassVolume.Key(), previousRevision)
+	} else {
+		operation.RequireEmpty(allKeys)
+	}
 	operation.Put(meta.ClassVolume.Key(), volume.Encode())
 	if _, err := target.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return 0, err
 	}
 	stored, revision, err := meta.ReadVolume(ctx, target)
-	if (err == nil && stored.UUID != volume.UUID) || errors.Is(err, meta.ErrNoVolume) {
+	if (err == nil && stored.UUID != volume.UUID) || errors.Is(err, meta.ErrNoVolume) || errors.Is(err, meta.ErrRetired) {
 		err = errors.New("the target store already has keys of a volume of this name; use an empty store or another --to-volume")
 	}
 	return revision, err

@@ -14,8 +14,13 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// skippedIncarnations exceeds the number of joins between a backup and its restore.
-const skippedIncarnations = 1 << 16
+const (
+	// skippedIncarnations exceeds the number of joins between a backup and its restore.
+	skippedIncarnations = 1 << 16
+	// unstampedIncarnations exceeds the number of ids that a store can lose while it keeps the disk's generation.
+	// Each node stamps the disk when it joins.
+	unstampedIncarnations = 1 << 9
+)
 
 // RecoverVolume prepares a volume whose store was restored from a backup. It fences the members
 // that the backup records, and skips the incarnation ids that may have been issued since, so that no
@@ -23,13 +28,23 @@ const skippedIncarnations = 1 << 16
 //
 // Members that joined after the backup are unknown, so the caller must have stopped them.
 func RecoverVolume(ctx context.Context, config membership.Config) error {
-	members, err := membership.ListMembers(ctx, config.Client)
+	offline, err := startRecovery(ctx, config, "recover")
 	if err != nil {
 		return err
 	}
+	defer offline.Close(ctx)
+	return commitRecovery(ctx, config, offline)
+}
+
+// startRecovery fences all members, and locks the volume for command.
+func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, error) {
+	members, err := membership.ListMembers(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
 	for _, member := range members {
 		if member.IsAlive {
-			return fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
+			return nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
 		}
 	}
 	var fences errgroup.Group
@@ -37,29 +52,36 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 		fences.Go(func() error { return membership.FenceMember(ctx, config, member.Member) })
 	}
 	if err := fences.Wait(); err != nil {
-		return err
+		return nil, err
 	}
-	offline, err := records.StartOffline(ctx, config.Client)
+	return records.StartOffline(ctx, config.Client, command)
+}
+
+func commitRecovery(ctx context.Context, config membership.Config, offline *records.Offline) error {
+	stamp, err := membership.ReadStamp(ctx, config.Disk, offline.Volume)
 	if err != nil {
 		return err
 	}
-	volume, revision, err := meta.ReadVolume(ctx, config.Client)
+	state, results, err := meta.ReadVolumeState(ctx, config.Client, kv.Get(meta.ClassGeneration.Key()))
 	if err != nil {
 		return err
 	}
-	stamp, err := membership.ReadStamp(ctx, config.Disk, volume)
-	if err != nil {
-		return err
+	generation, _ := meta.DecodeNumber(results[0].GetFirst().Value)
+	skippedCount := uint64(unstampedIncarnations)
+	if state.CheckRecovered() != nil || stamp.Generation > generation || offline.Volume.FormatVersion == 1 { // Version 1 has no stamps.
+		skippedCount = skippedIncarnations
 	}
 	// The stamp covers the ids that were issued after an earlier recovery from the same backup.
-	offline.LastIncarnation = max(offline.LastIncarnation, stamp.LastIncarnation) + skippedIncarnations
+	lastID := max(offline.LastIncarnation, stamp.LastIncarnation)
+	if lastID >= meta.MaxIncarnation-skippedCount {
+		return fmt.Errorf("the volume has used %d of its %d incarnation ids, but a recovery skips %d", lastID, meta.MaxIncarnation, skippedCount)
+	}
+	offline.LastIncarnation = lastID + skippedCount
 	// Older nodes would ignore RecoveryID and the generation.
-	volume.RecoveryID, volume.FormatVersion = rand.Text(), meta.FormatVersion
+	offline.Volume.RecoveryID, offline.Volume.FormatVersion = rand.Text(), meta.FormatVersion
 	var operation kv.Operation
-	operation.RequireRevision(meta.ClassVolume.Key(), revision)
-	operation.Put(meta.ClassVolume.Key(), volume.Encode())
-	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(stamp.Generation))
-	return offline.Commit(ctx, &operation)
+	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(max(stamp.Generation, generation)))
+	return offline.CommitVolume(ctx, &operation)
 }
 
 // CheckNotRestored fails if the volume on device needs RecoverVolume. It precedes each other change by a

@@ -32,11 +32,9 @@ var transientClasses = []meta.Class{
 // The volume record names the snapshot from the first deletion to the end, which stops every join. Each phase
 // rewrites the record and its concurrent writes require that revision, so a delayed one has no effect.
 type restorer struct {
-	client         *kv.Client
-	offline        *records.Offline
-	volume         meta.Volume
-	volumeRevision int64
-	progress       func(phase string, count int)
+	client   *kv.Client
+	offline  *records.Offline
+	progress func(phase string, count int)
 }
 
 // RestoreSnapshot replaces all files of a volume that has no live member by those of a snapshot, and returns
@@ -46,7 +44,15 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 	if err != nil {
 		return fsck.Report{}, err
 	}
-	r := &restorer{client: config.Client, progress: options.Progress}
+	if err := reader.VerifySegments(ctx); err != nil {
+		return fsck.Report{}, err
+	}
+	offline, err := startRecovery(ctx, config, "snapshot restore")
+	if err != nil {
+		return fsck.Report{}, err
+	}
+	defer offline.Close(ctx)
+	r := &restorer{client: config.Client, offline: offline, progress: options.Progress}
 	if err := r.prepareVolume(ctx, config, reader); err != nil {
 		return fsck.Report{}, err
 	} else if err := r.deleteFiles(ctx); err != nil {
@@ -60,50 +66,28 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 		return fsck.Report{}, err
 	}
 	hook.Pause(hook.BeforeRestoreCompletion)
-	r.volume.RestoringSnapshot = ""
+	offline.Volume.RestoringSnapshot = ""
 	return report, r.writeVolume(ctx)
 }
 
-func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) (err error) {
-	if err := reader.VerifySegments(ctx); err != nil {
-		return err
-	} else if err := RecoverVolume(ctx, config); err != nil {
-		return err
-	}
-	if r.offline, err = records.StartOffline(ctx, r.client); err != nil {
-		return err
-	} else if r.volume, r.volumeRevision, err = meta.ReadVolume(ctx, r.client); err != nil {
+func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) error {
+	// A later deletion fails the next offline commit, or is refused.
+	if err := reader.CheckExists(ctx); err != nil {
 		return err
 	}
-	r.volume.RestoringSnapshot = reader.Record.Name
-	return reader.CheckExists(ctx) // A later deletion fails the next offline commit, or is refused.
+	r.offline.Volume.RestoringSnapshot = reader.Record.Name
+	return commitRecovery(ctx, config, r.offline)
 }
 
 func (r *restorer) writeVolume(ctx context.Context) error {
-	var operation kv.Operation
-	operation.RequireRevision(meta.ClassVolume.Key(), r.volumeRevision)
-	operation.Put(meta.ClassVolume.Key(), r.volume.Encode())
-	err := r.offline.Commit(ctx, &operation)
-	r.volumeRevision = r.offline.GetRevision()
-	return err
+	return r.offline.CommitVolume(ctx, &kv.Operation{})
 }
 
 func (r *restorer) deleteFiles(ctx context.Context) error {
-	if err := r.writeVolume(ctx); err != nil {
-		return err
-	}
 	for _, class := range slices.Concat(meta.FileClasses, transientClasses) {
-		err := records.Scan(ctx, r.client, kv.Query{Span: class.GetSpan(), KeysOnly: true}, func(pairs []kv.Pair) error {
-			if len(pairs) == 0 {
-				return nil
-			}
-			r.progress("delete: keys", len(pairs))
-			var operation kv.Operation
-			operation.RequireRevision(meta.ClassVolume.Key(), r.volumeRevision)
-			operation.DeleteSpan(kv.Span{Start: pairs[0].Key, End: pairs[len(pairs)-1].Key + "\x00"})
-			_, err := r.client.Apply(ctx, &operation)
+		err := deleteKeys(ctx, r.client, class.GetSpan(), r.offline.GetVolumeRevision(), func(keyCount int) {
+			r.progress("delete: keys", keyCount)
 			hook.Pause(hook.AfterRestoreDeletion)
-			return err
 		})
 		if err != nil {
 			return err
@@ -133,5 +117,5 @@ func (r *restorer) copyFiles(ctx context.Context, reader *snapshot.Reader) error
 			return visit(batch)
 		})
 		return group.Wait()
-	}, r.client, r.volumeRevision, r.progress)
+	}, r.client, r.offline.GetVolumeRevision(), r.progress)
 }

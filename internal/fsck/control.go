@@ -31,8 +31,6 @@ func CountPendingWork(ctx context.Context, client *kv.Client) (PendingWork, erro
 	return PendingWork{results[0].Count + int64(len(log.Orphans)), results[1].Count, results[2].Count + int64(len(log.Allocations))}, nil
 }
 
-func decodeNumber(pair kv.Pair) (uint64, error) { return meta.DecodeNumber(pair.Value) }
-
 // controlClasses are the classes whose values no other part of the check decodes.
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,

@@ -395,8 +395,9 @@ func testQuarantine(t *testing.T, v *volume) {
 
 func testRepairIsOffline(t *testing.T, v *volume) {
 	deleteEntries("/small")(v)
-	offline, err := records.StartOffline(t.Context(), v.Client)
+	offline, err := records.StartOffline(t.Context(), v.Client, "test")
 	require.NoError(t, err)
+	offline.Close(t.Context()) // As after a pause that outlasts the lock.
 	v.Use(func(*headless.Node) {
 		_, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
 		require.ErrorContains(t, err, `such as node "test"`)

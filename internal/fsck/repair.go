@@ -9,6 +9,7 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 )
@@ -60,8 +61,12 @@ type repairer struct {
 // It discards no data. Files without a name, blocks without a file, and records that it has to remove
 // go to /lost+found. It writes only to free blocks. It can be interrupted and run again.
 func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options Options) (Report, error) {
-	offline, err := records.StartOffline(ctx, client)
+	offline, err := records.StartOffline(ctx, client, "fsck --repair")
 	if err != nil {
+		return Report{}, err
+	}
+	defer offline.Close(ctx)
+	if err := membership.CheckNotRestored(ctx, client, device, offline.Volume); err != nil {
 		return Report{}, err
 	}
 	return newRepairer(client, device, offline).repairAll(ctx, options)

@@ -59,7 +59,7 @@ func startSpacePass(ctx context.Context, c *checker, previous *spacePass) (*spac
 		unreferenced: newBlockSet(volume), conflicts: newBlockSet(volume), used: newBlockSet(volume),
 		owners: map[uint64]string{}, undecided: newBlockSet(volume),
 	}
-	s.lastIncarnation, _ = decodeNumber(snapshot.Results[1].GetFirst()) // checkControlKeys reports an error.
+	s.lastIncarnation, _ = meta.DecodeCounter(snapshot.Results[1].GetFirst().Value) // checkControlKeys reports an error.
 	c.checkUsageTotal(snapshot.Results[2].GetFirst(), snapshot.Results[3].Pairs)
 	mergePair, isUnchanged := snapshot.Results[2].GetFirst(), true
 	for pageIndex := uint64(0); pageIndex*meta.AreasPerUsagePage < volume.AreaCount; pageIndex++ {

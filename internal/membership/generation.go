@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 // GenerationInterval is the time between two advances of the generation by the oldest member.
 const GenerationInterval = time.Second
 
-// ErrStoreRestored reports a store that has lost changes. It would issue incarnation ids and inode numbers twice.
-var ErrStoreRestored = errors.New("the key store was restored from a backup or has lost data")
+// ErrStoreRestored is meta.ErrStoreRestored.
+var ErrStoreRestored = meta.ErrStoreRestored
 
 // DiskReader reads whole blocks of the volume's disk.
 type DiskReader interface {
@@ -48,29 +49,20 @@ func CheckNotRestored(ctx context.Context, client *kv.Client, device DiskReader,
 // stamp proves that the store has lost commits. Only a caller that has passed this check advances the
 // generation, so unlike the store's revision it cannot catch up.
 func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) (stored meta.GenerationStamp, revision int64, err error) {
-	const advice = "stop every node, then run 'leasefs recover --checksums'"
 	stamp, err := ReadStamp(ctx, device, volume)
 	if err != nil {
 		return stored, 0, err
 	}
-	restoreRevision, err := client.ReadRestoreRevision(ctx)
+	state, results, err := meta.ReadVolumeState(ctx, client, kv.Get(meta.ClassGeneration.Key()))
 	if err != nil {
 		return stored, 0, err
 	}
-	snapshot, err := client.ReadAlone(ctx, kv.Get(meta.ClassVolume.Key()), kv.Get(meta.ClassGeneration.Key()), kv.Get(meta.ClassIncarnation.Key()))
-	if err != nil {
-		return stored, 0, err
-	}
-	// A counter that does not decode counts as 0. The recover command rewrites all three keys.
-	generation := snapshot.Results[1].GetFirst()
+	// A counter that does not decode counts as 0. The recover command rewrites both counters.
+	generation := results[0].GetFirst()
 	stored.Generation, _ = meta.DecodeNumber(generation.Value)
-	stored.LastIncarnation, _ = meta.DecodeNumber(snapshot.Results[2].GetFirst().Value)
-	if current, _ := meta.DecodeVolume(snapshot.Results[0].GetFirst()); current.RestoringSnapshot != "" {
-		err = current.CheckRestoreComplete()
-	} else if restoreRevision > snapshot.Results[0].GetFirst().ModRevision {
-		err = fmt.Errorf("%w: it records a restore at revision %d; %s", ErrStoreRestored, restoreRevision, advice)
-	} else if stamp.Generation > stored.Generation {
-		err = fmt.Errorf("%w: it has generation %d, but the disk has %d; %s", ErrStoreRestored, stored.Generation, stamp.Generation, advice)
+	stored.LastIncarnation, _ = meta.DecodeCounter(state.Counter.Value)
+	if err = cmp.Or(state.Volume.CheckComplete(), state.CheckRecovered()); err == nil && stamp.Generation > stored.Generation {
+		err = fmt.Errorf("%w: it has generation %d, but the disk has %d; %s", ErrStoreRestored, stored.Generation, stamp.Generation, meta.RecoveryAdvice)
 	}
 	return stored, generation.ModRevision, err
 }

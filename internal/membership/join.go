@@ -52,18 +52,18 @@ func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
 }
 
 // Join makes the node a member of the volume. It fails if the node and a member cannot fence each
-// other, if a member runs an older release, or if the store was restored or now holds another volume.
+// other, if a member runs an older release, if an offline command runs, or if the store was restored or now holds another volume.
 func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation, error) {
 	peers, err := ListMembers(ctx, config.Client)
 	if err != nil {
 		return nil, err
 	}
 	// This read follows that of the peers, so if it finds an older format, all of them use it.
-	current, _, err := readVolume(ctx, config.Client, volume)
+	current, err := readVolume(ctx, config.Client, volume)
 	if err != nil {
 		return nil, err
 	}
-	if err := waitForPredecessors(ctx, config, peers, current.FormatVersion); err != nil {
+	if err := waitForPredecessors(ctx, config, peers, current.Volume.FormatVersion); err != nil {
 		return nil, err
 	}
 	if err := waitForPendingFences(ctx, config); err != nil {
@@ -72,7 +72,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := checkLivePeer(ctx, config, peers); err != nil {
 		return nil, err
 	}
-	id, err := issueID(ctx, config.Client)
+	id, err := issueID(ctx, config.Client, volume)
 	if err != nil {
 		return nil, err
 	}
@@ -151,24 +151,25 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 }
 
 // issueID returns an id that no other caller gets. A lost reply only skips an id.
-func issueID(ctx context.Context, client *kv.Client) (uint64, error) {
+func issueID(ctx context.Context, client *kv.Client, volume meta.Volume) (uint64, error) {
 	key := meta.ClassIncarnation.Key()
 	for backoff := time.Millisecond; ; {
 		start := time.Now()
-		pair, err := client.ReadKey(ctx, key)
+		state, err := readVolume(ctx, client, volume)
 		if err != nil {
 			return 0, err
 		}
-		lastID, err := meta.DecodeNumber(pair.Value)
+		lastID, err := meta.DecodeCounter(state.Counter.Value)
 		if err != nil {
 			return 0, err
 		}
-		if lastID+1 >= 1<<(meta.InodeNumberBits-meta.InodeSequenceBits) {
+		if lastID >= meta.MaxIncarnation {
 			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
 		}
 		var operation kv.Operation
-		operation.RequireRevision(key, pair.ModRevision)
-		operation.Put(key, meta.EncodeNumber(lastID+1))
+		state.RequireUnchanged(&operation)
+		operation.RequireRevision(key, state.Counter.ModRevision)
+		operation.Put(key, meta.EncodeCounter(lastID+1, state.Volume.FormatVersion))
 		if _, err := client.Apply(ctx, &operation); !errors.Is(err, kv.ErrConflict) {
 			return lastID + 1, err
 		}
@@ -192,19 +193,19 @@ func (i *Incarnation) register(ctx context.Context) error {
 	}
 	i.leases.joinLease = lease
 	i.leases.set(lease)
-	for triedRevision := int64(0); ; {
-		volume, revision, err := readVolume(ctx, i.Client, i.volume)
+	for tried := new(meta.VolumeState); ; {
+		state, err := readVolume(ctx, i.Client, i.volume)
 		switch {
 		case err != nil:
 			return err
-		case revision != triedRevision: // A concurrent upgrade or grow only causes another attempt.
-			triedRevision = revision
-		case volume.FormatVersion < meta.FormatVersion:
+		case state.VolumeRevision != tried.VolumeRevision || state.Counter.ModRevision != tried.Counter.ModRevision:
+			tried = state // A concurrent upgrade, grow or offline command only causes another attempt.
+		case state.Volume.FormatVersion < meta.FormatVersion:
 			return fmt.Errorf("cannot share the volume with a node that has just joined: %w", ErrOlderMember)
 		default:
 			return kv.ErrConflict
 		}
-		if err := i.commitJoin(ctx, volume, revision); !errors.Is(err, kv.ErrConflict) {
+		if err := i.commitJoin(ctx, state); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
@@ -212,13 +213,15 @@ func (i *Incarnation) register(ctx context.Context) error {
 
 // commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a revoked
 // member: the tombstone key stops it until its lease is revoked.
-func (i *Incarnation) commitJoin(ctx context.Context, volume meta.Volume, volumeRevision int64) error {
+func (i *Incarnation) commitJoin(ctx context.Context, state *meta.VolumeState) error {
 	memberKey := meta.ClassMember.Key(i.ID)
 	var operation kv.Operation
-	operation.RequireRevision(meta.ClassVolume.Key(), volumeRevision)
+	state.RequireUnchanged(&operation)
 	operation.RequireRevision(memberKey, 0)
 	operation.RequireRevision(meta.ClassTombstone.Key(i.ID), 0)
-	planUpgrade(&operation, volume)
+	if err := planUpgrade(&operation, state); err != nil {
+		return err
+	}
 	i.putMemberKeys(&operation, i.leases.joinLease)
 	operation.Put(meta.ClassHorizon.Key(i.ID), meta.EncodeNumber(uint64(i.Client.GetRevision())))
 	_, err := i.Client.Apply(ctx, &operation)

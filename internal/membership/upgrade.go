@@ -10,30 +10,39 @@ import (
 )
 
 // ErrOlderMember reports a member that would ignore the keys and locks of meta.FormatVersion.
-var ErrOlderMember = errors.New("it runs leasefs 0.3 or older; unmount every such node before the first mount with this version")
+var ErrOlderMember = errors.New("it runs leasefs 0.4 or older; unmount every such node before the first mount with this version")
 
-// readVolume returns the current volume record and its revision. It fails unless that record continues
+// readVolume returns the current state of the volume. It fails unless that allows a join, and its record continues
 // expected, because the node's caches and open files outlive its incarnations.
-func readVolume(ctx context.Context, client *kv.Client, expected meta.Volume) (meta.Volume, int64, error) {
-	volume, revision, err := meta.ReadVolume(ctx, client)
+func readVolume(ctx context.Context, client *kv.Client, expected meta.Volume) (*meta.VolumeState, error) {
+	state, _, err := meta.ReadVolumeState(ctx, client)
+	if err == nil {
+		err = state.WaitUntilWritable(ctx)
+	}
 	switch {
 	case err != nil:
-	case volume.UUID != expected.UUID:
-		err = fmt.Errorf("the key store now holds volume %s instead of %s", volume.UUID, expected.UUID)
-	case volume.RecoveryID != expected.RecoveryID:
+	case state.Volume.UUID != expected.UUID:
+		err = fmt.Errorf("the key store now holds volume %s instead of %s", state.Volume.UUID, expected.UUID)
+	case state.Volume.RecoveryID != expected.RecoveryID:
 		err = fmt.Errorf("%w since this node was mounted; mount it again", ErrStoreRestored)
 	}
-	return volume, revision, err
+	return state, err
 }
 
 // planUpgrade makes a join raise the format version of a volume that has an older one.
 //
 // A join of any release decodes the volume record and commits only if it is unchanged. So all members of a
 // volume with an older version run an older release, and after this commit no such node can join.
-func planUpgrade(operation *kv.Operation, volume meta.Volume) {
-	if volume.FormatVersion < meta.FormatVersion {
-		volume.FormatVersion = meta.FormatVersion
-		operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
-		operation.Put(meta.ClassVolume.Key(), volume.Encode())
+func planUpgrade(operation *kv.Operation, state *meta.VolumeState) error {
+	volume := state.Volume
+	if volume.FormatVersion == meta.FormatVersion {
+		return nil
 	}
+	volume.FormatVersion = meta.FormatVersion
+	lastID, err := meta.DecodeCounter(state.Counter.Value)
+	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+	operation.RequireRevision(meta.ClassIncarnation.Key(), state.Counter.ModRevision)
+	operation.Put(meta.ClassVolume.Key(), volume.Encode())
+	operation.Put(meta.ClassIncarnation.Key(), meta.EncodeCounter(lastID, volume.FormatVersion))
+	return err
 }

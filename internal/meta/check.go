@@ -38,7 +38,9 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
-	case ClassIncarnation, ClassGeneration, ClassHorizon, ClassOrphan, ClassCompactionOwner, ClassPreallocation, ClassUsageState:
+	case ClassIncarnation:
+		_, err = DecodeCounter(pair.Value)
+	case ClassGeneration, ClassHorizon, ClassOrphan, ClassCompactionOwner, ClassPreallocation, ClassUsageState:
 		_, err = DecodeNumber(pair.Value)
 	}
 	return err

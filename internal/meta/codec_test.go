@@ -160,7 +160,7 @@ func TestDecodersRejectInvalidGeometry(t *testing.T) {
 	_, err := meta.DecodeExtentBlock(buildPair(make(meta.ExtentBlock, meta.ChunksPerExtentBlock+1).Encode()))
 	require.ErrorIs(t, err, meta.ErrCorrupt)
 	for expected, volume := range map[string]meta.Volume{
-		"format version 3": {FormatVersion: 3, AreaBlocks: 64, AreaCount: 1},
+		"format version 4": {FormatVersion: 4, AreaBlocks: 64, AreaCount: 1},
 		"0 areas":          {FormatVersion: 1, AreaBlocks: 64},
 		"100 blocks":       {FormatVersion: 1, AreaBlocks: 100, AreaCount: 1},
 	} {

@@ -16,7 +16,7 @@ type Class string
 // The key classes, with the components that follow the class byte and the value.
 const (
 	ClassVolume      Class = "V" // Volume.
-	ClassIncarnation Class = "N" // The last incarnation id that was issued.
+	ClassIncarnation Class = "N" // The last incarnation id that was issued, from EncodeCounter.
 	ClassAlive       Class = "A" // incarnation: empty, with the incarnation's lease.
 	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
 	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 
@@ -23,15 +24,23 @@ type Member struct {
 	FenceError string `json:"fence_error,omitempty"`
 	// TakeoverCount is how often a further node has started to fence the member.
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
+	// HasMarker tells that the byte markedFormatVersion precedes the JSON. It is false for a member of an older release.
+	HasMarker bool `json:"-"`
 }
 
 // Encode returns the stored form of the record.
-func (m Member) Encode() []byte { return encodeJSON(m) }
+func (m Member) Encode() []byte {
+	if m.HasMarker {
+		return append([]byte{markedFormatVersion}, encodeJSON(m)...)
+	}
+	return encodeJSON(m)
+}
 
 // DecodeMember decodes a pair of ClassMember.
 func DecodeMember(pair kv.Pair) (Member, error) {
-	member := Member{Incarnation: GetKeyNumber(pair.Key, 0)}
-	if err := json.Unmarshal(pair.Value, &member); err != nil {
+	value, hasMarker := bytes.CutPrefix(pair.Value, []byte{markedFormatVersion})
+	member := Member{Incarnation: GetKeyNumber(pair.Key, 0), HasMarker: hasMarker}
+	if err := json.Unmarshal(value, &member); err != nil {
 		return Member{}, fmt.Errorf("member %d: %w: %w", member.Incarnation, ErrCorrupt, err)
 	}
 	return member, nil

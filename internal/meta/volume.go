@@ -16,7 +16,7 @@ import (
 
 const (
 	// FormatVersion is the version of the stored format that this program writes. It includes all earlier ones.
-	FormatVersion = 2
+	FormatVersion = 3
 	// FirstDataBlock is the first block of area 0. Earlier blocks are reserved for the superblock.
 	FirstDataBlock = 256
 	// MinDiskSize is the smallest disk that can be formatted.
@@ -30,6 +30,20 @@ const (
 // ErrNoVolume reports that the store holds no volume of the configured name.
 var ErrNoVolume = errors.New("the key store holds no such volume; run leasefs format first")
 
+// MigrationRole is the part that a store has in the move of a volume. It is empty for a store that serves the volume.
+type MigrationRole string
+
+// The roles of the two stores of a move.
+const (
+	// MigrationTarget has a copy that may be incomplete.
+	MigrationTarget MigrationRole = "target"
+	// MigrationSource is retired for good, because the target has a complete copy.
+	MigrationSource MigrationRole = "source"
+)
+
+// ErrRetired reports a MigrationSource.
+var ErrRetired = errors.New("'leasefs migrate' has moved the volume to another key store, so this one holds a different volume that is retired; change the endpoints")
+
 // Volume is the identity and geometry of a volume. It is stored as JSON, so that any version can
 // read FormatVersion.
 type Volume struct {
@@ -42,6 +56,25 @@ type Volume struct {
 	RecoveryID string `json:"recovery_id,omitempty"`
 	// RestoringSnapshot is the name of a snapshot whose restore has begun, but not finished.
 	RestoringSnapshot string `json:"restoring_snapshot,omitempty"`
+	// With a MigrationRole, UUID is a random one that both stores share, and DiskUUID is that of the volume.
+	MigrationRole MigrationRole `json:"migration_role,omitempty"`
+	DiskUUID      uuid.UUID     `json:"disk_uuid,omitzero"`
+}
+
+// CheckComplete fails while an offline command has begun to write the files of the volume, but not finished.
+func (v Volume) CheckComplete() error {
+	if v.MigrationRole == MigrationTarget {
+		return errors.New("the migration to this key store has not finished; wait for it, or run 'leasefs migrate' again")
+	}
+	return v.CheckRestoreComplete()
+}
+
+// CheckGeometry fails unless the areas have a valid size, and all their blocks a valid number.
+func (v Volume) CheckGeometry() error {
+	if v.AreaBlocks < minAreaBlocks || v.AreaBlocks > maxAreaBlocks || v.AreaBlocks%64 != 0 || v.AreaCount == 0 || v.AreaCount > maxBlock/v.AreaBlocks {
+		return fmt.Errorf("the volume would have %d areas of %d blocks, expected 1 to %d blocks in all", v.AreaCount, v.AreaBlocks, uint64(maxBlock))
+	}
+	return nil
 }
 
 // NewVolume returns the record of a new volume on a disk of diskSize bytes.
@@ -55,7 +88,7 @@ func NewVolume(diskSize int64) (Volume, error) {
 		AreaBlocks: min(max(uint64(1)<<(bits.Len64(idealBlocks)-1), minAreaBlocks), maxAreaBlocks),
 	}
 	volume.AreaCount = volume.CountAreas(diskSize)
-	return volume, nil
+	return volume, volume.CheckGeometry()
 }
 
 // CountAreas returns how many whole areas fit on a disk of diskSize bytes.
@@ -75,7 +108,7 @@ func (v Volume) CountBlocks() uint64 { return v.AreaCount * v.AreaBlocks }
 // Encode returns the stored form of the record.
 func (v Volume) Encode() []byte { return encodeJSON(v) }
 
-// DecodeVolume decodes the pair at ClassVolume.
+// DecodeVolume decodes the pair at ClassVolume. It returns the record together with ErrRetired.
 func DecodeVolume(pair kv.Pair) (Volume, error) {
 	if !pair.Exists() {
 		return Volume{}, ErrNoVolume
@@ -87,9 +120,10 @@ func DecodeVolume(pair kv.Pair) (Volume, error) {
 	if err := checkFormatVersion("key store", volume.FormatVersion); err != nil {
 		return Volume{}, err
 	}
-	if volume.AreaBlocks < minAreaBlocks || volume.AreaBlocks > maxAreaBlocks || volume.AreaBlocks%64 != 0 ||
-		volume.AreaCount == 0 || volume.AreaCount > maxBlock/volume.AreaBlocks {
+	if volume.CheckGeometry() != nil {
 		return Volume{}, fmt.Errorf("volume with %d areas of %d blocks: %w", volume.AreaCount, volume.AreaBlocks, ErrCorrupt)
+	} else if volume.MigrationRole == MigrationSource {
+		return volume, ErrRetired
 	}
 	return volume, nil
 }
@@ -116,7 +150,9 @@ func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Vo
 	if err != nil {
 		return Volume{}, err
 	}
-	if superblock.UUID != volume.UUID {
+	if superblock.UUID == volume.DiskUUID && volume.MigrationRole == MigrationTarget {
+		return Volume{}, volume.CheckComplete()
+	} else if superblock.UUID != volume.UUID {
 		return Volume{}, fmt.Errorf("disk %q belongs to volume %s, but the key store holds a different volume, %s", device.Path(), superblock.UUID, volume.UUID)
 	}
 	diskSize, err := device.Size()

@@ -16,10 +16,11 @@ import (
 
 // SetLimits applies update to the limits of account. It returns after the time in which nodes read them.
 func SetLimits(ctx context.Context, client *kv.Client, account meta.Account, update func(*meta.Limits)) error {
-	if volume, _, err := meta.ReadVolume(ctx, client); err != nil {
+	state, _, err := meta.ReadVolumeState(ctx, client)
+	if err != nil {
 		return err
-	} else if volume.FormatVersion < meta.FormatVersion {
-		return fmt.Errorf("the volume has format version %d, whose nodes ignore quotas; mount it with this version first", volume.FormatVersion)
+	} else if version := state.Volume.FormatVersion; version < meta.FormatVersion {
+		return fmt.Errorf("the volume has format version %d, whose nodes may ignore quotas; mount it with this version first", version)
 	}
 	for key := account.GetKey(meta.ClassLimits); ; {
 		snapshot, err := client.Read(ctx, kv.Get(key))
@@ -35,7 +36,7 @@ func SetLimits(ctx context.Context, client *kv.Client, account meta.Account, upd
 		} else {
 			operation.Put(key, limits.Encode())
 		}
-		if _, err := client.Apply(ctx, &operation); err == nil {
+		if _, err := state.Commit(ctx, &operation); err == nil {
 			return wait.Sleep(ctx, 2*pollInterval)
 		} else if !errors.Is(err, kv.ErrConflict) {
 			return err

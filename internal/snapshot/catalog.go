@@ -20,29 +20,26 @@ import (
 // ErrNotFound reports a name that no complete snapshot has.
 var ErrNotFound = errors.New("no such snapshot (see 'leasefs snapshot list')")
 
-// catalog is the snapshot records of a volume at revision.
+// catalog is the snapshot records of a volume at one revision.
 type catalog struct {
-	client         *kv.Client
-	revision       int64
-	volume         meta.Volume
-	volumeRevision int64
+	client *kv.Client
+	volume meta.Volume
 	// records are those that are complete or being created, oldest first.
 	records []meta.Snapshot
-	// counter is the pair of meta.ClassIncarnation.
-	counter kv.Pair
+	state   *meta.VolumeState
+	// counterRevision is that of meta.ClassIncarnation, which each change of records rewrites.
+	counterRevision int64
 }
 
 func readCatalog(ctx context.Context, client *kv.Client) (*catalog, error) {
-	state, err := client.ReadAlone(ctx, kv.Get(meta.ClassVolume.Key()), kv.Get(meta.ClassIncarnation.Key()),
-		kv.List(meta.ClassSnapshot.Key()), kv.List(meta.ClassSnapshotCreator.Key()))
+	state, results, err := meta.ReadVolumeState(ctx, client, kv.List(meta.ClassSnapshot.Key()), kv.List(meta.ClassSnapshotCreator.Key()))
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{client: client, revision: state.Revision, volumeRevision: state.Results[0].GetFirst().ModRevision, counter: state.Results[1].GetFirst()}
-	c.records, _ = meta.PartitionSnapshots(state.Results[2].Pairs, state.Results[3].Pairs)
+	c := &catalog{client: client, volume: state.Volume, state: state, counterRevision: state.Counter.ModRevision}
+	c.records, _ = meta.PartitionSnapshots(results[0].Pairs, results[1].Pairs)
 	slices.SortFunc(c.records, func(x, y meta.Snapshot) int { return x.CreatedAt.Compare(y.CreatedAt) })
-	c.volume, err = meta.DecodeVolume(state.Results[0].GetFirst())
-	return c, err
+	return c, nil
 }
 
 func (c *catalog) findComplete(name string) (meta.Snapshot, error) {
@@ -54,18 +51,17 @@ func (c *catalog) findComplete(name string) (meta.Snapshot, error) {
 	return meta.Snapshot{}, fmt.Errorf("snapshot %q: %w", name, ErrNotFound)
 }
 
-// commit requires and rewrites the incarnation counter, as an offline command does. So it ends such a
-// command, and conflicts if one has committed since the previous call.
+// commit conflicts if another command has committed since the previous call. It fails unless the volume is writable.
 func (c *catalog) commit(ctx context.Context, operation *kv.Operation) (int64, error) {
-	key := meta.ClassIncarnation.Key()
-	operation.RequireRevision(key, c.counter.ModRevision)
-	operation.Put(key, c.counter.Value)
-	revision, commitErr := c.client.Apply(ctx, operation)
-	var err error
-	if c.counter, err = c.client.ReadKey(ctx, key); err != nil {
+	if err := c.state.WaitUntilWritable(ctx); err != nil {
 		return 0, err
+	} else if c.state.Counter.ModRevision != c.counterRevision {
+		c.counterRevision = c.state.Counter.ModRevision
+		return 0, kv.ErrConflict
 	}
-	return revision, commitErr
+	revision, err := c.state.Commit(ctx, operation)
+	c.counterRevision = c.state.Counter.ModRevision
+	return revision, err
 }
 
 // List returns the snapshots that are complete or being created, oldest first.
@@ -79,24 +75,27 @@ func List(ctx context.Context, client *kv.Client) ([]meta.Snapshot, error) {
 
 // Delete removes a snapshot and returns its space. After an interruption, a node completes the removal.
 func Delete(ctx context.Context, client *kv.Client, name string) error {
-	var id uint64
+	c, err := readCatalog(ctx, client)
+	if err != nil {
+		return err
+	}
+	record, err := c.findComplete(name)
+	if err != nil {
+		return err
+	}
+	return deleteRecord(ctx, client, record)
+}
+
+// deleteRecord succeeds if the snapshot with the id of record is already deleted.
+func deleteRecord(ctx context.Context, client *kv.Client, record meta.Snapshot) error {
+	record.IsComplete = false
 	err := kv.RetryConflicts(func() error {
 		c, err := readCatalog(ctx, client)
-		if err != nil {
+		if err != nil || !slices.ContainsFunc(c.records, func(other meta.Snapshot) bool { return other.ID == record.ID }) {
 			return err
 		}
-		record, err := c.findComplete(name)
-		switch {
-		case id != 0 && record.ID != id:
-			return nil // An earlier attempt took effect.
-		case err != nil:
-			return err
-		case c.volume.RestoringSnapshot == name:
-			return c.volume.CheckRestoreComplete()
-		}
-		id, record.IsComplete = record.ID, false
 		var operation kv.Operation
-		operation.Put(meta.ClassSnapshot.Key(id), record.Encode())
+		operation.Put(meta.ClassSnapshot.Key(record.ID), record.Encode())
 		_, err = c.commit(ctx, &operation)
 		return err
 	})
@@ -121,7 +120,7 @@ func Prune(ctx context.Context, client *kv.Client, prefix string, keptCount int)
 	records, err := List(ctx, client)
 	records = slices.DeleteFunc(records, func(record meta.Snapshot) bool { return !record.IsComplete || !strings.HasPrefix(record.Name, prefix) })
 	for _, record := range records[:max(len(records)-keptCount, 0)] {
-		if err := Delete(ctx, client, record.Name); err != nil {
+		if err := deleteRecord(ctx, client, record); err != nil {
 			return deletedNames, err
 		}
 		deletedNames = append(deletedNames, record.Name)

@@ -94,10 +94,14 @@ func (c *creator) register(ctx context.Context, client *kv.Client) (err error) {
 	}
 	if len(c.records) >= maxSnapshotCount {
 		return fmt.Errorf("the volume has the maximum of %d snapshots", maxSnapshotCount)
+	} else if err := c.state.CheckRecovered(); err != nil {
+		return err
 	} else if c.volume.FormatVersion < meta.FormatVersion {
 		return fmt.Errorf("the volume has format version %d; mount it with this release first", c.volume.FormatVersion)
-	} else if err := c.volume.CheckRestoreComplete(); err != nil {
-		return err
+	}
+	// The times order the records, so they increase whatever the clocks.
+	if last := len(c.records) - 1; last >= 0 && !c.record.CreatedAt.After(c.records[last].CreatedAt) {
+		c.record.CreatedAt = c.records[last].CreatedAt.Add(time.Nanosecond)
 	}
 	var operation kv.Operation
 	operation.Put(meta.ClassSnapshot.Key(c.record.ID), c.record.Encode())

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"context"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/admin"
@@ -24,7 +26,7 @@ func runMigrate(t *testing.T, source, target *testvolume.Volume) harness.Result 
 
 func requireUnmountable(t *testing.T, v *testvolume.Volume) {
 	_, err := headless.Join(t.Context(), v.Config, v.Device, fence.Config{NodeName: "test"})
-	require.ErrorContains(t, err, "a different volume")
+	require.ErrorContains(t, err, "'leasefs migrate'")
 }
 
 func TestMigrate(t *testing.T) {
@@ -78,21 +80,33 @@ func TestMigrate(t *testing.T) {
 		source.Delete(source.GetEntryKey("/small"))
 		runMigrate(t, source, target).RequireFailure(t, "check the source", "/small")
 	})
-	runWithVolumes("a join during the copy", func(t *testing.T, source, target *testvolume.Volume) {
-		err := admin.Migrate(t.Context(), source.Client, target.Client, source.Device, func(phase string, _ int) {
-			if strings.HasPrefix(phase, "copy") {
-				source.Use(func(*headless.Node) {})
+	runWithVolumes("a join and an interruption during the copy", func(t *testing.T, source, target *testvolume.Volume) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		err := admin.Migrate(ctx, source.Client, target.Client, source.Device, func(phase string, _ int) {
+			if strings.HasPrefix(phase, "copy") && ctx.Err() == nil {
+				_, err := headless.Join(t.Context(), source.Config, source.Device, fence.Config{NodeName: "test"})
+				assert.ErrorIs(t, err, meta.ErrOfflineLocked)
+				cancel()
 			}
 		})
 		require.Error(t, err)
 		requireUnmountable(t, target)
 		require.Equal(t, expectedTree, source.ReadTree())
+		target.Put(meta.EntryKey(meta.RootInode, "outdated"), []byte("left by the first run"))
+		runMigrate(t, source, target).RequireSuccess(t)
+		require.Equal(t, expectedTree, target.ReadTree())
 	})
 	runWithVolumes("an interruption before the last step", func(t *testing.T, source, target *testvolume.Volume) {
 		runMigrate(t, source, target).RequireSuccess(t)
-		retired := source.Get(meta.ClassVolume.Key())
-		target.Put(retired.Key, retired.Value)
+		copied, err := meta.DecodeVolume(source.Get(meta.ClassVolume.Key()))
+		require.ErrorIs(t, err, meta.ErrRetired)
+		copied.MigrationRole = meta.MigrationTarget
+		target.Put(meta.ClassVolume.Key(), copied.Encode())
 		requireUnmountable(t, target)
+		otherDisk := *source
+		otherDisk.Device = testvolume.Format(t, builtin, meta.MinDiskSize).Device
+		runMigrate(t, &otherDisk, target).RequireFailure(t, "retired")
 		runMigrate(t, source, target).RequireSuccess(t)
 		require.Equal(t, expectedTree, target.ReadTree())
 	})

@@ -21,10 +21,12 @@ func TestCommitRecognizesItsOwnAttemptAfterALostReply(t *testing.T) {
 			dropsNextReply = false
 			return delivery
 		}, nil).Client
-		winner, err := records.StartOffline(t.Context(), client)
+		loser, err := records.StartOffline(t.Context(), client, "loser")
 		require.NoError(t, err)
-		loser, err := records.StartOffline(t.Context(), client)
+		loser.Close(t.Context()) // As after a pause that outlasts the lock.
+		winner, err := records.StartOffline(t.Context(), client, "winner")
 		require.NoError(t, err)
+		winner.Close(t.Context()) // Its renewals would take the dropped replies.
 
 		for range 2 {
 			dropsNextReply = true

@@ -80,9 +80,11 @@ func (v *Volume) Check() fsck.Report {
 // WaitForPendingWork returns once a member has done all pending work.
 func (v *Volume) WaitForPendingWork() {
 	harness.WaitUntil(v.t, "no orphan, append or log record remains", func() bool {
+		// A compaction ends with a free, so it is checked first.
+		isCompacted := len(v.List(meta.ClassCompactionOwner.Key())) == 0
 		work, err := fsck.CountPendingWork(v.t.Context(), v.Client)
 		require.NoError(v.t, err)
-		return work == fsck.PendingWork{} && len(v.List(meta.ClassCompactionOwner.Key())) == 0
+		return isCompacted && work == fsck.PendingWork{}
 	})
 }
 

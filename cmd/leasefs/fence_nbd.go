@@ -20,7 +20,7 @@ func newNBDServerCommand() *cobra.Command {
 		Use:   "nbd-server",
 		Short: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node",
 		Long: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node.\n\n" +
-			"Each node has its own port, on which a new connection replaces the previous one. Needs nbdkit.\n" +
+			"Each node has its own port, which serves one connection at a time. Needs nbdkit.\n" +
 			"NBD is neither authenticated nor encrypted: listen only on a trusted network.",
 		Example: "  leasefs fence nbd-server --disk /srv/disk --secret-file /etc/leasefs/fence.secret \\\n" +
 			"    --control-listen 10.0.0.1:10800 --export a=10.0.0.1:10801 --export b=10.0.0.1:10802",

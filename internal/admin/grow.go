@@ -21,6 +21,9 @@ type Growth struct {
 // Grow extends the volume to diskSize bytes of its disk, or to all of it if diskSize is 0. It first
 // extends a disk file that is smaller. Members find the new areas at their next search for space.
 func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize int64) (Growth, error) {
+	if device.LacksStripeLabels() {
+		return Growth{}, fmt.Errorf("the stripes of disk %q have no labels yet: enlarge them, mount it once, and repeat the command", device.Path())
+	}
 	if err := CheckNotRestored(ctx, client, device); err != nil {
 		return Growth{}, err
 	}

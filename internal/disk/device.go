@@ -244,6 +244,9 @@ func checkAlignment(buffer []byte, offset int64) error {
 
 // Size returns the current size of the disk in bytes.
 func (d *Device) Size() (int64, error) {
+	if d.IsRemote() {
+		return d.remote.Size(), nil
+	}
 	size, err := d.file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return 0, fmt.Errorf("get the disk size: %w", err)

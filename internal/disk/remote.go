@@ -3,9 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
@@ -14,7 +16,7 @@ import (
 // remotePrefix starts a path that lists the host:port of each stripe's NBD server, separated by commas.
 const remotePrefix = "nbd://"
 
-// openRemote returns a Device whose file is a memfd without data. That has the disk's size, and carries the
+// openRemote returns a Device whose file is a memfd without data. That carries the
 // locks with which the writers of this process exclude each other. Package nbdclient excludes other processes.
 func openRemote(path string) (*Device, error) {
 	descriptor, err := unix.MemfdCreate("leasefs-disk-locks", unix.MFD_CLOEXEC)
@@ -26,21 +28,14 @@ func openRemote(path string) (*Device, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open disk %q: %w", path, err), file.Close())
 	}
-	device := &Device{file: file, path: path, remote: remote, ioMutex: new(ioMutex), closeQueue: func() error {
+	return &Device{file: file, path: path, remote: remote, ioMutex: new(ioMutex), closeQueue: func() error {
 		remote.Close()
 		return nil
-	}}
-	if err := file.Truncate(remote.Size()); err != nil {
-		return nil, errors.Join(fmt.Errorf("open disk %q of %d bytes: %w", path, remote.Size(), err), device.Close())
-	}
-	return device, nil
+	}}, nil
 }
 
 // reopenRemote returns a Device that shares the connections of d, until d is closed.
 func (d *Device) reopenRemote() (*Device, error) {
-	if err := d.remote.CheckConnections(); err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(d.getDescriptorPath(), os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -50,3 +45,71 @@ func (d *Device) reopenRemote() (*Device, error) {
 
 // IsRemote reports whether this process itself connects to the disk's NBD servers.
 func (d *Device) IsRemote() bool { return d.remote != nil }
+
+// CheckConnections returns an error if the connection to an NBD server is lost.
+func (d *Device) CheckConnections() error {
+	if !d.IsRemote() {
+		return nil
+	}
+	return d.remote.CheckConnections()
+}
+
+// Reconnect replaces lost connections to NBD servers, if they still serve all of volume. No write may be running.
+func (d *Device) Reconnect(volume uuid.UUID) error {
+	if !d.IsRemote() {
+		return nil
+	}
+	return d.remote.Reconnect(func(remote *nbdclient.Disk) error {
+		superblock, err := (&Device{path: d.path, remote: remote, ioMutex: d.ioMutex}).ReadSuperblock()
+		switch {
+		case err != nil:
+			return err
+		case superblock.UUID != volume:
+			return fmt.Errorf("disk %q now belongs to volume %s, expected %s", d.path, superblock.UUID, volume)
+		case remote.Size() < d.remote.Size():
+			return fmt.Errorf("disk %q has shrunk from %d to %d bytes", d.path, d.remote.Size(), remote.Size())
+		}
+		return nil
+	})
+}
+
+// ListExports returns the NBD exports through which this process reaches the disk.
+func (d *Device) ListExports() []nbdclient.ExportDescription {
+	if !d.IsRemote() {
+		return nil
+	}
+	return d.remote.ListExports()
+}
+
+// LacksStripeLabels reports whether the disk is striped, and a stripe cannot be told from another.
+func (d *Device) LacksStripeLabels() bool { return d.IsRemote() && d.remote.LacksLabels() }
+
+// GetFormatSize returns the number of bytes that a new volume can span.
+func (d *Device) GetFormatSize() (int64, error) {
+	if d.IsRemote() {
+		return d.remote.GetFormatSize(), nil
+	}
+	return d.Size()
+}
+
+// LabelStripes ties the stripes of an NBD disk to their order and to volume, which spans volumeBytes.
+// That must not exceed GetFormatSize.
+func (d *Device) LabelStripes(volume uuid.UUID, volumeBytes int64) error {
+	if !d.IsRemote() {
+		return nil
+	}
+	return d.remote.WriteLabels(volume, volumeBytes)
+}
+
+// AddMissingStripeLabels is LabelStripes for a member of a volume that was formatted without labels.
+func (d *Device) AddMissingStripeLabels(volume uuid.UUID, volumeBytes int64) error {
+	if !d.IsRemote() {
+		return nil
+	}
+	err := d.remote.WriteMissingLabels(volume, volumeBytes)
+	if errors.Is(err, nbdclient.ErrNoLabelRow) {
+		slog.Warn("exchanged stripes cannot be detected", "disk", d.path, "error", err)
+		return nil
+	}
+	return err
+}

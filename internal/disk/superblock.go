@@ -30,7 +30,7 @@ type Superblock struct {
 	FormatVersion uint32
 }
 
-// ReadSuperblock reads block 0. The caller checks FormatVersion.
+// ReadSuperblock reads block 0, and fails if another stripe does not belong to it. The caller checks FormatVersion.
 func (d *Device) ReadSuperblock() (Superblock, error) {
 	block := AllocateAligned(BlockSize)
 	size, err := d.Size()
@@ -43,6 +43,9 @@ func (d *Device) ReadSuperblock() (Superblock, error) {
 		}
 	}
 	superblock, err := decodeSuperblock(block)
+	if err == nil && d.IsRemote() {
+		err = d.remote.CheckLabels()
+	}
 	if err != nil {
 		return Superblock{}, fmt.Errorf("disk %q: %w", d.path, err)
 	}

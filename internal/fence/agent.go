@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
@@ -22,7 +23,7 @@ import (
 //
 // An agent knows node names, not incarnations, which has two consequences. First, switching a name
 // on would restore the access of a paused process that was fenced under it. So a name is switched on
-// only under a host-local claim, which each Writer holds until its last write has returned. Second,
+// only while no Writer on this host has it, for any volume or disk; see claimFile. Second,
 // a late fencer can switch off a later incarnation, which the caller should prevent; see
 // Identity.IsReusable. It is safe: the writes fail, the Writer reports ErrFenced, and the node joins
 // again.
@@ -30,10 +31,9 @@ type agentMethod struct {
 	device *disk.Device
 	agent  *agentProgram
 	local  agentTarget
-	// lockOffset is the byte of a regular file whose lock is the claim on this node's name.
+	volume uuid.UUID
+	// lockOffset is the byte whose lock is the claim on this node's name in volume.
 	lockOffset int64
-	// switchOffOnce follows the loss of an NBD connection, after which Attach fails.
-	switchOffOnce sync.Once
 }
 
 // agentTarget is the identity of a writer under the agent method.
@@ -62,6 +62,7 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	return &agentMethod{
 		device: device,
 		agent:  agent,
+		volume: volume,
 		local: agentTarget{
 			Agent: filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
 			OptionsDigest: computeOptionsDigest(config.AgentOptions),
@@ -70,11 +71,28 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	}, nil
 }
 
-func (m *agentMethod) claimNodeName() (*disk.Device, error) {
-	if m.device.IsBlockDevice() {
-		return reopenWithClaim(m.device)
+// volumeClaim is the exclusive use of a node name in one volume. The lock on the disk excludes processes with other
+// agent options, and that in the claim file excludes those with another path to the disk.
+type volumeClaim struct {
+	device *disk.Device
+	file   claimFile
+}
+
+func (c volumeClaim) close() error { return errors.Join(c.device.Close(), c.file.Close()) }
+
+func (m *agentMethod) claimNodeName() (claim volumeClaim, err error) {
+	if claim.file, err = openClaimFile(m.local); err != nil {
+		return claim, err
 	}
-	return reopenWithLock(m.device, m.lockOffset)
+	if err = claim.file.setLock(unix.F_WRLCK, max(m.lockOffset, firstVolumeOffset)); err == nil && m.device.IsBlockDevice() {
+		claim.device, err = reopenWithClaim(m.device)
+	} else if err == nil {
+		claim.device, err = reopenWithLock(m.device, m.lockOffset)
+	}
+	if err != nil {
+		return claim, errors.Join(err, claim.file.Close())
+	}
+	return claim, nil
 }
 
 func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
@@ -82,29 +100,102 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	claimed, err := waitForClaim(ctx, m.claimNodeName)
+	claim, err := waitForClaim(ctx, m.claimNodeName)
 	if err != nil {
 		return nil, fmt.Errorf("attach as node %q: %w", m.local.NodeName, err)
 	}
-	if err := m.switchOn(ctx); err != nil {
-		return nil, errors.Join(err, claimed.Close())
+	if err := m.gainAccess(ctx, claim.file); err != nil {
+		return nil, errors.Join(err, claim.close())
 	}
-	w, err := newWriter(claimed, defaultBufferName)
+	w, err := newWriter(claim.device, defaultBufferName)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, claim.file.Close())
 	}
-	w.identity = identity
-	w.isFenced = m.resolveFailedWrite
+	var switchOffOnce sync.Once
+	w.identity, w.nameClaim = identity, claim.file
+	w.isFenced = func(writeErr error) bool { return m.resolveFailedWrite(writeErr, &switchOffOnce) }
 	return w, nil
 }
 
+// gainAccess returns once this node's name is on, and writerClaim has a shared lock at writersOffset.
+func (m *agentMethod) gainAccess(ctx context.Context, writerClaim claimFile) error {
+	serverIDs, err := m.connectExports()
+	if err != nil {
+		return err
+	}
+	attachClaim, err := openClaimFile(m.local)
+	if err != nil {
+		return err
+	}
+	defer attachClaim.Close()
+	lockContext, cancel := context.WithTimeout(ctx, processExitTimeout+m.agent.timeout)
+	defer cancel()
+	if err := attachClaim.waitForLock(lockContext, attachOffset); err != nil {
+		return fmt.Errorf("an earlier call of the fence agent for node %q is still running, and has %s open: %w", m.local.NodeName, attachClaim.Name(), err)
+	}
+	agent := m.agent.cloneForAttach(attachClaim.File, serverIDs)
+	err = m.switchOnUnlessShared(ctx, agent, writerClaim)
+	// A descendant of a failed switch that has left its process group may still act, so it keeps the lock until its exit.
+	if !agent.hasAbandonedSwitch {
+		err = errors.Join(err, attachClaim.setLock(unix.F_UNLCK, attachOffset))
+	}
+	return err
+}
+
+// connectExports returns the IDs of the disk's NBD servers, each of which applies this node's switch to its connection.
+func (m *agentMethod) connectExports() (serverIDs []string, err error) {
+	if err := m.device.Reconnect(m.volume); err != nil {
+		return nil, fmt.Errorf("connect to the disk again: %w", err)
+	}
+	for _, export := range m.device.ListExports() {
+		if export.NodeName != m.local.NodeName {
+			return nil, fmt.Errorf("disk %q is an export of node %q, which a fence of node %q does not switch off", m.device.Path(), export.NodeName, m.local.NodeName)
+		}
+		serverIDs = append(serverIDs, export.ServerID)
+	}
+	return serverIDs, nil
+}
+
+// switchOnUnlessShared requires the lock at attachOffset. Writers of other volumes may use the name while it is on. If
+// it is off, each of them that runs closes at its next write, and one that remains may be paused before a write.
+func (m *agentMethod) switchOnUnlessShared(ctx context.Context, agent *agentProgram, writerClaim claimFile) error {
+	name := m.local.NodeName
+	// An agent that reports unknown names as off can be proven only once this node is on.
+	if err := agent.proveAddressing(ctx, name); err != nil && !errors.Is(err, errAmbiguousOff) {
+		return err
+	}
+	err := writerClaim.setLock(unix.F_WRLCK, writersOffset)
+	isSharedAndOn := false
+	if errors.Is(err, errDiskClaimed) {
+		var state nodeState
+		if state, err = agent.getState(ctx, name); err != nil {
+			return err
+		}
+		if isSharedAndOn = state == stateOn; !isSharedAndOn {
+			lockContext, cancel := context.WithTimeout(ctx, processExitTimeout)
+			defer cancel()
+			err = writerClaim.waitForLock(lockContext, writersOffset)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("node name %q stays off until each process that has %s open notices its fence or exits: %w", name, writerClaim.Name(), err)
+	}
+	if !isSharedAndOn {
+		err = agent.setState(ctx, name, stateOn)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(agent.proveAddressing(ctx, name), writerClaim.setLock(unix.F_RDLCK, writersOffset))
+}
+
 // resolveFailedWrite reports whether this node is fenced, once the write that failed with writeErr cannot land any more.
-func (m *agentMethod) resolveFailedWrite(writeErr error) bool {
+func (m *agentMethod) resolveFailedWrite(writeErr error, switchOffOnce *sync.Once) bool {
 	ctx := context.Background()
 	switch {
 	case errors.Is(writeErr, nbdclient.ErrConnectionLost):
 		// The write may wait in the server's socket, so its space must not be reused before a fence.
-		m.switchOffOnce.Do(func() {
+		switchOffOnce.Do(func() {
 			for m.agent.setState(ctx, m.local.NodeName, stateOff) != nil {
 				slog.Error("a write waits until the fence agent can switch this node off", "cause", writeErr)
 				time.Sleep(time.Second)
@@ -117,17 +208,6 @@ func (m *agentMethod) resolveFailedWrite(writeErr error) bool {
 	}
 	state, err := m.agent.getState(ctx, m.local.NodeName)
 	return err == nil && state == stateOff
-}
-
-func (m *agentMethod) switchOn(ctx context.Context) error {
-	// An agent that reports unknown names as off can be proven only once this node is on.
-	if err := m.agent.proveAddressing(ctx, m.local.NodeName); err != nil && !errors.Is(err, errAmbiguousOff) {
-		return err
-	}
-	if err := m.agent.setState(ctx, m.local.NodeName, stateOn); err != nil {
-		return err
-	}
-	return m.agent.proveAddressing(ctx, m.local.NodeName)
 }
 
 func (m *agentMethod) decodeTarget(identity Identity) (agentTarget, error) {
@@ -159,7 +239,7 @@ func (m *agentMethod) Fence(ctx context.Context, victim Identity) error {
 		// because a power switch would turn off this host.
 		claimed, err := waitForClaim(ctx, m.claimNodeName)
 		if err == nil {
-			return claimed.Close()
+			return claimed.close()
 		}
 		if !errors.Is(err, errDiskClaimed) {
 			return err

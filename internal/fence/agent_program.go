@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,6 +23,8 @@ const (
 	DefaultAgentTimeout = 60 * time.Second
 	// AgentExitCodeOff is the exit code of the action "status" for a node that is off.
 	AgentExitCodeOff = 2
+	// AgentOptionNBDServers is passed during an attach to an NBD disk. It has the ID of each stripe's server, separated by spaces.
+	AgentOptionNBDServers = "nbd_server_ids"
 
 	agentAttemptCount = 3
 	agentRetryDelay   = 250 * time.Millisecond
@@ -44,7 +46,7 @@ var (
 	// An agent splits its input at newlines and its plug at commas, and strips quotes and spaces.
 	agentNodeNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN_.:/@-]*$`)
 	// reservedAgentOptions select the action or its target. "option" and "port" are older synonyms.
-	reservedAgentOptions = []string{"action", "option", "plug", "port", "nodename"}
+	reservedAgentOptions = []string{"action", "option", "plug", "port", "nodename", AgentOptionNBDServers}
 )
 
 // agentProgram runs a fence agent with the ClusterLabs calling convention: name=value lines on
@@ -54,7 +56,11 @@ type agentProgram struct {
 	options string
 	timeout time.Duration
 	// isAddressingProven means that proveAddressing has succeeded.
-	isAddressingProven atomic.Bool
+	isAddressingProven *atomic.Bool
+	// inheritedLock, if set, stays open in the agent and its descendants.
+	inheritedLock *os.File
+	// hasAbandonedSwitch means that a switch with an inheritedLock has failed.
+	hasAbandonedSwitch bool
 }
 
 func newAgentProgram(config Config) (*agentProgram, error) {
@@ -81,7 +87,18 @@ func newAgentProgram(config Config) (*agentProgram, error) {
 		}
 		fmt.Fprintf(&options, "%s=%s\n", name, value)
 	}
-	return &agentProgram{path: path, options: options.String(), timeout: cmp.Or(config.AgentTimeout, DefaultAgentTimeout)}, nil
+	return &agentProgram{
+		path: path, options: options.String(), timeout: cmp.Or(config.AgentTimeout, DefaultAgentTimeout), isAddressingProven: new(atomic.Bool),
+	}, nil
+}
+
+// cloneForAttach returns a program for the calls of one Attach, which must not run concurrently.
+func (a *agentProgram) cloneForAttach(lock *os.File, serverIDs []string) *agentProgram {
+	clone := *a
+	if clone.inheritedLock = lock; len(serverIDs) > 0 {
+		clone.options += fmt.Sprintf("%s=%s\n", AgentOptionNBDServers, strings.Join(serverIDs, " "))
+	}
+	return &clone
 }
 
 // setState switches nodeName to state and confirms the result with the action "status".
@@ -106,6 +123,9 @@ func retryAgentCall(ctx context.Context, call func() error) error {
 
 func (a *agentProgram) setStateOnce(ctx context.Context, nodeName string, state nodeState) error {
 	if err := a.runAction(ctx, nodeName, string(state)); err != nil {
+		if a.inheritedLock != nil {
+			a.hasAbandonedSwitch = true
+		}
 		return err
 	}
 	actual, err := a.getState(ctx, nodeName)
@@ -131,13 +151,18 @@ func (a *agentProgram) runAction(ctx context.Context, nodeName, action string) e
 	defer cancel()
 	command := exec.CommandContext(ctx, a.path)
 	command.Stdin = strings.NewReader(fmt.Sprintf("%saction=%s\nplug=%s\nnodename=%s\n", a.options, action, nodeName, nodeName))
-	// An abandoned agent must not act later, so it is killed with its process group, and when this
-	// process dies. Pdeathsig is tied to the thread that starts the child.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	// An abandoned agent must not act later, so it is killed with its process group, also when this process dies.
+	groupID, killGroup, err := StartProcessGroup()
+	if err != nil {
+		return err
+	}
+	defer killGroup()
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
+	command.Cancel = func() error { return syscall.Kill(-groupID, syscall.SIGKILL) }
+	if a.inheritedLock != nil {
+		command.ExtraFiles = []*os.File{a.inheritedLock}
+	}
 	command.WaitDelay = agentOutputTimeout
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 
 	output, err := command.CombinedOutput()
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {

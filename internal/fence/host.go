@@ -73,13 +73,21 @@ func reopenWithClaim(device *disk.Device) (*disk.Device, error) {
 }
 
 // waitForClaim repeats claim while it fails with errDiskClaimed, for at most processExitTimeout.
-func waitForClaim(ctx context.Context, claim func() (*disk.Device, error)) (*disk.Device, error) {
+func waitForClaim[Claim any](ctx context.Context, claim func() (Claim, error)) (claimed Claim, err error) {
 	ctx, cancel := context.WithTimeout(ctx, processExitTimeout)
 	defer cancel()
+	err = retryWhileClaimed(ctx, func() (err error) {
+		claimed, err = claim()
+		return err
+	})
+	return claimed, err
+}
+
+// retryWhileClaimed repeats claim while it fails with errDiskClaimed, until ctx ends.
+func retryWhileClaimed(ctx context.Context, claim func() error) error {
 	for {
-		device, err := claim()
-		if !errors.Is(err, errDiskClaimed) || wait.Sleep(ctx, processExitPollInterval) != nil {
-			return device, err
+		if err := claim(); !errors.Is(err, errDiskClaimed) || wait.Sleep(ctx, processExitPollInterval) != nil {
+			return err
 		}
 	}
 }

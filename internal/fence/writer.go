@@ -3,6 +3,7 @@ package fence
 import (
 	"errors"
 	"fmt"
+	"io"
 	"runtime/debug"
 	"sync"
 
@@ -23,6 +24,8 @@ type writer struct {
 	identity Identity
 	// isFenced reports whether a fence is the cause of a failed write.
 	isFenced func(writeErr error) bool
+	// nameClaim, if set, is closed after device.
+	nameClaim io.Closer
 
 	mutex  sync.RWMutex
 	closed bool
@@ -111,7 +114,11 @@ func (w *writer) Close() error {
 		return nil
 	}
 	w.closed = true
-	return errors.Join(w.device.Close(), w.buffers.close())
+	err := errors.Join(w.device.Close(), w.buffers.close())
+	if w.nameClaim != nil {
+		err = errors.Join(err, w.nameClaim.Close())
+	}
+	return err
 }
 
 func (w *writer) isClosed() bool {

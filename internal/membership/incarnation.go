@@ -138,6 +138,7 @@ func (i *Incarnation) start() {
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
 	i.Repeat("check members", 0, (&monitor{Incarnation: i}).checkAfterHeartbeat)
 	i.startQuiescing()
+	i.startWriteProbes()
 	metrics.Incarnations.Inc()
 }
 

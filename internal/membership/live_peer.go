@@ -4,13 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// livePeerFailureLimit exceeds 1 so that one peer's broken fence device does not block every mount.
-const livePeerFailureLimit = 3
+const (
+	// livePeerFailureLimit exceeds 1 so that one peer's broken fence device does not block every mount.
+	livePeerFailureLimit = 3
+	// peerLeaveTimeout is long enough for a member that really is off to notice that, or to lose its lease.
+	peerLeaveTimeout = leaseTTL + 2*writeProbeInterval
+)
 
 // checkLivePeer verifies that this node's fence device knows a running member. One suffices, because each
 // member has passed the same check against an older one.
@@ -26,11 +32,15 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 		}
 		checkErr := checker.CheckLivePeer(ctx, member.FenceIdentity)
 		// A fence follows the end of the lease, so a member that is still alive was not fenced before the check.
-		alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation))
+		timeout := time.Duration(0)
+		if errors.Is(checkErr, fence.ErrPeerReportedOff) {
+			timeout = peerLeaveTimeout
+		}
+		hasLeft, err := waitForLeaseEnd(ctx, config, member, timeout)
 		switch {
 		case err != nil:
 			return errors.Join(checkErr, err)
-		case !alive.Exists():
+		case hasLeft:
 		case checkErr == nil:
 			return nil
 		case errors.Is(checkErr, fence.ErrPeerReportedOff):
@@ -40,4 +50,16 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+func waitForLeaseEnd(ctx context.Context, config Config, member Member, timeout time.Duration) (hasEnded bool, err error) {
+	for deadline := config.Now() + timeout; ; {
+		alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation))
+		if err != nil || !alive.Exists() || config.Now() >= deadline {
+			return !alive.Exists(), err
+		}
+		if err := wait.Sleep(ctx, HeartbeatInterval); err != nil {
+			return false, err
+		}
+	}
 }

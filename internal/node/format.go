@@ -30,7 +30,7 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	}
 	defer client.Close()
 	defer func() { err = errors.Join(err, device.Close()) }()
-	diskSize, err := device.Size()
+	diskSize, err := device.GetFormatSize()
 	if err != nil {
 		return err
 	}
@@ -50,6 +50,9 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 		return err
 	}
 	if err := eraseVolume(ctx, client); err != nil {
+		return err
+	}
+	if err := device.LabelStripes(volume.UUID, volume.GetDiskBytes()); err != nil {
 		return err
 	}
 	if err := device.WriteSuperblock(disk.Superblock{UUID: volume.UUID, FormatVersion: volume.FormatVersion}); err != nil {

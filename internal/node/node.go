@@ -58,14 +58,17 @@ func (c *Config) Validate() error {
 }
 
 // Node is a mount that is being served. That of a snapshot has no fs.
-type Node struct{ fs *vfs.FileSystem }
+type Node struct {
+	fs     *vfs.FileSystem
+	device *disk.Device
+}
 
-// CheckHealth returns an error unless the node is a member with a recent heartbeat.
+// CheckHealth returns an error unless the node is a member with a recent heartbeat, and is connected to its disk.
 func (n *Node) CheckHealth() error {
 	if n.fs == nil {
 		return nil
 	}
-	return n.fs.CheckHealth()
+	return errors.Join(n.fs.CheckHealth(), n.device.CheckConnections())
 }
 
 // ListHotInodes returns the inodes with the most requests among those in use.
@@ -116,11 +119,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := device.AddMissingStripeLabels(volume.UUID, volume.GetDiskBytes()); err != nil {
+		return errors.Join(err, leaveVolume(fs))
+	}
 	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
 		return errors.Join(err, leaveVolume(fs))
 	}
 	eventloop.AdaptProcessors()
-	err = serveMount(ctx, config, server, fs)
+	err = serveMount(ctx, config, server, &Node{fs, device})
 	return errors.Join(err, leaveVolume(fs), server.Close())
 }
 
@@ -136,7 +142,7 @@ func openVolume(ctx context.Context, store kv.Config, diskPath string) (*kv.Clie
 	return client, device, nil
 }
 
-func serveMount(ctx context.Context, config Config, server *fusefs.Server, fs *vfs.FileSystem) error {
+func serveMount(ctx context.Context, config Config, server *fusefs.Server, node *Node) error {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve() }()
 	for ready := server.Ready(); ; {
@@ -144,7 +150,7 @@ func serveMount(ctx context.Context, config Config, server *fusefs.Server, fs *v
 		case <-ready:
 			slog.Info("serving", "mount", config.MountPoint)
 			if ready = nil; config.Ready != nil {
-				config.Ready(&Node{fs})
+				config.Ready(node)
 			}
 		case err := <-served:
 			return err

@@ -178,10 +178,14 @@ func TestNBDFenceDrainsRunningWrite(t *testing.T) {
 
 func TestNBDConnectionReplacesItsPredecessor(t *testing.T) {
 	server := startNBDServer(t)
-	old := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
+	oldDisk := openDisk(t, server.connect(t, "a"))
+	old := attachWriter(t, server.createMethod(t, "a", oldDisk))
 	require.NoError(t, old.Write(0, [][]byte{{1}}))
+	require.NoError(t, server.createMethod(t, "b", openDisk(t, server.diskPath)).Fence(t.Context(), old.Identity()))
+	// oldDisk stays open without a claim on this host, like the disk of a paused process on another one.
+	require.NoError(t, old.Close())
 	successor := attachWriter(t, server.createMethod(t, "a", openDisk(t, server.connect(t, "a"))))
-	require.Error(t, old.Write(0, [][]byte{{2}}))
+	require.Error(t, oldDisk.WriteAt(disk.AllocateAligned(disk.BlockSize), 0))
 	require.NoError(t, successor.Write(0, [][]byte{{3}}))
 }
 

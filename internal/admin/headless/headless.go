@@ -55,6 +55,9 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 	if err != nil {
 		return errors.Join(err, n.method.Close())
 	}
+	if err := device.AddMissingStripeLabels(volume.UUID, volume.GetDiskBytes()); err != nil {
+		return errors.Join(err, n.Leave())
+	}
 	return nil
 }
 

@@ -44,6 +44,7 @@ type connection struct {
 	address string
 	stream  *rawio.Stream
 	claim   io.Closer
+	export  exportInfo
 
 	mutex      sync.Mutex
 	pending    map[uint64]*request
@@ -53,8 +54,8 @@ type connection struct {
 	err             error
 }
 
-func startConnection(socket *net.TCPConn, claim io.Closer) (*connection, error) {
-	c := &connection{address: socket.RemoteAddr().String(), claim: claim, pending: map[uint64]*request{}}
+func startConnection(socket *net.TCPConn, claim io.Closer, export exportInfo) (*connection, error) {
+	c := &connection{address: socket.RemoteAddr().String(), claim: claim, export: export, pending: map[uint64]*request{}}
 	wrapped, err := rawio.WrapSocket(socket)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,7 @@
 // Package nbdclient reads and writes a disk that is striped over instances of "leasefs fence nbd-server".
 //
-// A lost connection is never established again. A server ends a node's previous connection when the next
-// one arrives, so a process that was replaced cannot write with the access of its successor.
+// Only Reconnect replaces a lost connection. A server ends a node's previous connection before it serves the next
+// one, so a process that was replaced cannot write with the access of its successor.
 //
 // Lock order: connection.mutex is a leaf.
 package nbdclient
@@ -10,8 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
-	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -23,69 +24,144 @@ var (
 	// ErrWriteRejected means that a server has switched this node's writes off.
 	ErrWriteRejected = errors.New("the server rejects this node's writes")
 	// ErrConnectionLost means that a request has no reply. The server may still execute it.
-	ErrConnectionLost = errors.New("the connection is lost until this process is restarted")
+	ErrConnectionLost = errors.New("the connection is lost")
 )
 
 // FormatExportName returns the name under which a server exports stripe index of count. A client that
-// lists the servers in another order, or omits one, therefore asks for a name that does not exist.
+// lists the servers in another order, omits one, or knows no labels, therefore asks for a name that does not exist.
 func FormatExportName(index, count int) string {
 	if count == 1 {
 		return ""
 	}
-	return fmt.Sprintf("stripe-%d-of-%d", index, count)
+	return fmt.Sprintf("labeled-stripe-%d-of-%d", index, count)
 }
 
 // Disk is the connections to all stripes. It is safe for concurrent use.
 type Disk struct {
+	addresses []string
+	current   atomic.Pointer[stripeSet]
+}
+
+// stripeSet is immutable once a Disk refers to it.
+type stripeSet struct {
 	stripes []*connection
-	size    int64
+	// stripeBytes is the size of the smallest stripe.
+	stripeBytes int64
+	// labelRow is the row of units that holds the labels, and has no offsets on the disk. It is 0 without labels.
+	labelRow int64
+	// labelErr describes a stripe that does not belong at its index.
+	labelErr error
 }
 
 // Connect connects to the server of each stripe, in order.
 func Connect(addresses []string) (*Disk, error) {
-	d := &Disk{stripes: make([]*connection, len(addresses))}
-	sizes := make([]int64, len(addresses))
+	set, err := connectStripes(addresses)
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{addresses: addresses}
+	d.current.Store(set)
+	return d, nil
+}
+
+func connectStripes(addresses []string) (*stripeSet, error) {
+	set := &stripeSet{stripes: make([]*connection, len(addresses)), stripeBytes: math.MaxInt64}
 	var group errgroup.Group
 	for index, address := range addresses {
 		group.Go(func() (err error) {
-			if d.stripes[index], sizes[index], err = connect(address, FormatExportName(index, len(addresses))); err != nil {
+			if set.stripes[index], err = connect(address, FormatExportName(index, len(addresses))); err != nil {
 				return fmt.Errorf("connect to %q as stripe %d of %d: %w", address, index, len(addresses), err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		d.Close()
+	err := group.Wait()
+	if err == nil {
+		for _, stripe := range set.stripes {
+			set.stripeBytes = min(set.stripeBytes, stripe.export.size)
+		}
+		err = set.readLabels()
+	}
+	if err != nil {
+		set.close()
 		return nil, err
 	}
-	if d.size = slices.Min(sizes); len(sizes) > 1 {
-		d.size = d.size / StripeUnit * StripeUnit * int64(len(sizes))
-	}
-	return d, nil
+	return set, nil
 }
 
-// Size returns the size in bytes that the disk had at Connect.
-func (d *Disk) Size() int64 { return d.size }
+// Reconnect replaces all connections if one is lost. No write may run, and no other Reconnect, WriteLabels or Close.
+// verify gets the new connections before any other caller, and must reject another disk.
+func (d *Disk) Reconnect(verify func(candidate *Disk) error) error {
+	if d.CheckConnections() == nil {
+		return nil
+	}
+	d.Close()
+	candidate, err := Connect(d.addresses)
+	if err != nil {
+		return err
+	}
+	if err := verify(candidate); err != nil {
+		candidate.Close()
+		return err
+	}
+	d.current.Store(candidate.current.Load())
+	return nil
+}
+
+// Size returns the size in bytes that the disk had at the latest connect.
+func (d *Disk) Size() int64 { return d.current.Load().getSize() }
+
+func (s *stripeSet) getSize() int64 {
+	if len(s.stripes) == 1 {
+		return s.stripeBytes
+	}
+	rowCount := s.countRows()
+	if s.labelRow != 0 && s.labelRow < rowCount {
+		rowCount--
+	}
+	return rowCount * s.getRowBytes()
+}
+
+func (s *stripeSet) countRows() int64 { return s.stripeBytes / StripeUnit }
+
+func (s *stripeSet) getRowBytes() int64 { return StripeUnit * int64(len(s.stripes)) }
+
+// ListExports returns the description of each stripe's export, except for servers that give none.
+func (d *Disk) ListExports() (exports []ExportDescription) {
+	for _, stripe := range d.current.Load().stripes {
+		if stripe.export.description.ServerID != "" {
+			exports = append(exports, stripe.export.description)
+		}
+	}
+	return exports
+}
 
 // ReadAt fills buffer from offset. A read past the end of the disk returns io.ErrUnexpectedEOF.
 func (d *Disk) ReadAt(buffer []byte, offset int64) error {
-	return d.transfer(commandRead, buffer, offset)
+	return d.current.Load().transfer(commandRead, buffer, offset)
 }
 
-// WriteAt durably writes buffer at offset. After any error but ErrConnectionLost, no part of it is in flight.
+// WriteAt durably writes buffer at offset. It fails if any stripe is disconnected. After any error but
+// ErrConnectionLost, no part of it is in flight.
 func (d *Disk) WriteAt(buffer []byte, offset int64) error {
-	return d.transfer(commandDurableWrite, buffer, offset)
+	if err := d.CheckConnections(); err != nil {
+		return err
+	}
+	return d.current.Load().transfer(commandDurableWrite, buffer, offset)
 }
 
-func (d *Disk) transfer(command uint32, buffer []byte, offset int64) (err error) {
-	if offset < 0 || offset > d.size-int64(len(buffer)) {
+func (s *stripeSet) transfer(command uint32, buffer []byte, offset int64) (err error) {
+	if offset < 0 || offset > s.getSize()-int64(len(buffer)) {
 		return io.ErrUnexpectedEOF
 	}
 	requests := make([]*request, 0, 8)
-	for stripeCount := int64(len(d.stripes)); len(buffer) > 0; {
+	for stripeCount := int64(len(s.stripes)); len(buffer) > 0; {
 		unit, unitOffset := offset/StripeUnit, offset%StripeUnit
-		length := min(int64(len(buffer)), StripeUnit-unitOffset)
-		requests = append(requests, d.stripes[unit%stripeCount].sendRequest(command, buffer[:length], unit/stripeCount*StripeUnit+unitOffset))
+		row, length := unit/stripeCount, min(int64(len(buffer)), StripeUnit-unitOffset)
+		if s.labelRow != 0 && row >= s.labelRow {
+			row++
+		}
+		requests = append(requests, s.stripes[unit%stripeCount].sendRequest(command, buffer[:length], row*StripeUnit+unitOffset))
 		buffer, offset = buffer[length:], offset+length
 	}
 	for _, r := range requests {
@@ -98,7 +174,7 @@ func (d *Disk) transfer(command uint32, buffer []byte, offset int64) (err error)
 
 // CheckConnections returns an error that wraps ErrConnectionLost if any stripe is disconnected.
 func (d *Disk) CheckConnections() error {
-	for _, stripe := range d.stripes {
+	for _, stripe := range d.current.Load().stripes {
 		if err := stripe.getError(); err != nil {
 			return err
 		}
@@ -107,8 +183,10 @@ func (d *Disk) CheckConnections() error {
 }
 
 // Close fails the requests in flight. It is idempotent.
-func (d *Disk) Close() {
-	for _, stripe := range d.stripes {
+func (d *Disk) Close() { d.current.Load().close() }
+
+func (s *stripeSet) close() {
+	for _, stripe := range s.stripes {
 		if stripe != nil {
 			stripe.stream.Close(net.ErrClosed)
 			_ = stripe.claim.Close() // It fails only if it is closed.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -21,28 +22,34 @@ const (
 	handshakeTimeout = 30 * time.Second
 )
 
-// connect returns a connection to an export, and the export's size in bytes.
-func connect(address, exportName string) (c *connection, size int64, err error) {
+// exportInfo is the result of a negotiation.
+type exportInfo struct {
+	size        int64
+	description ExportDescription
+}
+
+func connect(address, exportName string) (c *connection, err error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	claim, err := claimAddress(resolved)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	socket, err := net.DialTimeout("tcp", resolved.String(), handshakeTimeout)
 	if err != nil {
-		return nil, 0, errors.Join(err, claim.Close())
+		return nil, errors.Join(err, claim.Close())
 	}
 	defer socket.Close() // A connection has its own descriptor.
-	if size, err = negotiateExport(socket, exportName); err == nil {
-		c, err = startConnection(socket.(*net.TCPConn), claim) //nolint:forcetypeassert // The network is TCP.
+	export, err := negotiateExport(socket, exportName)
+	if err == nil {
+		c, err = startConnection(socket.(*net.TCPConn), claim, export) //nolint:forcetypeassert // The network is TCP.
 	}
 	if err != nil {
-		return nil, 0, errors.Join(err, claim.Close())
+		return nil, errors.Join(err, claim.Close())
 	}
-	return c, size, nil
+	return c, nil
 }
 
 // claimAddress binds an abstract socket name, so that a second process on this host, such as fsck, cannot
@@ -55,32 +62,42 @@ func claimAddress(address *net.TCPAddr) (net.PacketConn, error) {
 	return claim, err
 }
 
-func negotiateExport(socket net.Conn, exportName string) (size int64, err error) {
+func sendOption(socket io.Writer, option uint32, data []byte) error {
+	message := binary.BigEndian.AppendUint32([]byte(optionMagic), option)
+	_, err := socket.Write(append(binary.BigEndian.AppendUint32(message, uint32(len(data))), data...))
+	return err
+}
+
+func negotiateExport(socket net.Conn, exportName string) (info exportInfo, err error) {
 	var greeting struct {
 		Magic [len(greetingMagic)]byte
 		Flags uint16
 	}
 	if err := errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), binary.Read(socket, binary.BigEndian, &greeting)); err != nil {
-		return 0, fmt.Errorf("read the NBD greeting: %w", err)
+		return info, fmt.Errorf("read the NBD greeting, which the server withholds while another process uses that export: %w", err)
 	}
 	if string(greeting.Magic[:]) != greetingMagic || greeting.Flags&handshakeFlags != handshakeFlags {
-		return 0, fmt.Errorf("the greeting is %q with flags %#x, expected a fixed newstyle NBD server", greeting.Magic, greeting.Flags)
+		return info, fmt.Errorf("the greeting is %q with flags %#x, expected a fixed newstyle NBD server", greeting.Magic, greeting.Flags)
 	}
-	option := append(binary.BigEndian.AppendUint32(nil, handshakeFlags), optionMagic...)
-	option = binary.BigEndian.AppendUint32(option, optionExportName)
-	option = binary.BigEndian.AppendUint32(option, uint32(len(exportName)))
-	if _, err := socket.Write(append(option, exportName...)); err != nil {
-		return 0, err
+	if err := binary.Write(socket, binary.BigEndian, uint32(handshakeFlags)); err != nil {
+		return info, err
+	}
+	if info.description, err = requestDescription(socket, exportName); err != nil {
+		return info, fmt.Errorf("request the export's description: %w", err)
+	}
+	if err := sendOption(socket, optionExportName, []byte(exportName)); err != nil {
+		return info, err
 	}
 	var export struct {
 		Size  int64
 		Flags uint16
 	}
 	if err := binary.Read(socket, binary.BigEndian, &export); err != nil {
-		return 0, fmt.Errorf("the server did not open that stripe; compare its --stripe-index and --stripe-count: %w", err)
+		return info, fmt.Errorf("the server did not open that stripe; compare its version, --stripe-index and --stripe-count: %w", err)
 	}
 	if export.Flags&flagSupportsFUA == 0 {
-		return 0, errors.New("the server does not support durable (FUA) writes")
+		return info, errors.New("the server does not support durable (FUA) writes")
 	}
-	return export.Size, nil
+	info.size = export.Size
+	return info, nil
 }

@@ -21,7 +21,8 @@ const maximumReplyLength = 4096
 
 // RunAgent performs the request in input, which follows the ClusterLabs convention and has the options
 // action, plug, server (host:port of each stripe, separated by commas) and secret_file. Without an error it
-// returns the agent's exit code. A node is off only if every server says so.
+// returns the agent's exit code. A node is off only if every server says so. With fence.AgentOptionNBDServers,
+// it fails before any switch unless those servers are among them.
 func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	options, err := parseOptions(input)
 	if err != nil {
@@ -31,10 +32,16 @@ func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	var clients []*controlClient
+	for server := range strings.SplitSeq(options["server"], ",") {
+		clients = append(clients, &controlClient{nodeURL: "http://" + server + "/nodes/" + url.PathEscape(options["plug"]), authorization: authorization})
+	}
+	if err := checkCoverage(ctx, clients, strings.Fields(options[fence.AgentOptionNBDServers])); err != nil {
+		return 0, err
+	}
 	var group errgroup.Group
 	var isWritable atomic.Bool
-	for server := range strings.SplitSeq(options["server"], ",") {
-		client := controlClient{nodeURL: "http://" + server + "/nodes/" + url.PathEscape(options["plug"]), authorization: authorization}
+	for _, client := range clients {
 		group.Go(func() error {
 			state, err := client.runAction(ctx, options["action"])
 			if state.Writable {
@@ -49,7 +56,27 @@ func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	return fence.AgentExitCodeOff, nil
 }
 
-func (c controlClient) runAction(ctx context.Context, action string) (exportState, error) {
+// checkCoverage returns nil if clients reach the server of each stripe.
+func checkCoverage(ctx context.Context, clients []*controlClient, stripeServerIDs []string) error {
+	if len(stripeServerIDs) == 0 {
+		return nil
+	}
+	isListed := map[string]bool{}
+	for _, client := range clients {
+		if _, err := client.runAction(ctx, "status"); err != nil {
+			return err
+		}
+		isListed[client.serverID] = true
+	}
+	for index, serverID := range stripeServerIDs {
+		if !isListed[serverID] {
+			return fmt.Errorf("the option server omits the server of stripe %d of --disk, so a fence would not stop this node's writes there", index)
+		}
+	}
+	return nil
+}
+
+func (c *controlClient) runAction(ctx context.Context, action string) (exportState, error) {
 	switch action {
 	case "off":
 		return c.sendRequest(ctx, http.MethodPost, "/off")
@@ -87,9 +114,11 @@ func parseOptions(input io.Reader) (map[string]string, error) {
 type controlClient struct {
 	nodeURL       string
 	authorization string
+	// serverID is that of the latest reply.
+	serverID string
 }
 
-func (c controlClient) sendRequest(ctx context.Context, method, suffix string) (exportState, error) {
+func (c *controlClient) sendRequest(ctx context.Context, method, suffix string) (exportState, error) {
 	var state exportState
 	request, err := http.NewRequestWithContext(ctx, method, c.nodeURL+suffix, nil)
 	if err != nil {
@@ -109,6 +138,7 @@ func (c controlClient) sendRequest(ctx context.Context, method, suffix string) (
 	if response.StatusCode != http.StatusOK {
 		return state, fmt.Errorf("%s %s: %s: %q", method, request.URL, response.Status, bytes.TrimSpace(body))
 	}
+	c.serverID = response.Header.Get(serverIDHeader)
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	return state, decoder.Decode(&state)

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +12,22 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const startupPollInterval = 2 * time.Millisecond
+const (
+	startupPollInterval    = 2 * time.Millisecond
+	disconnectPollInterval = 20 * time.Millisecond
+	// disconnectTimeout is how long a new connection waits for the end of one that is in use. It includes a
+	// keepalive probe, which a client that has rebooted answers with a reset.
+	disconnectTimeout = 5 * time.Second
+)
+
+var keepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: 2 * time.Second, Count: 75}
 
 // exportState is the reply to every control request.
 type exportState struct {
@@ -23,15 +36,21 @@ type exportState struct {
 	Generation uint64 `json:"generation"`
 }
 
-var errStaleGeneration = errors.New("the node was switched by another request")
+var (
+	errStaleGeneration = errors.New("the node was switched by another request")
+	errExportInUse     = errors.New("the node is switched on, and its previous connection is open")
+)
 
 // stripe is this server's part of the disk.
 type stripe struct {
 	file       *os.File
 	exportName string
+	serverID   string
+	// processGroupID is the group of all nbdkit processes, which ends with the server.
+	processGroupID int
 }
 
-// export serves the disk to one node, through one nbdkit process for its latest connection.
+// export serves the disk to one node, through one nbdkit process for its connection.
 //
 // nbdkit's error filter rejects writes while blockPath exists, and its pause filter, which is stacked
 // above, drains the writes that passed that check earlier. The connection survives both, so the node
@@ -68,7 +87,11 @@ func newExport(nodeName string, served stripe, directory string) (*export, error
 
 // serveConnections returns when listener fails or is closed.
 func (e *export) serveConnections(listener *net.TCPListener) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var handlers sync.WaitGroup
 	defer func() {
+		cancel()
+		handlers.Wait()
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		e.killProcess()
@@ -78,10 +101,37 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 		if err != nil {
 			return err
 		}
-		slog.Info("NBD connection", "node", e.nodeName, "address", connection.RemoteAddr().String())
-		if err := errors.Join(e.replaceConnection(connection), connection.Close()); err != nil {
-			slog.Error("cannot serve the NBD connection", "node", e.nodeName, "error", err)
+		handlers.Go(func() {
+			log := slog.With("node", e.nodeName, "address", connection.RemoteAddr().String())
+			log.Info("NBD connection")
+			if err := errors.Join(e.admitConnection(ctx, connection), connection.Close()); err != nil {
+				log.Error("cannot serve the NBD connection", "error", err)
+			}
+		})
+	}
+}
+
+// admitConnection lets no connection take the disk from a node that is switched on.
+func (e *export) admitConnection(ctx context.Context, connection *net.TCPConn) error {
+	if err := connection.SetKeepAliveConfig(keepAliveConfig); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, disconnectTimeout)
+	defer cancel()
+	for {
+		if err := e.replaceConnection(connection); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
+			return err
 		}
+	}
+}
+
+// isInUse requires mutex.
+func (e *export) isInUse() bool {
+	select {
+	case <-e.exited:
+		return false
+	default:
+		return e.process != nil && e.state.Writable
 	}
 }
 
@@ -90,6 +140,9 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 func (e *export) replaceConnection(connection *net.TCPConn) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.isInUse() {
+		return errExportInUse
+	}
 	e.killProcess()
 	if err := os.RemoveAll(e.controlPath); err != nil {
 		return err
@@ -99,13 +152,16 @@ func (e *export) replaceConnection(connection *net.TCPConn) error {
 		return err
 	}
 	defer socket.Close()
-	command := exec.Command("nbdkit", "--single", "--exit-with-parent", "--log=stderr",
+	// Linux reports a failed writeback once for each open file description, so a second thread could miss the error of its write.
+	command := exec.Command("nbdkit", "--single", "--threads=1", "--log=stderr",
 		"--filter=exportname", "--filter=multi-conn", "--filter=pause", "--filter=error", "--filter=fua", "file", "file=/proc/self/fd/3",
 		"multi-conn-mode=disable", "pause-control="+e.controlPath, "fuamode=force", "error=EPERM", "error-file="+e.blockPath,
-		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1", "exportname-strict=true", "exportname="+e.stripe.exportName)
+		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1", "exportname-strict=true", "exportname="+e.stripe.exportName,
+		"exportdesc=fixed:"+nbdclient.ExportDescription{ServerID: e.stripe.serverID, NodeName: e.nodeName}.Encode())
 	command.Stdin, command.Stdout, command.Stderr = socket, socket, os.Stderr
 	// The child shares the server's lock on the disk, so no new server starts while it can write.
 	command.ExtraFiles = []*os.File{e.stripe.file}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: e.stripe.processGroupID}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ package nbd
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
@@ -26,11 +27,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/fence"
 )
 
 const (
 	minimumSecretLength = 16
 	requestReadTimeout  = 10 * time.Second
+	// serverIDHeader is the header of a control reply that has nbdclient.ExportDescription.ServerID.
+	serverIDHeader = "Leasefs-Server-Id"
 )
 
 // ServerConfig configures Serve.
@@ -82,7 +86,12 @@ func serveExports(ctx context.Context, config ServerConfig, authorization string
 	if err := unix.Flock(int(directoryFile.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %q: %w", directory, err)
 	}
-	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount)}
+	groupID, killGroup, err := fence.StartProcessGroup()
+	if err != nil {
+		return err
+	}
+	defer killGroup()
+	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), processGroupID: groupID}
 	exports := map[string]*export{}
 	for nodeName := range config.Exports {
 		e, err := newExport(nodeName, served, filepath.Join(directory, strconv.Itoa(len(exports))))
@@ -118,6 +127,7 @@ func newControlHandler(exports map[string]*export, authorization string) http.Ha
 				http.Error(response, "the server has no export for this node", http.StatusNotFound)
 				return
 			}
+			response.Header().Set(serverIDHeader, e.stripe.serverID)
 			state, err := operation(e, request)
 			if err != nil {
 				http.Error(response, err.Error(), http.StatusConflict)

@@ -1,0 +1,86 @@
+package fencing
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// restartWithDisks restarts the servers with one of diskPaths each.
+func (v *nbdVolume) restartWithDisks(diskPaths ...string) {
+	v.stopServers()
+	for index, path := range diskPaths {
+		v.servers[index].diskPath = path
+	}
+	v.startServers()
+}
+
+func (v *nbdVolume) listDiskPaths() (paths []string) {
+	for _, server := range v.servers {
+		paths = append(paths, server.diskPath)
+	}
+	return paths
+}
+
+func TestWrongStripesAreRefused(t *testing.T) {
+	t.Parallel()
+	site := createNBDSite(t)
+	volume, other := site.createVolume("volume", 3), site.createVolume("other", 3)
+	other.stopServers()
+	paths, content := volume.listDiskPaths(), testfs.GenerateBytes(1, 4<<20)
+	node := volume.startNode("a")
+	testfs.WriteFile(t, node.mount+"/file", content)
+	node.Terminate()
+
+	volume.restartWithDisks(paths[0], paths[2], paths[1])
+	volume.requireRefusedMount("a", "holds stripe 2, expected stripe 1")
+	volume.run("fsck").RequireFailure(t, "holds stripe 2, expected stripe 1")
+	for _, wrongPath := range []string{site.createStripeFile(), other.servers[2].diskPath} {
+		volume.restartWithDisks(paths[0], paths[1], wrongPath)
+		volume.requireRefusedMount("a", "holds no stripe of this volume, expected stripe 2")
+	}
+	volume.stopServers()
+	volume.servers = append(volume.servers, other.servers[0])
+	volume.fencedServers = volume.servers
+	volume.restartWithDisks(paths[0], paths[1], paths[2], site.createStripeFile())
+	volume.requireRefusedMount("a", "the volume has 3 stripes, but the disk lists 4")
+
+	volume.stopServers()
+	volume.servers, volume.fencedServers = volume.servers[:3], volume.servers[:3]
+	volume.startServers()
+	testfs.RequireContent(t, volume.startNode("a").mount+"/file", content)
+}
+
+func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 3)
+	paths, content := volume.listDiskPaths(), testfs.GenerateBytes(2, 20<<20)
+	node := volume.startNode("a")
+	testfs.WriteFile(t, node.mount+"/old", content)
+	node.Terminate()
+	// Without the copy of a label in block 1, the stripes have the layout of 0.4.0.
+	testfs.Overwrite(t, paths[0], disk.BlockSize, make([]byte, disk.BlockSize))
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, 2*stripeBytes))
+	}
+	volume.run("grow").RequireFailure(t, "mount it once")
+	volume.startNode("a").Terminate()
+	volume.run("grow").RequireSuccess(t)
+
+	node = volume.startNode("a")
+	// These files fill the offsets at which the labels would be.
+	for index := range 3 {
+		testfs.WriteFile(t, fmt.Sprint(node.mount, "/new", index), content)
+	}
+	node.Terminate()
+	volume.restartWithDisks(paths[0], paths[2], paths[1])
+	volume.requireRefusedMount("a", "holds stripe 2, expected stripe 1")
+	volume.restartWithDisks(paths...)
+	volume.run("fsck", "--checksums").RequireSuccess(t)
+	testfs.RequireContent(t, volume.startNode("b").mount+"/old", content)
+}

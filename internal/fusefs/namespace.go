@@ -148,7 +148,7 @@ func (o *operations) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 func (o *operations) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return toStatus(o.listings.get(in.Fh).Read(interruption(cancel), in.Offset, func(entry vfs.DirectoryEntry) bool {
-		return out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: entry.Type})
+		return out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: entry.Type, Off: entry.NextOffset})
 	}))
 }
 

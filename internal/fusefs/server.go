@@ -142,6 +142,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 		}
 		return false
 	}
+	s.noteKilledCreator(r)
 	s.lookups.noteRequest(header)
 	s.WalkBarriers.NoteRequest(header)
 	s.sizeBarriers.NoteRequest(header)

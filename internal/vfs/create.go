@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Caller is the process that makes a call.
@@ -26,18 +28,73 @@ type NewInode struct {
 	Target      string
 }
 
-// creation is the outcome of a deferred create. err is set before running ends.
+// creation is the outcome of a deferred create. err is set before finished is closed.
 type creation struct {
-	session *session
-	running sync.WaitGroup
-	err     error
+	session  *session
+	parent   uint64
+	finished chan struct{}
+	err      error
+}
+
+// runningCreations has the deferred creates without an outcome. Its mutex is a leaf.
+type runningCreations struct {
+	mutex sync.Mutex
+	all   []*creation
+}
+
+func (r *runningCreations) add(c *creation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.all = append(r.all, c)
+}
+
+func (r *runningCreations) finish(c *creation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.all, c)
+	r.all = slices.Delete(r.all, index, index+1)
+	close(c.finished)
+}
+
+// waitInDirectory returns once the creates that have begun in parent have their outcome. The kernel has reported them to inotify.
+func (r *runningCreations) waitInDirectory(ctx context.Context, parent uint64) error {
+	r.mutex.Lock()
+	awaited := slices.DeleteFunc(slices.Clone(r.all), func(c *creation) bool { return c.parent != parent })
+	r.mutex.Unlock()
+	for _, c := range awaited {
+		if err := c.waitForOutcome(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForOutcome fails only with ctx. c may be nil.
+func (c *creation) waitForOutcome(ctx context.Context) error {
+	if c == nil {
+		return nil
+	}
+	select {
+	case <-c.finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// FindRunningCreation returns a channel that is closed at the outcome of the file's deferred create, or nil if that is known.
+func (h *Handle) FindRunningCreation() <-chan struct{} {
+	if c := h.inode.creation.Load(); c != nil && !wait.IsClosed(c.finished) {
+		return c.finished
+	}
+	return nil
 }
 
 // waitForCreation ignores a failure in an earlier session than s. That create may have committed,
 // and the store now has its final outcome.
 func (s *session) waitForCreation(n *inode) error {
 	if c := n.creation.Load(); c != nil {
-		if c.running.Wait(); c.session.ID >= s.ID {
+		if <-c.finished; c.session.ID >= s.ID {
 			return c.err
 		}
 	}
@@ -82,14 +139,14 @@ func (fs *FileSystem) StartCreate(ctx context.Context, request NewInode, options
 	if err != nil {
 		return nil, Attributes{}, err
 	}
-	pending := &creation{session: s}
-	pending.running.Add(1)
+	pending := &creation{session: s, parent: request.Parent, finished: make(chan struct{})}
+	fs.creations.add(pending)
 	n.creation.Store(pending)
 	fs.table.setName(n, nameKey{request.Parent, request.Name})
 	handle := s.openNew(n, options)
 	s.tasks.Go(func() {
 		defer fs.table.release(n)
-		defer pending.running.Done()
+		defer fs.creations.finish(pending)
 		defer n.mutex.Unlock()
 		if _, pending.err = s.commitCreate(s.Lifetime, n, request, s.getInitialWriter(options)); pending.err == nil {
 			n.creation.Store(nil)

@@ -76,6 +76,8 @@ type FileSystem struct {
 	table  table
 	cache  chunkcache.Cache
 	clock  hybridClock
+	// creations outlives a session, because its creates end after it.
+	creations runningCreations
 	// dirtyBytes is the memory in all write buffers.
 	dirtyBytes atomic.Int64
 	// streamCount is the number of handles in the middle of a sequential read.

@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"log/slog"
+	"sort"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -15,6 +16,8 @@ const (
 	dotEntryCount  = 2
 	// unknownInode is the number of no inode. It is not 0, which makes readdir(3) skip the entry.
 	unknownInode = 1<<32 - 1
+	// removedInode is that of the empty entry in place of a removed name, which keeps the offsets of the later ones.
+	removedInode = 0
 )
 
 // DirectoryEntry is one result of a Listing.
@@ -22,6 +25,8 @@ type DirectoryEntry struct {
 	Name  string
 	Inode uint64
 	Type  uint32
+	// NextOffset continues the listing after this entry.
+	NextOffset uint64
 }
 
 // Listing is an open directory. It returns names in order, and each page is a fresh read, so a name
@@ -37,7 +42,8 @@ type Listing struct {
 	page       listingPage
 	pageOffset uint64
 	isLastPage bool
-	names      listedNames
+	// ranges has the pages since offset 0, except empty ones.
+	ranges []listedRange
 }
 
 // OpenListing opens a directory. The caller must Close it.
@@ -71,7 +77,7 @@ func (l *Listing) Close() {
 }
 
 // Read passes the entries from offset on to add, until it returns false or a page ends. Offset 0
-// starts afresh, and each entry advances the offset by 1.
+// starts afresh.
 func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEntry) bool) error {
 	s, err := l.fs.getSession(ctx)
 	if err != nil {
@@ -91,21 +97,34 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 			return nil
 		}
 	}
-	if err := l.seek(ctx, offset); err != nil {
-		return err
+	for hasEntry := false; ; offset = l.pageOffset + l.page.entryCount {
+		if err := l.seek(ctx, offset); err != nil {
+			return err
+		}
+		l.page.visitEntries(offset-l.pageOffset, func(entry DirectoryEntry) bool {
+			if offset++; entry.Inode == removedInode {
+				return true
+			}
+			entry.NextOffset, hasEntry = offset, true
+			return add(entry)
+		})
+		if hasEntry || l.isLastPage {
+			return nil
+		}
 	}
-	l.page.visitEntries(offset-l.pageOffset, add)
-	return nil
 }
 
 func (l *Listing) loadFirstPage(ctx context.Context, s *session) error {
-	l.names = listedNames{}
+	l.ranges, l.pageOffset = nil, 0
+	if err := l.fs.creations.waitInDirectory(ctx, l.directory.number); err != nil {
+		return err
+	}
 	if entries := s.findCachedListing(ctx, l.directory); entries != nil {
 		l.setPage(dotEntryCount, entries, true)
 		s.noteListing(l.directory, entries, 0)
 		return nil
 	}
-	entries, revision, err := l.readPage(ctx, dotEntryCount)
+	entries, revision, err := l.readPage(ctx)
 	if err == nil {
 		s.noteListing(l.directory, entries, revision)
 	}
@@ -116,7 +135,9 @@ func (l *Listing) loadFirstPage(ctx context.Context, s *session) error {
 }
 
 func (l *Listing) setPage(offset uint64, entries []meta.Entry, isLast bool) {
-	l.names.addPage(offset-dotEntryCount, entries)
+	if len(entries) > 0 {
+		l.ranges = append(l.ranges, newListedRange(offset, entries))
+	}
 	l.page, l.pageOffset, l.isLastPage = newListingPage(entries), offset, isLast
 }
 
@@ -125,29 +146,53 @@ func (l *Listing) getDotEntries() [dotEntryCount]DirectoryEntry {
 	if record := l.directory.record.Load(); record != nil && record.Parent != 0 {
 		parent = record.Parent
 	}
-	return [...]DirectoryEntry{{".", l.directory.number, syscall.S_IFDIR}, {"..", parent, syscall.S_IFDIR}}
+	return [...]DirectoryEntry{{".", l.directory.number, syscall.S_IFDIR, 1}, {"..", parent, syscall.S_IFDIR, dotEntryCount}}
 }
 
 // seek loads the page that holds offset, or the last page.
-func (l *Listing) seek(ctx context.Context, offset uint64) error {
-	for {
-		start := l.pageOffset + l.page.entryCount
-		if offset < l.pageOffset {
-			for start = offset; start > dotEntryCount && l.findPreviousName(start) == ""; {
-				start--
-			}
-		} else if offset < start || l.isLastPage {
-			return nil
+func (l *Listing) seek(ctx context.Context, offset uint64) (err error) {
+	for err == nil && (offset < l.pageOffset || (offset >= l.pageOffset+l.page.entryCount && !l.isLastPage)) {
+		if index := sort.Search(len(l.ranges), func(index int) bool { return l.ranges[index].endOffset > offset }); index < len(l.ranges) {
+			err = l.rereadPage(ctx, index)
+		} else {
+			_, _, err = l.readPage(ctx)
 		}
-		if _, _, err := l.readPage(ctx, start); err != nil {
+	}
+	return err
+}
+
+// getRangeStart returns the offset of the range at index, and the keys from there to the end of the directory.
+func (l *Listing) getRangeStart(index int) (offset uint64, remaining kv.Span) {
+	previous, number := listedRange{endOffset: dotEntryCount}, l.directory.number
+	if index > 0 {
+		previous = l.ranges[index-1]
+	}
+	return previous.endOffset, kv.Prefix(meta.ClassEntry.Key(number)).After(meta.EntryKey(number, previous.lastName))
+}
+
+// rereadPage loads the page of the range at index.
+func (l *Listing) rereadPage(ctx context.Context, index int) error {
+	listed := l.ranges[index]
+	offset, span := l.getRangeStart(index)
+	span.End = meta.EntryKey(l.directory.number, listed.lastName) + "\x00"
+	for entries := make([]meta.Entry, listed.countEntries()); ; {
+		snapshot, err := l.fs.client.Read(ctx, kv.Query{Span: span, Limit: entriesPerRead})
+		if err != nil {
 			return err
 		}
+		result := snapshot.Results[0]
+		if listed.placeEntries(entries, decodeEntries(result.Pairs)); !result.More {
+			l.page, l.pageOffset, l.isLastPage = newListingPage(entries), offset, false
+			return nil
+		}
+		span = span.After(result.Pairs[len(result.Pairs)-1].Key)
 	}
 }
 
-func (l *Listing) readPage(ctx context.Context, offset uint64) (entries []meta.Entry, revision int64, err error) {
+// readPage loads the page after the last range.
+func (l *Listing) readPage(ctx context.Context) (entries []meta.Entry, revision int64, err error) {
 	number := l.directory.number
-	remaining := kv.Prefix(meta.ClassEntry.Key(number)).After(meta.EntryKey(number, l.findPreviousName(offset)))
+	offset, remaining := l.getRangeStart(len(l.ranges))
 	snapshot, err := l.fs.client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Query{Span: remaining, Limit: entriesPerRead})
 	if err != nil {
 		return nil, 0, err
@@ -162,14 +207,6 @@ func (l *Listing) readPage(ctx context.Context, offset uint64) (entries []meta.E
 	entries = decodeEntries(snapshot.Results[1].Pairs)
 	l.setPage(offset, entries, !snapshot.Results[1].More)
 	return entries, snapshot.Revision, nil
-}
-
-// findPreviousName returns the name of the entry before offset, or "" if that is unknown or a dot entry.
-func (l *Listing) findPreviousName(offset uint64) string {
-	if offset <= dotEntryCount {
-		return ""
-	}
-	return l.names.findName(offset - dotEntryCount - 1)
 }
 
 // decodeEntries returns only the name of a corrupt entry, whose lookup reports the error.

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"strings"
 	"unique"
 
@@ -37,59 +38,46 @@ func (p listingPage) visitEntries(firstIndex uint64, visit func(DirectoryEntry) 
 	for index := range p.entryCount {
 		header := []byte(packed[:packedHeaderBytes])
 		end := packedHeaderBytes + int(binary.LittleEndian.Uint16(header[10:]))
-		entry := DirectoryEntry{packed[packedHeaderBytes:end], binary.LittleEndian.Uint64(header), uint32(binary.LittleEndian.Uint16(header[8:]))}
+		entry := DirectoryEntry{Name: packed[packedHeaderBytes:end], Inode: binary.LittleEndian.Uint64(header), Type: uint32(binary.LittleEndian.Uint16(header[8:]))}
 		if packed = packed[end:]; index >= firstIndex && !visit(entry) {
 			return
 		}
 	}
 }
 
-// exactNameLimit is how many entries keep their own name. Later ones are counted from the start of their page, so
-// a listing of any size takes little memory.
-const exactNameLimit = 64 * entriesPerRead
-
-// listedNames has, for some indexes, the name that a Listing last read there.
-type listedNames struct {
-	// Each of blocks has up to entriesPerRead names, joined by slashes.
-	blocks []unique.Handle[string]
-	// lastNames has the last name of each page beyond exactNameLimit.
-	lastNames map[uint64]string
+// listedRange identifies the names of a page that a Listing has read, so that they keep their offsets if it reads them again.
+type listedRange struct {
+	// endOffset follows the last entry.
+	endOffset uint64
+	lastName  string
+	// nameHashes has nameHashBytes for each entry.
+	nameHashes unique.Handle[string]
 }
 
-// findName returns "" if the name at index is unknown.
-func (l *listedNames) findName(index uint64) string {
-	if index/entriesPerRead >= uint64(len(l.blocks)) {
-		return l.lastNames[index]
+const nameHashBytes = 8
+
+var nameHashSeed = maphash.MakeSeed()
+
+// newListedRange requires at least one entry.
+func newListedRange(offset uint64, entries []meta.Entry) listedRange {
+	hashes := make([]byte, 0, nameHashBytes*len(entries))
+	for _, entry := range entries {
+		hashes = binary.LittleEndian.AppendUint64(hashes, maphash.String(nameHashSeed, entry.Name))
 	}
-	skipCount := index % entriesPerRead
-	for name := range strings.SplitSeq(l.blocks[index/entriesPerRead].Value(), "/") {
-		if skipCount == 0 {
-			return name
-		}
-		skipCount--
-	}
-	return ""
+	return listedRange{offset + uint64(len(entries)), strings.Clone(entries[len(entries)-1].Name), unique.Make(string(hashes))}
 }
 
-// addPage requires that index, which is that of the first entry, is 0 or follows a known name.
-func (l *listedNames) addPage(index uint64, entries []meta.Entry) {
-	for len(entries) > 0 && index < exactNameLimit {
-		blockIndex, start := int(index/entriesPerRead), int(index%entriesPerRead)
-		count := min(len(entries), entriesPerRead-start)
-		if blockIndex == len(l.blocks) {
-			l.blocks = append(l.blocks, unique.Make(""))
-		}
-		names := strings.Split(l.blocks[blockIndex].Value(), "/")
-		names = append(names, make([]string, max(start+count-len(names), 0))...)
-		for position, entry := range entries[:count] {
-			names[start+position] = entry.Name
-		}
-		l.blocks[blockIndex], index, entries = unique.Make(strings.Join(names, "/")), index+uint64(count), entries[count:]
+func (r listedRange) countEntries() int { return len(r.nameHashes.Value()) / nameHashBytes }
+
+// placeEntries stores each of current at its index in page, which has countEntries elements. It omits new names.
+func (r listedRange) placeEntries(page, current []meta.Entry) {
+	indexes, hashes := make(map[uint64]int, len(page)), []byte(r.nameHashes.Value())
+	for index := range page {
+		indexes[binary.LittleEndian.Uint64(hashes[index*nameHashBytes:])] = index
 	}
-	if last := len(entries) - 1; last >= 0 {
-		if l.lastNames == nil {
-			l.lastNames = map[uint64]string{}
+	for _, entry := range current {
+		if index, isListed := indexes[maphash.String(nameHashSeed, entry.Name)]; isListed {
+			page[index] = entry
 		}
-		l.lastNames[index+uint64(last)] = strings.Clone(entries[last].Name)
 	}
 }

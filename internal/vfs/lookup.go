@@ -3,8 +3,10 @@ package vfs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -15,6 +17,8 @@ type Attributes struct {
 	Size, Blocks                       uint64
 	AccessTime, ModifyTime, ChangeTime int64
 	HasACL                             bool
+	// ACL is the value of the access ACL's extended attribute.
+	ACL string
 	// Parent and Name are meaningful only for a directory.
 	Parent uint64
 	Name   string
@@ -28,9 +32,9 @@ type Attributes struct {
 }
 
 func getAttributesOf(record *meta.Inode) Attributes {
-	_, hasACL := record.GetXattr(accessACLXattr)
+	acl, hasACL := record.GetXattr(accessACLXattr)
 	return Attributes{
-		HasACL: hasACL, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
+		HasACL: hasACL, ACL: acl, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
 		Device: record.Device, Size: record.Size, Blocks: record.CountChargedBlocks(), Parent: record.Parent, Name: record.Name,
 		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime, mappedWriter: record.GetMappedWriter(),
 	}
@@ -59,7 +63,9 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 	if n := fs.table.acquireByName(key); n != nil {
 		defer fs.table.release(n)
 		// The kernel already has the name of a deferred create, and would drop it if it were absent.
-		_ = s.waitForCreation(n)
+		if err := n.creation.Load().waitForOutcome(ctx); err != nil {
+			return Attributes{}, err
+		}
 		if isCached, err := s.lockIfCached(ctx, n); err != nil {
 			return Attributes{}, err
 		} else if isCached && key.isNameOf(n.record.Load()) {
@@ -128,6 +134,21 @@ func (s *session) lookupFresh(ctx context.Context, key nameKey, prefetched prefe
 		attributes.Lease = CacheLease{}
 	}
 	return attributes, err
+}
+
+// AreLinksOf reports whether two different names have both led to file at one instant.
+func (fs *FileSystem) AreLinksOf(ctx context.Context, file *Attributes, first, second Name) bool {
+	if file.Links < 2 {
+		return false
+	}
+	snapshot, err := fs.client.Read(ctx, kv.Get(meta.EntryKey(first.Parent, first.Name)), kv.Get(meta.EntryKey(second.Parent, second.Name)))
+	return err == nil && !slices.ContainsFunc(snapshot.Results, func(result kv.Result) bool {
+		if !result.GetFirst().Exists() {
+			return true
+		}
+		entry, err := meta.DecodeEntry(result.GetFirst())
+		return err != nil || entry.Number != file.Inode
+	})
 }
 
 // GetAttributes returns the attributes of an inode.

@@ -17,6 +17,13 @@ type binding struct {
 	entryRevision int64
 }
 
+func (b binding) getInodeNumber() uint64 {
+	if b.inode == nil {
+		return 0
+	}
+	return b.inode.number
+}
+
 func (k nameKey) getEntryKey() string { return meta.EntryKey(k.parent, k.name) }
 
 func (t *transaction) buildEntryKey(k nameKey) string {

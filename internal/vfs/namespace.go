@@ -28,6 +28,8 @@ type RemovalOptions struct {
 	IsPrivileged func(ownerUID, ownerGID uint32) bool
 	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
 	IsDryRun bool
+	// NoteBindings, if not nil, gets the inodes under the old and new name, or 0, before each commit of a rename.
+	NoteBindings func(source, target uint64)
 }
 
 var errDryRun = errors.New("the dry run has passed")
@@ -264,6 +266,9 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		} else if t.Delete(t.buildEntryKey(source.nameKey)); records[1] != nil {
 			t.dropLink(records[1])
 		}
+		if options.NoteBindings != nil {
+			options.NoteBindings(source.getInodeNumber(), target.getInodeNumber())
+		}
 		t.touch(oldParent)
 		t.touch(newParent)
 		return nil
@@ -315,8 +320,12 @@ type directoryMove struct {
 	newParent uint64
 }
 
+// maxAncestorConditions leaves room in an operation for the other conditions of a rename.
+const maxAncestorConditions = kv.MaxWidth - 40
+
 // requireNoCycle proves that no directory moves below itself. Only such moves change ancestry, and
-// each rewrites the topology key, so the walk is valid if that key is unchanged at commit.
+// each rewrites the topology key, so the walk is valid if that key is unchanged at commit. It is also valid
+// if the ancestors' records are. Attempts alternate, so that neither unrelated moves nor changes of an ancestor starve it.
 func (t *transaction) requireNoCycle(moves []directoryMove) error {
 	if len(moves) == 0 {
 		return nil
@@ -326,6 +335,8 @@ func (t *transaction) requireNoCycle(moves []directoryMove) error {
 	if err != nil {
 		return err
 	}
+	var ancestors []*meta.Inode
+	testsAncestors := t.attempt%2 == 1
 	for _, move := range moves {
 		for ancestor := move.newParent; ancestor != meta.RootInode; {
 			snapshot, err := t.session.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(ancestor)), kv.Get(topologyKey))
@@ -333,19 +344,25 @@ func (t *transaction) requireNoCycle(moves []directoryMove) error {
 				return err
 			}
 			record, err := decodeLiveInode(snapshot.Results[0].GetFirst())
+			testsAncestors = testsAncestors && len(ancestors) < maxAncestorConditions && ancestor != move.directory.inode.number
 			switch {
-			case isGone(err) || snapshot.Results[1].GetFirst().ModRevision != topology.ModRevision:
+			case isGone(err) || (!testsAncestors && snapshot.Results[1].GetFirst().ModRevision != topology.ModRevision):
 				return kv.ErrConflict
 			case err != nil:
 				return err
 			case ancestor != move.directory.inode.number:
-				ancestor = record.Parent
+				ancestor, ancestors = record.Parent, append(ancestors, record)
 			default:
 				return syscall.EINVAL
 			}
 		}
 	}
-	t.RequireRevision(topologyKey, topology.ModRevision)
-	t.Put(topologyKey, nil)
+	if t.Put(topologyKey, nil); !testsAncestors {
+		t.RequireRevision(topologyKey, topology.ModRevision)
+		return nil
+	}
+	for _, record := range ancestors {
+		t.RequireRevision(meta.ClassInode.Key(record.Number), record.Revision)
+	}
 	return nil
 }

@@ -36,6 +36,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
+	if stat := ownStats.Get(in.Pid); stat != nil { // It must need no kernel lock, as followMove would.
+		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
+		out.Attr = convertAttributes(&attributes)
+		return toStatus(err)
+	}
 	if err := o.server.WalkBarriers.WaitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
 		return toStatus(err)
 	}

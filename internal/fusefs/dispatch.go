@@ -57,7 +57,7 @@ func (e *exchange) setXattrLength(limit, length uint32, status fuse.Status) fuse
 }
 
 // runOperation calls the handler of a request. The kernel falls back on its own implementations of those that get
-// ENOSYS, such as statx.
+// ENOSYS, such as statx, and COPY_FILE_RANGE, after whose success it would discard dirty pages next to the range.
 func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status fuse.Status) {
 	switch header := getArguments[fuse.InHeader](e); header.Opcode {
 	case transport.OpLookup:
@@ -102,8 +102,6 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpWrite:
 		in, out := getArguments[fuse.WriteIn](e), makeResult[fuse.WriteOut](e)
 		out.Size, status = o.Write(cancel, in, e.payload)
-	case transport.OpCopyFileRange:
-		makeResult[fuse.WriteOut](e).Size, status = o.CopyFileRange(cancel, getArguments[fuse.CopyFileRangeIn](e))
 	case transport.OpFlush:
 		return o.Flush(cancel, getArguments[fuse.FlushIn](e))
 	case transport.OpFsync:

@@ -18,7 +18,6 @@ import (
 // openFile is the state of a FUSE file handle.
 type openFile struct {
 	*vfs.Handle
-	isSynchronous    bool
 	hasRequestedLock atomic.Bool
 	history          transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
@@ -34,16 +33,12 @@ func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOpti
 }
 
 func (o *operations) registerFile(handle *vfs.Handle, flags uint32) fuse.OpenOut {
-	file := &openFile{Handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0}
+	file := &openFile{Handle: handle}
 	if _, opener := handle.Identify(); flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		handle.TryStartInvalidatingCall(opener) // A copy or fallocate makes the kernel ignore replies before its request arrives.
+		handle.TryStartInvalidatingCall(opener) // A fallocate makes the kernel ignore replies before its request arrives.
 	}
-	out := fuse.OpenOut{Fh: o.files.add(file), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
-	if flags&syscall.O_DIRECT != 0 {
-		// As on ext4 and XFS, O_DIRECT overwrites of one file run concurrently, and so can share a commit.
-		out.OpenFlags |= fuse.FOPEN_PARALLEL_DIRECT_WRITES
-	}
-	return out
+	// With FOPEN_PARALLEL_DIRECT_WRITES, mmap would wait for a WRITE under the mmap lock, which applyWriteCall needs.
+	return fuse.OpenOut{Fh: o.files.add(file), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE}
 }
 
 func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -121,7 +116,9 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 }
 
 func (o *operations) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	offset, err := o.files.get(in.Fh).FindBoundary(interruption(cancel), in.Offset, in.Whence == unix.SEEK_DATA)
+	file := o.files.get(in.Fh)
+	file.NoteInodeLockHolder()
+	offset, err := file.FindBoundary(interruption(cancel), in.Offset, in.Whence == unix.SEEK_DATA)
 	out.Offset = offset
 	return toStatus(err)
 }

@@ -48,7 +48,7 @@ func (o *operations) tryLookUpByNumber(ctx context.Context, header *fuse.InHeade
 	if out.NodeId, err = strconv.ParseUint(name, 10, 64); err != nil || !dcache.IsOwnThread(header.Pid) {
 		return true, unix.ENOENT
 	}
-	attributes, err := o.fs.GetAttributes(ctx, out.NodeId)
+	attributes, err := o.fs.GetAttributesForRefresh(ctx, out.NodeId)
 	if out.Attr = convertAttributes(&attributes); out.IsDir() {
 		return true, unix.EISDIR // The kernel would move its only dentry here.
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -34,6 +35,9 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 	file.StartInvalidatingCall(thread)
 	inode, _ := file.Identify()
 	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	if !isKnown || call.Number == unix.SYS_LSEEK {
+		file.NoteInodeLockHolder()
+	}
 	path := procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor())
 	if !isKnown {
 		var release func()
@@ -123,10 +127,19 @@ func readKernelCopy(path string) kernelCopy {
 	return current
 }
 
+// ownStat is a running call of refreshKernelCopy.
+type ownStat struct{ path string }
+
+// ownStats is keyed by thread.
+var ownStats sparse.Map[uint32, *ownStat]
+
 // refreshKernelCopy has the kernel send a GETATTR for path, and returns the reply.
 func refreshKernelCopy(ctx context.Context, path string) (kernelCopy, error) {
 	var reply kernelCopy
 	exit, err := runOnIsolatedThread(ctx, func() (err error) {
+		thread, stat := uint32(unix.Gettid()), &ownStat{path}
+		ownStats.Set(thread, stat)
+		defer ownStats.Remove(thread, stat)
 		reply, err = statPath(path, unix.AT_STATX_FORCE_SYNC)
 		return err
 	})

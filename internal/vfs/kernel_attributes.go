@@ -29,6 +29,8 @@ type kernelAttributes struct {
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
+	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.
+	truncationWaiterCount atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
@@ -152,9 +154,6 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 	h.inode.kernel.invalidator.Store(thread + 1)
 	return h.inode.kernel.changedPermissions.Load() == nil
 }
-
-// HasMapping reports whether the kernel may have pages of the file.
-func (h *Handle) HasMapping() bool { return h.inode.open.hasMapping() }
 
 // NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before a truncation by thread.
 func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32) {

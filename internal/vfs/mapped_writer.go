@@ -48,6 +48,17 @@ func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attrib
 	return s.getAttributes(ctx, n)
 }
 
+// GetAttributesForRefresh is GetAttributes for this process's own request, which needs only the size and permissions.
+// It recalls no mapped writer, whose truncation may be waiting for that refresh with writeback suspended.
+func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64) (Attributes, error) {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return Attributes{}, err
+	}
+	defer fs.table.release(n)
+	return s.getAttributes(ctx, n)
+}
+
 // getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need
 // freed space.
 func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*view, error) {

@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -129,6 +130,7 @@ func (s *session) lockInodeWithoutPages(n *inode) error {
 	}
 	pages := n.kernelPages.Load()
 	defer pages.ResumeFills()
+	defer n.startTruncationWait()()
 	for {
 		n.mutex.Unlock()
 		err := pages.Drop(s.Lifetime, func(r pageset.Range) {
@@ -178,19 +180,20 @@ func (n *inode) mayHaveStalePage(offset uint64, length int) bool {
 	return false
 }
 
-// WritePages is Write for the writeback of mapped pages.
+// WritePages is Write for the writeback of mapped pages. Those belong to the file, and the kernel selects any of its
+// writable handles, so the failure of h applies only if all of them have failed.
 func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) error {
+	n := h.inode
 	s, err := h.getSession(ctx)
-	if err != nil {
+	if s == nil || (err != nil && !n.open.hasIntactWriter()) {
 		return err
 	}
-	n := h.inode
 	if err := s.lockInode(s.Lifetime, n); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()
 	if n.getMode() != exclusive || n.mayHaveStalePage(offset, len(data)) {
-		n.failWriters(errStalePage)
+		s.reportLostWrites(n, errStalePage)
 		return errStalePage
 	}
 	if pages := n.kernelPages.Load(); pages != nil {
@@ -201,6 +204,13 @@ func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) err
 		return nil
 	}
 	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], WriteOptions{})
+}
+
+// hasIntactWriter reports whether a writable handle has not failed.
+func (o *openState) hasIntactWriter() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.ContainsFunc(o.handles, func(h *Handle) bool { return h.options.IsWritable && h.getFailure() == nil })
 }
 
 // dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.

@@ -45,7 +45,10 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeChange) (err error) {
 	if change.Size != nil {
 		defer n.startTruncation()()
-		err = s.truncate(ctx, n, change)
+		if err := s.truncate(ctx, n, change); err != nil {
+			return err
+		}
+		return s.notifyAfterTruncation(ctx, n)
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
 		err = bufferErr
 	} else {

@@ -40,6 +40,5 @@ const (
 	OpFallocate        = 43
 	OpRename2          = 45
 	OpLseek            = 46
-	OpCopyFileRange    = 47
 	OpTemporaryFile    = 51
 )

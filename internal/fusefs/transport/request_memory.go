@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -44,8 +42,6 @@ func countDataBytes(r Request) (byteCount int) {
 		byteCount = cap(r)
 	case OpRead:
 		byteCount = 2 * chunkio.GetBufferCapacity(ReplyHeaderBytes+r.GetPayloadLimit())
-	case OpCopyFileRange:
-		byteCount = 2 * int(min(CastPrefix[fuse.CopyFileRangeIn](r).Len, MaxTransferBytes))
 	}
 	if byteCount <= uncountedBytes {
 		return 0

@@ -1,0 +1,41 @@
+package vfs
+
+import (
+	"context"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// Until the reply to a truncation, the kernel suspends the file's writeback and ignores its attributes. A subscriber's
+// refresh can wait for a page that a fill has locked, that fill for this node's lock, and the release for writeback.
+
+// maxTruncationDelay is how long a truncation's wait for acknowledgements may block other work on its file.
+const maxTruncationDelay = 100 * time.Millisecond
+
+// startTruncationWait precedes a wait that needs writeback, or a smaller size in the kernel.
+func (n *inode) startTruncationWait() (finish func()) {
+	n.kernel.truncationWaiterCount.Add(1)
+	return func() { n.kernel.truncationWaiterCount.Add(-1) }
+}
+
+// notifyAfterTruncation is notifyAfterChange, except that the notification continues in the background if its wait may be
+// part of a deadlock. The next Sync or Flush still waits for it.
+func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
+	if !n.kernel.notifier.isDue() {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for wasBlocking := false; wait.Sleep(ctx, maxTruncationDelay/2) == nil; {
+			isBlocking := n.kernel.truncationWaiterCount.Load() > 0
+			if isBlocking && wasBlocking {
+				return
+			}
+			wasBlocking = isBlocking
+		}
+	}()
+	return s.notifyAfterChange(ctx, n)
+}

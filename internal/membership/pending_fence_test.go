@@ -32,6 +32,8 @@ func (a *slowAgent) Identity() fence.Identity {
 	return fmt.Appendf(nil, `{"method":"agent","target":{"node_name":%q}}`, a.nodeName)
 }
 
+func (a *slowAgent) Write(int64, [][]byte) error { return nil }
+
 func (a *slowAgent) Attach(context.Context, uint64) (fence.Writer, error) {
 	a.isVictimOff.Store(false)
 	return a, nil

@@ -97,3 +97,29 @@ func TestLeaderReportsAllGroupsAfterAnInlineFirstResponse(t *testing.T) {
 	})
 	require.Equal(t, readlease.AllGroups, groups)
 }
+
+// A node of 0.4 has another format in field 13, and takes a bitmap in field 14 for the promise of a report in that format.
+func TestNodeOfTheFormerProtocolGetsNoRecordedLease(t *testing.T) {
+	t.Parallel()
+	const formerHoldersField, leasedQueriesField = 13, 14
+	cluster := startCluster(t, 1)
+	cluster.replicas[0].putKey(t, "key", string(leaseSubject))
+	var fields []uint64
+	sendRequest := func(request *pb.TxnRequest, unknown []byte) bool {
+		request.ProtoReflect().SetUnknown(append(encodeLeaseField(readlease.NewHolderID(leaseMember)), unknown...))
+		response, err := pb.NewKVClient(cluster.replicas[0].connection).Txn(t.Context(), request)
+		require.NoError(t, err)
+		for field := (wire.FieldReader{Remaining: string(response.ProtoReflect().GetUnknown())}); field.ReadNext(); {
+			fields = append(fields, field.Number)
+		}
+		return len(fields) > 0
+	}
+	var duration, query wire.Encoder
+	duration.AppendInteger(leasedQueriesField, int64(readlease.MaxDuration))
+	harness.WaitUntil(t, "a lease is granted", func() bool { return sendRequest(buildLeasingRead(0), duration.Buffer) })
+	query.AppendBytes(formerHoldersField, string(readlease.AppendHolderQuery(nil, leaseSubject, 0)))
+	sendRequest(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key")}}}}}, query.Buffer)
+	require.Contains(t, fields, uint64(wire.FieldReadLease))
+	require.NotContains(t, fields, uint64(formerHoldersField))
+	require.NotContains(t, fields, uint64(leasedQueriesField))
+}

@@ -22,14 +22,14 @@ The client sends `leasefs frames 1` and four CRLF, and the server repeats that. 
 
 ## Read leases
 
-| Message | Field 15 | Field 14 |
+| Message | Field 15 | Field 12 |
 |---|---|---|
 | `TxnRequest` | The client's random holder id. A write that carries it does not wait for that holder's leases | The requested duration in nanoseconds. Without it, all keys are leased for 20 ms or none is |
 | `RangeRequest` for one key, in a transaction without comparisons | 1 asks for a lease if the key exists, and 2 also if it is absent | |
 | `PutRequest` | 2 asks for a lease on the written key | |
 | `TxnResponse` | The duration in nanoseconds, counted from before the request was sent. Absent if nothing was granted | A bitmap of the leased queries |
 
-A write can ask for the holders of unreleased leases. Field 13 of its `TxnRequest` has pairs
+A write can ask for the holders of unreleased leases. Field 11 of its `TxnRequest` has pairs
 of varints. The first has the revisions before which this client, and all that matter to it, have released their leases. Each other has
-the varint with which a leased value begins, and its lowest revision. In field 13 of the `TxnResponse`, bit 63 is set, and for each holder the bit of
+the varint with which a leased value begins, and its lowest revision. In field 11 of the `TxnResponse`, bit 63 is set, and for each holder the bit of
 its id modulo 64. All bits are set if the leader may not know such a lease, as after an election.

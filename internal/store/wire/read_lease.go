@@ -2,20 +2,21 @@ package wire
 
 import "iter"
 
-// These fields extend etcd's messages for package readlease.
+// These fields extend etcd's messages for package readlease. The numbers 13 and 14 are reserved for 0.4, whose nodes
+// and replicas thus take a peer of this version for one of 0.3, which records no leases.
 const (
 	// FieldReadLease is the client's holder id in a TxnRequest, a LeaseScope in a RangeRequest or PutRequest, and
 	// the duration of the granted leases in a TxnResponse, in nanoseconds.
 	FieldReadLease = 15
 	// FieldLeaseDuration is the requested duration in a TxnRequest, in nanoseconds. Without it, either all
 	// existing keys are leased or none.
-	FieldLeaseDuration = 14
+	FieldLeaseDuration = 12
 	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
-	// FieldLeaseDuration. Replicas of 0.3.0 do not send it.
-	FieldLeasedQueries = 14
+	// FieldLeaseDuration. Replicas of 0.3 and 0.4 do not send it.
+	FieldLeasedQueries = 12
 	// FieldFormerHolders has queries for the holders of unreleased leases in a TxnRequest that writes, and their groups
 	// in its TxnResponse.
-	FieldFormerHolders = 13
+	FieldFormerHolders = 11
 )
 
 // DecodeSubject returns the varint with which the value of an encoded KeyValue begins, and its revision.

@@ -24,7 +24,7 @@ func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32,
 	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsLink() || o.server.lookups.followsOtherFile(thread, entry) {
 		return file, nil
 	}
-	if _, err := o.fs.Reserve(ctx, vfs.Scope{Inode: file.Inode}); err != nil && ctx.Err() != nil {
+	if err := o.fs.Reserve(ctx, vfs.Scope{Inode: file.Inode}); err != nil && ctx.Err() != nil {
 		return vfs.Attributes{}, ctx.Err()
 	}
 	return o.fs.Lookup(ctx, entry.Parent, entry.Name)

@@ -54,8 +54,7 @@ func TestReservationWaitsForAChildrenLock(t *testing.T) {
 		name, policy := vfs.Name{Parent: meta.RootInode, Name: "a"}, &vfs.StallPolicy{Timeout: 50 * time.Millisecond}
 		err := remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false)
 		require.ErrorIs(t, err, vfs.ErrStalled)
-		policy.Reservation, err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
-		require.NoError(t, err)
+		require.NoError(t, remover.Reserve(ctx, vfs.Scope{Source: name, Target: name}))
 		require.NoError(t, remover.Remove(vfs.WithStallPolicy(ctx, policy), name.Parent, name.Name, false))
 	})
 }
@@ -70,7 +69,7 @@ func TestReservationOfALinkedFileNeedsNoChildrenLock(t *testing.T) {
 		require.NoError(t, err)
 		createFilesUnderDeadChildrenLock(t, v, remover)
 
-		_, err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
+		err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
 		require.NoError(t, err)
 		require.Equal(t, 2, v.CountKeys(meta.ClassMember), "the reservation waited for the fence")
 	})

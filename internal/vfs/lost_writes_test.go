@@ -221,8 +221,8 @@ func TestRenameOfADirectoryLeavesItsWaitToReserve(t *testing.T) {
 			require.Less(t, time.Since(start), 100*time.Millisecond)
 		}
 		requireRenameError(&vfs.StallPolicy{Timeout: 50 * time.Millisecond}, vfs.ErrStalled)
-		reservation, err := renamer.Reserve(t.Context(), vfs.Scope{Source: vfs.Name{Parent: meta.RootInode, Name: "task"}, Target: vfs.Name{Parent: meta.RootInode, Name: "done"}})
+		err = renamer.Reserve(t.Context(), vfs.Scope{Source: vfs.Name{Parent: meta.RootInode, Name: "task"}, Target: vfs.Name{Parent: meta.RootInode, Name: "done"}})
 		require.NoError(t, err)
-		requireRenameError(&vfs.StallPolicy{Reservation: reservation}, vfs.ErrIncompleteFile)
+		requireRenameError(&vfs.StallPolicy{}, vfs.ErrIncompleteFile)
 	})
 }

@@ -31,8 +31,6 @@ type StallPolicy struct {
 	Timeout time.Duration
 	// IsRetriable, if not nil, is called at the timeout. If it reports false, the wait continues.
 	IsRetriable func() bool
-	// Reservation may be nil.
-	Reservation *Reservation
 }
 
 type stallPolicyKey struct{}
@@ -44,12 +42,7 @@ func WithStallPolicy(ctx context.Context, policy *StallPolicy) context.Context {
 
 // applyStallPolicy runs before the first attempt.
 func (t *transaction) applyStallPolicy() {
-	if t.stallPolicy, _ = t.ctx.Value(stallPolicyKey{}).(*StallPolicy); t.stallPolicy == nil {
-		return
-	}
-	if r := t.stallPolicy.Reservation; r != nil && r.session == t.session {
-		t.awaitedAppends, t.checkedTrees = r.awaitedAppends, r.checkedTrees
-	}
+	t.stallPolicy, _ = t.ctx.Value(stallPolicyKey{}).(*StallPolicy)
 }
 
 // waitForTicket returns kv.ErrConflict once ticketRequest is satisfied or obsolete, or ErrStalled. A long wait
@@ -139,29 +132,23 @@ type Scope struct {
 	Source, Target Name
 }
 
-// Reservation has the results of Reserve that pass to the change.
-type Reservation struct {
-	session        *session
-	awaitedAppends []uint64
-	checkedTrees   map[uint64]error
-}
-
 // Reserve waits for the locks that a change of scope has to recall. It holds no ticket for the change, which
 // may first need a kernel lock of a call that waits for that ticket. See lock.Manager.Reserve.
-func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) (*Reservation, error) {
+// The change repeats every check, because it may belong to a later call.
+func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) error {
 	s, err := fs.getSession(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for t := (&transaction{session: s, ctx: ctx, isFresh: true}); ; {
 		start := s.Now()
 		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil && (s.Now()-start < scopeLifetime || t.attempt > 0) {
-			return &Reservation{session: s, awaitedAppends: t.awaitedAppends, checkedTrees: t.checkedTrees}, nil
+			return nil
 		} else if err == nil {
 			t.attempt++
 		} else if !errors.Is(err, kv.ErrConflict) {
-			return nil, err
+			return err
 		}
 	}
 }

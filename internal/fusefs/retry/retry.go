@@ -60,9 +60,8 @@ type Pending struct {
 	// allowCaching ends the time in which the kernel gets no timeout for the change's directory.
 	allowCaching func()
 	// finish removes the Pending from its Table, and expiry calls it.
-	finish      func()
-	expiry      *time.Timer
-	reservation atomic.Pointer[vfs.Reservation]
+	finish func()
+	expiry *time.Timer
 	// lastDryRun is from the thread's last lookup of the removed name, if that found a directory.
 	lastDryRun atomic.Pointer[dryRun]
 }
@@ -104,7 +103,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 	if p := t.byCaller.Get(callerKey{thread: thread}); p != nil {
 		p.expiry.Stop()
 		if p.finish(); p.opcode == c.Header.Opcode && p.scope.Target.Name == c.Scope.Target.Name {
-			err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: p.reservation.Load()}), p)
+			err := apply(ctx, p)
 			if errors.Is(err, syscall.ESTALE) && isRetriable() {
 				return syscall.ENOENT // As on a local file system, if the inode is removed after the lookup.
 			}
@@ -169,13 +168,10 @@ func (t *Table) WaitForLocks(ctx context.Context, thread uint32) error {
 	}
 	p.allowCaching()
 	p.expiry.Stop()
-	reservation, err := t.FileSystem.Reserve(ctx, p.scope)
-	if err != nil && ctx.Err() != nil {
+	if t.FileSystem.Reserve(ctx, p.scope) != nil && ctx.Err() != nil {
 		p.finish()
 		return ctx.Err()
 	}
-	if p.expiry.Reset(MaxDelay); err == nil {
-		p.reservation.Store(reservation)
-	}
+	p.expiry.Reset(MaxDelay)
 	return nil
 }

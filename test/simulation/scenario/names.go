@@ -256,9 +256,9 @@ func (c *client) runChange(ctx context.Context, fs *vfs.FileSystem, scope vfs.Sc
 	if !errors.Is(err, vfs.ErrStalled) {
 		return err
 	}
-	reservation, _ := fs.Reserve(ctx, scope)
+	_ = fs.Reserve(ctx, scope)
 	time.Sleep(c.random.DrawDuration(time.Microsecond, 500*time.Millisecond))
-	return apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Reservation: reservation}))
+	return apply(ctx)
 }
 
 func (c *client) renamePath() {

@@ -59,6 +59,13 @@ func (e *exchange) setXattrLength(limit, length uint32, status fuse.Status) fuse
 // runOperation calls the handler of a request. The kernel falls back on its own implementations of those that get
 // ENOSYS, such as statx, and COPY_FILE_RANGE, after whose success it would discard dirty pages next to the range.
 func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status fuse.Status) {
+	if isChange(e.request) {
+		admission, err := o.admitChange(interruption(cancel), e.request.GetHeader())
+		defer admission.End()
+		if err != nil {
+			return toStatus(err)
+		}
+	}
 	switch header := getArguments[fuse.InHeader](e); header.Opcode {
 	case transport.OpLookup:
 		return o.Lookup(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))

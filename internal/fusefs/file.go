@@ -19,7 +19,10 @@ import (
 type openFile struct {
 	*vfs.Handle
 	hasRequestedLock atomic.Bool
-	history          transferHistory
+	// lockingUID and isReleased are set only with hasRequestedLock.
+	lockingUID atomic.Uint32
+	isReleased atomic.Bool
+	history    transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped     atomic.Bool
 	splicedPages splicedPages
@@ -83,6 +86,7 @@ const closeInterruptDelay = 27 * time.Second
 
 func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	handle := o.files.get(in.Fh)
+	o.noteFlush(&in.InHeader)
 	err := handle.Flush(interruption(cancel), in.LockOwner)
 	if errors.Is(err, errInterrupted) {
 		expired := make(chan struct{})
@@ -98,7 +102,11 @@ func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	return toStatus(file.Sync(interruption(cancel)))
 }
 
-func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { o.files.remove(in.Fh).Close() }
+func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	file := o.files.remove(in.Fh)
+	file.Close()
+	o.noteRelease(file)
+}
 
 func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
@@ -153,6 +161,7 @@ func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking b
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return toStatus(handle.Unlock(getLockRequest(in)))
 	}
+	handle.lockingUID.Store(in.Uid)
 	handle.hasRequestedLock.Store(true)
 	request := getLockRequest(in)
 	if !request.IsFlock {

@@ -34,6 +34,7 @@ type operations struct {
 	dentryMoves    sparse.Map[uint32, *dentryMove]
 	runningChanges runningChanges
 	parentLinks    parentLinks
+	lostLocks      lostLocks
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
 }

@@ -10,6 +10,7 @@ func (CachelessKernel) InvalidateAttributes(uint64)                    {}
 func (CachelessKernel) InvalidateChildren(uint64)                      {}
 func (CachelessKernel) InvalidateChild(uint64)                         {}
 func (CachelessKernel) InvalidatePages(_, _, _ uint64)                 {}
+func (CachelessKernel) NoteLostLocks([]LostLock)                       {}
 func (CachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 
 func (CachelessKernel) RefreshAttributes(context.Context, uint32, *Attributes) bool { return true }

@@ -51,6 +51,8 @@ type Kernel interface {
 	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an
 	// advisory lock, and that a program had closed before the call.
 	WaitForCloses(ctx context.Context, inode uint64) error
+	// NoteLostLocks follows the end of a session that had advisory locks. No call succeeds until it has returned.
+	NoteLostLocks(locks []LostLock)
 	// InvalidatePages writes back and drops the mapped pages in a range of a file. A length of 0 means up to its end.
 	InvalidatePages(inode, offset, length uint64)
 	// WaitForWriteback returns once WritePages has returned for all writeback of a file that the kernel has begun.
@@ -174,7 +176,7 @@ func (fs *FileSystem) rejoinUntilStopped() {
 		case <-fs.lifetime.Done():
 			return
 		}
-		if wait.Sleep(fs.lifetime, failurePeriod) != nil {
+		if wait.Sleep(fs.lifetime, failurePeriod) != nil || lost.reportLostLocks(fs.lifetime) != nil {
 			return
 		}
 		lost.isAwaitingRejoin.Store(true)

@@ -62,6 +62,7 @@ type session struct {
 	appendSequence         atomic.Uint64
 	lockCount              atomic.Int64
 	cachedExtentBlockCount atomic.Int64
+	admissionCount         atomic.Int64
 	// hasDroppedPages is set by each invalidation of a release, and cleared by isReleaseDelayed.
 	hasDroppedPages atomic.Bool
 

@@ -143,6 +143,19 @@ func (p *Process) Run(call Call) Result {
 	return p.WaitResult()
 }
 
+// TryRun makes a call that a signal can end, and reports whether it has succeeded.
+func (p *Process) TryRun(call Call) bool {
+	p.t.Helper()
+	p.Start(call)
+	select {
+	case result, running := <-p.results:
+		return running && result.Errno == 0
+	case <-time.After(Timeout):
+		p.t.Fatalf("the call did not return within %v", Timeout)
+		return false
+	}
+}
+
 // Require makes call and requires success.
 func (p *Process) Require(call Call) Result {
 	p.t.Helper()

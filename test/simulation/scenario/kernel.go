@@ -127,6 +127,8 @@ func (k *kernel) InvalidateChildren(directory uint64) {
 	maps.DeleteFunc(k.directories, isCovered)
 }
 
+func (*kernel) NoteLostLocks([]vfs.LostLock) {}
+
 func (*kernel) WaitForCloses(context.Context, uint64) error { return nil }
 
 func (k *kernel) InvalidateChild(inode uint64) {

@@ -1,0 +1,181 @@
+package fusefs
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A process whose advisory lock has ended with the node's lease still takes itself for the holder, and the node cannot know what
+// that lock protects. So every change by that process or a descendant fails with EIO, until it has closed the locked file.
+
+// lostLock is the lost advisory locks of one open file. It is immutable.
+type lostLock struct {
+	file  *openFile
+	inode uint64
+	// holders has the processes that own the locks, or may share the open file description that owns them.
+	holders []uint32
+}
+
+type lostLocks struct {
+	// mutex serializes changes of the list, which replace it.
+	mutex sync.Mutex
+	list  atomic.Pointer[[]lostLock]
+}
+
+func (l *lostLocks) listLocks() []lostLock {
+	if list := l.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// update passes a copy of the list to change.
+func (l *lostLocks) update(change func([]lostLock) []lostLock) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	list := change(slices.Clone(l.listLocks()))
+	l.list.Store(&list)
+}
+
+// NoteLostLocks implements vfs.Kernel. No file is opened during the call, so each descriptor of a locked file predates the loss.
+func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
+	files := map[*vfs.Handle]*openFile{}
+	for _, file := range s.operations.files.list() {
+		files[file.Handle] = file
+	}
+	findOpeners := sync.OnceValue(func() map[uint64][]uint32 { return s.findProcessesByOpenInode(procinfo.Host.ListProcesses()) })
+	var added []lostLock
+	for _, lock := range locks {
+		inode, _ := lock.Handle.Identify()
+		lost := lostLock{file: files[lock.Handle], inode: inode}
+		if slices.ContainsFunc(lock.Ranges, func(r meta.AdvisoryLock) bool { return !r.IsProcessOwned }) {
+			lost.holders = findOpeners()[inode]
+		} else {
+			for _, lockedRange := range lock.Ranges {
+				lost.holders = append(lost.holders, lockedRange.PID)
+			}
+		}
+		if lost.file != nil {
+			slog.Warn("an advisory lock was lost; its holders cannot change the volume until they close the file", "inode", inode, "pids", lost.holders)
+			added = append(added, lost)
+		}
+	}
+	s.operations.lostLocks.update(func(list []lostLock) []lostLock {
+		return append(list, slices.DeleteFunc(added, func(lost lostLock) bool { return lost.file.isReleased.Load() })...)
+	})
+}
+
+func (s *Server) findProcessesByOpenInode(processes []uint32) map[uint64][]uint32 {
+	byInode := map[uint64][]uint32{}
+	for _, process := range slices.DeleteFunc(processes, func(process uint32) bool { return int(process) == os.Getpid() }) {
+		for _, descriptor := range procinfo.Host.ListDescriptors(process) {
+			file := readKernelCopy(procinfo.Host.GetDescriptorPath(process, descriptor))
+			if file.device == s.device.Number && !slices.Contains(byInode[file.inode], process) {
+				byInode[file.inode] = append(byInode[file.inode], process)
+			}
+		}
+	}
+	return byInode
+}
+
+// noteFlush ends the refusals of a holder that has closed its last descriptor of a locked file. Its descendants with such
+// a descriptor may have inherited the lock, and replace it.
+func (o *operations) noteFlush(header *fuse.InHeader) {
+	if !slices.ContainsFunc(o.lostLocks.listLocks(), func(lost lostLock) bool { return lost.inode == header.NodeId }) {
+		return
+	}
+	lineage := procinfo.Host.ListLineage(header.Pid)
+	isAffected := func(lost lostLock) bool {
+		return lost.inode == header.NodeId && slices.Contains(lost.holders, lineage[0])
+	}
+	if lineage == nil || !slices.ContainsFunc(o.lostLocks.listLocks(), isAffected) {
+		return
+	}
+	descendants := slices.DeleteFunc(procinfo.Host.ListProcesses(), func(process uint32) bool {
+		return !slices.Contains(procinfo.Host.ListLineage(process), lineage[0])
+	})
+	successors := o.server.findProcessesByOpenInode(descendants)[header.NodeId]
+	if slices.Contains(successors, lineage[0]) {
+		return
+	}
+	o.lostLocks.update(func(list []lostLock) []lostLock {
+		for index, lost := range list {
+			if isAffected(lost) {
+				others := slices.DeleteFunc(slices.Clone(lost.holders), func(holder uint32) bool { return holder == lineage[0] })
+				list[index].holders = append(others, successors...)
+			}
+		}
+		return list
+	})
+}
+
+// noteRelease ends all refusals for the locks of file.
+func (o *operations) noteRelease(file *openFile) {
+	if file.hasRequestedLock.Load() {
+		file.isReleased.Store(true)
+		o.lostLocks.update(func(list []lostLock) []lostLock {
+			return slices.DeleteFunc(list, func(lost lostLock) bool { return lost.file == file })
+		})
+	}
+}
+
+// isChange reports whether a request changes the volume for a program.
+func isChange(r transport.Request) bool {
+	switch r.GetHeader().Opcode {
+	case transport.OpWrite:
+		return !isWriteback(r)
+	case transport.OpOpen:
+		return transport.CastPrefix[fuse.OpenIn](r).Flags&syscall.O_TRUNC != 0
+	case transport.OpSetAttributes, transport.OpSetXattr, transport.OpRemoveXattr, transport.OpFallocate,
+		transport.OpCreate, transport.OpMakeNode, transport.OpMakeDirectory, transport.OpSymlink, transport.OpLink,
+		transport.OpUnlink, transport.OpRemoveDirectory, transport.OpRename, transport.OpRename2:
+		return true
+	}
+	return false
+}
+
+// admitChange fails if the caller may rely on a lost lock. The admission must be ended in any case.
+func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (vfs.Admission, error) {
+	admission, err := o.fs.AdmitChange(ctx)
+	if err == nil {
+		err = o.checkLostLocks(ctx, header)
+	}
+	if err != nil && dcache.IsOwnThread(header.Pid) { // The node's own requests change no file, and expect the handler's answer.
+		return admission, nil
+	}
+	return admission, err
+}
+
+// checkLostLocks takes a caller whose descriptors are hidden for the holder of each lost lock of its user.
+func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) error {
+	locks := o.lostLocks.listLocks()
+	if len(locks) == 0 {
+		return nil
+	}
+	lineage, isHidden := procinfo.Host.ListLineage(header.Pid), !procinfo.Host.CanListDescriptors(header.Pid)
+	for _, lost := range locks {
+		isHolder := slices.ContainsFunc(lineage, func(process uint32) bool { return slices.Contains(lost.holders, process) })
+		if !isHolder && (!isHidden || header.Uid != lost.file.lockingUID.Load()) {
+			continue
+		}
+		if err := o.server.WaitForCloses(ctx, lost.inode); err != nil {
+			return err
+		} else if !lost.file.isReleased.Load() {
+			return syscall.EIO
+		}
+	}
+	return nil
+}

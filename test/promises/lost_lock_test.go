@@ -1,0 +1,48 @@
+package promises
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// fenceLockHolder pauses node 0 until node 1 has got the flock of the file name, and returns once node 0 has joined again.
+func fenceLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
+	cluster.GetNode(0).Pause()
+	successor := testfs.OpenInProcess(t, cluster.GetMount(1, name), unix.O_RDONLY)
+	successor.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+}
+
+func TestHolderOfALostLockChangesNothing(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	holder, bystander := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0))
+	require.Empty(t, holder.Execute(`cd "$1"; echo saved >data; mkdir directory; exec 8>>data 9>lock; flock 9`))
+	require.Empty(t, bystander.Execute(`cd "$1"; exec 8>>log`))
+	fenceLockHolder(t, cluster, "lock")
+
+	for _, change := range []string{
+		"echo lost >&8", "echo lost >data", "echo lost >new", "truncate -s 0 data", "fallocate -p -l 4096 data", "chmod 0 data", "rm data",
+		"mv data new", "ln data new", "ln -s data new", "mkfifo new", "mkdir new", "rmdir directory", "cp /etc/passwd data",
+	} {
+		require.Contains(t, holder.Execute(change), "Input/output error", change)
+	}
+	require.Equal(t, "saved", holder.Execute("cat data"))
+	require.ElementsMatch(t, []string{"data", "directory", "lock", "log", "probe"}, testfs.ListNames(t, cluster.GetMount(1)))
+	require.Empty(t, bystander.Execute("echo kept >&8; exec 9<lock; mkdir unrelated"), "a process without the lock")
+
+	// A child that has inherited the lock stays a holder after its parent's close.
+	fifo := t.TempDir() + "/fifo"
+	require.NoError(t, unix.Mkfifo(fifo, 0o600))
+	holder.Execute(`(read <` + fifo + `; rm data) & exec 9>&-`)
+	require.Empty(t, holder.Execute("mkdir new"), "after the close")
+	require.Contains(t, holder.Execute(`echo >`+fifo+`; wait`), "Input/output error")
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved\n")
+}

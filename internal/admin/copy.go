@@ -88,7 +88,7 @@ func deleteKeys(ctx context.Context, client *kv.Client, span kv.Span, volumeRevi
 // withholdPair reports whether pair must not be written in the order of the scan.
 func (c *copier) withholdPair(pair kv.Pair) bool {
 	switch class := records.GetClass(pair.Key); class {
-	case meta.ClassVolume, meta.ClassOfflineLock, meta.ClassPendingFence, meta.ClassSnapshotCreator, meta.ClassLateChange:
+	case meta.ClassVolume, meta.ClassOfflineLock, meta.ClassMergePause, meta.ClassPendingFence, meta.ClassSnapshotCreator, meta.ClassLateChange:
 		return true
 	case meta.ClassEntry:
 		entry, _ := meta.DecodeEntry(pair) // The source has passed fsck.
@@ -152,9 +152,10 @@ func (c *copier) planCopy(operation *kv.Operation, pair kv.Pair) error {
 		}
 		return err
 	case meta.ClassDirectoryTime:
-		times, err := meta.DecodeDirectoryTime(pair, c.lateChanges[meta.GetKeyNumber(pair.Key, 0)])
-		operation.Put(pair.Key, times.Encode())
-		return err
+		// A snapshot of 0.4 can have times that do not decode. They are left to the repair that ends a restore.
+		if times, err := meta.DecodeDirectoryTime(pair, c.lateChanges[meta.GetKeyNumber(pair.Key, 0)]); err == nil {
+			pair.Value = times.Encode()
+		}
 	}
 	operation.Put(pair.Key, pair.Value)
 	return nil

@@ -91,7 +91,7 @@ func describeFile(ctx context.Context, client *kv.Client, number uint64, volumeP
 		err, inode.ModifyTime = errors.Join(err, decodeErr), max(inode.ModifyTime, appended.Time)
 		for _, chunk := range appended.Chunks {
 			info.addChunk(info.Size, chunk)
-			info.Size += uint64(chunk.Length)
+			info.Size += uint64(chunk.ValidLength)
 		}
 	}
 	info.ModifyTime = time.Unix(0, inode.ModifyTime)

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -26,14 +28,19 @@ func GetVolumePath(argument string) (string, error) {
 	if !filepath.IsAbs(absolute) {
 		absolute = filepath.Join(directory, absolute)
 	}
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.leasefs"))
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse."+transport.NodeSubtype, "fuse."+transport.SnapshotSubtype))
 	if err != nil {
 		return "", fmt.Errorf("read the mount table: %w", err)
 	}
-	for _, mount := range mounts {
-		if rest, isInside := strings.CutPrefix(absolute+"/", mount.Mountpoint+"/"); isInside {
+	// The last of the deepest mounts hides the others.
+	slices.SortStableFunc(mounts, func(x, y *mountinfo.Info) int { return len(x.Mountpoint) - len(y.Mountpoint) })
+	for _, mount := range slices.Backward(mounts) {
+		if rest, isInside := strings.CutPrefix(absolute+"/", mount.Mountpoint+"/"); !isInside {
+			continue
+		} else if mount.FSType == "fuse."+transport.NodeSubtype {
 			return path.Join(mount.Root, rest), nil
 		}
+		return "", fmt.Errorf("path %q is in the snapshot at %q, but this command describes only current files", argument, mount.Mountpoint)
 	}
 	return path.Join("/", argument), nil
 }

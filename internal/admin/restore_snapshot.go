@@ -19,6 +19,7 @@ import (
 const (
 	restoreConcurrency = 16
 	pairsPerBatch      = 2048
+	bytesPerBatch      = 4 << 20
 )
 
 // transientClasses refer to inodes, but are in no snapshot.
@@ -44,7 +45,7 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 	if err != nil {
 		return fsck.Report{}, err
 	}
-	if err := reader.VerifySegments(ctx); err != nil {
+	if err := verifySnapshot(ctx, config.Client, reader); err != nil {
 		return fsck.Report{}, err
 	}
 	offline, err := startRecovery(ctx, config, "snapshot restore")
@@ -61,13 +62,24 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 		return fsck.Report{}, fmt.Errorf("copy the files of the snapshot: %w", err)
 	}
 	hook.Pause(hook.AfterRestoreCopy)
-	report, err := fsck.Rebuild(ctx, r.client, device, r.offline, options)
+	// The repair can fail, as on a full volume, so it follows the completion.
+	return fsck.Rebuild(ctx, r.client, device, offline, options, func() error {
+		hook.Pause(hook.BeforeRestoreCompletion)
+		offline.Volume.RestoringSnapshot = ""
+		return r.writeVolume(ctx)
+	})
+}
+
+// verifySnapshot decodes every record that the copy and the space records depend on.
+func verifySnapshot(ctx context.Context, client *kv.Client, reader *snapshot.Reader) error {
+	volume, _, err := meta.ReadVolume(ctx, client)
 	if err != nil {
-		return fsck.Report{}, err
+		return err
+	} else if err := reader.VerifySegments(ctx); err != nil {
+		return err
 	}
-	hook.Pause(hook.BeforeRestoreCompletion)
-	offline.Volume.RestoringSnapshot = ""
-	return report, r.writeVolume(ctx)
+	_, err = snapshot.FindReferences(ctx, reader, volume)
+	return err
 }
 
 func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) error {
@@ -105,13 +117,14 @@ func (r *restorer) copyFiles(ctx context.Context, reader *snapshot.Reader) error
 		group.SetLimit(restoreConcurrency)
 		group.Go(func() error {
 			var batch []kv.Pair
+			byteCount := 0
 			for pair, err := range reader.Scan(ctx, span) {
 				if err != nil {
 					return err
-				} else if batch = append(batch, pair); len(batch) == pairsPerBatch {
+				} else if batch, byteCount = append(batch, pair), byteCount+len(pair.Value); len(batch) == pairsPerBatch || byteCount >= bytesPerBatch {
 					fullBatch := batch
 					group.Go(func() error { return visit(fullBatch) })
-					batch = nil
+					batch, byteCount = nil, 0
 				}
 			}
 			return visit(batch)

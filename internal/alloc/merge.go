@@ -49,6 +49,9 @@ type Merger struct {
 	nextFreeAt time.Duration
 	// drainedBound is a revision up to which the free log is empty.
 	drainedBound int64
+	// pauseRevision created the last meta.ClassMergePause key, which was first seen at the boot time pausedAt.
+	pauseRevision int64
+	pausedAt      time.Duration
 }
 
 // NewMerger returns a Merger that commits as incarnation.
@@ -64,8 +67,10 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 		return err
 	}
 	snapshot, err := incarnation.Client.Read(ctx, kv.Get(meta.ClassMergeState.Key()), kv.List(meta.ClassAreaOwner.Key()),
-		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}, kv.List(meta.ClassSnapshotCreator.Key()))
+		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}, kv.List(meta.ClassSnapshotCreator.Key()), kv.Get(meta.ClassMergePause.Key()))
 	if err != nil {
+		return err
+	} else if isPaused, err := merger.isPaused(snapshot.Results[4].GetFirst()); isPaused || err != nil {
 		return err
 	}
 	safeRevision = limitFreeBound(safeRevision, snapshot.Results[3].Pairs)

@@ -32,7 +32,7 @@ type HoldEditor struct {
 // SetHolds replaces the holds of a snapshot in the areas of bitmaps. A nil bitmap removes the hold.
 func (e HoldEditor) SetHolds(ctx context.Context, id uint64, bitmaps map[uint64]meta.Bitmap) error {
 	var pacer wait.Pacer
-	editStart := time.Now()
+	editStart, conflictCount := time.Now(), 0
 	for areas := range slices.Chunk(slices.Sorted(maps.Keys(bitmaps)), areasPerOperation) {
 		if time.Since(editStart) > maxEditTime {
 			if err := e.yieldToMerger(ctx); err != nil {
@@ -40,7 +40,8 @@ func (e HoldEditor) SetHolds(ctx context.Context, id uint64, bitmaps map[uint64]
 			}
 			editStart = time.Now()
 		}
-		if err := runPaced(ctx, &pacer, func() error { return e.trySetHolds(ctx, id, areas, bitmaps) }); err != nil {
+		err := e.retryEdit(ctx, &pacer, &conflictCount, func(editor HoldEditor) error { return editor.trySetHolds(ctx, id, areas, bitmaps) })
+		if err != nil {
 			return err
 		}
 		hook.Pause(hook.AfterSnapshotHolds)

@@ -61,9 +61,10 @@ func Check(ctx context.Context, client *kv.Client, device chunkio.Disk, options 
 	}
 	var err error
 	if options.Checksums {
-		if report.VerifiedBytes, err = verifyData(ctx, client, device, c.findings, ScrubOptions{Progress: options.Progress}); err != nil {
+		var failedRuns []meta.Run
+		if report.VerifiedBytes, failedRuns, err = verifyData(ctx, client, device, c.findings, ScrubOptions{Progress: options.Progress}); err != nil {
 			return Report{}, err
-		} else if err := c.verifySnapshots(ctx, device, &report); err != nil {
+		} else if err := c.verifySnapshots(ctx, device, failedRuns, &report); err != nil {
 			return Report{}, err
 		}
 	}

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
 // WritableDisk reads and durably writes whole blocks.
@@ -58,8 +60,8 @@ type repairer struct {
 
 // Repair removes the violations of a volume that has no members, and returns a check of the result.
 //
-// It discards no data. Files without a name, blocks without a file, and records that it has to remove
-// go to /lost+found. It writes only to free blocks. It can be interrupted and run again.
+// It discards no data. Files without a name or with lost extents, blocks without a file, and records that it
+// has to remove go to /lost+found. It writes only to free blocks. It can be interrupted and run again.
 func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options Options) (Report, error) {
 	offline, err := records.StartOffline(ctx, client, "fsck --repair")
 	if err != nil {
@@ -158,9 +160,25 @@ func (r *repairer) quarantineKeys(ctx context.Context, violations []Violation) e
 		if isRewritten[violation.Key] {
 			continue
 		}
-		if err := r.quarantineKey(ctx, violation.Key); err != nil {
+		if err := r.quarantineCorruptKey(ctx, violation.Key); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (r *repairer) quarantineCorruptKey(ctx context.Context, key string) error {
+	class := records.GetClass(key)
+	if class == meta.ClassAppend {
+		// Without the record, nothing would show that the file lacks data.
+		if err := r.isolateFile(ctx, meta.GetKeyNumber(key, 0)); err != nil {
+			return err
+		}
+	}
+	if err := r.quarantineKey(ctx, key); err != nil || class != meta.ClassSnapshot {
+		return err
+	} else if _, err := r.restoreSnapshotRecord(ctx, key); !errors.Is(err, snapshot.ErrNotFound) {
+		return err
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 
@@ -77,14 +78,27 @@ func (r *repairer) repairInodes(ctx context.Context, violations []Violation) err
 	for _, violation := range violations {
 		if number := violation.Inode; err == nil && isSelected[number] {
 			isSelected[number] = false
-			err = r.repairInode(ctx, number, entryKeys[number], isInCycle[number])
+			err = r.repairInode(ctx, number, entryKeys[number], isInCycle[number], false)
 		}
 	}
 	return err
 }
 
+// isolateFile moves a file that lacks data to lost+found, unless its inode does not decode either.
+func (r *repairer) isolateFile(ctx context.Context, number uint64) error {
+	entryKeys, err := records.FindEntryKeys(ctx, r.client, map[uint64]bool{number: true})
+	if err != nil {
+		return err
+	} else if err := r.repairInode(ctx, number, entryKeys[number], false, true); !errors.Is(err, meta.ErrCorrupt) {
+		return err
+	}
+	return nil
+}
+
 // repairInode derives the fields of an inode from the keys around it. entryKeys lead to the inode.
-func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []string, isInCycle bool) error {
+//
+// A file that lacks data would read as zeros there, so it is marked and loses its names.
+func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []string, isInCycle, lacksData bool) error {
 	file, err := records.ReadFile(ctx, r.client, number)
 	if err != nil {
 		return err
@@ -106,9 +120,13 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 	}
 	var operation kv.Operation
 	if inode.GetType() == syscall.S_IFREG || inode.IsReclaimed() {
-		err = r.repairExtents(ctx, &operation, inode, file)
+		var lacksExtentBlock bool
+		lacksExtentBlock, err = r.repairExtents(ctx, &operation, inode, file)
+		if lacksData = (lacksData || lacksExtentBlock) && !isOrphan; lacksData {
+			inode.LostWrites.Add(meta.ConfirmedLoss, 0)
+		}
 	} else {
-		err = r.removeExtents(ctx, &operation, inode, file)
+		lacksData, err = false, r.removeExtents(ctx, &operation, inode, file)
 	}
 	if err != nil {
 		return err
@@ -119,15 +137,17 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 	if isOrphan {
 		inode.Parent, inode.Name = 0, ""
 		operation.Put(meta.ClassOrphan.Key(number), meta.EncodeNumber(r.incarnation))
-	} else if err := r.repairNames(ctx, inode, entryKeys, isInCycle); err != nil {
+	} else if err := r.repairNames(ctx, inode, entryKeys, isInCycle || lacksData); err != nil {
 		return err
 	}
 	return r.commitInode(ctx, &operation, inode)
 }
 
 // repairExtents raises the size to cover all stored data, unless an orphan key shows that the data
-// was truncated away.
-func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) error {
+// was truncated away. It reports whether an absent extent block explains blocks that the inode counts but lacks.
+func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, inode *meta.Inode, file *records.File) (lacksExtentBlock bool, err error) {
+	recordedBlocks, absentCount := inode.Blocks, max(min(inode.ExtentBlockLimit, meta.CountExtentBlocks(inode.Size)), 1)-1
+	recordedLimit := absentCount + 1
 	isTruncated, firstExcessExtentBlock := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessExtentBlock()
 	inode.Blocks, inode.ExtentBlockLimit, inode.Preallocation = 0, 0, meta.Preallocation{}
 	addExtentBlock := func(index uint64, extentBlock meta.ExtentBlock) {
@@ -138,13 +158,15 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 		}
 	}
 	addExtentBlock(0, inode.FirstExtentBlock)
-	err := file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
+	err = file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
 		index := meta.GetKeyNumber(pair.Key, 1)
 		extentBlock, err := meta.DecodeExtentBlock(pair)
 		if err != nil || index == 0 || index >= meta.CountExtentBlocks(meta.MaxFileSize) {
 			return r.quarantineKey(ctx, pair.Key)
 		}
-		addExtentBlock(index, extentBlock)
+		if addExtentBlock(index, extentBlock); index < recordedLimit {
+			absentCount--
+		}
 		inode.ExtentBlockLimit = index + 1
 		return nil
 	})
@@ -157,7 +179,7 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 		err = r.quarantineKey(ctx, file.Appends[index].Key)
 	}
 	planAppendState(operation, inode, appendCount > 0, r.incarnation)
-	return err
+	return absentCount > 0 && inode.Blocks < recordedBlocks, err
 }
 
 func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, compactionOwner uint64) {
@@ -186,13 +208,13 @@ func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, i
 }
 
 // repairNames makes the inode's Links, Parent and Name agree with its entries.
-func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys []string, isInCycle bool) error {
+func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys []string, losesNames bool) error {
 	slices.Sort(entryKeys)
 	if index := slices.Index(entryKeys, meta.EntryKey(inode.Parent, inode.Name)); index > 0 {
 		entryKeys[0], entryKeys[index] = entryKeys[index], entryKeys[0]
 	}
 	keptCount := len(entryKeys)
-	if inode.Number == meta.RootInode || isInCycle {
+	if inode.Number == meta.RootInode || losesNames {
 		keptCount = 0
 	} else if inode.IsDirectory() {
 		keptCount = min(keptCount, 1)
@@ -208,7 +230,7 @@ func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys
 		inode.Parent, inode.Name = meta.GetKeyNumber(entryKeys[0], 0), meta.GetEntryName(entryKeys[0])
 		return nil
 	case keptCount == 0 && inode.Number != meta.RootInode:
-		return r.reattachInode(ctx, inode, isInCycle)
+		return r.reattachInode(ctx, inode, losesNames)
 	}
 	inode.Parent, inode.Name = 0, ""
 	for keys := range slices.Chunk(entryKeys[:keptCount], kv.MaxWidth-2) {
@@ -225,12 +247,12 @@ func (r *repairer) repairNames(ctx context.Context, inode *meta.Inode, entryKeys
 
 // reattachInode keeps the name that the inode records if that name is free, and otherwise picks one
 // in lost+found.
-func (r *repairer) reattachInode(ctx context.Context, inode *meta.Inode, isInCycle bool) error {
+func (r *repairer) reattachInode(ctx context.Context, inode *meta.Inode, losesNames bool) error {
 	pairs, err := records.ReadKeys(ctx, r.client, meta.ClassInode.Key(inode.Parent), meta.EntryKey(inode.Parent, inode.Name))
 	if err != nil {
 		return err
 	}
-	if parent, _ := meta.DecodeInode(pairs[0]); !isInCycle && isValidName(inode.Name) && parent != nil && parent.IsDirectory() && !pairs[1].Exists() {
+	if parent, _ := meta.DecodeInode(pairs[0]); !losesNames && isValidName(inode.Name) && parent != nil && parent.IsDirectory() && !pairs[1].Exists() {
 		return nil
 	}
 	return r.nameInLostAndFound(ctx, inode, "inode")

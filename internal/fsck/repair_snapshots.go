@@ -2,6 +2,7 @@ package fsck
 
 import (
 	"context"
+	"errors"
 
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -9,8 +10,8 @@ import (
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
-// Rebuild derives the space records from files that offline has just replaced, and then continues as Repair.
-func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offline *records.Offline, options Options) (Report, error) {
+// Rebuild derives the space records from files that offline has just replaced, calls complete, and then continues as Repair.
+func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offline *records.Offline, options Options, complete func() error) (Report, error) {
 	r := newRepairer(client, device, offline)
 	volume, _, err := meta.ReadVolume(ctx, r.client)
 	if err != nil {
@@ -22,6 +23,8 @@ func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offlin
 	} else if err := r.rewriteBitmaps(ctx, used); err != nil {
 		return Report{}, err
 	} else if err := r.issueIncarnation(ctx); err != nil {
+		return Report{}, err
+	} else if err := complete(); err != nil {
 		return Report{}, err
 	}
 	return r.repairAll(ctx, options)
@@ -35,7 +38,9 @@ func (r *repairer) repairHolds(ctx context.Context, violations []Violation) erro
 	}
 	for _, violation := range violations {
 		bitmaps, err := r.findSnapshotBlocks(ctx, volume, violation.Key)
-		if err != nil {
+		if errors.Is(err, meta.ErrCorrupt) {
+			continue // The holds of a damaged snapshot stay until it is deleted.
+		} else if err != nil {
 			return err
 		}
 		operation := &kv.Operation{}
@@ -56,14 +61,32 @@ func (r *repairer) repairHolds(ctx context.Context, violations []Violation) erro
 	return nil
 }
 
-// findSnapshotBlocks returns no blocks if the record at key is absent.
-func (r *repairer) findSnapshotBlocks(ctx context.Context, volume meta.Volume, key string) (map[uint64]meta.Bitmap, error) {
+// restoreSnapshotRecord returns the record at key, which it first derives from the segments if it is absent.
+func (r *repairer) restoreSnapshotRecord(ctx context.Context, key string) (meta.Snapshot, error) {
 	pair, err := r.client.ReadKey(ctx, key)
-	if err != nil || !pair.Exists() {
+	if err != nil {
+		return meta.Snapshot{}, err
+	} else if pair.Exists() {
+		return meta.DecodeSnapshot(pair)
+	}
+	record, err := snapshot.RebuildRecord(ctx, r.client, meta.GetKeyNumber(key, 0))
+	if err != nil {
+		return record, err
+	}
+	var operation kv.Operation
+	operation.Put(key, record.Encode())
+	return record, r.offline.Commit(ctx, &operation)
+}
+
+// findSnapshotBlocks returns no blocks if the snapshot at key has neither a record nor its files.
+func (r *repairer) findSnapshotBlocks(ctx context.Context, volume meta.Volume, key string) (map[uint64]meta.Bitmap, error) {
+	record, err := r.restoreSnapshotRecord(ctx, key)
+	if errors.Is(err, snapshot.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
-	record, _ := meta.DecodeSnapshot(pair) // An earlier stage has removed the records that do not decode.
-	reader, err := snapshot.Open(ctx, r.client, record.Name)
+	reader, err := snapshot.OpenRecord(ctx, r.client, record)
 	if err != nil {
 		return nil, err
 	}

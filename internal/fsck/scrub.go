@@ -3,7 +3,10 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +26,6 @@ const (
 	scrubConcurrency = 32
 	chunksPerRead    = 16
 
-	maxVerifyAttempts  = 8
 	sightingsForDamage = 5
 )
 
@@ -45,7 +47,7 @@ type ScrubReport struct {
 // or does not match its checksum.
 func Scrub(ctx context.Context, client *kv.Client, device chunkio.Disk, options ScrubOptions) (report ScrubReport, err error) {
 	findings := newCollector()
-	if report.VerifiedBytes, err = verifyData(ctx, client, device, findings, options); err == nil {
+	if report.VerifiedBytes, _, err = verifyData(ctx, client, device, findings, options); err == nil {
 		err = findings.complete(ctx, client, &report.Findings)
 	}
 	return report, err
@@ -58,9 +60,20 @@ type scrubber struct {
 	progress      func(phase string, count int)
 	limiter       *rate.Limiter
 	verifiedBytes atomic.Uint64
+
+	mutex sync.Mutex
+	// failedRuns has the first run of each chunk that failed a read, also if it was replaced afterwards.
+	failedRuns []meta.Run
 }
 
-func verifyData(ctx context.Context, client *kv.Client, device chunkio.Disk, findings *collector, options ScrubOptions) (uint64, error) {
+// failedChunk is a chunk at position in its record, and the error of its last read.
+type failedChunk struct {
+	meta.Chunk
+	position int
+	err      error
+}
+
+func verifyData(ctx context.Context, client *kv.Client, device chunkio.Disk, findings *collector, options ScrubOptions) (verifiedBytes uint64, failedRuns []meta.Run, err error) {
 	s := &scrubber{client: client, device: device, findings: findings, progress: options.Progress, limiter: rate.NewLimiter(rate.Inf, 0)}
 	if options.BytesPerSecond > 0 {
 		s.limiter = rate.NewLimiter(rate.Limit(options.BytesPerSecond), chunksPerRead*meta.ChunkSize)
@@ -75,42 +88,49 @@ func verifyData(ctx context.Context, client *kv.Client, device chunkio.Disk, fin
 			return nil
 		})
 		if err := cmp.Or(readers.Wait(), scanErr); err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 	}
-	return s.verifiedBytes.Load(), nil
+	return s.verifiedBytes.Load(), s.failedRuns, nil
 }
 
-// verifyPair reports damage if the pair is unchanged after the read, because its blocks may otherwise
-// have been reused. For a pair that keeps changing, it takes the same damage in several versions.
+// verifyPair reports the chunks that fail while the record still has them, because the blocks of a replaced chunk may
+// have been reused. Unless the pair is unchanged and the checksum differs, a chunk must fail several times.
 func (s *scrubber) verifyPair(ctx context.Context, pair kv.Pair) error {
-	sightingCounts := map[string]int{}
-	for attempt := 0; attempt < maxVerifyAttempts && pair.Exists(); attempt++ {
-		chunks, err := records.DecodeChunks(pair)
-		if err != nil {
-			s.findings.addForKey(KindCorruptRecord, pair.Key, err.Error())
+	chunks, err := records.DecodeChunks(pair)
+	if err != nil {
+		s.findings.addForKey(KindCorruptRecord, pair.Key, err.Error())
+		return nil
+	}
+	failures, err := s.findFailures(ctx, chunks)
+	for sightingCount := 1; len(failures) > 0 && err == nil; sightingCount++ {
+		current, readErr := s.client.ReadKey(ctx, pair.Key)
+		if readErr != nil || !current.Exists() {
+			return readErr
+		}
+		chunks, _ = records.DecodeChunks(current)
+		failures = slices.DeleteFunc(failures, func(failure failedChunk) bool { return !failure.isIn(chunks) })
+		if len(failures) == 0 {
 			return nil
 		}
-		damage, err := s.describeDamage(ctx, pair.Key, chunks)
-		if damage == "" || err != nil {
-			return err
-		}
-		current, err := s.client.ReadKey(ctx, pair.Key)
-		if sightingCounts[damage]++; err != nil {
-			return err
-		} else if current.ModRevision == pair.ModRevision || sightingCounts[damage] == sightingsForDamage {
-			s.findings.addForKey(KindDamagedData, pair.Key, damage)
+		isCertain := current.ModRevision == pair.ModRevision && errors.Is(failures[0].err, chunkio.ErrChecksum)
+		if isCertain || sightingCount == sightingsForDamage {
+			s.findings.addForKey(KindDamagedData, pair.Key, describeFailures(pair.Key, failures))
 			return nil
 		}
 		pair = current
+		failures, err = s.selectFailures(failures)
 	}
-	return nil
+	return err
 }
 
-// describeDamage returns "" if all chunks are intact.
-func (s *scrubber) describeDamage(ctx context.Context, key string, chunks []meta.Chunk) (string, error) {
-	var firstDamage string
-	damagedCount := 0
+func (f failedChunk) isIn(chunks []meta.Chunk) bool {
+	return f.position < len(chunks) && chunks[f.position].Checksum == f.Checksum && slices.Equal(chunks[f.position].Runs, f.Runs)
+}
+
+// findFailures reads chunks at the limited rate.
+func (s *scrubber) findFailures(ctx context.Context, chunks []meta.Chunk) ([]failedChunk, error) {
+	var suspects []failedChunk
 	for start := 0; start < len(chunks); start += chunksPerRead {
 		group := chunks[start:min(start+chunksPerRead, len(chunks))]
 		byteCount := 0
@@ -119,7 +139,7 @@ func (s *scrubber) describeDamage(ctx context.Context, key string, chunks []meta
 			s.verifiedBytes.Add(uint64(chunk.Length))
 		}
 		if err := s.limiter.WaitN(ctx, byteCount); err != nil {
-			return "", err
+			return nil, err
 		}
 		if s.progress != nil {
 			s.progress(DataPhase, byteCount)
@@ -127,18 +147,50 @@ func (s *scrubber) describeDamage(ctx context.Context, key string, chunks []meta
 		if byteCount == 0 || s.readChunks(group) == nil {
 			continue
 		}
-		for index := range group {
-			if err := s.readChunks(group[index : index+1]); err != nil {
-				if damagedCount++; damagedCount == 1 {
-					firstDamage = fmt.Sprintf("%s: %v", describeChunk(key, start+index), err)
-				}
-			}
+		for index, chunk := range group {
+			suspects = append(suspects, failedChunk{Chunk: chunk, position: start + index})
 		}
 	}
-	if damagedCount > 1 {
-		firstDamage += fmt.Sprintf(" (and %d later chunks)", damagedCount-1)
+	failures, err := s.selectFailures(suspects)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, failure := range failures {
+		s.failedRuns = append(s.failedRuns, failure.Runs[0])
 	}
-	return firstDamage, nil
+	return failures, err
+}
+
+// selectFailures reads each suspect alone.
+func (s *scrubber) selectFailures(suspects []failedChunk) (failures []failedChunk, err error) {
+	for _, suspect := range suspects {
+		if suspect.IsHole() {
+			continue
+		} else if suspect.err = s.readChunks([]meta.Chunk{suspect.Chunk}); suspect.err == nil {
+			continue
+		} else if err := checkDiskReachable(s.device, suspect.err); err != nil {
+			return nil, err
+		}
+		failures = append(failures, suspect)
+	}
+	return failures, nil
+}
+
+// checkDiskReachable fails if readErr is no damage of a chunk, because the superblock cannot be read either.
+func checkDiskReachable(device chunkio.Disk, readErr error) error {
+	if errors.Is(readErr, chunkio.ErrChecksum) {
+		return nil
+	} else if err := device.ReadAt(disk.AllocateAligned(disk.BlockSize), 0); err != nil {
+		return fmt.Errorf("the disk is unreachable, so its data was not verified: %w", err)
+	}
+	return nil
+}
+
+func describeFailures(key string, failures []failedChunk) string {
+	description := fmt.Sprintf("%s: %v", describeChunk(key, failures[0].position), failures[0].err)
+	if len(failures) > 1 {
+		description += fmt.Sprintf(" (and %d later chunks)", len(failures)-1)
+	}
+	return description
 }
 
 func describeChunk(key string, position int) string {

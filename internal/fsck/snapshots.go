@@ -15,6 +15,8 @@ import (
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
+var errDamagedData = errors.New("damaged data")
+
 // checkSnapshots compares the holds and segments of each complete snapshot with the totals in its record.
 func (c *checker) checkSnapshots(ctx context.Context, volume meta.Volume, report *Report) error {
 	before, err := snapshot.List(ctx, c.client)
@@ -57,8 +59,8 @@ func (c *checker) checkHoldTotals(mergePair kv.Pair, expected meta.MergeState) {
 
 // openSnapshot returns nil for a snapshot that has been deleted, or is damaged.
 func (c *checker) openSnapshot(ctx context.Context, record meta.Snapshot) (*snapshot.Reader, error) {
-	reader, err := snapshot.Open(ctx, c.client, record.Name)
-	if err != nil || reader.Record.ID != record.ID {
+	reader, err := snapshot.OpenRecord(ctx, c.client, record)
+	if err != nil {
 		return nil, c.reportSnapshotDamage(record, err)
 	}
 	return reader, nil
@@ -66,7 +68,7 @@ func (c *checker) openSnapshot(ctx context.Context, record meta.Snapshot) (*snap
 
 // reportSnapshotDamage returns err unless that shows a damaged or deleted snapshot.
 func (c *checker) reportSnapshotDamage(record meta.Snapshot, err error) error {
-	if errors.Is(err, meta.ErrCorrupt) || errors.Is(err, chunkio.ErrChecksum) {
+	if errors.Is(err, meta.ErrCorrupt) || errors.Is(err, errDamagedData) {
 		c.findings.add(KindDamagedSnapshot, meta.ClassSnapshot.Key(record.ID), 0, fmt.Sprintf("snapshot %q: %v", record.Name, err))
 	} else if !errors.Is(err, snapshot.ErrNotFound) {
 		return err
@@ -74,8 +76,8 @@ func (c *checker) reportSnapshotDamage(record meta.Snapshot, err error) error {
 	return nil
 }
 
-// verifySnapshots verifies all segments, and the data that no current file refers to, once.
-func (c *checker) verifySnapshots(ctx context.Context, device chunkio.Disk, report *Report) error {
+// verifySnapshots verifies all records, and once the data that the scrub of the current files has not found intact.
+func (c *checker) verifySnapshots(ctx context.Context, device chunkio.Disk, failedRuns []meta.Run, report *Report) error {
 	snapshots, err := snapshot.List(ctx, c.client)
 	if err != nil || len(snapshots) == 0 {
 		return err
@@ -84,10 +86,15 @@ func (c *checker) verifySnapshots(ctx context.Context, device chunkio.Disk, repo
 	if err != nil {
 		return err
 	}
+	for _, run := range failedRuns {
+		if isValidRun(space.volume, run) {
+			space.unreferenced.setRun(run, false)
+		}
+	}
 	for _, record := range snapshots {
 		reader, err := c.openSnapshot(ctx, record)
 		if reader != nil {
-			if err = reader.VerifySegments(ctx); err == nil {
+			if err = reader.VerifyRecords(ctx, meta.CheckRecord); err == nil {
 				err = c.verifySnapshotData(ctx, reader, device, space.unreferenced, report)
 			}
 			err = c.reportSnapshotDamage(record, cmp.Or(reader.CheckExists(ctx), err))
@@ -106,14 +113,14 @@ func (c *checker) verifySnapshotData(ctx context.Context, reader *snapshot.Reade
 			if err != nil {
 				return err
 			}
-			chunks, _ := records.DecodeChunks(pair) // It was decoded at the creation.
+			chunks, _ := records.DecodeChunks(pair) // VerifyRecords has decoded it.
 			chunks = slices.DeleteFunc(chunks, func(chunk meta.Chunk) bool { return chunk.IsHole() || verified.countInRun(chunk.Runs[0]) > 0 })
 			if len(chunks) == 0 {
 				continue
 			}
 			contents, err := chunkio.Read(device, chunks)
 			if err != nil {
-				return fmt.Errorf("inode %d: %w", meta.GetKeyNumber(pair.Key, 0), err)
+				return cmp.Or(checkDiskReachable(device, err), fmt.Errorf("inode %d has %w: %w", meta.GetKeyNumber(pair.Key, 0), errDamagedData, err))
 			}
 			contents.Release()
 			for _, chunk := range chunks {

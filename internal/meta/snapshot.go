@@ -19,6 +19,7 @@ const (
 	ClassSnapshotCreator Class = "j" // snapshot: CreatorStage, with the creator's lease.
 	ClassSnapshotSegment Class = "z" // snapshot, last key: a value of SegmentEncoder.
 	ClassSnapshotHold    Class = "h" // area, snapshot: the result of EncodeHold.
+	ClassMergePause      Class = "m" // Empty. It asks the coordinator not to merge until an edit of holds has committed.
 )
 
 const maxDecompressedBytes = 64 << 20

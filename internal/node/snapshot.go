@@ -15,11 +15,11 @@ import (
 
 // serveSnapshot serves a read-only mount of config.Snapshot until ctx ends or it is unmounted.
 func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device *disk.Device) error {
-	reader, err := snapshot.Open(ctx, client, config.Snapshot)
+	reader, err := snapshot.OpenForSalvage(ctx, client, config.Snapshot)
 	if err != nil {
 		return err
 	}
-	descriptor, err := transport.MountDescriptor(config.Disk, config.MountPoint, append(slices.Clone(config.MountOptions), "ro"))
+	descriptor, err := transport.MountDescriptor(transport.SnapshotSubtype, config.Disk, config.MountPoint, append(slices.Clone(config.MountOptions), "ro"))
 	if err != nil {
 		return err
 	}

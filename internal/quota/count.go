@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	inodesPerCountStep = 2048
+	// inodesPerCountStep keeps a read of the largest inodes below the store's limit for a response.
+	inodesPerCountStep = 1024
 	// windowGrowth is the ratio of a count step's range of numbers to what the last step covered. The range is
 	// bounded because etcd visits all keys of a range, whatever the limit of the query.
 	windowGrowth = 16

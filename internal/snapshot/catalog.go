@@ -75,11 +75,7 @@ func List(ctx context.Context, client *kv.Client) ([]meta.Snapshot, error) {
 
 // Delete removes a snapshot and returns its space. After an interruption, a node completes the removal.
 func Delete(ctx context.Context, client *kv.Client, name string) error {
-	c, err := readCatalog(ctx, client)
-	if err != nil {
-		return err
-	}
-	record, err := c.findComplete(name)
+	record, err := findRecord(ctx, client, name)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type Reader struct {
 
 	client      *kv.Client
 	segmentKeys []string
+	// incompleteClasses are those that a missing segment may belong to.
+	incompleteClasses []meta.Class
 	// cache is direct-mapped by the index in segmentKeys.
 	cache [cachedSegmentCount]atomic.Pointer[segment]
 }
@@ -38,14 +40,34 @@ type segment struct {
 
 // Open returns a Reader of the complete snapshot with that name.
 func Open(ctx context.Context, client *kv.Client, name string) (*Reader, error) {
-	c, err := readCatalog(ctx, client)
+	record, err := findRecord(ctx, client, name)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{client: client}
-	if r.Record, err = c.findComplete(name); err != nil {
+	return OpenRecord(ctx, client, record)
+}
+
+func findRecord(ctx context.Context, client *kv.Client, name string) (meta.Snapshot, error) {
+	c, err := readCatalog(ctx, client)
+	if err != nil {
+		return meta.Snapshot{}, err
+	}
+	return c.findComplete(name)
+}
+
+// OpenRecord returns a Reader of the snapshot with the id of record, or ErrNotFound unless that is complete.
+func OpenRecord(ctx context.Context, client *kv.Client, record meta.Snapshot) (*Reader, error) {
+	r, err := listSegments(ctx, client, record)
+	if err != nil {
+		return nil, err
+	} else if err := r.checkSegmentCount(ctx); err != nil {
 		return nil, err
 	}
+	return r, nil
+}
+
+func listSegments(ctx context.Context, client *kv.Client, record meta.Snapshot) (*Reader, error) {
+	r := &Reader{Record: record, client: client}
 	for remaining, hasMore := meta.ClassSnapshotSegment.GetSpan(r.Record.ID), true; hasMore; {
 		state, err := client.ReadAlone(ctx, kv.Query{Span: remaining, Limit: segmentKeysPerRead, KeysOnly: true})
 		if err != nil {
@@ -56,10 +78,18 @@ func Open(ctx context.Context, client *kv.Client, name string) (*Reader, error) 
 		}
 		hasMore = state.Results[0].More
 	}
-	if len(r.segmentKeys) != r.Record.SegmentCount {
-		return nil, cmp.Or(r.CheckExists(ctx), fmt.Errorf("snapshot %q has %d segments, expected %d: %w", name, len(r.segmentKeys), r.Record.SegmentCount, meta.ErrCorrupt))
-	}
 	return r, nil
+}
+
+func (r *Reader) checkSegmentCount(ctx context.Context) error {
+	if !r.Record.IsComplete {
+		return fmt.Errorf("snapshot %q: %w", r.Record.Name, ErrNotFound)
+	} else if err := r.CheckExists(ctx); err != nil {
+		return err
+	} else if len(r.segmentKeys) != r.Record.SegmentCount {
+		return fmt.Errorf("snapshot %q has %d segments, expected %d: %w", r.Record.Name, len(r.segmentKeys), r.Record.SegmentCount, meta.ErrCorrupt)
+	}
+	return nil
 }
 
 // CheckExists returns nil if the snapshot's blocks were held at least until the call.
@@ -86,6 +116,9 @@ func (r *Reader) Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, erro
 	return func(yield func(kv.Pair, error) bool) {
 		for index, _ := slices.BinarySearch(r.segmentKeys, meta.ClassSnapshotSegment.Key(r.Record.ID)+span.Start); index < len(r.segmentKeys); index++ {
 			pairs, err := r.readSegment(ctx, index)
+			if err == nil {
+				err = r.checkGap(span, index, pairs[0].Key)
+			}
 			if err != nil {
 				yield(kv.Pair{}, err)
 				return
@@ -97,13 +130,25 @@ func (r *Reader) Scan(ctx context.Context, span kv.Span) iter.Seq2[kv.Pair, erro
 				}
 			}
 		}
+		if err := r.checkGap(span, len(r.segmentKeys), span.End); err != nil {
+			yield(kv.Pair{}, err)
+		}
 	}
 }
 
 // VerifySegments returns meta.ErrCorrupt if any segment fails its checksum.
 func (r *Reader) VerifySegments(ctx context.Context) error {
+	return r.VerifyRecords(ctx, func(kv.Pair) error { return nil })
+}
+
+// VerifyRecords is VerifySegments that also returns the first error of checkRecord.
+func (r *Reader) VerifyRecords(ctx context.Context, checkRecord func(kv.Pair) error) error {
 	for index := range r.segmentKeys {
-		if _, err := r.readSegment(ctx, index); err != nil {
+		pairs, err := r.readSegment(ctx, index)
+		for position := 0; position < len(pairs) && err == nil; position++ {
+			err = checkRecord(pairs[position])
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -30,7 +31,13 @@ type segmentWriter struct {
 func (c *creator) storeSegments(ctx context.Context, image Source) (*References, error) {
 	writer := segmentWriter{creator: c}
 	references, err := visitLinkedFiles(ctx, image, c.volume, meta.FileClasses, func(class meta.Class, pair kv.Pair) error {
-		return writer.addPair(ctx, class, trimPair(class, pair))
+		// visitLinkedFiles has decoded the inodes.
+		if pair = trimPair(class, pair); class != meta.ClassInode {
+			if err := meta.CheckRecord(pair); err != nil {
+				return fmt.Errorf("%w; run 'leasefs fsck'", err)
+			}
+		}
+		return writer.addPair(ctx, class, pair)
 	})
 	if err != nil {
 		return nil, err

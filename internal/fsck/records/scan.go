@@ -5,6 +5,7 @@ package records
 import (
 	"context"
 	"math/big"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +14,10 @@ import (
 
 const (
 	scanConcurrency = 16
-	scanPageSize    = 2048
+	// scanPageSize keeps a page of the largest inodes below the store's limit for a response. After a page with
+	// more than scanPageBytes, the next ones of that scan are shorter.
+	scanPageSize  = 1024
+	scanPageBytes = 4 << 20
 	// midpointBytes is the length of the key prefix that a span is split on.
 	midpointBytes = 40
 )
@@ -26,16 +30,19 @@ const (
 func Scan(ctx context.Context, client *kv.Client, query kv.Query, visit func([]kv.Pair) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanConcurrency)
+	var pageSize atomic.Int64
+	pageSize.Store(scanPageSize)
 	var scanSpan func(span kv.Span) error
 	scanSpan = func(span kv.Span) error {
 		for pending := []kv.Span{span}; len(pending) > 0; {
 			span, pending = pending[len(pending)-1], pending[:len(pending)-1]
-			snapshot, err := client.ReadAlone(ctx, kv.Query{Span: span, Limit: scanPageSize, KeysOnly: query.KeysOnly})
+			snapshot, err := client.ReadAlone(ctx, kv.Query{Span: span, Limit: int(pageSize.Load()), KeysOnly: query.KeysOnly})
 			if err != nil {
 				return err
 			}
 			page := snapshot.Results[0]
 			if page.More {
+				pageSize.Store(int64(fitPageSize(page.Pairs)))
 				for _, half := range splitSpan(span.After(page.Pairs[len(page.Pairs)-1].Key)) {
 					if !group.TryGo(func() error { return scanSpan(half) }) {
 						pending = append(pending, half)
@@ -50,6 +57,15 @@ func Scan(ctx context.Context, client *kv.Client, query kv.Query, visit func([]k
 	}
 	group.Go(func() error { return scanSpan(query.Span) })
 	return group.Wait()
+}
+
+// fitPageSize returns the size of a page of pairs like those of page, which is not empty.
+func fitPageSize(page []kv.Pair) int {
+	byteCount := 1
+	for _, pair := range page {
+		byteCount += len(pair.Value)
+	}
+	return min(1+len(page)*scanPageBytes/byteCount, scanPageSize)
 }
 
 func splitSpan(span kv.Span) []kv.Span {

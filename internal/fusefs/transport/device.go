@@ -56,7 +56,7 @@ type Device struct {
 // Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
 // about memoryLimit bytes at most.
 func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Device, error) {
-	descriptor, err := MountDescriptor(source, mountPoint, options)
+	descriptor, err := MountDescriptor(NodeSubtype, source, mountPoint, options)
 	if err != nil {
 		return nil, err
 	}

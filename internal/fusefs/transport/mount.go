@@ -14,8 +14,13 @@ import (
 	"github.com/leasefs/leasefs/internal/mountpoint"
 )
 
+// The FUSE subtypes of mounts. The mount table shows them after "fuse.".
 const (
-	fileSystemName = "leasefs"
+	NodeSubtype     = "leasefs"
+	SnapshotSubtype = "leasefs-snapshot"
+)
+
+const (
 	// maxSourceLength is the limit of fsconfig(2) for a value.
 	maxSourceLength = 255
 	// moveMountBeneath is MOVE_MOUNT_BENEATH of linux/mount.h.
@@ -53,13 +58,13 @@ func CheckMountOptions(options []string) error {
 
 // MountDescriptor returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
 // The defaults are nosuid and nodev.
-func MountDescriptor(source, mountPoint string, options []string) (int, error) {
+func MountDescriptor(subtype, source, mountPoint string, options []string) (int, error) {
 	if err := CheckMountOptions(options); err != nil {
 		return 0, err
 	}
 	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	// The deferred create relies on default_permissions; see operations.Create.
-	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + fileSystemName}
+	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + subtype}
 	var attributeOptions []string
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]

@@ -67,7 +67,11 @@ func (v *volume) loadNode(number uint64) (*node, error) {
 	}
 	n := &node{volume: v, record: record, size: record.Size}
 	if record.IsDirectory() {
-		err = n.loadDirectoryTimes()
+		// One damaged segment has the times of many directories, whose files may be intact.
+		if err = n.loadDirectoryTimes(); errors.Is(err, meta.ErrCorrupt) {
+			slog.Warn("a directory of the snapshot has lost its times, and shows older ones", "inode", number, "error", err)
+			return n, nil
+		}
 	} else if record.SharedAppend {
 		err = n.loadAppends()
 	}
@@ -84,7 +88,9 @@ func (n *node) loadDirectoryTimes() error {
 		return err
 	}
 	times, err := meta.DecodeDirectoryTime(pair, lateChange)
-	n.record.ModifyTime, n.record.ChangeTime = times.ModifyTime, max(n.record.ChangeTime, times.ChangeTime)
+	if err == nil {
+		n.record.ModifyTime, n.record.ChangeTime = times.ModifyTime, max(n.record.ChangeTime, times.ChangeTime)
+	}
 	return err
 }
 

@@ -62,15 +62,19 @@ func (i *Image) load(ctx context.Context, config kv.Config, reportStart func() e
 	if err := store.DownloadBackup(ctx, connection, i.file, reportStart); err != nil {
 		return err
 	}
-	content, err := store.VerifyBackup(i.file)
-	if err != nil {
-		return err
-	} else if isEtcdBackup(content) {
-		i.reader, err = readEtcdBackup(i.file, i.prefix)
-	} else {
-		i.reader, err = state.OpenArchive(content)
-	}
+	i.reader, err = openBackup(i.file, i.prefix)
 	return err
+}
+
+// openBackup verifies file, and returns a reader of at least the keys with prefix.
+func openBackup(file *os.File, prefix string) (backupReader, error) {
+	content, err := store.VerifyBackup(file)
+	if err != nil {
+		return nil, err
+	} else if isEtcdBackup(content) {
+		return readEtcdBackup(file, prefix)
+	}
+	return state.OpenArchive(content)
 }
 
 // Scan implements snapshot.Source.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -83,4 +84,23 @@ func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
 	volume.restartWithDisks(paths...)
 	volume.run("fsck", "--checksums").RequireSuccess(t)
 	testfs.RequireContent(t, volume.startNode("b").mount+"/old", content)
+}
+
+func TestReconnectDoesNotReachAFutureLabelRow(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 2)
+	paths := volume.listDiskPaths()
+	testfs.Overwrite(t, paths[0], disk.BlockSize, make([]byte, disk.BlockSize))
+	device := openDisk(t, volume.getDiskURL("a"))
+	superblock, err := device.ReadSuperblock()
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, 2*stripeBytes))
+	}
+	volume.restartWithDisks(paths...)
+	harness.WaitUntil(t, "the connections are lost", func() bool { return device.CheckConnections() != nil })
+	require.NoError(t, device.Reconnect(superblock.UUID))
+	size, err := device.Size()
+	require.NoError(t, err)
+	require.EqualValues(t, len(paths)*stripeBytes, size)
 }

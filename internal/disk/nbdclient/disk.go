@@ -100,6 +100,11 @@ func (d *Disk) Reconnect(verify func(candidate *Disk) error) error {
 	if err != nil {
 		return err
 	}
+	if candidate.LacksLabels() {
+		// Another process may put the labels into any row that was added, and this one would not skip it.
+		set := candidate.current.Load()
+		set.stripeBytes = min(set.stripeBytes, d.current.Load().stripeBytes)
+	}
 	if err := verify(candidate); err != nil {
 		candidate.Close()
 		return err
@@ -108,7 +113,7 @@ func (d *Disk) Reconnect(verify func(candidate *Disk) error) error {
 	return nil
 }
 
-// Size returns the size in bytes that the disk had at the latest connect.
+// Size returns the size in bytes that the disk had at the latest connect. Without labels, a striped disk keeps its first size.
 func (d *Disk) Size() int64 { return d.current.Load().getSize() }
 
 func (s *stripeSet) getSize() int64 {

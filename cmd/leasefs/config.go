@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/spf13/viper"
+	"go.yaml.in/yaml/v3"
 )
 
 const (
@@ -21,7 +24,9 @@ const (
 
 // commandLineOnlyFlags are never read from the environment or the configuration file, where a forgotten
 // setting could destroy data.
-var commandLineOnlyFlags = []string{"force", "repair", "accept-data-loss", "user", "group", "bytes", "inodes", "help", "version", configFlagName}
+var commandLineOnlyFlags = []string{
+	"force", "repair", "accept-data-loss", "trust-data", "fence-skip-reset", "user", "group", "bytes", "inodes", "help", "version", configFlagName,
+}
 
 // volumeAddressFlags name a volume explicitly; --dir is the alternative. Whichever of the two is on the
 // command line hides the other in the environment and the configuration file.
@@ -71,7 +76,14 @@ func readConfigFile(settings *viper.Viper, command *cobra.Command) error {
 	}
 	settings.SetConfigFile(path)
 	settings.SetConfigType("yaml")
-	if err := settings.ReadInConfig(); err != nil {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = settings.ReadConfig(bytes.NewReader(content))
+	}
+	if err == nil {
+		err = checkSingleDocument(content)
+	}
+	if err != nil {
 		if isDefault && errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -93,6 +105,21 @@ func readConfigFile(settings *viper.Viper, command *cobra.Command) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// checkSingleDocument rejects settings after the first YAML document, which viper ignores.
+func checkSingleDocument(content []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	for index := 0; ; index++ {
+		var document map[string]yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if index > 0 && len(document) > 0 {
+			return errors.New("it has settings in a second YAML document: remove the line '---' before them")
+		}
+	}
 }
 
 func collectFlagNames(command *cobra.Command, names map[string]bool) {

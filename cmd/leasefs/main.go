@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,9 @@ func run(ctx context.Context) error {
 	if filepath.Base(os.Args[0]) == mountHelperName {
 		arguments, err := translateMountHelperArguments(os.Args[1:])
 		if err != nil {
+			return err
+		}
+		if err := os.Setenv("PATH", cmp.Or(os.Getenv("PATH"), mountHelperPath)); err != nil {
 			return err
 		}
 		os.Args = append([]string{"leasefs"}, arguments...)

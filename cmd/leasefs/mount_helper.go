@@ -12,6 +12,9 @@ import (
 // mountHelperName is the name of the link to this program that mount(8) runs for the type leasefs.
 const mountHelperName = "mount.leasefs"
 
+// mountHelperPath replaces the variable PATH, which mount(8) removes. Fence agents need it for their own programs too.
+const mountHelperPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
 // userspaceMountOptions are interpreted by mount(8) or systemd, as are all that start with "x-".
 var userspaceMountOptions = []string{"defaults", "rw", "auto", "noauto", "nofail", "_netdev", "nouser", "comment"}
 

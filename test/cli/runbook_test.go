@@ -29,8 +29,8 @@ func (m *replicaMachine) writeConfig(t *testing.T, initialCluster string) {
 		m.name, m.getPath("data"), m.getPath("run"), m.clientAddress, initialCluster))
 }
 
-func (m *replicaMachine) startReplica(t *testing.T, env ...string) {
-	m.process = harness.StartProcess(t, env, "store", "serve", "--config", m.getPath("store.yaml"))
+func (m *replicaMachine) startReplica(t *testing.T, flags ...string) {
+	m.process = harness.StartProcess(t, nil, append([]string{"store", "serve", "--config", m.getPath("store.yaml")}, flags...)...)
 }
 
 func describeMachines(machines []*replicaMachine) (initialCluster, endpoints string) {
@@ -116,7 +116,7 @@ func TestRunbookProceduresInSequence(t *testing.T) {
 	frozen.RequireFailure(t, "no quorum")
 	require.Regexp(t, machines[1].clientAddress+" does not vote: .*systemctl restart leasefs-store", frozen.Stdout)
 	machines[1].process.Terminate()
-	machines[1].startReplica(t, "LEASEFS_TRUST_DATA=true")
+	machines[1].startReplica(t, "--trust-data=true") // The packaged unit makes this flag of the variable.
 	testfs.WaitForService(t, mount)
 	machines[3].startReplica(t)
 

@@ -140,7 +140,8 @@ func (q *Queue) submitAndWait(s *slot, transferFlags uint32) int64 {
 	s.block.transferFlags = transferFlags
 	blocks := [1]*controlBlock{&s.block}
 	var errno syscall.Errno
-	if transferFlags&unix.RWF_NOWAIT != 0 {
+	// A write waits for a frozen file system even with RWF_NOWAIT, and a raw system call would stop the other goroutines.
+	if transferFlags&unix.RWF_NOWAIT != 0 && s.block.command == commandRead {
 		_, _, errno = syscall.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))
 	} else {
 		_, _, errno = syscall.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&blocks)))

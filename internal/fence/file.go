@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,7 +162,19 @@ func (m *fileMethod) openPeerBuffers(target fileTarget) (int, error) {
 	if err := m.local.Process.checkAccessTo(target.Process); err != nil {
 		return 0, err
 	}
-	path := fmt.Sprintf("/proc/%d/fd/%d", target.Process.PID, target.BufferDescriptor)
+	// /proc/PID/fd is empty once the main thread has exited, but another thread of a killed process can stay in the kernel.
+	tasks := fmt.Sprintf("/proc/%d/task", target.Process.PID)
+	threads, err := os.ReadDir(tasks)
+	for _, thread := range threads {
+		var descriptor int
+		if descriptor, err = openBufferFile(fmt.Sprintf("%s/%s/fd/%d", tasks, thread.Name(), target.BufferDescriptor), target); err == nil {
+			return descriptor, nil
+		}
+	}
+	return 0, cmp.Or(err, fs.ErrNotExist)
+}
+
+func openBufferFile(path string, target fileTarget) (int, error) {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w", path, err)

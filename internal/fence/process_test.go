@@ -38,6 +38,9 @@ const (
 	streamLength = 4 << 20
 )
 
+// onVictimAttach runs in a victim once it has a Writer.
+var onVictimAttach = func() {}
+
 func TestMain(m *testing.M) {
 	mode := os.Getenv(victimModeVariable)
 	if mode == "" {
@@ -60,6 +63,7 @@ func runVictim(mode, diskPath string) error {
 		return err
 	}
 	w := attached.(*writer)
+	onVictimAttach()
 	if mode == writeContinuously {
 		return writeStreams(w)
 	}

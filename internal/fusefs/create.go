@@ -7,17 +7,34 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// rememberConflict keeps key in conflictedNames for retry.MaxDelay.
-func (o *operations) rememberConflict(key nodeid.Entry) {
+// markDuringRetry keeps key in marked for retry.MaxDelay.
+func markDuringRetry[Key comparable](marked *sparse.Map[Key, *int], key Key) {
 	marker := new(int)
-	o.conflictedNames.Set(key, marker)
-	time.AfterFunc(retry.MaxDelay, func() { o.conflictedNames.Remove(key, marker) })
+	marked.Set(key, marker)
+	time.AfterFunc(retry.MaxDelay, func() { marked.Remove(key, marker) })
+}
+
+// noteRetry precedes each reply. ESTALE to any request uses up the only retry of an open, which its CREATE or OPEN ends.
+func (s *Server) noteRetry(header *fuse.InHeader, status fuse.Status) {
+	switch {
+	case header.Pid == 0:
+	case status == fuse.Status(syscall.ESTALE):
+		markDuringRetry(&s.retryingThreads, header.Pid)
+	case header.Opcode == transport.OpCreate || header.Opcode == transport.OpOpen:
+		if marker := s.retryingThreads.Get(header.Pid); marker != nil {
+			s.retryingThreads.Remove(header.Pid, marker)
+		}
+	}
 }
 
 // Create answers before its transaction commits, because the kernel holds the directory's lock until
@@ -26,17 +43,17 @@ func (o *operations) rememberConflict(key nodeid.Entry) {
 // The open(2) still waits: after it has dropped that lock it checks permissions on the new inode,
 // whose attributes have a zero timeout, so it sends a GETATTR that returns only with the outcome.
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
-// create is synchronous.
+// create is synchronous. A caller without a thread id is recognized by the name.
 func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), nodeid.Entry{Parent: o.getInode(in.NodeId), Name: name}
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
-	if o.conflictedNames.Get(key) != nil {
+	if o.server.retryingThreads.Get(in.Pid) != nil || (in.Pid == 0 && o.conflictedNames.Get(key) != nil) {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
 	} else {
-		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { o.rememberConflict(key) })
+		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { markDuringRetry(&o.conflictedNames, key) })
 	}
 	if err == nil {
 		out.OpenOut = o.registerFile(handle, in.Flags)
@@ -64,30 +81,25 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 	}
 }
 
-// checkAccess allows only what the kernel would allow whatever the caller's other groups are.
+// checkAccess repeats the kernel's check of an open. For a caller whose groups it cannot read, it allows only what
+// any groups would allow.
 func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32) error {
 	required := [...]uint32{syscall.O_RDONLY: 4, syscall.O_WRONLY: 2, syscall.O_RDWR: 6, syscall.O_ACCMODE: 6}[flags&syscall.O_ACCMODE]
 	if flags&syscall.O_TRUNC != 0 {
 		required |= 2
 	}
-	var granted uint32
-	switch {
-	case file.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+	switch file.Mode & syscall.S_IFMT {
+	case syscall.S_IFREG:
+	case syscall.S_IFDIR:
 		return syscall.EISDIR
-	case file.Mode&syscall.S_IFMT != syscall.S_IFREG:
-		return syscall.EEXIST
-	case caller.UID == 0:
-		granted = required
-	case caller.UID == file.UID:
-		granted = file.Mode >> 6
-	case file.HasACL:
-	case caller.GID == file.GID:
-		granted = file.Mode >> 3
 	default:
-		granted = file.Mode >> 3 & file.Mode
+		return syscall.EEXIST
 	}
-	if granted&required != required {
-		return syscall.EACCES
+	groups, areGroupsKnown := procinfo.Host.ListGroups(caller.PID)
+	credentials := fuse.Caller{Owner: fuse.Owner{Uid: caller.UID, Gid: caller.GID}, Pid: caller.PID}
+	if file.GrantsAccess(caller.UID, append(groups, caller.GID), !areGroupsKnown, required) ||
+		(isPrivileged(credentials, unix.CAP_DAC_OVERRIDE, file.UID) && (caller.UID == 0 || procinfo.Host.MapsGroup(caller.PID, file.GID))) {
+		return nil
 	}
-	return nil
+	return syscall.EACCES
 }

@@ -113,7 +113,7 @@ func (o *operations) mayBeHiddenVictim(ctx context.Context, directoryNode uint64
 // chooseHiddenFileNode returns the node id for the file that a hidden caller has found at entry.
 func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) (uint64, error) {
 	nodeID := file.Inode
-	mayHaveSource := func() bool { return o.findMovedSource(ctx, file.Inode, entry) == file.Inode }
+	mayHaveSource := func() bool { return o.findMovedSource(ctx, file, entry) == file.Inode }
 	switch {
 	case isPairedByNode(file.Mode):
 		if mayHaveSource() && o.probeDirectoryLock(ctx, entry.Parent, pairedLockProbeTimeout) && mayHaveSource() {
@@ -130,10 +130,11 @@ func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entr
 	return nodeID, nil
 }
 
-// findMovedSource returns the node id that a running rename to target may hold for a former name of inode, or 0.
-func (o *operations) findMovedSource(ctx context.Context, inode uint64, target nodeid.Entry) uint64 {
-	for _, source := range o.server.lookups.hidden.listSources(inode, target) {
-		if !o.isNameOf(ctx, nodeid.Entry{Parent: o.getInode(source.entry.Parent), Name: source.entry.Name}, inode) {
+// findMovedSource returns the node id that a running rename to target may hold for a former name of file, or 0.
+func (o *operations) findMovedSource(ctx context.Context, file *vfs.Attributes, target nodeid.Entry) uint64 {
+	getName := func(entry nodeid.Entry) vfs.Name { return vfs.Name{Parent: o.getInode(entry.Parent), Name: entry.Name} }
+	for _, source := range o.server.lookups.hidden.listSources(file.Inode, target) {
+		if !o.fs.AreLinksOf(ctx, file, getName(source.entry), getName(target)) {
 			return source.nodeID
 		}
 	}

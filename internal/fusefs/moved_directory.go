@@ -31,7 +31,7 @@ const (
 	// A move needs kernel locks, and the caller of the GETATTR may hold one. Attempts are counted and not
 	// timed, so that a pause of this node uses up only one.
 	moveAttemptCount = 20
-	// removalAttemptCount applies to a call that is known to be a rename or removal, which often holds such a lock.
+	// removalAttemptCount applies to a call that often holds such a lock: a rename, a removal, or another change that needs no "..".
 	removalAttemptCount = 3
 	moveLookupTimeout   = 50 * time.Millisecond
 	maxDrainTime        = 250 * time.Millisecond
@@ -91,7 +91,8 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 	switch {
 	case o.hasOldParent(header.NodeId, attributes):
 		call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid)
-		isCurrent, err = o.moveDentry(ctx, header.Pid, header.NodeId, attributes.Inode, isKnown && call.IsRemoval())
+		mayHoldLock := isKnown && (call.IsRemoval() || dcache.IsOwnThread(header.Pid) || (call.ChangesInode() && !o.mayResolveParent(ctx, header.Pid)))
+		isCurrent, err = o.moveDentry(ctx, header.Pid, header.NodeId, attributes.Inode, mayHoldLock)
 		if isCurrent || err != nil || !o.mayResolveParent(ctx, header.Pid) {
 			return isCurrent, err
 		}

@@ -128,7 +128,7 @@ func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, 
 	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
 		lookup.inode = file.Inode
-		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file.Mode&syscall.S_IFMT, isVictim)
+		lookup.nodeID = o.chooseFileNode(ctx, thread, &lookup, file, isVictim)
 	}
 	if lookup.inode != 0 || lookup.preceding != nil {
 		o.server.lookups.store(thread, lookup)
@@ -137,7 +137,7 @@ func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, 
 }
 
 // chooseFileNode returns the node id for the file that a thread's lookup has found.
-func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, fileType uint32, isVictim bool) uint64 {
+func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, file *vfs.Attributes, isVictim bool) uint64 {
 	isRemoval := func() bool {
 		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
 		return isKnown && call.IsRemoval()
@@ -149,10 +149,10 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 		}
 		return lookup.inode
 	}
-	if isPairedByNode(fileType) && !isRemoval() {
+	if isPairedByNode(file.Mode) && !isRemoval() {
 		return lookup.inode
 	}
-	if !o.isNameOf(ctx, preceding.entry, lookup.inode) {
+	if !o.fs.AreLinksOf(ctx, file, vfs.Name(preceding.entry), vfs.Name(lookup.entry)) {
 		return preceding.nodeID ^ nodeid.MovedBit
 	}
 	return lookup.inode
@@ -162,9 +162,4 @@ func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *
 // them without a request.
 func isPairedByNode(mode uint32) bool {
 	return mode&syscall.S_IFMT == syscall.S_IFIFO || mode&syscall.S_IFMT == syscall.S_IFSOCK
-}
-
-func (o *operations) isNameOf(ctx context.Context, entry nodeid.Entry, inode uint64) bool {
-	file, err := o.fs.Lookup(ctx, entry.Parent, entry.Name)
-	return err == nil && file.Inode == inode
 }

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,9 +13,11 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	startTime, dentry := wait.GetMonotonicTime(), nodeid.Entry{Parent: header.NodeId, Name: name}
 	if err := o.retries.WaitForLocks(interruption(cancel), header.Pid); err != nil {
 		return toStatus(err)
 	} else if o.tryOfferMovedNode(interruption(cancel), header, name, out) {
@@ -24,6 +27,15 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
+	if isAnswered, err := o.tryKeepRenamedDentry(interruption(cancel), header.Pid, dentry, startTime, attributes.Inode, out); isAnswered {
+		return toStatus(err)
+	}
+	if err == nil && o.isMovedSourceOfRename(interruption(cancel), header.Pid, entry, &attributes) {
+		err = syscall.ENOENT
+	}
+	if errors.Is(err, syscall.ENOENT) || (err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR) {
+		o.server.directories.NoteNoDirectory(dentry, startTime)
+	}
 	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry), func() bool {
 		return err == nil && o.mayBeHiddenVictim(interruption(cancel), header.NodeId, &attributes)
 	})
@@ -84,7 +96,7 @@ func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name 
 }
 
 func (o *operations) Rmdir(cancel <-chan struct{}, claim *transport.ReplyClaim, header *fuse.InHeader, name string) fuse.Status {
-	finish := o.server.UncacheName(interruption(cancel), header.Pid, header.NodeId, name)
+	finish := o.server.UncacheName(interruption(cancel), header.Pid, header.NodeId, name, 0)
 	status := o.removeEntry(cancel, header, name, true)
 	if !claim.TryAcquire() {
 		status = fuse.EIO // The kernel has kept its dentry.
@@ -112,25 +124,26 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	if !isSupported {
 		return fuse.EINVAL
 	}
-	finishSource := o.server.UncacheName(interruption(cancel), in.Pid, in.NodeId, oldName)
-	finishTarget := o.server.UncacheName(interruption(cancel), in.Pid, newParentNode, newName)
+	from, to := nodeid.Entry{Parent: in.NodeId, Name: oldName}, nodeid.Entry{Parent: newParentNode, Name: newName}
+	finishSource, finishTarget := o.startLocalRename(interruption(cancel), in.Pid, from), o.startLocalRename(interruption(cancel), in.Pid, to)
+	var sourceInode, targetInode uint64
 	source, target := nodeid.Entry{Parent: o.getInode(in.NodeId), Name: oldName}, nodeid.Entry{Parent: o.getInode(newParentNode), Name: newName}
 	err := o.runRemoval(cancel, in, removal{
 		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
+			options.NoteBindings = func(source, target uint64) { sourceInode, targetInode = source, target }
 			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 		},
 	})
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.
 	}
-	from, to := nodeid.Entry{Parent: in.NodeId, Name: oldName}, nodeid.Entry{Parent: newParentNode, Name: newName}
 	if err == nil && o.server.directories.NoteRename(from, to, mode == vfs.RenameExchange) {
 		o.server.NoteRename(from, to)
 	}
 	status := toStatus(err)
-	finishSource(status)
-	finishTarget(status)
+	finishSource(status, sourceInode)
+	finishTarget(status, targetInode)
 	return status
 }
 

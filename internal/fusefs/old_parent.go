@@ -37,16 +37,16 @@ func (p *parentLinks) hasCall(call procinfo.Call) bool {
 	return p.byThread.get(call.Thread) == call
 }
 
-// mayResolveParent reports whether the call of thread is known to have ".." in a path, or in a symbolic link that it has followed.
+// mayResolveParent reports false only if the call of thread is known to have no ".." in a path, or in a symbolic link that it has followed.
 func (o *operations) mayResolveParent(ctx context.Context, thread uint32) bool {
 	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
-	for index := 0; isKnown; index++ {
+	for index := 0; isKnown && call.HasKnownPaths(); index++ {
 		argument, exists := call.GetPath(index)
-		if !exists {
+		if !exists || argument.Address == 0 {
 			return o.parentLinks.hasCall(call)
-		} else if path, _ := procinfo.Host.ReadPath(thread, argument.Address, make([]byte, unix.PathMax)); hasParentComponent(string(path)) {
-			return true
 		}
+		path, isPathKnown := procinfo.Host.ReadPath(thread, argument.Address, make([]byte, unix.PathMax))
+		isKnown = isPathKnown && !hasParentComponent(string(path))
 	}
-	return false
+	return true
 }

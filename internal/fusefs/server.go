@@ -22,6 +22,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
@@ -56,6 +57,11 @@ type Server struct {
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
 	ready            chan struct{}
+	// retryingThreads have got ESTALE since their last open.
+	retryingThreads sparse.Map[uint32, *int]
+	// localRenames is keyed by the entry that a directory leaves, with the parent's node id.
+	localRenames  sparse.Map[nodeid.Entry, *localRename]
+	renameSources renameSources
 }
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
@@ -144,6 +150,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	}
 	s.noteKilledCreator(r)
 	s.lookups.noteRequest(header)
+	s.renameSources.noteRequest(header)
 	s.WalkBarriers.NoteRequest(header)
 	s.sizeBarriers.NoteRequest(header)
 	return true
@@ -188,7 +195,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		}
 		return
 	}
-	if !status.Ok() {
+	if s.noteRetry(header, status); !status.Ok() {
 		e.content = nil
 	}
 	reply = reply[:transport.ReplyHeaderBytes+len(e.content)]

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -17,10 +18,12 @@ const (
 	// minimalACLBytes is the size of an ACL that says no more than the mode.
 	minimalACLBytes = aclHeaderBytes + 3*aclEntryBytes
 
-	aclTagOwner = 0x01
-	aclTagGroup = 0x04
-	aclTagMask  = 0x10
-	aclTagOther = 0x20
+	aclTagOwner      = 0x01
+	aclTagNamedUser  = 0x02
+	aclTagGroup      = 0x04
+	aclTagNamedGroup = 0x08
+	aclTagMask       = 0x10
+	aclTagOther      = 0x20
 )
 
 // visitModeEntries calls visit with the permissions of the three entries that mirror the mode, and
@@ -74,4 +77,41 @@ func inheritACL(record, parent *meta.Inode) bool {
 	record.SetXattr(accessACLXattr, string(acl))
 	copyACLToMode(record)
 	return true
+}
+
+// GrantsAccess reports whether the mode and ACL give the required permission bits to a user in groups. With
+// mayHaveOtherGroups, they must do so whatever its other groups are.
+func (a *Attributes) GrantsAccess(uid uint32, groups []uint32, mayHaveOtherGroups bool, required uint32) bool {
+	covers := func(permissions uint32) bool { return permissions&required == required }
+	if uid == a.UID {
+		return covers(a.Mode >> 6)
+	}
+	var isMember, isGrantedToMember, isDeniedToAGroup bool
+	mask := a.Mode >> 3 & 7
+	visitGroup := func(gid, permissions uint32) {
+		if slices.Contains(groups, gid) {
+			isMember, isGrantedToMember = true, isGrantedToMember || covers(permissions&mask)
+		}
+		isDeniedToAGroup = isDeniedToAGroup || !covers(permissions&mask)
+	}
+	acl := []byte(a.ACL)
+	if len(acl) == 0 || mask == 0 { // The kernel ignores an ACL with an empty mask.
+		acl = nil
+		visitGroup(a.GID, mask)
+	}
+	for offset := aclHeaderBytes; offset+aclEntryBytes <= len(acl); offset += aclEntryBytes {
+		permissions, id := uint32(acl[offset+2]), binary.LittleEndian.Uint32(acl[offset+4:])
+		switch tag := binary.LittleEndian.Uint16(acl[offset:]); {
+		case tag == aclTagNamedUser && id == uid:
+			return covers(permissions & mask)
+		case tag == aclTagGroup:
+			visitGroup(a.GID, permissions)
+		case tag == aclTagNamedGroup:
+			visitGroup(id, permissions)
+		}
+	}
+	if isMember {
+		return isGrantedToMember
+	}
+	return covers(a.Mode) && (!mayHaveOtherGroups || !isDeniedToAGroup)
 }

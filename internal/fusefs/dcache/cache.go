@@ -48,6 +48,9 @@ func (c *Cache) RunWalker(isolate func(kept ...int) error) error {
 	return err
 }
 
+// IsWalker reports whether thread is the walker.
+func (c *Cache) IsWalker(thread uint32) bool { return c.grants.walker.findTarget(thread) != 0 }
+
 // StopWalker makes RunWalker return after the queued walks.
 func (c *Cache) StopWalker() { c.grants.walker.close() }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Other nodes see a change through this mount at its commit, but the kernel updates its cache only when the
@@ -44,7 +45,8 @@ func (c *Cache) removeAfterReturn(ctx context.Context, barrier *Barrier, parentN
 
 // UncacheName keeps the kernel from using a cached name that thread is about to rename or remove, or the
 // attributes of its directory. The result must be called with the status of the reply, before that is sent.
-func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint64, name string) (finish func(fuse.Status)) {
+// Until the kernel has applied the change, new walks through the directory wait for at least minBarrierTime.
+func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint64, name string, minBarrierTime time.Duration) (finish func(fuse.Status)) {
 	entry := nodeid.Entry{Parent: c.directories.GetInode(parentNode), Name: name}
 	cleanups := []func(){c.grants.forbid(entry)}
 	// The kernel updates only the dentry under parentNode, so one under another node id is withdrawn first.
@@ -59,9 +61,10 @@ func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint6
 		grants = c.grants.listGrants(func(g *grant) bool { return g.entry == entry })
 	}
 	var barrier *Barrier
-	if !c.grants.haveExpired(grants) {
+	if minBarrierTime > 0 || !c.grants.haveExpired(grants) {
+		earliestRemoval := wait.GetMonotonicTime() + minBarrierTime
 		barrier = c.BlockWalks(entry.Parent, thread)
-		barrier.RemoveWhen(func() bool { return c.grants.haveExpired(grants) })
+		barrier.RemoveWhen(func() bool { return wait.GetMonotonicTime() >= earliestRemoval && c.grants.haveExpired(grants) })
 	}
 	return func(status fuse.Status) {
 		for _, cleanup := range cleanups {

@@ -6,11 +6,13 @@ package nodeid
 import (
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // MovedBit turns the inode number of a file into a second node id for it.
@@ -40,6 +42,10 @@ type directoryNode struct {
 	// entry has the node id of the parent.
 	entry       Entry
 	lookupCount uint64
+	// isUnhashed means that a later lookup of entry has found no directory, so the kernel no longer finds the dentry by name.
+	isUnhashed bool
+	// boundAt is the monotonic time of the last lookup or rename that has led to entry.
+	boundAt time.Duration
 }
 
 // Directories gives a directory a new node id when another node has renamed it.
@@ -63,7 +69,7 @@ func (d *Directories) AddLookup(entry Entry, inode uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.findLatest(entry); node != nil && node.inode == inode {
-		node.lookupCount++
+		node.lookupCount, node.boundAt = node.lookupCount+1, wait.GetMonotonicTime()
 		return node.id
 	}
 	index := slices.IndexFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry == entry })
@@ -109,17 +115,47 @@ func removeNode[Key Entry | uint64](index map[Key][]*directoryNode, key Key, nod
 // setEntry requires the mutex. The zero entry only removes the node from byEntry.
 func (d *Directories) setEntry(node *directoryNode, entry Entry) {
 	removeNode(d.byEntry, node.entry, node)
-	if node.entry = entry; entry != (Entry{}) {
+	if node.entry, node.isUnhashed, node.boundAt = entry, false, wait.GetMonotonicTime(); entry != (Entry{}) {
 		d.byEntry[entry] = append(d.byEntry[entry], node)
 	}
 }
 
-// findLatest requires the mutex, and returns nil if entry has no node.
+// findLatest requires the mutex, and returns nil if the kernel finds no directory under entry.
 func (d *Directories) findLatest(entry Entry) *directoryNode {
-	if nodes := d.byEntry[entry]; len(nodes) > 0 {
+	if nodes := d.byEntry[entry]; len(nodes) > 0 && !nodes[len(nodes)-1].isUnhashed {
 		return nodes[len(nodes)-1]
 	}
 	return nil
+}
+
+// FindNode returns the directory that the kernel finds under entry, or zeros.
+func (d *Directories) FindNode(entry Entry) (id, inode uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.findLatest(entry); node != nil {
+		return node.id, node.inode
+	}
+	return 0, 0
+}
+
+// NoteNoDirectory precedes a reply that says that entry is absent or leads to a file, for a lookup that began at startTime.
+func (d *Directories) NoteNoDirectory(entry Entry, startTime time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range d.byEntry[entry] {
+		node.isUnhashed = node.isUnhashed || node.boundAt < startTime
+	}
+}
+
+// TryRepeatLookup counts a reply that confirms a dentry with a node id, unless the kernel has forgotten that.
+func (d *Directories) TryRepeatLookup(id uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	node := d.byID[id]
+	if node != nil {
+		node.lookupCount++
+	}
+	return node != nil
 }
 
 // NoteRename follows a rename through this mount, after which the kernel moves its dentries itself.

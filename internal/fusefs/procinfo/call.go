@@ -65,6 +65,27 @@ func (c Call) MayCreate() bool {
 	return effect == createsEntry || (effect == opensFile && c.Arguments[pathCalls[c.Number].paths[0].index+1]&unix.O_CREAT != 0)
 }
 
+// IsRenameWithoutReplacement reports whether the call is a rename with RENAME_NOREPLACE.
+func (c Call) IsRenameWithoutReplacement() bool {
+	return c.Number == unix.SYS_RENAMEAT2 && c.Arguments[4]&unix.RENAME_NOREPLACE != 0
+}
+
+// ChangesInode reports whether the call can change entries or attributes, for which the kernel locks an inode.
+func (c Call) ChangesInode() bool {
+	switch c.Number {
+	case unix.SYS_FCHMOD, unix.SYS_FCHOWN, unix.SYS_FSETXATTR, unix.SYS_FREMOVEXATTR:
+		return true
+	}
+	effect := pathCalls[c.Number].effect
+	return c.MayCreate() || (effect != mayReturnTimes && effect != otherEffect && effect != opensFile)
+}
+
+// HasKnownPaths reports whether GetPath returns every path that the call resolves.
+func (c Call) HasKnownPaths() bool {
+	_, isListed := pathCalls[c.Number]
+	return isListed || c.ChangesInode() || c.Number == unix.SYS_FSTAT || c.Number == unix.SYS_FCHDIR || c.Number == unix.SYS_FGETXATTR
+}
+
 // IsLink reports whether the call creates a hard link.
 func (c Call) IsLink() bool { return c.getPathEffect() == linksEntry }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 )
 
@@ -39,4 +40,19 @@ func (r *Reader) mapsID(thread uint32, file string, id uint32) bool {
 		}
 	}
 	return false
+}
+
+// ListGroups returns the supplementary groups of thread, as ids of this process's user namespace.
+func (r *Reader) ListGroups(thread uint32) (groups []uint32, isKnown bool) {
+	content, _ := r.readThreadFile(thread, "status")
+	_, rest, isKnown := strings.Cut(content, "\nGroups:")
+	line, _, _ := strings.Cut(rest, "\n")
+	for field := range strings.FieldsSeq(line) {
+		group, err := strconv.ParseUint(field, 10, 32)
+		if err != nil {
+			return nil, false
+		}
+		groups = append(groups, uint32(group))
+	}
+	return groups, isKnown
 }

@@ -1,0 +1,86 @@
+package fusefs
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// The kernel revalidates a dentry without a lock. If the reply has another result, it invalidates the dentry, even if a
+// rename has moved that meanwhile. This breaks getcwd in the directory, and detaches the mounts below it.
+//
+// A LOOKUP that overlaps the RENAME is such a revalidation, because the rename holds the parent's lock. It gets the old
+// result. That is linearizable, because a barrier delays each walk that starts after the commit. A later LOOKUP gets it only
+// if the caller's kernel stack shows a revalidation. For any dentry but the moved one, the node id then does not match.
+
+const (
+	// renameBarrierTime limits the delay of other walks if the rename waits for another node.
+	renameBarrierTime = 200 * time.Millisecond
+	// localRenameLifetime is how long a finished rename is kept for the lookups that it has overlapped.
+	localRenameLifetime = 5 * time.Second
+)
+
+// localRename is a rename through this mount that unbinds the name of a directory.
+type localRename struct {
+	node, inode uint64
+	// coveredUntil is the monotonic time before which a lookup overlaps the request, and has passed no barrier.
+	coveredUntil atomic.Int64
+	// These two are set before finished is closed.
+	hasMovedInode, hasOutlastedBarrier bool
+	finished                           chan struct{}
+}
+
+// startLocalRename is UncacheName for the source or target of a rename. finish also takes the inode that dentry had at the commit.
+func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry nodeid.Entry) (finish func(status fuse.Status, inode uint64)) {
+	node, inode := o.server.directories.FindNode(dentry)
+	if node == 0 {
+		finishName := o.server.UncacheName(ctx, thread, dentry.Parent, dentry.Name, 0)
+		return func(status fuse.Status, _ uint64) { finishName(status) }
+	}
+	r := &localRename{node: node, inode: inode, finished: make(chan struct{})}
+	r.coveredUntil.Store(int64(wait.GetMonotonicTime() + renameBarrierTime))
+	o.server.localRenames.Set(dentry, r)
+	finishName := o.server.UncacheName(ctx, thread, dentry.Parent, dentry.Name, renameBarrierTime)
+	return func(status fuse.Status, committedInode uint64) {
+		finishName(status)
+		now := int64(wait.GetMonotonicTime())
+		if r.hasOutlastedBarrier = now >= r.coveredUntil.Load(); !r.hasOutlastedBarrier {
+			r.coveredUntil.Store(now)
+		}
+		r.hasMovedInode = status.Ok() && committedInode == inode
+		close(r.finished)
+		time.AfterFunc(localRenameLifetime, func() { o.server.localRenames.Remove(dentry, r) })
+	}
+}
+
+// tryKeepRenamedDentry answers a LOOKUP that began at startTime, if its result could invalidate a renamed dentry.
+// foundInode is 0 after an error.
+func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, dentry nodeid.Entry, startTime time.Duration, foundInode uint64, out *fuse.EntryOut) (isAnswered bool, _ error) {
+	if o.server.IsWalker(thread) {
+		// The walker passes every barrier, and needs no dentry that has changed. EINTR invalidates nothing.
+		_, inode := o.server.directories.FindNode(dentry)
+		return inode == 0 || inode != foundInode, syscall.EINTR
+	}
+	r := o.server.localRenames.Get(dentry)
+	if r == nil || r.inode == foundInode {
+		return false, nil
+	} else if int64(startTime) >= r.coveredUntil.Load() &&
+		(foundInode != 0 || !wait.IsClosed(r.finished) || r.hasOutlastedBarrier || !procinfo.Host.IsRevalidating(ctx, thread)) {
+		return false, nil
+	} else if err := waitForChannel(ctx, r.finished); err != nil || !r.hasMovedInode {
+		return err != nil, err
+	}
+	attributes, err := o.fs.GetNeededAttributes(ctx, r.inode, func() bool { return false })
+	if err != nil || attributes.Links == 0 || !o.server.directories.TryRepeatLookup(r.node) {
+		return false, nil
+	}
+	out.NodeId, out.Attr = r.node, convertAttributes(&attributes)
+	return true, nil
+}

@@ -1,0 +1,16 @@
+package procinfo
+
+import (
+	"context"
+	"strings"
+)
+
+// IsRevalidating reports whether thread is known to wait for the LOOKUP of a dentry that the kernel already has.
+// Only root can read a kernel stack, and only that of a blocked thread is reliable.
+func (r *Reader) IsRevalidating(ctx context.Context, thread uint32) bool {
+	if _, isBlocked := r.ReadCall(ctx, thread); !isBlocked {
+		return false
+	}
+	stack, _ := r.readThreadFile(thread, "stack")
+	return strings.Contains(stack, " fuse_dentry_revalidate+")
+}

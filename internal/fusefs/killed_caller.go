@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -21,7 +22,10 @@ import (
 // The kernel then releases its own locks and closes the thread's files. Later requests therefore wait for the
 // handler, so no call through this mount, and no release of the thread's advisory locks, precedes its effect.
 
-const killPollInterval = time.Second
+const (
+	killPollInterval   = time.Second
+	lockHolderInterval = 100 * time.Millisecond
+)
 
 // abandonedRequests has a channel for each abandoned request, which is closed when its handler has returned.
 type abandonedRequests struct {
@@ -66,6 +70,12 @@ func mayOvertakeAbandoned(r transport.Request) bool {
 	switch header.Opcode {
 	case transport.OpOpenDirectory, transport.OpDestroy:
 		return true
+	case transport.OpRelease: // It ends locks and frees the handle. The kernel can send it on a thread of this process.
+		return false
+	case transport.OpGetXattr: // The kernel asks for this under a file's lock, before a write.
+		if bytes.HasSuffix(r, []byte("security.capability\x00")) {
+			return true
+		}
 	case transport.OpFlush:
 		return !procinfo.Host.IsKilled(header.Pid)
 	case transport.OpRead:
@@ -86,11 +96,56 @@ func (s *Server) waitForAbandoned(ctx context.Context, r transport.Request, clai
 	for _, finished := range s.abandoned.listRunning() {
 		if finished == claim.Finished {
 			break
-		} else if err := waitForChannel(ctx, finished); err != nil {
+		} else if err := s.waitAsLockHolder(ctx, r, finished); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitAsLockHolder keeps noting the kernel's locks of files that r holds, because the abandoned handler may wait for the
+// next holder of such a lock.
+func (s *Server) waitAsLockHolder(ctx context.Context, r transport.Request, finished <-chan struct{}) error {
+	for {
+		s.noteHeldLocks(r)
+		select {
+		case <-finished:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lockHolderInterval):
+		}
+	}
+}
+
+func (s *Server) noteHeldLocks(r transport.Request) {
+	var nodes []uint64
+	switch header := r.GetHeader(); header.Opcode {
+	case transport.OpWrite:
+		s.operations.files.get(transport.CastPrefix[fuse.WriteIn](r).Fh).StartWriteRequest(header.Pid)
+	case transport.OpSetAttributes, transport.OpSetXattr, transport.OpRemoveXattr, transport.OpFsync, transport.OpFallocate, transport.OpLseek:
+		nodes = append(nodes, header.NodeId)
+	case transport.OpLink:
+		nodes = append(nodes, transport.CastPrefix[fuse.LinkIn](r).Oldnodeid)
+	case transport.OpUnlink, transport.OpRename, transport.OpRename2:
+		nodes = s.lookups.listFileNodes(header)
+	}
+	for _, node := range nodes {
+		if node != 0 && s.operations.getInode(node) == node { // A second node id has a lock of its own.
+			s.operations.fs.NoteInodeLockHolder(node)
+		}
+	}
+}
+
+// listFileNodes returns the files that the caller of an UNLINK or RENAME has looked up for it. An element can be 0.
+func (l *lastLookups) listFileNodes(header *fuse.InHeader) []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lookup := l.find(header.Pid)
+	if lookup.preceding == nil || header.Opcode == transport.OpUnlink {
+		return []uint64{lookup.nodeID}
+	}
+	return []uint64{lookup.nodeID, lookup.preceding.nodeID}
 }
 
 // discardReply releases the handle or lookup count in a successful reply that the kernel does not get.

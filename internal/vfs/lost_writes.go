@@ -63,6 +63,7 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 		state = meta.ConfirmedLoss
 	}
 	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive})
+	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
 }
 

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -190,7 +191,7 @@ func (s *session) publishAll(ctx context.Context) error {
 		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
-				_ = s.releaseLock(n) // A failure leaves the file marked.
+				err = cmp.Or(err, s.releaseLock(n))
 				n.appends.isActive.Store(false)
 				s.maintainAppender(ctx, n)
 				return err

@@ -1,0 +1,18 @@
+package vfs
+
+import "slices"
+
+// CountLostBuffers returns how often this node has discarded writes that it had accepted.
+func (fs *FileSystem) CountLostBuffers() uint64 { return fs.lostBufferCount.Load() }
+
+// PublishAll precedes Close, once the caller admits no more changes. It has no timeout: while the store or the disk is
+// unavailable, it waits until the buffered writes and dirty pages are published, or the incarnation is over.
+func (fs *FileSystem) PublishAll() error {
+	if !slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool {
+		return n.hasUnpublishedWrites() || (n.getMode() == exclusive && n.hasKernelPages())
+	}) {
+		return nil
+	}
+	s := fs.session.Load()
+	return s.publishAll(s.Lifetime)
+}

@@ -38,6 +38,12 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	inode := o.getInode(in.NodeId)
 	if stat := ownStats.Get(in.Pid); stat != nil { // It must need no kernel lock, as followMove would.
 		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
+		if err == nil && inode == in.NodeId {
+			err = o.fs.PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {
+				current := readKernelCopy(stat.path)
+				return current.size, current.inode == inode
+			}, stat.returned)
+		}
 		out.Attr = convertAttributes(&attributes)
 		return toStatus(err)
 	}
@@ -59,10 +65,14 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err == nil && attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		err = o.fs.ConfirmCachedNames(interruption(cancel))
 	}
+	isSizeLimited := false
+	if err == nil && inode == in.NodeId {
+		isSizeLimited, err = o.prepareSizeReply(interruption(cancel), &in.InHeader, &attributes)
+	}
 	if err != nil {
 		return toStatus(err)
 	}
-	o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes)
+	o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited)
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
 		return toStatus(err)
 	}

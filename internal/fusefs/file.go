@@ -51,10 +51,14 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 		return fuse.Status(syscall.ESTALE)
 	}
 	handle, err := o.fs.Open(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
-	if err == nil {
-		*out = o.registerFile(handle, in.Flags)
+	if err != nil {
+		return toStatus(err)
+	} else if err := handle.RefreshAfterOpen(interruption(cancel)); err != nil {
+		handle.Close()
+		return toStatus(err)
 	}
-	return toStatus(err)
+	*out = o.registerFile(handle, in.Flags)
+	return fuse.OK
 }
 
 func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (int, fuse.Status) {

@@ -44,12 +44,15 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 		path, release = o.server.findInodePath(ctx, thread, inode)
 		defer release()
 	}
-	if (isKnown && call.Number != unix.SYS_LSEEK) || !o.server.isPathOf(path, inode) {
-		return o.fs.GetAttributes(ctx, inode)
+	isSeek := (!isKnown || call.Number == unix.SYS_LSEEK) && o.server.isPathOf(path, inode)
+	if isSeek {
+		o.server.device.InvalidateInode(inode)
 	}
-	o.server.device.InvalidateInode(inode)
 	attributes, err := o.fs.GetAttributes(ctx, inode)
-	if err == nil {
+	if err == nil && (o.fs.NeedsSizeCheck(&attributes) || (isSeek && readKernelCopy(path).size < attributes.Size)) {
+		_, err = o.fs.SetKernelSize(ctx, &attributes, isSeek)
+	}
+	if err == nil && isSeek {
 		err = updateKernelCopy(ctx, path, o.server.describeKernelCopy(&attributes))
 	}
 	return attributes, err
@@ -72,14 +75,14 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 // The kernel checks permissions on its own copy, and ignores the replies that overlap the end of a write.
 // A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
 // starts before the thread has run, its stat can return the size of that copy.
-func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes) {
+func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) {
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
 	classify := func() vfs.AttributeUse {
 		if dcache.IsOwnThread(caller) {
 			return vfs.UseInUpdate
-		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isKnown && call.WalksPathWithoutTimes() {
+		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
 			return vfs.UseWithoutSize
 		} else if isKnown && call.IsStat() {
 			return vfs.UseInStat
@@ -128,7 +131,10 @@ func readKernelCopy(path string) kernelCopy {
 }
 
 // ownStat is a running call of refreshKernelCopy.
-type ownStat struct{ path string }
+type ownStat struct {
+	path     string
+	returned chan struct{}
+}
 
 // ownStats is keyed by thread.
 var ownStats sparse.Map[uint32, *ownStat]
@@ -137,7 +143,8 @@ var ownStats sparse.Map[uint32, *ownStat]
 func refreshKernelCopy(ctx context.Context, path string) (kernelCopy, error) {
 	var reply kernelCopy
 	exit, err := runOnIsolatedThread(ctx, func() (err error) {
-		thread, stat := uint32(unix.Gettid()), &ownStat{path}
+		thread, stat := uint32(unix.Gettid()), &ownStat{path, make(chan struct{})}
+		defer close(stat.returned)
 		ownStats.Set(thread, stat)
 		defer ownStats.Remove(thread, stat)
 		reply, err = statPath(path, unix.AT_STATX_FORCE_SYNC)

@@ -15,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -101,6 +102,10 @@ func convertAttributes(a *vfs.Attributes) fuse.Attr {
 // fillEntry completes the reply to a request that returns a name's inode. A file gets the node id
 // that is already in out, or else its inode number.
 func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vfs.Attributes, err error, out *fuse.EntryOut) fuse.Status {
+	// The kernel holds a directory's lock. A second node id has no pages, and vfs prepares the reply to a LINK.
+	if err == nil && out.NodeId&nodeid.MovedBit == 0 && header.Opcode != transport.OpLink && o.fs.NeedsSizeCheck(&attributes) {
+		o.setSizeUnderDirectoryLock(&attributes)
+	}
 	if err != nil {
 		return toStatus(err)
 	}

@@ -75,7 +75,8 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) erro
 	a.isPending.Store(true)
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
-	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
+	// A later publication could not drop the last page during a truncation, which suspends writeback.
+	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || n.hasKernelPages() || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
 		return errors.Join(s.publishAppends(s.Lifetime, n), h.getFailure())
 	}
 	return nil
@@ -199,7 +200,7 @@ func hasPrivileges(record *meta.Inode) bool {
 }
 
 func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, mayShare bool) error {
-	if err := s.lockExclusive(ctx, n, mayShare); err != nil {
+	if err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true}); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()

@@ -46,6 +46,8 @@ type Kernel interface {
 	// RefreshAttributes makes one attempt to give the kernel the size and permissions of file, or newer ones.
 	// The thread opener has opened it.
 	RefreshAttributes(ctx context.Context, opener uint32, file *Attributes) (isApplied bool)
+	// OpenKernelSize returns nil if it cannot reach the file. The thread opener has opened it. The caller must not hold the inode's mutex.
+	OpenKernelSize(ctx context.Context, opener uint32, inode uint64) KernelSize
 	// ProbeInodeLock returns after a call of NoteInodeLockHolder for a file, or if it cannot reach the file. thread may have it open.
 	ProbeInodeLock(ctx context.Context, thread uint32, inode uint64)
 	// WaitForCloses returns once Handle.Close has returned for every handle of a file that has requested an

@@ -29,6 +29,11 @@ type kernelAttributes struct {
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
+	// shrinkCount advances before each reply that can lower the size.
+	shrinkCount atomic.Uint32
+	size        sizeTracking
+	// dropping is held during a drop of pages. It is taken after releasing, and before the inode's mutex.
+	dropping wait.Mutex
 	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.
 	truncationWaiterCount atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
@@ -102,8 +107,11 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 	k := &n.kernel
 	finishedTruncations := k.finishedTruncations.Load()
 	attributes, err := s.getAttributes(ctx, n)
-	if err == nil {
+	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || !reply.keepsSize(attributes.Size)) {
 		err = s.waitForAttributeReply(ctx, n, opener)
+	}
+	if k.size.noteReport(attributes.Size); err == nil && (k.size.hasRequestedFill.Load() || n.getSizeLimit() < attributes.Size) && s.needsSizeCheck(n, attributes.Size) {
+		_, err = s.setKernelSize(ctx, n, &attributes, true)
 	}
 	if err != nil {
 		return false, err
@@ -118,13 +126,21 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 	return (isApplied || isTruncating) && k.finishedTruncations.Load() == finishedTruncations, nil
 }
 
-// raiseSizeAfterAppend follows a publication. An append can have landed beyond the offset that the kernel sent.
+// raiseSizeAfterAppend follows a publication. An append can have landed beyond the offset that the kernel sent, or before
+// it after another node's truncation.
 func (s *session) raiseSizeAfterAppend(ctx context.Context, n *inode) error {
 	appendEnd, record := n.kernel.appendEnd.Load(), n.record.Load()
-	if appendEnd == 0 || (record.Size <= appendEnd && !record.SharedAppend) {
+	if appendEnd == 0 || (record.Size == appendEnd && !record.SharedAppend) {
 		return nil
 	} else if hasReader, _ := n.kernel.subscription.getState(s); !hasReader {
 		return nil
+	}
+	if record.Size < appendEnd && !record.SharedAppend {
+		err := s.refreshKernelCopy(ctx, n)
+		if err == nil {
+			n.kernel.appendEnd.CompareAndSwap(appendEnd, 0)
+		}
+		return err
 	}
 	// One attempt raises the size. It avoids the opener, which can be the caller in its execve.
 	isApplied, err := s.tryRefreshKernelCopy(ctx, n, 0, false)
@@ -134,9 +150,21 @@ func (s *session) raiseSizeAfterAppend(ctx context.Context, n *inode) error {
 	return err
 }
 
+// RefreshAfterOpen precedes the reply to an OPEN. Its subscription covers no change since the GETATTR of that call.
+func (h *Handle) RefreshAfterOpen(ctx context.Context) error {
+	k := &h.inode.kernel
+	if h.options.IsWriteOnly || (k.size.isReported.Load() && !k.mayBeStale.Load() && k.refreshes.done.Load() == nil) {
+		return nil
+	}
+	return h.fs.session.Load().refreshKernelCopy(ctx, h.inode)
+}
+
 func (n *inode) startTruncation() (finish func()) {
 	n.kernel.startedTruncations.Add(1)
-	return func() { n.kernel.finishedTruncations.Add(1) }
+	return func() {
+		n.kernel.shrinkCount.Add(1)
+		n.kernel.finishedTruncations.Add(1)
+	}
 }
 
 // StartInvalidatingCall precedes each call of a thread that makes the kernel ignore replies, such as a

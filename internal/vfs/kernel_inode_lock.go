@@ -2,19 +2,80 @@ package vfs
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
-// The kernel holds its lock of a file from a SETATTR until the caller has run again and copied the reply's size over any
+// The kernel holds its lock of a file from a SETATTR, LINK, FALLOCATE or WRITE until the caller has run again and copied the reply's size over any
 // newer one, and from the first piece of an append to the last. The node sees neither end, but a request of the
 // lock's next holder proves it. Kernel.ProbeInodeLock causes such a request.
 
 const inodeLockPollInterval = time.Millisecond
 
-// attributeReply is a reply to thread's SETATTR that the kernel may have yet to apply.
-type attributeReply struct{ thread uint32 }
+type replyKind uint8
+
+const (
+	// plainReply sets the kernel's size and permissions. So does truncationReply, and the kernel ignores others meanwhile.
+	plainReply replyKind = iota
+	truncationReply
+	// allocationReply and writeReply only raise the size.
+	allocationReply
+	writeReply
+)
+
+// attributeReply is a reply to a request of thread that the kernel may have yet to apply. Its methods accept a nil receiver.
+type attributeReply struct {
+	thread uint32
+	kind   replyKind
+	// size is 1 plus the size in the reply, or 0 until that is known.
+	size atomic.Uint64
+}
 
 var noAttributeReply = &attributeReply{}
+
+func (r *attributeReply) setSize(size uint64) { r.size.Store(size + 1) }
+
+// getSizeLimit returns the size to which the kernel may truncate the page cache, or noSizeLimit.
+func (r *attributeReply) getSizeLimit() uint64 {
+	if r == nil || (r.kind != plainReply && r.kind != truncationReply) {
+		return noSizeLimit
+	}
+	return r.size.Load() - 1
+}
+
+// keepsSize reports whether the reply leaves a kernel's size of size unchanged.
+func (r *attributeReply) keepsSize(size uint64) bool {
+	return r == nil || (r.size.Load() <= size+1 && r.getSizeLimit() >= size)
+}
+
+// mayBeDroppingPages reports whether a kernel whose size is kernelSize can be in the last step of a call during which it
+// ignores other replies.
+func (r *attributeReply) mayBeDroppingPages(kernelSize uint64) bool {
+	return r != nil && (r.kind == allocationReply || (r.kind == truncationReply && kernelSize == r.getSizeLimit()))
+}
+
+// noteWriteReply precedes the reply to a write, after which the kernel raises its size to end.
+func (s *session) noteWriteReply(n *inode, end uint64, options WriteOptions) {
+	k := &n.kernel
+	if options.IsAppend {
+		k.appendEnd.Store(end)
+	}
+	if k.size.confirmed.Load() <= end {
+		k.size.confirmed.Store(0)
+	}
+	if hasReader, _ := k.subscription.getState(s); !hasReader {
+		return
+	}
+	reply := &attributeReply{kind: writeReply}
+	reply.setSize(end)
+	k.lastReply.Store(reply)
+	// A refresh does not wait for a write whose publication may be waiting for the node that has truncated the file.
+	if record := n.record.Load(); options.IsSynchronous && record.Size < end {
+		if k.mayBeStale.Store(true); !record.SharedAppend {
+			s.subscribeInBackground(n)
+		}
+	}
+}
 
 // NoteInodeLockHolder must be called during a request that the kernel has sent under its lock of the file.
 func (fs *FileSystem) NoteInodeLockHolder(number uint64) {
@@ -47,7 +108,7 @@ func (s *session) startInodeLockProbe(ctx context.Context, n *inode, thread uint
 	return done
 }
 
-// waitForAttributeReply returns once the kernel has applied the replies to SETATTR whose attributes were read before the
+// waitForAttributeReply returns once the kernel has applied the replies under its lock whose attributes were read before the
 // call. It does not wait for the lock's next holder, which may be waiting for a node that waits for the caller.
 func (s *session) waitForAttributeReply(ctx context.Context, n *inode, opener uint32) error {
 	reply, thread := n.kernel.lastReply.Load(), opener
@@ -61,6 +122,9 @@ func (s *session) waitForAttributeReply(ctx context.Context, n *inode, opener ui
 	for done := s.startInodeLockProbe(ctx, n, thread); n.kernel.lastReply.Load() == reply; {
 		select {
 		case <-done:
+			if ctx.Err() == nil {
+				n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
+			}
 			return ctx.Err()
 		case <-time.After(inodeLockPollInterval):
 		}

@@ -29,6 +29,8 @@ type kernelPages struct {
 	firstFillAt      time.Duration
 	usedUntil        atomic.Int64
 	runningCallCount atomic.Int32
+	// sizeLimit is the offset from which the kernel may zero pages, or noSizeLimit. It is written under the inode's mutex.
+	sizeLimit atomic.Uint64
 }
 
 func (n *inode) hasKernelPages() bool { return n.kernelPages.Load() != nil }
@@ -64,19 +66,35 @@ func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Ran
 	if pages := n.kernelPages.Load(); pages != nil {
 		pages.NoteFill(fill)
 	}
+	n.kernel.size.hasRequestedFill.Store(true)
+	check := fillSizeCheck{session: s, inode: n, end: fill.Offset + fill.Length}
+	defer check.close()
 	for suspension := (*pageset.Suspension)(nil); ; {
-		if err := s.lockForPageFill(ctx, n); err != nil {
+		err := s.lockForPageFill(ctx, n)
+		if err != nil {
 			return nil, err
 		}
 		if !n.hasKernelPages() {
-			n.kernelPages.Store(&kernelPages{firstFillAt: s.Now()})
+			pages := &kernelPages{firstFillAt: s.Now()}
+			pages.sizeLimit.Store(noSizeLimit)
+			n.kernelPages.Store(pages)
 		}
-		pages := n.kernelPages.Load()
-		if suspension = pages.TryAdd(fill, suspension); suspension == nil {
-			return pages, nil
+		switch pages := n.kernelPages.Load(); {
+		case n.appends.isPending.Load(): // A later append sees the pages.
+			n.mutex.Unlock()
+		case !check.isSatisfied(pages):
+			size, finish := n.getWorkingRecord().Size, s.startPageUse(pages)
+			n.mutex.Unlock()
+			err = check.prepareRetry(ctx, size)
+			finish(pageUseTime)
+		default:
+			if suspension = pages.TryAdd(fill, suspension); suspension == nil {
+				return pages, nil
+			}
+			n.mutex.Unlock()
+			err = suspension.Wait(ctx)
 		}
-		n.mutex.Unlock()
-		if err := suspension.Wait(ctx); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -122,10 +140,14 @@ func (s *session) waitForPageUse(n *inode) {
 	}
 }
 
-// lockInodeWithoutPages requires releasing. It returns with the inode's mutex held and none of its pages in the
+// lockInodeWithoutPages returns with the inode's mutex held and none of the pages of dropped in the
 // kernel. The lock is still held during the invalidation, so dirty pages are written back as usual.
-func (s *session) lockInodeWithoutPages(n *inode) error {
-	if err := s.lockInode(s.Lifetime, n); err != nil || !n.hasKernelPages() {
+func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped pageset.Range) error {
+	if err := n.kernel.dropping.Lock(ctx); err != nil {
+		return err
+	}
+	defer n.kernel.dropping.Unlock()
+	if err := s.lockInode(ctx, n); err != nil || !n.hasKernelPages() {
 		return err
 	}
 	pages := n.kernelPages.Load()
@@ -133,22 +155,27 @@ func (s *session) lockInodeWithoutPages(n *inode) error {
 	defer n.startTruncationWait()()
 	for {
 		n.mutex.Unlock()
-		err := pages.Drop(s.Lifetime, func(r pageset.Range) {
+		err := pages.Drop(ctx, dropped, func(r pageset.Range) {
 			s.fs.config.Kernel.InvalidatePages(n.number, r.Offset, r.Length)
 			s.hasDroppedPages.Store(true)
 		})
 		if err == nil && n.getMode() == exclusive {
-			err = s.fs.config.Kernel.WaitForWriteback(s.Lifetime, n.number)
+			err = s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
 		}
 		if err == nil {
-			err = s.lockInode(s.Lifetime, n)
+			err = s.lockInode(ctx, n)
 		}
 		if err != nil {
 			return err
-		} else if pages.CountBytes() == 0 {
-			n.kernelPages.Store(nil)
-			return nil
+		} else if pages.Overlaps(dropped) {
+			continue
 		}
+		if dropped == pageset.RangeFrom(0) {
+			n.kernelPages.Store(nil)
+		} else if limit := pages.sizeLimit.Load(); limit != noSizeLimit && !pages.Overlaps(pageset.RangeFrom(limit)) {
+			pages.sizeLimit.Store(noSizeLimit)
+		}
+		return nil
 	}
 }
 

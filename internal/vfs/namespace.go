@@ -145,6 +145,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
+	n.noteInodeLockHolder()
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return Attributes{}, err
 	}
@@ -194,7 +195,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		return Attributes{}, err
 	}
 	n.open.isLinkable.Store(false)
-	return s.getAttributesAfterChange(n)
+	return s.prepareAttributeReply(n, &attributeReply{})
 }
 
 // Rename moves or exchanges names. It publishes the buffered writes of the files first, also of those below a directory.

@@ -54,8 +54,18 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		}
 		return nil
 	}
+	var content contentChange
+	if options.Zeroes {
+		content = contentChange{offset: offset, length: length}
+	} else if !options.KeepsSize {
+		content.offset = end
+	}
 	for {
-		if err := s.modify(ctx, n, changeFile); !errors.Is(err, errNotAdmitted) {
+		if err := s.modifyContent(ctx, n, content, changeFile); err == nil {
+			n.kernel.size.confirmed.Store(0)
+			_, err = s.prepareAttributeReply(n, &attributeReply{kind: allocationReply})
+			return err
+		} else if !errors.Is(err, errNotAdmitted) {
 			return err
 		} else if err := s.quotas.AdmitPreallocation(ctx, admitted); err != nil {
 			return err

@@ -239,6 +239,9 @@ func (s *session) dropInodeState(n *inode) {
 		}()
 	}
 	n.appends.registeredSession.Store(nil)
+	if n.getMode() != unlocked { // noteDifferences has ignored what was read after the lock was lost.
+		n.kernel.mayBeStale.Store(true)
+	}
 	s.noteLostLock(n)
 	s.setMode(n, unlocked)
 	n.mutex.Unlock()

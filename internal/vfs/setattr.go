@@ -38,8 +38,11 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	if err := s.setAttributes(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}
-	n.kernel.lastReply.Store(&attributeReply{change.Caller.PID})
-	return s.getAttributesAfterChange(n)
+	reply := &attributeReply{thread: change.Caller.PID}
+	if change.Size != nil {
+		reply.kind = truncationReply
+	}
+	return s.prepareAttributeReply(n, reply)
 }
 
 func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeChange) (err error) {

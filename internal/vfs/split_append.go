@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -85,7 +86,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	}
 	err := s.waitForAppends(ctx, n)
 	if err == nil {
-		err = s.lockExclusive(ctx, n, false)
+		err = s.lockForChange(ctx, n, false, describeWrite(offset, data, true))
 	}
 	if err != nil {
 		n.open.splitAppend.Store(nil)
@@ -115,7 +116,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 // lockInodeForRelease is lockInodeWithoutPages at an instant between two append calls.
 func (s *session) lockInodeForRelease(n *inode) error {
 	for start, isProbing := s.Now(), false; ; {
-		if err := s.lockInodeWithoutPages(n); err != nil || !s.isAwaitingPiece(n) {
+		if err := s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
 		pending := n.open.splitAppend.Load()

@@ -15,10 +15,15 @@ import (
 // publishes the result. If it cannot publish the earlier writes, it fails with errLostWrites: applied
 // to the older version, change would give a state that the file never had.
 func (s *session) modify(ctx context.Context, n *inode, change func() error) error {
+	return s.modifyContent(ctx, n, contentChange{}, change)
+}
+
+// modifyContent is modify for a change that affects the bytes of content.
+func (s *session) modifyContent(ctx context.Context, n *inode, content contentChange, change func() error) error {
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return err
 	}
-	if err := s.lockExclusive(ctx, n, false); err != nil {
+	if err := s.lockForChange(ctx, n, false, content); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()
@@ -60,6 +65,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 			return err
 		}
 		b := s.getBuffer(n)
+		n.kernel.size.noteTruncation(b.Record.Size, size)
 		if err := b.SetSize(ctx, size); err != nil {
 			return err
 		}

@@ -66,18 +66,29 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
 		return err
 	}
+	end, isAcknowledged := offset+uint64(len(data)), false
+	if acknowledge := options.Acknowledge; acknowledge != nil {
+		options.Acknowledge = func() {
+			isAcknowledged = true
+			s.noteWriteReply(h.inode, end, options)
+			acknowledge()
+		}
+	}
 	if previous := h.inode.continueOrEndAppend(offset, &options); previous != nil || options.Call.Length > uint64(len(data)) {
 		err = s.appendPiece(ctx, h, previous, offset, data, options)
 	} else {
 		err = s.writeWhole(ctx, h, offset, data, options)
 	}
-	if err == nil && options.IsAppend {
-		h.inode.kernel.appendEnd.Store(offset + uint64(len(data)))
+	if err == nil && options.IsSynchronous {
+		if options.IsAppend {
+			h.inode.kernel.appendEnd.Store(end)
+		}
+		err = h.Sync(s.Lifetime)
 	}
-	if err != nil || !options.IsSynchronous {
-		return err
+	if err == nil && !isAcknowledged {
+		s.noteWriteReply(h.inode, end, options)
 	}
-	return h.Sync(s.Lifetime)
+	return err
 }
 
 // waitForSpace waits before a write has had an effect, so that ctx can end the wait. A publication cannot
@@ -102,7 +113,7 @@ func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data
 		err = errSharedAppend
 	}
 	if err == nil {
-		err = s.lockExclusive(ctx, n, mayShare)
+		err = s.lockForChange(ctx, n, mayShare, describeWrite(offset, data, options.IsAppend))
 	}
 	if errors.Is(err, errSharedAppend) {
 		return s.bufferAppend(ctx, h, data)

@@ -1,8 +1,8 @@
 package pageset
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -34,8 +34,11 @@ type invalidation struct {
 
 // drop is guarded by Set.mutex.
 type drop struct {
-	queue   []pages
-	running []*invalidation
+	// pageCount is the number of the set's pages in dropped.
+	dropped   Range
+	pageCount int
+	queue     []pages
+	running   []*invalidation
 	// activeCount is the number of running invalidations that are not abandoned.
 	activeCount  int
 	suspensions  []*Suspension
@@ -43,18 +46,20 @@ type drop struct {
 	changed      chan struct{}
 }
 
-// Drop suspends fills until ResumeFills, and returns once the set is empty. invalidate writes back and drops a range,
-// and can still be running after ResumeFills. Calls of Drop and ResumeFills must not overlap.
-func (s *Set) Drop(ctx context.Context, invalidate func(Range)) error {
+// Drop suspends the fills of dropped until ResumeFills, and returns once the set has no page of it. invalidate writes back and
+// drops a range, and can still be running after ResumeFills. Calls of Drop and ResumeFills must not overlap, and dropped
+// must stay the same until ResumeFills.
+func (s *Set) Drop(ctx context.Context, dropped Range, invalidate func(Range)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.drop == nil {
-		s.drop = &drop{stallTimeout: minStallTimeout, changed: make(chan struct{}, 1)}
-		for _, group := range slices.Sorted(maps.Keys(s.groups)) {
-			s.drop.queuePages(pages{group, s.groups[group]})
+		s.drop = &drop{dropped: dropped, queue: s.listPages(dropped), stallTimeout: minStallTimeout, changed: make(chan struct{}, 1)}
+		slices.SortFunc(s.drop.queue, func(x, y pages) int { return cmp.Compare(x.group, y.group) })
+		for _, queued := range s.drop.queue {
+			s.drop.pageCount += bits.OnesCount64(queued.mask)
 		}
 	}
-	for d := s.drop; s.pageCount > 0 && ctx.Err() == nil; {
+	for d := s.drop; d.pageCount > 0 && ctx.Err() == nil; {
 		s.startInvalidations(d, invalidate)
 		timeout := maxStallTimeout
 		if len(d.suspensions) >= minSaturatingFills {
@@ -144,6 +149,12 @@ func (d *drop) abandonInvalidations(group, mask uint64) {
 		}
 	}
 	wait.Signal(d.changed)
+}
+
+func (d *drop) overlaps(r Range) bool {
+	first, end := r.getPageBounds()
+	droppedFirst, droppedEnd := d.dropped.getPageBounds()
+	return first < droppedEnd && droppedFirst < end
 }
 
 func (d *drop) queuePages(p pages) {

@@ -12,6 +12,8 @@ package pageset
 import (
 	"context"
 	"iter"
+	"maps"
+	"math"
 	"math/bits"
 	"sync"
 )
@@ -25,15 +27,31 @@ const (
 // Range is the bytes of a fill or an invalidation.
 type Range struct{ Offset, Length uint64 }
 
+// RangeFrom returns the bytes from offset to the largest size of a file.
+func RangeFrom(offset uint64) Range { return Range{offset, math.MaxInt64 - offset} }
+
+func (r Range) getPageBounds() (first, end uint64) {
+	if r.Length == 0 {
+		return 0, 0
+	}
+	return r.Offset / PageBytes, (r.Offset + r.Length + PageBytes - 1) / PageBytes
+}
+
+// getMask returns r's pages in group.
+func (r Range) getMask(group uint64) uint64 {
+	first, end := r.getPageBounds()
+	if first, end = max(first, group*pagesPerGroup), min(end, (group+1)*pagesPerGroup); first >= end {
+		return 0
+	}
+	return (1<<(end-first) - 1) << (first % pagesPerGroup)
+}
+
 // listGroups yields the index of each group that r overlaps, and the mask of r's pages in it.
 func (r Range) listGroups() iter.Seq2[uint64, uint64] {
 	return func(yield func(group, mask uint64) bool) {
-		for page, end := r.Offset/PageBytes, (r.Offset+r.Length+PageBytes-1)/PageBytes; page < end; {
-			count := min(end-page, pagesPerGroup-page%pagesPerGroup)
-			if !yield(page/pagesPerGroup, (1<<count-1)<<(page%pagesPerGroup)) {
-				return
-			}
-			page += count
+		first, end := r.getPageBounds()
+		for group := first / pagesPerGroup; group*pagesPerGroup < end && yield(group, r.getMask(group)); {
+			group++
 		}
 	}
 }
@@ -56,6 +74,27 @@ func (s *Set) CountBytes() uint64 {
 	return uint64(s.pageCount) * PageBytes
 }
 
+// Overlaps reports whether the set has a page of r.
+func (s *Set) Overlaps(r Range) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.listPages(r)) > 0
+}
+
+// listPages requires mutex. It returns the set's pages of r in any order.
+func (s *Set) listPages(r Range) (found []pages) {
+	groups := r.listGroups()
+	if r.Length/(pagesPerGroup*PageBytes) > uint64(len(s.groups)) {
+		groups = maps.All(s.groups)
+	}
+	for group := range groups {
+		if mask := s.groups[group] & r.getMask(group); mask != 0 {
+			found = append(found, pages{group, mask})
+		}
+	}
+	return found
+}
+
 // NoteFill must be called for each fill before it waits for anything.
 func (s *Set) NoteFill(r Range) {
 	s.mutex.Lock()
@@ -67,17 +106,17 @@ func (s *Set) NoteFill(r Range) {
 	}
 }
 
-// TryAdd adds the pages of a fill that is about to be answered, and returns nil. During a drop it instead returns a
+// TryAdd adds the pages of a fill that is about to be answered, and returns nil. During a drop of any of them it instead returns a
 // Suspension, which the caller waits for and passes to its next attempt as previous.
 func (s *Set) TryAdd(r Range, previous *Suspension) *Suspension {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.drop != nil && (previous == nil || previous.drop != s.drop) {
+	if s.drop != nil && s.drop.overlaps(r) && (previous == nil || previous.drop != s.drop) {
 		return s.drop.suspendFill()
 	}
 	for group, mask := range r.listGroups() {
 		if s.setGroup(group, s.groups[group]|mask); s.drop != nil {
-			s.drop.queuePages(pages{group, mask})
+			s.drop.queuePages(pages{group, mask & s.drop.dropped.getMask(group)})
 		}
 	}
 	return nil
@@ -86,6 +125,9 @@ func (s *Set) TryAdd(r Range, previous *Suspension) *Suspension {
 // setGroup requires mutex.
 func (s *Set) setGroup(group, mask uint64) {
 	s.pageCount += bits.OnesCount64(mask) - bits.OnesCount64(s.groups[group])
+	if d := s.drop; d != nil {
+		d.pageCount += bits.OnesCount64(mask&d.dropped.getMask(group)) - bits.OnesCount64(s.groups[group]&d.dropped.getMask(group))
+	}
 	switch {
 	case mask == 0:
 		delete(s.groups, group)

@@ -84,7 +84,7 @@ func TestDropLeavesNoPageWhileThreadsRefill(t *testing.T) {
 				for range 5 {
 					time.Sleep(time.Millisecond)
 					ctx, cancel := context.WithTimeout(t.Context(), timeout)
-					require.NoError(t, c.set.Drop(ctx, c.invalidate), "%d slots, seed %d", slotCount, seed)
+					require.NoError(t, c.set.Drop(ctx, RangeFrom(0), c.invalidate), "%d slots, seed %d", slotCount, seed)
 					cancel()
 					for page := range c.isValid {
 						require.False(t, c.isValid[page].Load(), "%d slots, seed %d, page %d", slotCount, seed, page)

@@ -143,6 +143,8 @@ func (k *kernel) InvalidateAttributes(directory uint64) {
 	k.InvalidateChild(directory)
 }
 
+func (k *kernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return nil }
+
 func (k *kernel) ProbeInodeLock(context.Context, uint32, uint64) {}
 
 func (k *kernel) InvalidateDirectory(inode uint64) {

@@ -1,0 +1,66 @@
+package vfs
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
+)
+
+// The node changes a file's bytes only while the kernel has no page of them, because writeback replaces whole pages. The
+// kernel's own invalidation does not suffice: a fault can refill a page before the request, and an append lands elsewhere.
+
+// contentChange is the bytes that a call writes or zeroes. The zero value changes none.
+type contentChange struct {
+	// offset is the kernel's, also if isAppend.
+	offset, length uint64
+	isAppend       bool
+	// isWriteRequest means that the kernel then raises its size to offset plus length.
+	isWriteRequest bool
+}
+
+func describeWrite(offset uint64, data []byte, isAppend bool) contentChange {
+	return contentChange{offset, uint64(len(data)), isAppend, true}
+}
+
+// getRange includes the gap after the end of a file that has size bytes.
+func (c contentChange) getRange(size uint64) pageset.Range {
+	if c.isAppend {
+		return pageset.Range{Offset: size, Length: c.length}
+	}
+	start := min(c.offset, size)
+	return pageset.Range{Offset: start, Length: c.offset + c.length - start}
+}
+
+// lockForChange is lockExclusive at an instant when the kernel has no page that change affects.
+func (s *session) lockForChange(ctx context.Context, n *inode, mayShare bool, change contentChange) error {
+	if err := s.lockExclusive(ctx, n, mayShare); err != nil {
+		return err
+	}
+	for {
+		size, pages := n.getWorkingRecord().Size, n.kernelPages.Load()
+		var err error
+		if end := change.offset + change.length; change.isWriteRequest && n.getSizeLimit() < end {
+			n.mutex.Unlock()
+			err = s.removeSizeLimit(ctx, n, end)
+		} else if affected := change.getRange(size); pages != nil && pages.Overlaps(affected) {
+			n.mutex.Unlock()
+			if err = s.lockInodeWithoutPages(ctx, n, affected); err == nil {
+				if n.getMode() == exclusive && !n.record.Load().HasExcessExtentBlocks() {
+					continue // No fill has had the mutex since the drop.
+				}
+				n.mutex.Unlock()
+			}
+		} else {
+			if change.isAppend && change.isWriteRequest && change.offset > size {
+				n.kernel.mayBeStale.Store(true)
+			}
+			return nil
+		}
+		if err == nil {
+			err = s.lockExclusive(ctx, n, mayShare)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

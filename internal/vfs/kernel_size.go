@@ -1,0 +1,357 @@
+package vfs
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// The kernel zeroes or discards what its page cache has beyond its own size of a file, and writeback would save those zeros.
+// It does so at writeback, and at any time after it has taken a different size from a reply. So:
+//
+//   - A fill is answered only when the kernel's size agrees with the file's.
+//   - The node raises the kernel's size itself, which truncates nothing, before a reply reports it.
+//   - The kernel must not apply a program's GETATTR or LOOKUP reply with a smaller size. The node's own stat lowers it.
+//   - The size in that stat's reply, or in one to SETATTR or LINK, is a size limit until the kernel has finished applying it.
+//     The kernel's size does not rise above a limit. A fill cannot wait, because the truncation may be waiting for its page.
+//     Its pages inherit the limit, and keep it until they are dropped.
+
+const (
+	noSizeLimit = math.MaxUint64
+	// sizeLimitTimeout bounds the wait for a limit in a request that may be what keeps it from ending.
+	sizeLimitTimeout = 50 * time.Millisecond
+)
+
+// KernelSize is the kernel's copy of one file's size. No method waits for the lock of a page.
+type KernelSize interface {
+	Read() uint64
+	// Raise returns once the size has been at least size. It may raise it again until it calls onEnd.
+	Raise(size uint64, onEnd func())
+	// TryLower starts a stat, and returns once the size is at most size, or that stat has returned.
+	TryLower(ctx context.Context, size uint64)
+	// DiscardReplies makes the kernel ignore the attributes for all GETATTR and LOOKUP requests that it has sent.
+	DiscardReplies()
+	Close()
+}
+
+// sizeTracking is what the node knows about the kernel's size of a file.
+type sizeTracking struct {
+	// confirmed is 1 plus the kernel's size, or 0 if that may have changed since it was read.
+	confirmed atomic.Uint64
+	// ownStats is replaced under the inode's mutex.
+	ownStats atomic.Pointer[[]ownStat]
+	// hasRequestedFill is set before a fill waits for anything.
+	hasRequestedFill atomic.Bool
+	// isReported means that a reply has carried the size since the inode entered the table.
+	isReported atomic.Bool
+}
+
+// ownStat is a stat by this process that changes the kernel's size to size before returned is closed.
+type ownStat struct {
+	size     uint64
+	returned <-chan struct{}
+}
+
+func (z *sizeTracking) isConfirmed(size uint64) bool { return z.confirmed.Load() == size+1 }
+
+// noteReport precedes anything that can set the kernel's size to size.
+func (z *sizeTracking) noteReport(size uint64) {
+	if !z.isConfirmed(size) {
+		z.confirmed.Store(0)
+	}
+}
+
+// noteTruncation leaves an extension to the kernel, which then zeroes what was stored beyond the old end.
+func (z *sizeTracking) noteTruncation(oldSize, newSize uint64) {
+	if newSize < oldSize || !z.confirmed.CompareAndSwap(oldSize+1, newSize+1) {
+		z.confirmed.Store(0)
+	}
+}
+
+func (z *sizeTracking) listRunningStats() (running []ownStat) {
+	if stats := z.ownStats.Load(); stats != nil {
+		for _, stat := range *stats {
+			select {
+			case <-stat.returned:
+			default:
+				running = append(running, stat)
+			}
+		}
+	}
+	return running
+}
+
+// getSizeLimit returns the lowest limit, or noSizeLimit.
+func (n *inode) getSizeLimit() uint64 {
+	limit := n.kernel.lastReply.Load().getSizeLimit()
+	for _, stat := range n.kernel.size.listRunningStats() {
+		limit = min(limit, stat.size)
+	}
+	if pages := n.kernelPages.Load(); pages != nil {
+		limit = min(limit, pages.sizeLimit.Load())
+	}
+	return limit
+}
+
+// removeSizeLimit ends one of the limits below size. The caller must not hold the inode's mutex.
+func (s *session) removeSizeLimit(ctx context.Context, n *inode, size uint64) error {
+	if n.kernel.lastReply.Load().getSizeLimit() < size {
+		return s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
+	}
+	stats := n.kernel.size.listRunningStats()
+	if index := slices.IndexFunc(stats, func(stat ownStat) bool { return stat.size < size }); index >= 0 {
+		select {
+		case <-stats[index].returned:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if pages := n.kernelPages.Load(); pages != nil && pages.sizeLimit.Load() < size {
+		if err := s.lockInodeWithoutPages(ctx, n, pageset.RangeFrom(pages.sizeLimit.Load())); err != nil {
+			return err
+		}
+		n.mutex.Unlock()
+	}
+	return nil
+}
+
+// needsSizeCheck precedes a reply with size. It reports whether a fill may race with the kernel's use of that.
+func (s *session) needsSizeCheck(n *inode, size uint64) bool {
+	k := &n.kernel
+	k.size.isReported.Store(true)
+	k.size.noteReport(size)
+	mayRace := k.size.hasRequestedFill.Load() || k.mayBeStale.Load() || k.refreshes.done.Load() != nil || n.getSizeLimit() < size
+	if !mayRace || k.size.isConfirmed(size) {
+		return false
+	}
+	hasReader, _ := k.subscription.getState(s)
+	return hasReader
+}
+
+// lockWithLatestSize acquires the inode's mutex, and replaces file if this node has seen another size since.
+func (s *session) lockWithLatestSize(ctx context.Context, n *inode, file *Attributes) error {
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	if latest := n.getWorkingRecord(); latest != nil && !latest.SharedAppend && latest.Size != file.Size {
+		*file = getAttributesOf(latest)
+		n.addWritablePages(file)
+	}
+	n.kernel.size.noteReport(file.Size)
+	return nil
+}
+
+// lockWithoutSizeLimit is lockWithLatestSize after the end of the limits below that size. With hasTimeout, one can remain.
+func (s *session) lockWithoutSizeLimit(ctx context.Context, n *inode, file *Attributes, hasTimeout bool) error {
+	waitContext := ctx
+	if hasTimeout {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, sizeLimitTimeout)
+		defer cancel()
+	}
+	for {
+		if err := s.lockWithLatestSize(ctx, n, file); err != nil || n.getSizeLimit() >= file.Size || waitContext.Err() != nil {
+			return err
+		}
+		n.mutex.Unlock()
+		if err := s.removeSizeLimit(waitContext, n, file.Size); err != nil && (ctx.Err() != nil || waitContext.Err() == nil) {
+			return err
+		}
+	}
+}
+
+// raiseKernelSize requires the inode's mutex, which orders it with truncations and refreshes. It raises the kernel's size to
+// the lower of size and the limit, and returns the result.
+func (n *inode) raiseKernelSize(kernel KernelSize, size uint64) (kernelSize uint64) {
+	k := &n.kernel
+	kernel.DiscardReplies()
+	if target := min(size, n.getSizeLimit()); kernel.Read() < target {
+		k.size.confirmed.Store(0)
+		shrinkCount := k.shrinkCount.Load()
+		kernel.Raise(target, func() {
+			if k.shrinkCount.Load() != shrinkCount {
+				k.size.confirmed.Store(0)
+				k.mayBeStale.Store(true)
+			}
+		})
+	}
+	if kernelSize = kernel.Read(); kernelSize == size && k.lastReply.Load().keepsSize(size) {
+		k.size.confirmed.Store(size + 1)
+	}
+	return kernelSize
+}
+
+func (s *session) openKernelSize(ctx context.Context, n *inode) KernelSize {
+	return s.fs.config.Kernel.OpenKernelSize(ctx, n.kernel.subscription.getOpener(), n.number)
+}
+
+// NeedsSizeCheck precedes a GETATTR or LOOKUP reply with file. If it reports true, the caller must either call
+// SetKernelSize, or make the kernel ignore the reply.
+func (fs *FileSystem) NeedsSizeCheck(file *Attributes) bool {
+	if file.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return false
+	}
+	n := fs.table.acquire(file.Inode)
+	defer fs.table.release(n)
+	return fs.session.Load().needsSizeCheck(n, file.Size)
+}
+
+// SetKernelSize gives the kernel the size of file, which it may replace with newer attributes, and makes it ignore the
+// pending replies. Unless mayWait, which the holder of a kernel lock must not set, a limit can keep the kernel's size lower.
+func (fs *FileSystem) SetKernelSize(ctx context.Context, file *Attributes, mayWait bool) (isLimited bool, err error) {
+	n := fs.table.acquire(file.Inode)
+	defer fs.table.release(n)
+	return fs.session.Load().setKernelSize(ctx, n, file, mayWait)
+}
+
+func (s *session) setKernelSize(ctx context.Context, n *inode, file *Attributes, mayWait bool) (isLimited bool, err error) {
+	kernel := s.openKernelSize(ctx, n)
+	if kernel == nil {
+		return false, nil
+	}
+	defer kernel.Close()
+	if err := s.lockWithoutSizeLimit(ctx, n, file, !mayWait); err != nil {
+		return false, err
+	}
+	kernelSize := n.raiseKernelSize(kernel, file.Size)
+	if n.mutex.Unlock(); kernelSize > file.Size {
+		kernel.TryLower(ctx, file.Size)
+	}
+	return kernelSize < file.Size, nil
+}
+
+// PrepareRefreshReply precedes the reply with file to this process's own stat, after which returned is closed. It
+// replaces a size above a limit with the kernel's, which readKernelSize returns.
+func (fs *FileSystem) PrepareRefreshReply(ctx context.Context, file *Attributes, readKernelSize func() (size uint64, isKnown bool), returned <-chan struct{}) error {
+	if file.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return nil
+	}
+	s, n := fs.session.Load(), fs.table.acquire(file.Inode)
+	defer fs.table.release(n)
+	z := &n.kernel.size
+	if hasReader, _ := n.kernel.subscription.getState(s); !hasReader {
+		z.noteReport(file.Size)
+		return nil
+	} else if err := s.lockWithLatestSize(ctx, n, file); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	switch kernelSize, isKnown := readKernelSize(); {
+	case isKnown && kernelSize == file.Size:
+	case isKnown && kernelSize < file.Size && n.getSizeLimit() < file.Size:
+		file.Size = kernelSize
+	default:
+		if file.Size < kernelSize {
+			n.kernel.shrinkCount.Add(1)
+		}
+		z.confirmed.Store(0)
+		z.ownStats.Store(new(append(z.listRunningStats(), ownStat{file.Size, returned})))
+	}
+	return nil
+}
+
+// prepareAttributeReply returns the attributes for a reply that the kernel applies unconditionally, under its lock of the file.
+func (s *session) prepareAttributeReply(n *inode, reply *attributeReply) (Attributes, error) {
+	n.kernel.lastReply.Store(reply)
+	file, err := s.getAttributesAfterChange(n)
+	if err != nil || file.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return file, err
+	}
+	// A fill that needsSizeCheck misses must see the limit.
+	if reply.setSize(file.Size); !s.needsSizeCheck(n, file.Size) && n.getRecordedSize(file.Size) == file.Size {
+		return file, nil
+	}
+	reply.size.Store(0)
+	kernel := s.openKernelSize(s.Lifetime, n)
+	if kernel != nil {
+		defer kernel.Close()
+	}
+	if err := s.lockWithoutSizeLimit(s.Lifetime, n, &file, reply.kind != plainReply); err != nil {
+		return Attributes{}, err
+	}
+	defer n.mutex.Unlock()
+	if reply.setSize(file.Size); kernel != nil {
+		n.raiseKernelSize(kernel, file.Size)
+	}
+	return file, nil
+}
+
+// getRecordedSize returns the size in the newest record seen, or fallback if that lacks buffered writes or shared appends.
+func (n *inode) getRecordedSize(fallback uint64) uint64 {
+	if record := n.record.Load(); record != nil && !record.SharedAppend && !n.hasUnpublishedWrites() {
+		return record.Size
+	}
+	return fallback
+}
+
+// fillSizeCheck makes the kernel's size agree with the file's for one fill.
+type fillSizeCheck struct {
+	session *session
+	inode   *inode
+	// end is that of the fill.
+	end uint64
+	// kernel is nil until isOpened, and if the file cannot be reached.
+	kernel       KernelSize
+	isOpened     bool
+	attemptCount int
+}
+
+func (c *fillSizeCheck) open(ctx context.Context) {
+	c.kernel, c.isOpened = c.session.openKernelSize(ctx, c.inode), true
+}
+
+func (c *fillSizeCheck) close() {
+	if c.kernel != nil {
+		c.kernel.Close()
+	}
+}
+
+// isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
+func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
+	n := c.inode
+	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
+	if n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
+		return true
+	} else if c.kernel == nil {
+		return c.isOpened
+	}
+	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
+	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped this page.
+	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected && (c.attemptCount == 0 || !reply.mayBeDroppingPages(kernelSize)) {
+		return false
+	}
+	if limit < size && limit < c.end {
+		pages.sizeLimit.Store(min(limit, pages.sizeLimit.Load()))
+	}
+	return true
+}
+
+// prepareRetry follows a failure of isSatisfied. The caller must not hold the inode's mutex.
+func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
+	if !c.isOpened {
+		c.open(ctx)
+		return ctx.Err()
+	}
+	n := c.inode
+	defer n.startTruncationWait()()
+	if n.kernel.lastReply.Load().getSizeLimit() < size {
+		// The probe finds a reply that was applied long ago.
+		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
+		defer cancel()
+		_ = c.session.waitForAttributeReply(limited, n, n.kernel.subscription.getOpener())
+		return ctx.Err()
+	}
+	if err := wait.Backoff(ctx, c.attemptCount); err != nil {
+		return err
+	}
+	c.attemptCount++
+	c.kernel.TryLower(ctx, size)
+	return nil
+}

@@ -27,7 +27,8 @@ const maxInlineWidth = kv.MaxWidth - 2
 // A node that opens a file under a read lease defers its subscription. So the commit also asks the store for
 // the holders of unreleased leases on the file, and they are notified like subscribers.
 type notifier struct {
-	// A notification is due until rounds has reached changedRevision.
+	// A notification is due until rounds has reached changeCount. Commits are noted in any order, so their revisions cannot tell that.
+	changeCount     atomic.Int64
 	changedRevision atomic.Int64
 	rounds          sharedTask
 	// formerHolders has the readlease.Groups for the next round. The leases on versions before reportedRevision are
@@ -37,7 +38,7 @@ type notifier struct {
 	// notifiedVersion is 1 plus the meta.Inode.AttributeVersion of this node's last commit that has affected kernels. The node
 	// that committed any other version may not have notified yet, or have died.
 	notifiedVersion atomic.Uint64
-	// replacedOwnerRevision is that of the last inodeChange that had one. The first round after that change includes findOpeners.
+	// replacedOwnerRevision is the highest of the inodeChanges since the last round. Unless it is 0, the next round includes findOpeners.
 	replacedOwnerRevision atomic.Int64
 	isRunning             atomic.Bool
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
@@ -112,11 +113,10 @@ func (s *session) commitChanges(operation *kv.Operation, changes ...inodeChange)
 		}
 		if change.replacedOwnerRevision != 0 {
 			operation.AskForFormerHolders(change.inode.number, 0)
-			raiseTo(&change.inode.kernel.notifier.replacedOwnerRevision, change.replacedOwnerRevision)
 		}
 	}
 	if len(changes) == 1 && changes[0].affectsKernels && len(changes[0].inode.kernel.notifier.getKnownSubscribers()) > 0 {
-		revision, err = s.commitWithSubscribers(operation, changes[0].inode)
+		revision, err = s.commitWithSubscribers(operation, changes[0])
 	} else {
 		revision, err = s.commitAndDetectSubscribers(operation, changes)
 	}
@@ -142,15 +142,16 @@ func (s *session) getFormerHolders(operation *kv.Operation) readlease.Groups {
 	return operation.GetFormerHolders()
 }
 
-// commitWithSubscribers commits a change of the size or permissions of n, which is expected to have subscribers.
-func (s *session) commitWithSubscribers(operation *kv.Operation, n *inode) (revision int64, err error) {
+// commitWithSubscribers commits a change of the size or permissions of a file that is expected to have subscribers.
+func (s *session) commitWithSubscribers(operation *kv.Operation, change inodeChange) (revision int64, err error) {
+	n := change.inode
 	o := &n.kernel.notifier
 	n.askForFormerHolders(operation)
 	commit := func(operation *kv.Operation, recipients []uint64) {
 		s.locks.PlanNotifications(operation, n.number, recipients)
 		if revision, err = s.Committer.Commit(operation); err == nil {
 			o.lastInline.Store(&inlineNotifications{s.ID, revision, recipients})
-			o.noteChange(revision, true, s.getFormerHolders(operation))
+			o.noteChange(change, revision, true, s.getFormerHolders(operation))
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
@@ -190,16 +191,18 @@ func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	}
 	for _, change := range changes {
 		if n, changesOwner := change.inode, change.replacedOwnerRevision != 0; change.affectsKernels || changesOwner {
-			n.kernel.notifier.noteChange(revision, mayHaveSubscribers || (changesOwner && s.mayHaveUnpinnedOpener(n)), s.getFormerHolders(operation))
+			n.kernel.notifier.noteChange(change, revision, mayHaveSubscribers || (changesOwner && s.mayHaveUnpinnedOpener(n)), s.getFormerHolders(operation))
 		}
 	}
 	return revision, nil
 }
 
-func (o *notifier) noteChange(revision int64, mayHaveSubscribers bool, formerHolders readlease.Groups) {
+func (o *notifier) noteChange(change inodeChange, revision int64, mayHaveSubscribers bool, formerHolders readlease.Groups) {
 	if mayHaveSubscribers || formerHolders != 0 {
 		o.formerHolders.Or(uint64(formerHolders))
+		raiseTo(&o.replacedOwnerRevision, change.replacedOwnerRevision)
 		raiseTo(&o.changedRevision, revision)
+		o.changeCount.Add(1)
 	}
 	raiseTo(&o.reportedRevision, revision)
 }
@@ -223,11 +226,13 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 	if !o.isDue() {
 		return nil
 	}
-	return o.rounds.runUntil(ctx, o.changedRevision.Load(), func() (int64, error) {
+	return o.rounds.runUntil(ctx, o.changeCount.Load(), func() (int64, error) {
+		changeCount := o.changeCount.Load()
 		revision := o.changedRevision.Load()
-		if replaced := o.replacedOwnerRevision.Load(); replaced != 0 && replaced >= o.rounds.revision.Load() {
+		if replaced := o.replacedOwnerRevision.Swap(0); replaced != 0 {
 			openers, err := s.findOpeners(ctx, n, replaced)
 			if err != nil {
+				raiseTo(&o.replacedOwnerRevision, replaced)
 				return 0, err
 			}
 			o.formerHolders.Or(uint64(openers))
@@ -245,12 +250,12 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 		if o.knownSubscribers.Store(&subscribers); err != nil {
 			o.formerHolders.Or(formerHolders)
 		}
-		return revision, err
+		return changeCount, err
 	})
 }
 
 func (o *notifier) isDue() bool {
-	return o.rounds.revision.Load() < o.changedRevision.Load() && !hook.IsSet(hook.SkipSubscriberNotification)
+	return o.rounds.revision.Load() < o.changeCount.Load() && !hook.IsSet(hook.SkipSubscriberNotification)
 }
 
 // notifyAfterChange is notifySubscribers for a call that has taken effect, and so must not fail because it is

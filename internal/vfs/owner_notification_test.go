@@ -72,3 +72,23 @@ func TestChownWaitsForTheKernelOfEachOpener(t *testing.T) {
 		}
 	}
 }
+
+// The rounds of shared appends are at later revisions than the record that the chown replaces.
+func TestChownAfterSharedAppendsReachesAWriteOnlyOpener(t *testing.T) {
+	t.Parallel()
+	runWithSubscriptionFixture(t, "with a reader", func(f *subscriptionFixture) {
+		f.openFile(startNode(f.t, f.volume, nil), vfs.OpenOptions{})
+		handles := []*vfs.Handle{f.openFile(f.reader, writeOnly), f.openFile(f.writer, writeOnly)}
+		time.Sleep(5 * time.Second)
+		for range 4 {
+			for _, handle := range handles {
+				require.NoError(f.t, handle.Write(f.t.Context(), 0, []byte("x"), vfs.WriteOptions{IsAppend: true, IsSynchronous: true}))
+			}
+		}
+		require.NotZero(f.t, f.volume.CountKeys(meta.ClassAppendGate))
+		mode := uint32(0o700)
+		_, err := f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{UID: &mode, Mode: &mode})
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, mode, f.kernel.mode.Load()&0o777)
+	})
+}

@@ -56,6 +56,7 @@ type Server struct {
 	callerMappings   callerMappings
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
+	changes          changeGate
 	ready            chan struct{}
 	// retryingThreads have got ESTALE since their last open.
 	retryingThreads sparse.Map[uint32, *int]
@@ -79,7 +80,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
 	if err := s.Attach(s.device, &s.directories, resolvedMountPoint); err != nil {
-		return errors.Join(err, s.Close(), s.Unmount())
+		return errors.Join(err, s.Unmount(), s.Close())
 	}
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
 	return nil
@@ -187,7 +188,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	e := exchange{request: r, claim: claim, content: reply[transport.ReplyHeaderBytes:transport.ReplyHeaderBytes]}
 	status := fuse.EINTR
 	if s.waitForAbandoned(interruption(cancel), r, claim) == nil {
-		status = s.operations.runOperation(cancel, &e)
+		status = s.runUnlessStopping(cancel, &e)
 	}
 	if !claim.TryAcquire() {
 		if status.Ok() {

@@ -41,6 +41,8 @@ type Config struct {
 	MemoryLimit int64
 	// MountOptions are allow_other and generic options such as ro, suid and dev.
 	MountOptions []string
+	// KeepsMount leaves the mount attached at a stop, so that calls fail instead of using the directory beneath.
+	KeepsMount bool
 	// Snapshot, if set, names a snapshot to serve read-only, without joining the volume.
 	Snapshot string
 	// Version is that of leasefs.
@@ -127,7 +129,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	eventloop.AdaptProcessors()
 	err = serveMount(ctx, config, server, &Node{fs, device})
-	return errors.Join(err, leaveVolume(fs), server.Close())
+	return errors.Join(err, stopNode(config, server, fs))
 }
 
 func openVolume(ctx context.Context, store kv.Config, diskPath string) (*kv.Client, *disk.Device, error) {
@@ -155,12 +157,8 @@ func serveMount(ctx context.Context, config Config, server *fusefs.Server, node 
 		case err := <-served:
 			return err
 		case <-ctx.Done():
-			slog.Info("unmounting", "mount", config.MountPoint, "cause", context.Cause(ctx))
-			if fileCount, directoryCount := server.CountOpenHandles(); fileCount+directoryCount > 0 {
-				slog.Warn("the mount is busy; buffered writes are published, then calls on open descriptors fail with ENOTCONN",
-					"open_files", fileCount, "open_directories", directoryCount)
-			}
-			return server.Unmount()
+			slog.Info("unmounting", "mount", config.MountPoint, "keep_mount", config.KeepsMount, "cause", context.Cause(ctx))
+			return nil
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -23,9 +25,19 @@ func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device
 	if err != nil {
 		return err
 	}
+	attachment, err := transport.IdentifyAttachment(config.MountPoint)
+	if err != nil {
+		return err
+	}
+	// The server closes descriptor when the connection ends.
+	connection, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return errors.Join(err, attachment.Detach(descriptor))
+	}
+	defer unix.Close(connection)
 	server, err := snapshotfs.NewServer(ctx, reader, device, descriptor)
 	if err != nil {
-		return errors.Join(err, transport.UnmountPath(config.MountPoint))
+		return errors.Join(err, attachment.Detach(connection))
 	}
 	served := make(chan struct{})
 	go func() {
@@ -39,6 +51,9 @@ func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device
 	case <-served:
 		return nil
 	case <-ctx.Done():
-		return transport.UnmountPath(config.MountPoint)
+		if config.KeepsMount {
+			return nil
+		}
+		return attachment.Detach(connection)
 	}
 }

@@ -36,7 +36,7 @@ type Device struct {
 	// Number is the st_dev of the mount's files.
 	Number     uint64
 	descriptor *rawio.Descriptor
-	mountPoint string
+	attachment Attachment
 	memory     requestMemory
 	workers    workerPool
 	watchdog   watchdog
@@ -60,22 +60,25 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{descriptor: rawio.NewDescriptor(descriptor), mountPoint: mountPoint, result: make(chan error, 1)}
+	d := &Device{descriptor: rawio.NewDescriptor(descriptor), result: make(chan error, 1)}
 	d.memory.limitBytes, d.memory.changed, d.workers.memory = memoryLimit, make(chan struct{}, 1), &d.memory
-	var status unix.Statx_t
 	if err = answerInit(descriptor); err == nil {
-		err = errors.Join(unix.SetNonblock(descriptor, true), unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &status))
+		err = unix.SetNonblock(descriptor, true)
 	}
-	if err != nil {
-		return nil, errors.Join(err, d.Close(), d.Unmount())
+	attachment, identifyErr := IdentifyAttachment(mountPoint)
+	d.attachment, d.Number = attachment, attachment.deviceNumber
+	if err = errors.Join(err, identifyErr); err != nil {
+		return nil, errors.Join(err, d.Unmount(), d.Close())
 	}
-	d.Number = unix.Mkdev(status.Dev_major, status.Dev_minor)
 	d.watchdog.bindConnection(d.Number)
 	return d, nil
 }
 
-// Unmount detaches the mount. Files that are still open keep working until Close.
-func (d *Device) Unmount() error { return UnmountPath(d.mountPoint) }
+// Unmount detaches the mount, and must precede Close. Files that are still open keep working until then.
+func (d *Device) Unmount() (err error) {
+	d.descriptor.Use(func(number uintptr) { err = d.attachment.Detach(int(number)) })
+	return err
+}
 
 // Close ends Serve and fails every later call on the mount.
 func (d *Device) Close() error {

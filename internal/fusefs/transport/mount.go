@@ -175,11 +175,3 @@ func runHelper(helper *exec.Cmd) error {
 	}
 	return nil
 }
-
-// UnmountPath detaches a mount, even a busy one.
-func UnmountPath(mountPoint string) error {
-	if os.Geteuid() != 0 {
-		return runHelper(exec.Command("fusermount3", "-u", "-z", "--", mountPoint)) //nolint:noctx // A lazy unmount does not block.
-	}
-	return unix.Unmount(mountPoint, unix.MNT_DETACH)
-}

@@ -77,6 +77,11 @@ func Up(ctx context.Context, options Options) (*State, error) {
 	if err := l.loadState(); err != nil {
 		return nil, err
 	}
+	if err := addresses.claimPorts(ctx, directory, l.state); err != nil {
+		return nil, err
+	} else if err := checkReplicaAddresses(l.state); err != nil {
+		return nil, err
+	}
 	wasRunning := l.state.IsRunning()
 	if err := l.startCluster(ctx); err != nil {
 		if !wasRunning && l.needsRecovery(ctx) {
@@ -298,7 +303,7 @@ func (l *launcher) prepareNodeCommand(node *Node) (*exec.Cmd, error) {
 		return nil, err
 	}
 	// These nodes share their machine with the replicas, which must not queue behind them.
-	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name, "--nice=0"}, l.listVolumeArguments()...)
+	arguments := append([]string{"mount", node.Mount, "--node-name", node.Name, "--nice=0", "--detach=false", "--keep-mount"}, l.listVolumeArguments()...)
 	return l.buildCommand(arguments), nil
 }
 

@@ -41,12 +41,14 @@ const (
 	PurposeSnapshot Purpose = "snapshot"
 )
 
-// Hello identifies the replica that opened a connection. A probe has no IDs.
+// Hello identifies the replica that opened a connection. A probe has IDs only if it announces a new epoch.
 type Hello struct {
 	Version                          int
 	Purpose                          Purpose
 	ClusterID, From, To              uint64
 	Name, PeerAddress, ClientAddress string
+	// Epoch orders the data directories that member From has had. Version 0.4.0 and earlier send none.
+	Epoch uint64
 	// OffersCompression asks for an empty frame, after which messages may be compressed. A replica of 0.3.0 sends none.
 	OffersCompression bool
 }

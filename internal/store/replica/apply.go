@@ -114,6 +114,7 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 		for index, entry := range entries {
 			// Raft has already taken the configuration of a later snapshot.
 			if change := changes[index]; change != nil && entry.Index > replica.restoredIndex {
+				replica.membersIndex.Store(entry.Index)
 				replica.applyMemberChange(change, entry.Members)
 			}
 		}

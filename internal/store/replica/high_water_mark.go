@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,11 +27,16 @@ const (
 // process but not the boot, and a rollback of the data disk does not reach it. So until the next
 // reboot it tells whether the log has all writes that this replica acknowledged.
 //
-// The file holds the hash of the stamp (0 during recovery), the frame number, and the path of the
-// data directory. Its name derives from the member, so that each run replaces the previous record.
+// The file holds the hash of the stamp (0 during recovery), the frame number, and three zero-terminated strings: the path
+// of the data directory, --initial-cluster, and the peer addresses that this lacks. Its name derives from the member, so that each run replaces the previous record.
 type highWaterMark struct {
 	mapping                []byte
 	stampHash, frameNumber *atomic.Uint64
+	file                   *os.File
+	// settings has the first two strings.
+	settings string
+	// formerPeers are the peer addresses of the previous run, if it had the same settings.
+	formerPeers []string
 }
 
 // logVerdict is what a log high-water mark says about a log.
@@ -63,16 +69,36 @@ func openHighWaterMark(config Config) (*highWaterMark, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	// The write also allocates the page, so a full tmpfs fails here and not with SIGBUS.
-	if _, err := file.WriteAt([]byte(dataDirectory+"\x00"), markHeaderSize); err != nil {
-		return nil, err
+	mark := &highWaterMark{file: file, settings: fmt.Sprintf("%s\x00%v\x00", dataDirectory, config.InitialCluster)}
+	if err := mark.mapFile(); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, markHeaderSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return mark, nil
+}
+
+func (current *highWaterMark) mapFile() error {
+	content, err := io.ReadAll(current.file)
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return err
 	}
-	return &highWaterMark{mapping, (*atomic.Uint64)(unsafe.Pointer(&mapping[0])), (*atomic.Uint64)(unsafe.Pointer(&mapping[8]))}, nil
+	if remainder, found := strings.CutPrefix(string(content[min(markHeaderSize, len(content)):]), current.settings); found {
+		addresses, _, _ := strings.Cut(remainder, "\x00")
+		current.formerPeers = strings.Fields(addresses)
+	}
+	// The write also allocates the page, so a full tmpfs fails here and not with SIGBUS.
+	if err := current.writePeerAddresses(current.formerPeers); err != nil {
+		return err
+	}
+	if current.mapping, err = unix.Mmap(int(current.file.Fd()), 0, markHeaderSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	current.stampHash, current.frameNumber = (*atomic.Uint64)(unsafe.Pointer(&current.mapping[0])), (*atomic.Uint64)(unsafe.Pointer(&current.mapping[8]))
+	return nil
+}
+
+func (current *highWaterMark) writePeerAddresses(addresses []string) error {
+	_, err := current.file.WriteAt([]byte(current.settings+strings.Join(addresses, " ")+"\x00"), markHeaderSize)
+	return err
 }
 
 // removeOrphanedMarks ignores errors, because a remaining file costs only one page.
@@ -104,4 +130,6 @@ func (current *highWaterMark) verifyLog(stampHash, frameNumber uint64) logVerdic
 	return logComplete
 }
 
-func (current *highWaterMark) close() error { return unix.Munmap(current.mapping) }
+func (current *highWaterMark) close() error {
+	return errors.Join(unix.Munmap(current.mapping), current.file.Close())
+}

@@ -50,6 +50,7 @@ func (replica *Replica) connectPeer(id uint64, address string) {
 	}
 	startSender := func(purpose peer.Purpose) *peer.Sender {
 		sender, run := peer.NewSender(replica.ctx, address, replica.config.DialTLS, replica.buildHello(purpose, id), func() {
+			replica.hasLostConnection.Store(true)
 			replica.driveRaft(func() { replica.raw.ReportUnreachable(id) })
 		})
 		replica.workers.Go(run)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // maxPromotionLag is how many entries a learner may lack and still be promoted.
@@ -31,6 +32,7 @@ func (replica *Replica) setMembers(members []state.Member) {
 		}
 	}
 	replica.members = members
+	replica.rememberPeers(listPeerAddresses(members))
 	for _, member := range members {
 		if member.ID != replica.id && replica.links[member.ID] == nil {
 			replica.connectPeer(member.ID, member.PeerAddress)
@@ -50,12 +52,18 @@ func (replica *Replica) applyMemberChange(change *raftpb.ConfChange, members []s
 	}
 	replica.raw.ApplyConfChange(change)
 	replica.setMembers(members)
-	if findMember(members, replica.id) < 0 {
+	// A member that was added again replays lists from before its addition, which also lack it.
+	if change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == replica.id {
 		replica.dispatchReady(false)
 		time.AfterFunc(time.Second, func() { replica.fail(errRemoved) }) // lets the response reach the client
 		return
 	}
 	replica.updateLease()
+}
+
+// hasUnsavedMembers reports whether a restart would begin with an outdated member list, and so could wait for a removed voter.
+func (replica *Replica) hasUnsavedMembers() bool {
+	return replica.membersIndex.Load() > replica.checkpointIndex.Load()
 }
 
 // isResponsive reports whether this replica leads and id has answered a recent heartbeat.
@@ -185,7 +193,16 @@ func (replica *Replica) PromoteMember(ctx context.Context, id uint64) error {
 }
 
 // RemoveMember removes a member, unless the remaining voters would lack a responsive majority.
+// It returns once a checkpoint of this replica has the removal.
 func (replica *Replica) RemoveMember(ctx context.Context, id uint64) error {
+	err := replica.commitRemoval(ctx, id)
+	for err == nil && replica.hasUnsavedMembers() && replica.ctx.Err() == nil {
+		err = wait.Sleep(ctx, tickInterval)
+	}
+	return err
+}
+
+func (replica *Replica) commitRemoval(ctx context.Context, id uint64) error {
 	return replica.changeMembers(ctx, id, func(member *state.Member, isRetry bool) (bool, error) {
 		if member == nil && isRetry {
 			return true, nil

@@ -18,8 +18,8 @@ const maxMessagesPerStep = 64
 
 func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
-		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Name: replica.config.Name,
-		PeerAddress: replica.config.InitialCluster[replica.config.Name], ClientAddress: replica.config.ClientAddress,
+		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Epoch: replica.epoch, Name: replica.config.Name,
+		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress,
 	}
 }
 
@@ -51,6 +51,9 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 		return err
 	}
 	defer connection.Close()
+	if err := replica.recordEpoch(hello); err != nil {
+		return err
+	}
 	if hello.Purpose == peer.PurposeProbe {
 		return connection.WriteJSON(replica.buildProbeReply(hello))
 	}
@@ -81,10 +84,16 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 			continue
 		}
 		replica.driveRaftAndWork(hello.Purpose == peer.PurposeLog, func() {
+			if err = replica.checkEpoch(hello); err != nil {
+				return
+			}
 			for _, message := range messages {
 				replica.stepPeerMessage(message)
 			}
 		})
+		if err != nil {
+			return err
+		}
 		clear(messages)
 		messages = messages[:0]
 	}
@@ -93,8 +102,12 @@ func (replica *Replica) servePeer(socket net.Conn) error {
 // registerPeer checks hello. It connects back to a sender that is not in the local member list,
 // which may be outdated.
 func (replica *Replica) registerPeer(hello peer.Hello) error {
+	replica.detectMistakenBootstrap(hello)
 	if hello.ClusterID != replica.clusterID || hello.To != replica.id {
 		return fmt.Errorf("replica %q expects member %x of cluster %x here, but this is member %x of cluster %x", hello.Name, hello.To, hello.ClusterID, replica.id, replica.clusterID)
+	}
+	if err := replica.checkEpoch(hello); err != nil {
+		return err
 	}
 	replica.hellos[hello.From] = hello
 	replica.connectPeer(hello.From, hello.PeerAddress)

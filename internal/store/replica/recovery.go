@@ -1,24 +1,29 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
-const probeInterval = 50 * time.Millisecond
+const (
+	probeInterval = 50 * time.Millisecond
+	// An epoch rises by a random amount up to maxEpochIncrement, so that two copies of a directory choose different ones.
+	maxEpochIncrement = 1 << 24
+)
 
 // recoveryState protects Raft from a replica that has forgotten votes or entries.
 //
-// A replica is trusted at its start only with a valid stamp and a log that the log high-water mark confirms. Any
-// other first probes every other voter. Each term in which it voted and each entry that it
+// A replica is trusted at its start only with a valid stamp, a known owner and a log that the log high-water mark
+// confirms. Any other first probes every other voter, which stores its new epoch. Each term in which it voted and each entry that it
 // acknowledged is known to one of them. It then never votes in the highest reported term, and never
 // for a log that ends before the most up-to-date reported one, the floor. It answers clients, and is
 // trusted, once it has applied the floor.
@@ -29,15 +34,10 @@ type recoveryState struct {
 	stamping  bool
 	floor     entryID
 	recovery  string
-}
-
-type probeReply struct {
-	ClusterID, Term     uint64
-	LastEntry, Applied  entryID
-	Members             []state.Member
-	IsStamped, HasLease bool
-	// MatchIndex is the last entry that the replying leader counts as stored by the probing replica.
-	MatchIndex uint64
+	// ownerID is the result of findDirectoryOwner at the start. epoch is that of this run; see identity.
+	ownerID, epoch uint64
+	// nonce is random and not 0. It identifies this run in probe replies.
+	nonce uint64
 }
 
 // assessData decides whether to trust the data directory. It precedes all log writes.
@@ -51,7 +51,11 @@ func (replica *Replica) assessData(stampHash uint64) error {
 		}
 		stampHash = 0
 	}
-	replica.stampHash, replica.trusted = stampHash, stampHash != 0 && (verdict == logComplete || replica.config.TrustData)
+	members := replica.Engine.GetMetadata().Members
+	ownerID, isCertain := replica.findDirectoryOwner(members)
+	isMember := isCertain && findMember(members, ownerID) >= 0
+	replica.ownerID, replica.nonce = ownerID, rand.Uint64()|1
+	replica.stampHash, replica.trusted = stampHash, stampHash != 0 && isMember && (verdict == logComplete || replica.config.TrustData)
 	if !replica.trusted {
 		stampHash = 0
 	}
@@ -75,68 +79,25 @@ func BuildInitialMembers(initialCluster map[string]string) (clusterID uint64, me
 	return hashText(fmt.Sprint(initialCluster)), members
 }
 
-// findOwnMember finds a replica by its peer address or, if that has changed, by its name.
-func findOwnMember(members []state.Member, name, peerAddress string) int {
-	if index := slices.IndexFunc(members, func(member state.Member) bool { return member.PeerAddress == peerAddress }); index >= 0 {
-		return index
-	}
-	return slices.IndexFunc(members, func(member state.Member) bool { return member.Name == name })
-}
-
-func (replica *Replica) buildProbeReply(hello peer.Hello) probeReply {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	reply := probeReply{
-		ClusterID: replica.clusterID, Term: replica.hardState.Term, LastEntry: replica.lastEntry, Applied: replica.applied,
-		Members: replica.members, IsStamped: replica.stampHash != 0, HasLease: replica.HasLease(),
-	}
-	if index := findOwnMember(replica.members, hello.Name, hello.PeerAddress); index >= 0 && replica.isLeader() {
-		reply.MatchIndex = replica.getMatchIndex(replica.members[index].ID)
-	}
-	return reply
-}
-
-// probePeers returns the replies of the reachable addresses.
-func (replica *Replica) probePeers(addresses map[string]bool) map[string]probeReply {
-	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	replies := map[string]probeReply{}
-	for address := range addresses {
-		probes.Go(func() {
-			connection, err := peer.Dial(replica.ctx, address, replica.config.DialTLS, replica.buildHello(peer.PurposeProbe, 0))
-			if err != nil {
-				slog.Debug("probe failed", "address", address, "error", err)
-				return
-			}
-			defer connection.Close()
-			var reply probeReply
-			if connection.ReadJSON(&reply) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies[address] = reply
-			}
-		})
-	}
-	probes.Wait()
-	return replies
-}
-
 // recoveryPlan is the conclusion from one round of probes.
 type recoveryPlan struct {
 	clusterID, term uint64
 	members         []state.Member
 	self            int
 	floor           entryID
+	// epochs has the highest reported epoch of each member.
+	epochs map[uint64]uint64
 	// obstacle says why the replica must keep waiting, or is empty.
 	obstacle string
 }
 
-// planRecovery evaluates replies, which include the replica's own under its peer address.
-func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPlan) {
-	ownAddress := config.InitialCluster[config.Name]
+// planRecovery evaluates replies, which include the replica's own under its peer address. formerPeers are the
+// addresses that an earlier run knew beyond --initial-cluster.
+func planRecovery(config Config, replies map[string]probeReply, formerPeers []string) (plan recoveryPlan) {
+	ownAddress := config.getPeerAddress()
 	own := replies[ownAddress]
 	var newest probeReply
-	newest.ClusterID, newest.Members = BuildInitialMembers(config.InitialCluster)
+	newest.ClusterID, newest.Members = buildNewCluster(config.InitialCluster, replies)
 	lacksMatch, hasLeader, clusterID := false, false, uint64(0)
 	for _, address := range slices.Sorted(maps.Keys(replies)) { // A changed obstacle is logged again.
 		reply := replies[address]
@@ -151,19 +112,22 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 		if plan.floor.isBefore(reply.LastEntry) {
 			plan.floor = reply.LastEntry
 		}
-		clusterID, plan.term = max(clusterID, reply.ClusterID), max(plan.term, reply.Term)
+		clusterID, plan.term, plan.epochs = max(clusterID, reply.ClusterID), max(plan.term, reply.Term), mergeEpochs(plan.epochs, reply.Epochs)
 		lacksMatch = lacksMatch || reply.MatchIndex > 0 && own.LastEntry.isBefore(entryID{reply.Term, reply.MatchIndex})
 		hasLeader = hasLeader || reply.HasLease
 	}
 	if lacksMatch {
 		plan.term++ // a leader forgets what a follower has stored only in a new term
 	}
-	plan.clusterID, plan.members = newest.ClusterID, newest.Members
-	if plan.self = findOwnMember(plan.members, config.Name, ownAddress); plan.self < 0 {
-		plan.obstacle = fmt.Sprintf("%s is not a member; run `leasefs store member add`", ownAddress)
+	plan.clusterID, plan.members = cmp.Or(clusterID, newest.ClusterID), newest.Members
+	silentPeers := slices.DeleteFunc(slices.Clone(formerPeers), func(address string) bool { _, found := replies[address]; return found })
+	if newest.Applied.Index == 0 && len(silentPeers) > 0 && !config.AcceptDataLoss {
+		plan.obstacle = fmt.Sprintf("the data directory is empty, but belonged to a cluster with members that --initial-cluster lacks; waiting for %v; "+
+			"to create a new, empty cluster instead, restart with --accept-data-loss", silentPeers)
 		return plan
 	}
-	if plan.members[plan.self].IsLearner && hasLeader {
+	plan.self = findOwnMember(plan.members, own.MemberID, ownAddress)
+	if plan.obstacle = plan.checkOwnMember(ownAddress, replies); plan.obstacle != "" || plan.members[plan.self].IsLearner && hasLeader {
 		return plan // a learner has never voted and is in no quorum
 	}
 	var unreachable []string
@@ -173,7 +137,11 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 			continue
 		}
 		voterCount++
-		if reply, found := replies[member.PeerAddress]; !found && index != plan.self {
+		reply, found := own, true
+		if index != plan.self {
+			reply, found = plan.findReply(member, replies)
+		}
+		if !found {
 			unreachable = append(unreachable, member.PeerAddress)
 		} else if reply.IsStamped {
 			stampedCount++
@@ -191,46 +159,107 @@ func planRecovery(config Config, replies map[string]probeReply) (plan recoveryPl
 	return plan
 }
 
+// buildNewCluster is BuildInitialMembers with a cluster ID that no earlier bootstrap had, so that emptied replicas
+// cannot vote in their former cluster. Version 0.4.0 and earlier have no nonce, and use the ID of BuildInitialMembers.
+func buildNewCluster(initialCluster map[string]string, replies map[string]probeReply) (clusterID uint64, members []state.Member) {
+	clusterID, members = BuildInitialMembers(initialCluster)
+	var nonces []uint64
+	for _, member := range members {
+		nonces = append(nonces, replies[member.PeerAddress].Nonce)
+	}
+	if slices.Contains(nonces, 0) {
+		return clusterID, members
+	}
+	return hashText(fmt.Sprint(clusterID, nonces)), members
+}
+
+// checkOwnMember returns an obstacle unless the replica at ownAddress may act as member plan.self.
+func (plan recoveryPlan) checkOwnMember(ownAddress string, replies map[string]probeReply) (obstacle string) {
+	if ownerID := replies[ownAddress].MemberID; plan.self < 0 && ownerID != 0 {
+		return fmt.Sprintf("%s is not a member: its data directory belongs to member %x, which was removed from the cluster; "+
+			"run `leasefs store member add`, or empty the directory if this address is a member's", ownAddress, ownerID)
+	} else if plan.self < 0 {
+		return fmt.Sprintf("%s is not a member; run `leasefs store member add`", ownAddress)
+	}
+	member := plan.members[plan.self]
+	if reply, found := replies[member.PeerAddress]; found && member.PeerAddress != ownAddress && (reply.MemberID == 0 || reply.MemberID == member.ID) {
+		return fmt.Sprintf("the data directory belongs to member %x, which is running at %s; stop that replica if it has moved here", member.ID, member.PeerAddress)
+	}
+	return ""
+}
+
+// findReply returns the reply of member: from its recorded address, or from its current data directory at another one.
+func (plan recoveryPlan) findReply(member state.Member, replies map[string]probeReply) (probeReply, bool) {
+	if reply, found := replies[member.PeerAddress]; found && (reply.MemberID == 0 || reply.MemberID == member.ID) {
+		return reply, true
+	}
+	for _, reply := range replies {
+		if reply.MemberID == member.ID && reply.Epochs[member.ID] == plan.epochs[member.ID] {
+			return reply, true
+		}
+	}
+	return probeReply{}, false
+}
+
 // recoverIdentity determines the replica's IDs and, for an untrusted data directory, its floor.
 func (replica *Replica) recoverIdentity() error {
-	config := replica.config
-	ownAddress := config.InitialCluster[config.Name]
-	if index := findOwnMember(replica.members, config.Name, ownAddress); replica.trusted && index >= 0 {
-		replica.mutex.Lock()
-		defer replica.mutex.Unlock()
-		replica.id, replica.recovery = replica.members[index].ID, ""
-		return nil
-	} else if replica.trusted {
-		return fmt.Errorf("the data directory's cluster has no member named %q or at %s", config.Name, ownAddress)
+	if replica.trusted {
+		return replica.resumeIdentity()
 	}
-	addresses := map[string]bool{}
-	for _, address := range config.InitialCluster {
-		addresses[address] = true
+	formerPeers, addresses := replica.highWaterMark.formerPeers, map[string]bool{}
+	addAddresses(addresses, maps.Values(replica.config.InitialCluster))
+	if replica.applied.Index == 0 {
+		addAddresses(addresses, slices.Values(formerPeers))
 	}
-	for ; replica.ctx.Err() == nil; time.Sleep(probeInterval) {
-		delete(addresses, ownAddress)
-		replies := replica.probePeers(addresses)
-		replies[ownAddress] = replica.buildProbeReply(peer.Hello{})
-		plan := planRecovery(config, replies)
-		if plan.obstacle == "" {
-			return replica.adoptPlan(plan)
+	var announced peer.Hello
+	for replica.ctx.Err() == nil {
+		replies := replica.probePeers(addresses, announced)
+		replies[replica.config.getPeerAddress()] = replica.buildProbeReply(peer.Hello{})
+		plan := planRecovery(replica.config, replies, formerPeers)
+		switch {
+		case addAddresses(addresses, listPeerAddresses(plan.members)):
+		case plan.obstacle != "":
+			replica.reportObstacle(plan.obstacle)
+			time.Sleep(probeInterval)
+		case announced.From == plan.members[plan.self].ID && announced.ClusterID == plan.clusterID && announced.Epoch == plan.epochs[announced.From]:
+			// Each replica has stored the epoch before its reply, so no earlier directory of this member can get beyond the floor.
+			return replica.adoptPlan(plan, announced.Epoch)
+		default:
+			id := plan.members[plan.self].ID
+			plan.epochs[id] += 1 + rand.Uint64N(maxEpochIncrement)
+			if err := replica.saveIdentity(id, plan.epochs); err != nil {
+				return err
+			}
+			announced = peer.Hello{ClusterID: plan.clusterID, From: id, Epoch: plan.epochs[id]}
 		}
-		for _, member := range plan.members {
-			addresses[member.PeerAddress] = true
-		}
-		replica.mutex.Lock()
-		if replica.recovery != plan.obstacle {
-			slog.Warn("replica is waiting", "reason", plan.obstacle)
-		}
-		replica.recovery = plan.obstacle
-		replica.publishStatus()
-		replica.mutex.Unlock()
 	}
 	return replica.ctx.Err()
 }
 
+// resumeIdentity continues as the owner of a trusted data directory.
+func (replica *Replica) resumeIdentity() error {
+	epoch := max(replica.identityFile.getEpoch(replica.ownerID), 1)
+	if err := replica.saveIdentity(replica.ownerID, map[uint64]uint64{replica.ownerID: epoch}); err != nil {
+		return err
+	}
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	replica.id, replica.epoch, replica.recovery = replica.ownerID, epoch, ""
+	return nil
+}
+
+func (replica *Replica) reportObstacle(obstacle string) {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	if replica.recovery != obstacle {
+		slog.Warn("replica is waiting", "reason", obstacle)
+	}
+	replica.recovery = obstacle
+	replica.publishStatus()
+}
+
 // adoptPlan holds mutex during I/O, which delays only probes because Raft is not running yet.
-func (replica *Replica) adoptPlan(plan recoveryPlan) error {
+func (replica *Replica) adoptPlan(plan recoveryPlan, epoch uint64) error {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	if plan.floor.Index <= 1 && replica.applied.Index == 0 {
@@ -241,7 +270,7 @@ func (replica *Replica) adoptPlan(plan recoveryPlan) error {
 			return err
 		}
 	}
-	replica.clusterID, replica.id, replica.floor = plan.clusterID, plan.members[plan.self].ID, plan.floor
+	replica.clusterID, replica.id, replica.epoch, replica.floor = plan.clusterID, plan.members[plan.self].ID, epoch, plan.floor
 	replica.hardState.Term, replica.hardState.Vote = max(replica.hardState.Term, plan.term), replica.id
 	replica.recovery = fmt.Sprintf("catching up to log index %d", plan.floor.Index)
 	return replica.appendToLog(replica.hardState, nil)

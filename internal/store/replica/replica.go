@@ -33,6 +33,7 @@ const (
 	// A leader applies only what it has stored. If its log write takes maxStalledTicks longer than a
 	// majority's, it stops sending, so that a replica with a working disk is elected.
 	maxStalledTicks = 25
+	logDirectory    = "log"
 )
 
 var (
@@ -67,6 +68,8 @@ type Config struct {
 	AcceptDataLoss bool
 }
 
+func (config Config) getPeerAddress() string { return config.InitialCluster[config.Name] }
+
 // Status is a replica's view of the cluster.
 type Status struct {
 	ClusterID, ID, Term, Leader uint64
@@ -99,18 +102,23 @@ type Replica struct {
 	workers       sync.WaitGroup
 	log           *raftlog.Log
 	highWaterMark *highWaterMark
+	identityFile  *identityFile
 	storage       logStorage
 
 	status atomic.Pointer[Status]
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
 	leaseExpiry atomic.Int64
+	// hasLostConnection is set when a connection to a peer fails, and cleared by runPeerChecker.
+	hasLostConnection atomic.Bool
 
 	// loggedState belongs to the goroutine that has claimed appendQueue.
 	loggedState         raftlog.HardState
 	checkpointRequests  chan struct{}
 	uncheckpointedBytes atomic.Int64
 	checkpointIndex     atomic.Uint64
-	coldQueue           coldQueue
+	// membersIndex is that of the last applied membership change.
+	membersIndex atomic.Uint64
+	coldQueue    coldQueue
 	transferLocks
 
 	mutex     sync.Mutex
@@ -167,15 +175,19 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	if err := os.RemoveAll(filepath.Join(config.State.Directory, transferDirectory)); err != nil {
 		return nil, err
 	}
+	identityFile, err := openIdentityFile(config.State.Directory)
+	if err != nil {
+		return nil, err
+	}
 	engine, err := state.Open(config.State)
 	if err != nil {
 		return nil, err
 	}
 	replica := &Replica{
-		Engine: engine, config: config, parent: ctx, checkpointRequests: make(chan struct{}, 1),
+		Engine: engine, config: config, parent: ctx, identityFile: identityFile, checkpointRequests: make(chan struct{}, 1),
 		hellos: map[uint64]peer.Hello{}, links: map[uint64]*peerLink{},
 	}
-	log, contents, err := raftlog.Open(filepath.Join(config.State.Directory, "log"), engine.GetMetadata().Index)
+	log, contents, err := raftlog.Open(filepath.Join(config.State.Directory, logDirectory), engine.GetMetadata().Index)
 	if err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
@@ -183,7 +195,10 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	if replica.highWaterMark, err = openHighWaterMark(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("--runtime-dir: %w", err), log.Close(), engine.Close())
 	}
-	if err = replica.assessData(stampHash); err == nil {
+	if err = checkLogStart(contents.Entries, engine.GetMetadata().Index); err == nil {
+		err = replica.assessData(stampHash)
+	}
+	if err == nil {
 		err = replica.loadStorage(contents.Entries)
 	}
 	if err != nil {
@@ -219,7 +234,10 @@ func (replica *Replica) Run(listener net.Listener) error {
 	if errors.Is(err, ErrLogRegressed) {
 		err = errors.Join(err, removeStamp(replica.config.State.Directory))
 	}
-	return errors.Join(err, replica.closeFiles())
+	if err = errors.Join(err, replica.closeFiles()); errors.Is(err, errMistakenBootstrap) && replica.Engine.GetRevision() == emptyRevision {
+		err = errors.Join(err, replica.discardCluster())
+	}
+	return err
 }
 
 func (replica *Replica) closeFiles() error {
@@ -259,6 +277,7 @@ func (replica *Replica) startRaft() error {
 	replica.startWorker(func() error { return replica.runQueueWorker(&replica.applyQueue) })
 	replica.startWorker(replica.runSpeculator)
 	replica.startWorker(replica.runCheckpointer)
+	replica.startWorker(replica.runPeerChecker)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)
 		defer ticker.Stop()
@@ -271,6 +290,9 @@ func (replica *Replica) startRaft() error {
 				replica.tickRaft()
 				replica.updateLease()
 				replica.reconcileMembers()
+				if replica.hasUnsavedMembers() {
+					signalChannel(replica.checkpointRequests)
+				}
 				replica.finishRecovery()
 			})
 		}

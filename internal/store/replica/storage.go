@@ -65,6 +65,16 @@ func (replica *Replica) resetLog(hardState raftlog.HardState, id entryID) error 
 	return replica.appendToLog(hardState, []*raftpb.Entry{{Index: &id.Index, Term: &id.Term}})
 }
 
+// checkLogStart fails if entries are missing between the state at stateIndex and the log. Only damage causes that,
+// because the log releases no entry before a checkpoint has it.
+func checkLogStart(entries []*raftpb.Entry, stateIndex uint64) error {
+	if len(entries) == 0 || entries[0].GetIndex() <= stateIndex {
+		return nil
+	}
+	return fmt.Errorf("the log or the state is corrupt: the state ends at index %d, and the log starts at index %d; "+
+		"empty the data directory to copy the state from the other replicas", stateIndex, entries[0].GetIndex())
+}
+
 // loadStorage initializes the in-memory log from the engine and the entries from its index on.
 func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 	metadata := replica.Engine.GetMetadata()
@@ -154,13 +164,14 @@ func (replica *Replica) runCheckpointer() error {
 		case <-replica.checkpointRequests:
 		}
 		start, savedBytes := time.Now(), replica.uncheckpointedBytes.Load()
-		if savedBytes == 0 {
+		if savedBytes == 0 && !replica.hasUnsavedMembers() {
 			continue
 		}
 		index, err := replica.Engine.WriteCheckpoint(state.CheckpointHooks{
 			ReportDurable: func() { replica.uncheckpointedBytes.Add(-savedBytes) },
 			HasTime: func() bool {
-				return replica.uncheckpointedBytes.Load() < checkpointBytes*3/4 && time.Since(start) < replica.config.CheckpointInterval/2 && replica.ctx.Err() == nil
+				return replica.uncheckpointedBytes.Load() < checkpointBytes*3/4 && time.Since(start) < replica.config.CheckpointInterval/2 &&
+					replica.ctx.Err() == nil && !replica.hasUnsavedMembers()
 			},
 		})
 		if err != nil {

@@ -8,6 +8,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -130,6 +131,15 @@ func Open(options Options) (*Engine, error) {
 	}
 	engine := &Engine{options: options, History: newHistory(options.HistoryBytes), admissions: rate.NewLimiter(maxAdmissionRate, 1)}
 	return engine, engine.switchDatabase(newest)
+}
+
+// RemoveDatabases deletes the state in directory, which no Engine may have open.
+func RemoveDatabases(directory string) error {
+	names, err := fs.Glob(os.DirFS(directory), databasePattern)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	return err
 }
 
 // switchDatabase replaces all state with the database in directory. The caller holds checkpointMutex.

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/store/durable"
+	"github.com/leasefs/leasefs/internal/store/peer"
+	"github.com/leasefs/leasefs/internal/store/state"
+)
+
+const identityName = "identity"
+
+// identity says which member a data directory belongs to, and which directory of each member is the current one.
+//
+// A replica raises its epoch in each recovery, and every other voter stores the new epoch before the replica
+// votes. So any voter rejects a directory that was copied or rolled back from an earlier epoch.
+type identity struct {
+	// MemberID is 0 in a directory that is new, restored, or from version 0.4.0 or earlier.
+	MemberID uint64
+	// Name and PeerAddress are the settings under which the directory last ran.
+	Name, PeerAddress string
+	// Epochs has the highest known epoch of each member, including this one.
+	Epochs map[uint64]uint64
+}
+
+// identityFile is the durable identity of a data directory. Its mutex is a leaf.
+type identityFile struct {
+	path  string
+	mutex sync.Mutex
+	// current has the content of the file. Its target is immutable.
+	current atomic.Pointer[identity]
+}
+
+func openIdentityFile(directory string) (*identityFile, error) {
+	file, stored := &identityFile{path: filepath.Join(directory, identityName)}, &identity{}
+	file.current.Store(stored)
+	content, err := os.ReadFile(file.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return file, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, stored); err != nil {
+		return nil, fmt.Errorf("%q is corrupt; empty the data directory to copy the state from the other replicas: %w", file.path, err)
+	}
+	return file, nil
+}
+
+func (file *identityFile) getEpoch(id uint64) uint64 { return file.current.Load().Epochs[id] }
+
+// updateIdentity durably raises the stored epochs to epochs, and applies change.
+func (file *identityFile) updateIdentity(epochs map[uint64]uint64, change func(*identity)) error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	next := *file.current.Load()
+	next.Epochs = mergeEpochs(next.Epochs, epochs)
+	change(&next)
+	content, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(file.path+".tmp", bytes.NewReader(content)); err != nil {
+		return err
+	}
+	if err := durable.Rename(file.path+".tmp", file.path); err != nil {
+		return err
+	}
+	file.current.Store(&next)
+	return nil
+}
+
+// mergeEpochs returns a new map with the higher epoch of each member.
+func mergeEpochs(first, second map[uint64]uint64) map[uint64]uint64 {
+	merged := map[uint64]uint64{}
+	maps.Copy(merged, first)
+	for id, epoch := range second {
+		merged[id] = max(merged[id], epoch)
+	}
+	return merged
+}
+
+// saveIdentity durably binds the data directory to member id, and raises the stored epochs to epochs.
+func (replica *Replica) saveIdentity(id uint64, epochs map[uint64]uint64) error {
+	return replica.identityFile.updateIdentity(epochs, func(next *identity) {
+		next.MemberID, next.Name, next.PeerAddress = id, replica.config.Name, replica.config.getPeerAddress()
+	})
+}
+
+// recordEpoch durably stores the epoch of the sender of hello, unless it is known or from another cluster.
+func (replica *Replica) recordEpoch(hello peer.Hello) error {
+	replica.mutex.Lock()
+	isForeign := replica.clusterID != 0 && replica.clusterID != hello.ClusterID
+	replica.mutex.Unlock()
+	if isForeign || hello.Epoch <= replica.identityFile.getEpoch(hello.From) {
+		return nil
+	}
+	return replica.identityFile.updateIdentity(map[uint64]uint64{hello.From: hello.Epoch}, func(*identity) {})
+}
+
+// checkEpoch fails if another data directory has replaced that of the sender of hello. Version 0.4.0 and earlier send
+// no epoch, so they can replace a later version only at the member's recorded address. The caller holds mutex.
+func (replica *Replica) checkEpoch(hello peer.Hello) error {
+	current := replica.identityFile.getEpoch(hello.From)
+	if hello.Epoch >= current {
+		return nil
+	}
+	if index := findMember(replica.members, hello.From); hello.Epoch == 0 && index >= 0 && replica.members[index].PeerAddress == hello.PeerAddress {
+		return nil
+	}
+	return fmt.Errorf("replica %q at %s has an outdated data directory of member %x: its epoch is %d, expected %d", hello.Name, hello.PeerAddress, hello.From, hello.Epoch, current)
+}
+
+// findDirectoryOwner returns the member whose log the data directory holds, or 0. isCertain is false if only the
+// name matches. members are those of the directory's state.
+func (replica *Replica) findDirectoryOwner(members []state.Member) (id uint64, isCertain bool) {
+	config, stored := replica.config, replica.identityFile.current.Load()
+	if stored.MemberID != 0 {
+		if stored.Name != config.Name && stored.PeerAddress != config.getPeerAddress() {
+			return 0, false // The directory is a copy of another replica's.
+		}
+		return stored.MemberID, true
+	}
+	if index := findMemberAt(members, config.getPeerAddress()); index >= 0 {
+		return members[index].ID, true
+	}
+	if index := slices.IndexFunc(members, func(member state.Member) bool { return member.Name == config.Name }); index >= 0 {
+		return members[index].ID, false
+	}
+	return 0, false
+}
+
+func findMemberAt(members []state.Member, peerAddress string) int {
+	return slices.IndexFunc(members, func(member state.Member) bool { return member.PeerAddress == peerAddress })
+}
+
+// findOwnMember returns the index of the member that a replica at peerAddress may act as, or -1. ownerID is the result
+// of findDirectoryOwner. A directory changes its owner only to a learner that was added at peerAddress and has never run.
+func findOwnMember(members []state.Member, ownerID uint64, peerAddress string) int {
+	index := findMemberAt(members, peerAddress)
+	if ownerID == 0 || index >= 0 && members[index].IsLearner && members[index].Name == "" {
+		return index
+	}
+	return findMember(members, ownerID)
+}

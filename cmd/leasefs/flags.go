@@ -124,6 +124,10 @@ func (f *tlsFlags) buildConfig(build func() (*tls.Config, error)) (*tls.Config, 
 	if f.info.Empty() && f.info.TrustedCAFile == "" {
 		return nil, nil
 	}
+	// Without an authority, crypto/tls would trust those of the system.
+	if f.info.TrustedCAFile == "" || f.info.CertFile == "" || f.info.KeyFile == "" {
+		return nil, fmt.Errorf("--tls-ca is %q, --tls-cert is %q and --tls-key is %q, expected three files or none", f.info.TrustedCAFile, f.info.CertFile, f.info.KeyFile)
+	}
 	config, err := build()
 	if err != nil {
 		return nil, fmt.Errorf("load --tls-ca %q, --tls-cert %q and --tls-key %q: %w", f.info.TrustedCAFile, f.info.CertFile, f.info.KeyFile, err)

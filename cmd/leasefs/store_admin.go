@@ -97,9 +97,15 @@ func removeStoreMember(ctx context.Context, client pb.ClusterClient, arguments [
 
 func newStoreBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup FILE", Short: "Save a consistent backup of a running store", Args: cobra.ExactArgs(1)}
-	return runOnStoreLeader(command, func(connection *grpc.ClientConn, arguments []string) error {
-		return store.SaveBackup(command.Context(), connection, arguments[0])
-	})
+	volume := addVolumeFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		target, err := volume.resolve()
+		if err != nil {
+			return err
+		}
+		return store.SaveBackup(command.Context(), target.Endpoints, target.TLS, arguments[0])
+	}
+	return command
 }
 
 func newStoreRestoreCommand() *cobra.Command {

@@ -26,7 +26,7 @@ const (
 	putValue, putLease                                          = 2, 3
 
 	responseHeader, responseSucceeded, responseOperations   = 1, 2, 3
-	headerRevision, headerTerm                              = 3, 4
+	headerClusterID, headerRevision, headerTerm             = 1, 3, 4
 	resultPairs, resultMore, resultCount                    = 2, 3, 4
 	pairKey, pairCreateRevision, pairModRevision, pairValue = 1, 2, 3, 5
 )

@@ -29,6 +29,7 @@ const (
 	connectTimeout   = 10 * time.Second
 	flowWindowBytes  = 4 << 20
 	maxResponseBytes = 256 << 20
+	targetScheme     = "passthrough:///"
 )
 
 // grpcBackend sends every request to the leader. The stock balancer is not used because it keeps
@@ -40,6 +41,9 @@ type grpcBackend struct {
 	route      atomic.Pointer[route]
 	lifetime   context.Context
 	stop       context.CancelFunc
+	// clusterID is set with the first route. isReplaced means that another cluster has taken its endpoints.
+	clusterID  uint64
+	isReplaced atomic.Bool
 
 	// searchMutex is a leaf.
 	searchMutex sync.Mutex
@@ -55,7 +59,7 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 	} else if strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("store endpoint %q needs TLS, but no certificates are configured", endpoint)
 	}
-	return grpc.NewClient("passthrough:///"+GetAddress(endpoint),
+	return grpc.NewClient(targetScheme+GetAddress(endpoint),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return rawio.Dial(ctx, address) }),
 		grpc.WithDisableRetry(),
@@ -110,12 +114,12 @@ func (b *grpcBackend) Txn(ctx context.Context, request []byte, timeout time.Dura
 	if leaderID != 0 && leaderID != current.memberID {
 		b.startSearch(hintSearchInterval)
 	}
-	return response, err
+	return response, b.checkResponse(readClusterID(response), err)
 }
 
 func (b *grpcBackend) GrantLease(ctx context.Context, ttl time.Duration) (int64, error) {
 	response, err := pb.NewLeaseClient(b.route.Load().connection).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(ttl.Seconds())})
-	return response.GetID(), err
+	return response.GetID(), b.checkResponse(response.GetHeader().GetClusterId(), err)
 }
 
 func (b *grpcBackend) RenewLease(ctx context.Context, lease int64) error {
@@ -123,25 +127,26 @@ func (b *grpcBackend) RenewLease(ctx context.Context, lease int64) error {
 	if err == nil {
 		err = stream.Send(&pb.LeaseKeepAliveRequest{ID: lease})
 	}
+	var response *pb.LeaseKeepAliveResponse
 	if err == nil {
-		_, err = stream.Recv()
+		response, err = stream.Recv()
 	}
-	return err
+	return b.checkResponse(response.GetHeader().GetClusterId(), err)
 }
 
 func (b *grpcBackend) RevokeLease(ctx context.Context, lease int64) error {
-	_, err := pb.NewLeaseClient(b.route.Load().connection).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: lease})
+	response, err := pb.NewLeaseClient(b.route.Load().connection).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: lease})
 	if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
 		return nil
 	}
-	return err
+	return b.checkResponse(response.GetHeader().GetClusterId(), err)
 }
 
 // WatchPuts continues on each new route, and may then repeat the events of the last revision.
 func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error {
 	for {
 		current := b.route.Load()
-		err := current.watchPuts(ctx, start, end, revision, func(pair *mvccpb.KeyValue) {
+		err := current.watchPuts(ctx, b.clusterID, start, end, revision, func(pair *mvccpb.KeyValue) {
 			revision = pair.GetModRevision()
 			report(pair)
 		})
@@ -154,7 +159,7 @@ func (b *grpcBackend) WatchPuts(ctx context.Context, start, end []byte, revision
 	}
 }
 
-func (current *route) watchPuts(ctx context.Context, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error {
+func (current *route) watchPuts(ctx context.Context, clusterID uint64, start, end []byte, revision int64, report func(*mvccpb.KeyValue)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.superseded, cancel)()
@@ -171,6 +176,9 @@ func (current *route) watchPuts(ctx context.Context, start, end []byte, revision
 	}
 	for {
 		response, err := stream.Recv()
+		if err == nil {
+			err = checkClusterID(response.GetHeader().GetClusterId(), clusterID)
+		}
 		if err != nil {
 			return err
 		}

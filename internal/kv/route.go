@@ -125,11 +125,13 @@ func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) (e
 			pollerCount--
 		} else {
 			probes[answer.connection] = answer
-			best, isConfirmed, err = selectProbe(probes, len(b.connections))
+			best, isConfirmed, err = b.selectOwnProbe(probes)
 		}
 	}
 	if err == nil {
 		b.setRoute(best)
+	} else {
+		b.detectReplacement(probes)
 	}
 	return err
 }
@@ -137,6 +139,9 @@ func (b *grpcBackend) chooseRoute(ctx context.Context, timeout time.Duration) (e
 func (b *grpcBackend) setRoute(best probe) {
 	b.transports[best.connection].chooseProtocol(best.status.GetVersion())
 	previous := b.route.Load()
+	if previous == nil {
+		b.clusterID = best.getClusterID()
+	}
 	if previous != nil && previous.term == best.status.GetRaftTerm() && previous.connection == best.connection {
 		return
 	}
@@ -163,7 +168,7 @@ func (b *grpcBackend) startSearch(minInterval time.Duration) leaderSearch {
 	}
 	b.search, b.isSearching = leaderSearch{now, make(chan struct{})}, true
 	go func() {
-		for b.chooseRoute(b.lifetime, statusTimeout) != nil {
+		for b.chooseRoute(b.lifetime, statusTimeout) != nil && !b.isReplaced.Load() {
 			if wait.Sleep(b.lifetime, electionPoll) != nil {
 				break
 			}

@@ -2,23 +2,30 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/store/durable"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A backup is a state archive followed by its SHA-256 digest.
@@ -28,6 +35,9 @@ const (
 	downloadBytesPerSecond = 48 << 20
 	downloadBurstBytes     = 1 << 20
 	downloadWriteBytes     = 256 << 10
+
+	maxBackupAttempts  = 3
+	stallCheckInterval = time.Second
 )
 
 type snapshotWriter struct{ stream pb.Maintenance_SnapshotServer }
@@ -94,19 +104,86 @@ func DownloadBackup(ctx context.Context, connection *grpc.ClientConn, file *os.F
 	})
 }
 
-// SaveBackup writes a backup to path. It replaces path only with a complete, verified backup.
-func SaveBackup(ctx context.Context, connection *grpc.ClientConn, path string) error {
+// SaveBackup writes a backup from the leader among endpoints to path. It replaces path only with a complete, verified
+// backup. If the leader fails during the transfer, it starts again with the next one.
+func SaveBackup(ctx context.Context, endpoints []string, tlsConfig *tls.Config, path string) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
 	}
-	if err = DownloadBackup(ctx, connection, file, nil); err == nil {
-		_, err = VerifyBackup(file)
+	for attempt := 1; ; attempt++ {
+		var address string
+		if address, err = FindLeader(ctx, endpoints, tlsConfig); err != nil {
+			break
+		}
+		err = downloadFromLeader(ctx, address, tlsConfig, file)
+		if _, isFromStore := status.FromError(err); err == nil || !isFromStore || ctx.Err() != nil || attempt == maxBackupAttempts {
+			break
+		}
+		slog.Warn("restarting the backup", "error", err)
+		_ = wait.Sleep(ctx, stallCheckInterval) // A leader that is stopping still reports its role.
+	}
+	if err == nil {
+		err = verifyBackupTables(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return durable.Rename(file.Name(), path)
+}
+
+// downloadFromLeader replaces the content of file. Only a failed transfer returns a gRPC status.
+func downloadFromLeader(ctx context.Context, address string, tlsConfig *tls.Config, file *os.File) error {
+	_, err := file.Seek(0, io.SeekStart)
+	if err := errors.Join(err, file.Truncate(0)); err != nil {
+		return err
+	}
+	connection, err := Dial(address, tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(waitForStall(ctx, address, tlsConfig, file)) }()
+	if err := DownloadBackup(ctx, connection, file, nil); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// waitForStall returns once file has stopped growing and address no longer answers as the leader. Silence alone is no
+// failure, because the leader first writes a checkpoint.
+func waitForStall(ctx context.Context, address string, tlsConfig *tls.Config, file *os.File) error {
+	for previousSize := int64(0); wait.Sleep(ctx, stallCheckInterval) == nil; {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if info.Size() == previousSize {
+			if _, err := FindLeader(ctx, []string{address}, tlsConfig); err != nil {
+				return status.Errorf(codes.Unavailable, "the transfer from %s has stalled: %v", address, err)
+			}
+		}
+		previousSize = info.Size()
+	}
+	return ctx.Err()
+}
+
+// verifyBackupTables is VerifyBackup, and also finds damage from before the digest was computed.
+func verifyBackupTables(file *os.File) error {
+	content, err := VerifyBackup(file)
+	if err != nil || !state.IsArchive(content) {
+		return err
+	}
+	archive, err := state.OpenArchive(content)
+	if err == nil {
+		err = errors.Join(archive.VerifyTables(), archive.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("verify the backup: %w", err)
+	}
+	return nil
 }
 
 // VerifyBackup checks the digest of file and returns its archive.

@@ -46,7 +46,7 @@ func buildFrameResponse(response []byte, replicaStatus *replica.Status, err erro
 		message = frame.NewErrorMessage(err)
 	} else {
 		encoder := wire.Encoder{Buffer: response}
-		encoder.AppendHeader(wire.Header{Term: replicaStatus.Term})
+		encoder.AppendHeader(wire.Header{ClusterID: replicaStatus.ClusterID, Term: replicaStatus.Term})
 		message = frame.Message{Kind: frame.KindTxn, Payload: encoder.Buffer}
 	}
 	message.Argument = replicaStatus.Leader

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -26,7 +27,8 @@ const (
 
 // leaseDeadlines is the leader's record of when client leases expire. A lease without an entry has
 // its whole TTL left, so an election renews all leases. So does a pause of the leader without an
-// election, during which no client could renew. Otherwise a deadline in the past is final.
+// election, during which no client could renew. A deadline that had passed at a check is final for the rest
+// of the term, because the revocation may be in the log.
 type leaseDeadlines struct {
 	mutex     sync.Mutex
 	term      uint64
@@ -39,8 +41,10 @@ func (leases *leaseDeadlines) getRemaining(term uint64, id, ttl int64, renew boo
 	leases.mutex.Lock()
 	defer leases.mutex.Unlock()
 	now := time.Now()
-	if term > leases.term || now.Sub(leases.usedAt) > maxLeaseCheckGap {
-		leases.term, leases.deadlines = max(term, leases.term), map[int64]time.Time{}
+	if term > leases.term {
+		leases.term, leases.deadlines = term, map[int64]time.Time{}
+	} else if now.Sub(leases.usedAt) > maxLeaseCheckGap {
+		maps.DeleteFunc(leases.deadlines, func(_ int64, deadline time.Time) bool { return deadline.After(leases.usedAt) })
 	}
 	leases.usedAt = now
 	if deadline, found := leases.deadlines[id]; !found || renew && deadline.After(now) {

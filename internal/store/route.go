@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"sync"
 	"time"
@@ -31,13 +30,20 @@ type leaderConnection struct {
 	connection *grpc.ClientConn
 }
 
-func (leader *leaderConnection) getConnection(replicaStatus *replica.Status, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+func (leader *leaderConnection) getConnection(replicaStatus *replica.Status, config *Config) (*grpc.ClientConn, error) {
 	leader.mutex.Lock()
 	defer leader.mutex.Unlock()
 	if replicaStatus.Term <= leader.term {
 		return leader.connection, nil
 	}
-	connection, err := Dial(replicaStatus.LeaderAddress, tlsConfig)
+	// A leader keeps its role while its peer address is reachable, whether or not its client address is.
+	var connection *grpc.ClientConn
+	var err error
+	if replicaStatus.LeaderPeerAddress != "" {
+		connection, err = dialPeerAddress(config.Name, replicaStatus.LeaderPeerAddress, config.DialTLS)
+	} else {
+		connection, err = Dial(replicaStatus.LeaderAddress, config.DialTLS)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +93,7 @@ func (current *server) routeRequest(ctx context.Context, serve func() error, for
 
 // forwardRequest gives up when the leader changes, because the old leader may be paused.
 func (current *server) forwardRequest(ctx context.Context, replicaStatus *replica.Status, forward func(context.Context, *grpc.ClientConn) error) error {
-	connection, err := current.leader.getConnection(replicaStatus, current.config.DialTLS)
+	connection, err := current.leader.getConnection(replicaStatus, &current.config)
 	if err != nil {
 		return err
 	}

@@ -169,9 +169,10 @@ func serveReplica(ctx context.Context, config Config) error {
 		case <-ctx.Done():
 		}
 	})
-	err = member.Run(peerListener)
+	err = member.Run(peerListener, func(socket net.Conn) { rpcServer.StartConnection(ctx, socket) })
 	cancel()
 	workers.Wait()
+	rpcServer.WaitForHandlers()
 	return errors.Join(err, current.leader.close())
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -64,12 +65,12 @@ func (current *server) Watch(stream pb.Watch_WatchServer) error {
 		case request := <-requests:
 			err = watching.handleRequest(request)
 		case <-watching.ready:
-			err = watching.sendEvents(false)
+			err = watching.sendEvents(math.MaxInt64, false)
 		case <-ticker.C:
 			if requiresLeader && current.replica.GetStatus().Leader == 0 {
 				return rpctypes.ErrGRPCNoLeader
 			}
-			err = watching.sendEvents(true)
+			err = watching.sendEvents(math.MaxInt64, true)
 		}
 		if err != nil {
 			return err
@@ -110,7 +111,7 @@ func (watching *watchStream) handleRequest(request *pb.WatchRequest) error {
 			return watching.cancelWatch(id, revision, 0)
 		}
 	case *pb.WatchRequest_ProgressRequest:
-		if err := watching.sendEvents(false); err != nil {
+		if err := watching.sendEvents(revision, false); err != nil {
 			return err
 		}
 		for _, watch := range watching.watches {
@@ -159,10 +160,10 @@ func (watching *watchStream) cancelWatch(id, revision, compactRevision int64) er
 	return watching.sendResponse(revision, &pb.WatchResponse{WatchId: id, Canceled: true, CompactRevision: compactRevision})
 }
 
-// sendEvents sends all queued events and, if withProgress is set, the due progress notifications.
-func (watching *watchStream) sendEvents(withProgress bool) error {
+// sendEvents sends the queued events up to maxRevision and, if withProgress is set, the due progress notifications.
+func (watching *watchStream) sendEvents(maxRevision int64, withProgress bool) error {
 	for id, watch := range watching.watches {
-		events, revision, compactRevision := watching.history.TakeEvents(&watch.Watch)
+		events, revision, compactRevision := watching.history.TakeEventsUpTo(&watch.Watch, maxRevision)
 		var err error
 		if compactRevision != 0 {
 			err = watching.cancelWatch(id, revision, compactRevision)

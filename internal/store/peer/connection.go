@@ -39,6 +39,8 @@ const (
 	PurposeLog      Purpose = "log"
 	PurposeProbe    Purpose = "probe"
 	PurposeSnapshot Purpose = "snapshot"
+	// PurposeRequests carries the gRPC requests that a follower forwards. See DetachStream.
+	PurposeRequests Purpose = "requests"
 )
 
 // Hello identifies the replica that opened a connection. A probe has IDs only if it announces a new epoch.
@@ -49,6 +51,8 @@ type Hello struct {
 	Name, PeerAddress, ClientAddress string
 	// Epoch orders the data directories that member From has had. Version 0.4.0 and earlier send none.
 	Epoch uint64
+	// AcceptsRequests means that PeerAddress accepts PurposeRequests. Version 0.4.0 and earlier do not.
+	AcceptsRequests bool
 	// OffersCompression asks for an empty frame, after which messages may be compressed. A replica of 0.3.0 sends none.
 	OffersCompression bool
 }

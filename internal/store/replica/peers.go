@@ -19,7 +19,7 @@ const maxMessagesPerStep = 64
 func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
 		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Epoch: replica.epoch, Name: replica.config.Name,
-		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress,
+		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress, AcceptsRequests: true,
 	}
 }
 
@@ -48,6 +48,13 @@ func (replica *Replica) acceptPeers(listener net.Listener) {
 func (replica *Replica) servePeer(socket net.Conn) error {
 	connection, hello, err := peer.Accept(replica.ctx, socket, replica.config.ServerTLS)
 	if err != nil {
+		return err
+	}
+	if hello.Purpose == peer.PurposeRequests {
+		stream, err := connection.DetachStream()
+		if err == nil {
+			replica.serveRequests(stream)
+		}
 		return err
 	}
 	defer connection.Close()

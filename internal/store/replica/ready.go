@@ -124,7 +124,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !replica.mayVoteFor(message) {
+		if !replica.mayVoteFor(message) || replica.isDiskStalled() {
 			return
 		} else if isTransferVote(message) {
 			replica.successorTerm = message.GetTerm()
@@ -137,7 +137,7 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
 		fallthrough
 	case raftpb.MsgApp:
-		if replica.stalledTicks > maxStalledTicks {
+		if replica.isDiskStalled() {
 			return
 		}
 		if message.GetType() == raftpb.MsgApp {

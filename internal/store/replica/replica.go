@@ -30,9 +30,6 @@ const (
 	// electionTicks makes a follower give up its leader 300 ms after the last message. See electionState.
 	electionTicks   = 15
 	maxMessageBytes = 1 << 20
-	// A leader applies only what it has stored. If its log write takes maxStalledTicks longer than a
-	// majority's, it stops sending, so that a replica with a working disk is elected.
-	maxStalledTicks = 25
 	logDirectory    = "log"
 )
 
@@ -75,6 +72,8 @@ type Status struct {
 	ClusterID, ID, Term, Leader uint64
 	// LeaderAddress is the client address of the leader, if known.
 	LeaderAddress string
+	// LeaderPeerAddress is set if the leader accepts requests there.
+	LeaderPeerAddress string
 	// Serving means that this replica leads and has applied all entries of earlier terms.
 	Serving bool
 	// InheritingTerm is Term, or 0 if the previous leader has let its read leases expire and transferred its role.
@@ -104,6 +103,7 @@ type Replica struct {
 	highWaterMark *highWaterMark
 	identityFile  *identityFile
 	storage       logStorage
+	serveRequests func(net.Conn)
 
 	status atomic.Pointer[Status]
 	// leaseExpiry is the boot time in nanoseconds until which no other leader can be elected.
@@ -132,14 +132,12 @@ type Replica struct {
 	members   []state.Member
 	// memberChange is the last membership change that this replica proposed.
 	memberChange entryID
-	// stableIndex is the last index written to the log. stalledTicks counts the ticks since then
-	// at which it was below the commit index.
-	stableIndex  uint64
-	stalledTicks int
-	hellos       map[uint64]peer.Hello
-	links        map[uint64]*peerLink
-	unflushed    []*peer.Sender
-	deferred     deferredAppends
+	// stableIndex is the last index written to the log.
+	stableIndex uint64
+	hellos      map[uint64]peer.Hello
+	links       map[uint64]*peerLink
+	unflushed   []*peer.Sender
+	deferred    deferredAppends
 
 	appendQueue, applyQueue storageQueue
 	// isApplyDue makes a follower apply. It does so once per tick, while its caches are warm.
@@ -148,6 +146,7 @@ type Replica struct {
 
 	recoveryState
 	electionState
+	diskStallState
 	transferState
 	leaseState
 	proposalState
@@ -210,8 +209,10 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	return replica, nil
 }
 
-// Run serves peers on listener until the context of Open ends or a fatal error occurs.
-func (replica *Replica) Run(listener net.Listener) error {
+// Run serves peers on listener until the context of Open ends or a fatal error occurs. It passes the connections with
+// forwarded requests to serveRequests, which must not block.
+func (replica *Replica) Run(listener net.Listener, serveRequests func(net.Conn)) error {
+	replica.serveRequests = serveRequests
 	replica.workers.Go(func() { replica.acceptPeers(listener) })
 	err := replica.recoverIdentity()
 	if err == nil {
@@ -283,9 +284,7 @@ func (replica *Replica) startRaft() error {
 		defer ticker.Stop()
 		for ; replica.ctx.Err() == nil; <-ticker.C {
 			replica.driveRaft(func() {
-				if replica.stableIndex < replica.hardState.Commit {
-					replica.stalledTicks++
-				}
+				replica.countStalledTick()
 				replica.isApplyDue = true
 				replica.tickRaft()
 				replica.updateLease()
@@ -327,6 +326,9 @@ func (replica *Replica) publishStatus() {
 		ClusterID: replica.clusterID, ID: replica.id, Term: replica.hardState.Term, Leader: replica.leader,
 		LeaderAddress: replica.hellos[replica.leader].ClientAddress, Recovery: replica.recovery, Changed: previous.Changed,
 		Serving: replica.isLeader() && replica.applied.Term == replica.hardState.Term,
+	}
+	if hello := replica.hellos[replica.leader]; hello.AcceptsRequests {
+		next.LeaderPeerAddress = hello.PeerAddress
 	}
 	if next.Term != replica.successorTerm {
 		next.InheritingTerm = next.Term

@@ -47,9 +47,10 @@ func (replica *Replica) withTransferDirectory(use func(directory string) error) 
 	return errors.Join(use(directory), os.RemoveAll(directory))
 }
 
-// WriteArchive exports the applied state, calls begin with its metadata, and writes it to output.
+// WriteArchive exports the applied state, calls begin with its metadata, and writes it to output. If the state is
+// damaged, the replica stops, so that one with an intact state leads.
 func (replica *Replica) WriteArchive(output io.Writer, begin func(state.Metadata) error) error {
-	return replica.withTransferDirectory(func(directory string) error {
+	err := replica.withTransferDirectory(func(directory string) error {
 		directory = filepath.Join(directory, "export")
 		metadata, err := replica.Engine.Export(directory)
 		if err == nil {
@@ -60,6 +61,10 @@ func (replica *Replica) WriteArchive(output io.Writer, begin func(state.Metadata
 		}
 		return state.WriteArchive(output, directory)
 	})
+	if errors.Is(err, state.ErrCorrupt) {
+		replica.fail(fmt.Errorf("%w; empty the data directory to copy the state from the other replicas", err))
+	}
+	return err
 }
 
 // startSnapshotTransfer sends the current state in place of message. The caller holds mutex.
@@ -120,6 +125,9 @@ func (replica *Replica) receiveSnapshot(connection *peer.Connection) error {
 	return replica.withTransferDirectory(func(directory string) error {
 		if err := state.ExtractArchive(connection, directory); err != nil {
 			return err
+		}
+		if err := state.VerifyIndex(directory, getSnapshotID(message.Snapshot).Index); err != nil {
+			return fmt.Errorf("verify the received snapshot: %w", err)
 		}
 		message.Snapshot.Data = []byte(directory)
 		replica.driveRaft(func() { replica.stepPeerMessage(message) })

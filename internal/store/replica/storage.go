@@ -145,7 +145,7 @@ func (replica *Replica) appendGroup(messages []*raftpb.Message) error {
 	replica.mutex.Unlock()
 	replica.driveRaftAndWork(mayBlock, func() {
 		replica.stableIndex, _ = replica.storage.LastIndex() // never fails
-		replica.stalledTicks, replica.appendQueue.isClaimed = 0, false
+		replica.stalledTicks, replica.logWriteTicks, replica.appendQueue.isClaimed = 0, 0, false
 		for _, message := range messages {
 			replica.deliverResponses(message)
 		}
@@ -164,7 +164,7 @@ func (replica *Replica) runCheckpointer() error {
 		case <-replica.checkpointRequests:
 		}
 		start, savedBytes := time.Now(), replica.uncheckpointedBytes.Load()
-		if savedBytes == 0 && !replica.hasUnsavedMembers() {
+		if savedBytes == 0 && !replica.hasUnsavedMembers() && !replica.Engine.IsCacheOverBudget() {
 			continue
 		}
 		index, err := replica.Engine.WriteCheckpoint(state.CheckpointHooks{

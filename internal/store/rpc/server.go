@@ -69,9 +69,8 @@ func (server *Server) SetFastPath(fullMethod string, fastPath FastPath) {
 	server.methods[fullMethod].fastPath = fastPath
 }
 
-// Serve accepts connections until ctx ends, and returns after all handlers have. It closes listener.
+// Serve accepts connections until ctx ends, and closes listener.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) {
-	defer server.goroutines.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
 		socket, err := listener.Accept()
@@ -82,10 +81,18 @@ func (server *Server) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		server.goroutines.Go(func() {
-			if err := server.serveConnection(ctx, socket); !errors.Is(err, io.EOF) && ctx.Err() == nil {
-				slog.Info("client connection failed", "remote_address", socket.RemoteAddr(), "error", err)
-			}
-		})
+		server.StartConnection(ctx, socket)
 	}
+}
+
+// WaitForHandlers returns once all connections have ended. It follows Serve and all calls of StartConnection.
+func (server *Server) WaitForHandlers() { server.goroutines.Wait() }
+
+// StartConnection serves socket until ctx ends, and then closes it.
+func (server *Server) StartConnection(ctx context.Context, socket net.Conn) {
+	server.goroutines.Go(func() {
+		if err := server.serveConnection(ctx, socket); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			slog.Info("client connection failed", "remote_address", socket.RemoteAddr(), "error", err)
+		}
+	})
 }

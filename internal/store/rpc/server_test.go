@@ -65,7 +65,10 @@ func startEchoServer(t *testing.T) (*grpc.ClientConn, <-chan error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(t.Context(), listener) })
+	serving.Go(func() {
+		server.Serve(t.Context(), listener)
+		server.WaitForHandlers()
+	})
 	t.Cleanup(serving.Wait)
 	client, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(defaultWindow), grpc.WithStaticConnWindowSize(defaultWindow))

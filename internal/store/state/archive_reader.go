@@ -13,7 +13,10 @@ import (
 )
 
 // ArchiveReader reads the keys in the output of WriteArchive without extracting it.
-type ArchiveReader struct{ db *pebble.DB }
+type ArchiveReader struct {
+	db    *pebble.DB
+	files archiveFileSystem
+}
 
 // archiveFileSystem has an empty file for each member of an archive, and redirects its reads to the archive.
 type archiveFileSystem struct {
@@ -77,8 +80,24 @@ func OpenArchive(input *io.SectionReader) (*ArchiveReader, error) {
 			return nil, err
 		}
 	}
-	db, err := pebble.Open("", &pebble.Options{FS: files, ReadOnly: true, Logger: pebbleLogger{pebble.DefaultLogger}})
-	return &ArchiveReader{db}, err
+	db, err := openReadOnly(files, "")
+	return &ArchiveReader{db, files}, err
+}
+
+// IsArchive reports whether input starts like the output of WriteArchive, and not like a backup of etcd.
+func IsArchive(input *io.SectionReader) bool {
+	_, err := tar.NewReader(io.NewSectionReader(input, 0, input.Size())).Next()
+	return err == nil
+}
+
+// VerifyTables checks all block checksums.
+func (archive *ArchiveReader) VerifyTables() error {
+	for name := range archive.files.members {
+		if err := verifyFile(archive.files, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Scan visits the keys in [start, end) in order, until visit returns false. key and value are valid only during a visit.

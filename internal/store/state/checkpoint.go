@@ -79,6 +79,17 @@ func (engine *Engine) WriteCheckpoint(hooks CheckpointHooks) (uint64, error) {
 	return engine.checkpointIndex, err
 }
 
+// IsCacheOverBudget reports whether WriteCheckpoint has to shrink the cache, which reads alone can fill.
+func (engine *Engine) IsCacheOverBudget() bool {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	return engine.exceedsBudget()
+}
+
+func (engine *Engine) exceedsBudget() bool {
+	return engine.cache.recordBytes > engine.options.RecordCacheBytes
+}
+
 func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 	reportDurable := func() {
 		if hooks.ReportDurable != nil {
@@ -86,7 +97,7 @@ func (engine *Engine) writeCheckpointLocked(hooks CheckpointHooks) error {
 		}
 	}
 	engine.mutex.Lock()
-	if failure := engine.failure; failure != nil || engine.metadata.Index == engine.checkpointIndex {
+	if failure := engine.failure; failure != nil || engine.metadata.Index == engine.checkpointIndex && !engine.exceedsBudget() {
 		engine.mutex.Unlock()
 		if failure == nil {
 			reportDurable()

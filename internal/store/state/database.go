@@ -103,12 +103,12 @@ func (pebbleLogger) Infof(format string, arguments ...any) {
 	slog.Debug(fmt.Sprintf(format, arguments...))
 }
 
-func openDatabase(directory string, blockCacheBytes int64) (*database, error) {
+func openDatabase(directory string, blockCacheBytes int64, reads *readMonitor) (*database, error) {
 	var descriptorLimit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
 		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	files := &pacedFileSystem{FS: vfs.Default}
+	files := &pacedFileSystem{FS: monitoredFileSystem{vfs.Default, reads}}
 	options := &pebble.Options{
 		FS:                         files,
 		DisableWAL:                 true,

@@ -28,6 +28,13 @@ const eagerPublishCount = 4096
 // sample favors the keys that are read most.
 const maxAdmissionRate = 100
 
+// maxAdmissionFactor times its budget is the size of the cache from which readers add nothing until a checkpoint has
+// shrunk it. That size is at least minAdmissionBytes.
+const (
+	maxAdmissionFactor = 2
+	minAdmissionBytes  = 64 << 10
+)
+
 var errClosed = errors.New("state engine is closed")
 
 // Options sizes an Engine.
@@ -76,6 +83,7 @@ type Engine struct {
 	admissions *rate.Limiter
 	loads      loadQueue
 	misses     missHistory
+	reads      readMonitor
 
 	checkpointMutex sync.Mutex
 	checkpointIndex uint64
@@ -144,7 +152,7 @@ func RemoveDatabases(directory string) error {
 
 // switchDatabase replaces all state with the database in directory. The caller holds checkpointMutex.
 func (engine *Engine) switchDatabase(directory string) error {
-	db, err := openDatabase(directory, engine.options.BlockCacheBytes)
+	db, err := openDatabase(directory, engine.options.BlockCacheBytes, &engine.reads)
 	if err != nil {
 		return err
 	}
@@ -215,6 +223,9 @@ func (engine *Engine) readView(operation *wire.Operation, buffer []byte, isInlin
 	disk.closeIterator()
 	if disk.err != nil {
 		return reader.Buffer, disk.err
+	}
+	if current.recordBytes > max(maxAdmissionFactor*engine.options.RecordCacheBytes, minAdmissionBytes) {
+		return reader.Buffer, err
 	}
 	engine.admitRepeatedMisses(current, reader.missedRecords)
 	if miss := reader.lastMiss; miss.start != "" && engine.admissions.Allow() {

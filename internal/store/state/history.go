@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -231,10 +232,20 @@ func (history *History) GetRevision() int64 {
 // TakeEvents returns the queued events of watch, which are complete up to revision. If
 // compactRevision is not 0, events were lost and the watch must be removed.
 func (history *History) TakeEvents(watch *Watch) (events []*mvccpb.Event, revision, compactRevision int64) {
+	return history.TakeEventsUpTo(watch, math.MaxInt64)
+}
+
+// TakeEventsUpTo is TakeEvents, but leaves the events after maxRevision queued.
+func (history *History) TakeEventsUpTo(watch *Watch, maxRevision int64) (events []*mvccpb.Event, revision, compactRevision int64) {
 	history.mutex.Lock()
 	pending := watch.pending
-	revision, compactRevision = history.revision, watch.compactRevision
+	revision, compactRevision = min(history.revision, maxRevision), watch.compactRevision
 	watch.pending, watch.pendingBytes = nil, 0
+	count := sort.Search(len(pending), func(index int) bool { return pending[index].revision > maxRevision })
+	for _, later := range pending[count:] {
+		history.queueEvent(watch, later)
+	}
+	pending = pending[:count]
 	history.mutex.Unlock()
 	for _, current := range pending {
 		converted := &mvccpb.Event{}

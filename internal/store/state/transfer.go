@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
@@ -29,13 +30,16 @@ func (engine *Engine) Export(directory string) (Metadata, error) {
 	if err != nil {
 		return Metadata{}, err
 	}
-	return metadata, engine.db.Checkpoint(directory)
+	if err := engine.db.Checkpoint(directory); err != nil {
+		return Metadata{}, markCorruption(err)
+	}
+	return metadata, VerifyIndex(directory, metadata.Index)
 }
 
-// WriteArchive writes an exported directory as a tar stream.
+// WriteArchive writes an exported directory as a tar stream. It fails with ErrCorrupt before a damaged table.
 func WriteArchive(output io.Writer, directory string) error {
 	archive := tar.NewWriter(output)
-	if err := archive.AddFS(os.DirFS(directory)); err != nil {
+	if err := archive.AddFS(verifiedDirectory(directory)); err != nil {
 		return err
 	}
 	if err := archive.WriteHeader(&tar.Header{Name: archiveEndName, Mode: 0o600}); err != nil {
@@ -48,7 +52,7 @@ func WriteArchive(output io.Writer, directory string) error {
 // otherwise indistinguishable from a complete one.
 const archiveEndName = "END"
 
-// ExtractArchive durably extracts the output of WriteArchive into an existing empty directory.
+// ExtractArchive durably extracts the output of WriteArchive into an existing empty directory, and verifies its tables.
 func ExtractArchive(input io.Reader, directory string) error {
 	archive := tar.NewReader(input)
 	for {
@@ -65,7 +69,11 @@ func ExtractArchive(input io.Reader, directory string) error {
 		if header.Typeflag != tar.TypeReg || header.Name != filepath.Base(header.Name) {
 			return fmt.Errorf("snapshot archive has an unexpected entry %q", header.Name)
 		}
-		if err := durable.WriteFile(filepath.Join(directory, header.Name), archive); err != nil {
+		path := filepath.Join(directory, header.Name)
+		if err = durable.WriteFile(path, archive); err == nil {
+			err = verifyFile(vfs.Default, path)
+		}
+		if err != nil {
 			return fmt.Errorf("extract %q from snapshot archive: %w", header.Name, err)
 		}
 	}

@@ -290,6 +290,7 @@ func (current *tree) removeBelow(link **node, path []int) {
 			target = current.makeWritable(link)
 			current.makeWritable(&target.children[left]).appendSlots(target.children[left+1])
 			target.removeSlots(left+1, left+2)
+			target.updateGapBit(left)
 			return
 		}
 	}

@@ -1,0 +1,77 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/leasefs/leasefs/test/knownbug"
+)
+
+// readValueWithin retries a linearizable read of "key" until timeout.
+func (replica *testReplica) readValueWithin(t *testing.T, timeout time.Duration) (string, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		response, err := pb.NewKVClient(replica.connection).Range(ctx, &pb.RangeRequest{Key: []byte("key")})
+		if err == nil {
+			require.Len(t, response.Kvs, 1)
+			return string(response.Kvs[0].Value), nil
+		} else if ctx.Err() != nil {
+			return "", err
+		}
+	}
+}
+
+// A rebooted replica cannot tell its intact disk from one that was rolled back, so it waits for every other voter.
+func TestIntactMajorityServesAfterAReboot(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	survivor, others := cluster.findRoles()
+	survivor.putKey(t, "key", "value")
+	others[0].process.Kill()
+	others[1].process.Terminate()
+	others[1].simulateReboot(t)
+	cluster.startReplica(others[1])
+	_, err := others[1].readValueWithin(t, 5*time.Second)
+	knownbug.ExpectFailure(t, err)
+
+	cluster.startReplica(others[0])
+	survivor.requireValue(t, "key", "value")
+}
+
+// The image of a running machine has its runtime directory too, so the replica finds its old log confirmed.
+func TestWriteSurvivesTheResumeOfAMachineImage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "LEASEFS_CHECKPOINT_INTERVAL=1h")
+	leader, followers := cluster.findRoles()
+	resumed, lagging := followers[0], followers[1]
+	leader.putKey(t, "key", "old")
+	cluster.requireEqualStates()
+	lagging.process.Kill()
+	resumed.process.Kill()
+	image, log := t.TempDir(), filepath.Join(resumed.directory, "log")
+	copyDirectory(t, log, filepath.Join(image, "log"))
+	copyDirectory(t, resumed.runtimeDirectory, filepath.Join(image, "run"))
+	cluster.startReplica(resumed)
+	leader.putKey(t, "key", "new")
+	leader.process.Kill()
+	resumed.process.Kill()
+	copyDirectory(t, filepath.Join(image, "log"), log)
+	copyDirectory(t, filepath.Join(image, "run"), resumed.runtimeDirectory)
+	require.NoError(t, os.Chmod(resumed.runtimeDirectory, 0o700))
+
+	cluster.startReplica(resumed)
+	cluster.startReplica(lagging)
+	var violation error
+	if value, err := lagging.readValueWithin(t, 30*time.Second); err == nil && value != "new" {
+		violation = fmt.Errorf("the key has the value %q, expected the acknowledged value \"new\"", value)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

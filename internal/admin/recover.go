@@ -23,10 +23,8 @@ const (
 )
 
 // RecoverVolume prepares a volume whose store was restored from a backup. It fences the members
-// that the backup records, and skips the incarnation ids that may have been issued since, so that no
+// that the backup or the disk records, and skips the incarnation ids that may have been issued since, so that no
 // inode number or fence key is used twice.
-//
-// Members that joined after the backup are unknown, so the caller must have stopped them.
 func RecoverVolume(ctx context.Context, config membership.Config) error {
 	offline, err := startRecovery(ctx, config, "recover")
 	if err != nil {
@@ -38,6 +36,9 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 
 // startRecovery fences all members, and locks the volume for command.
 func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, error) {
+	if err := membership.RestoreLostMembers(ctx, config); err != nil {
+		return nil, err
+	}
 	members, err := membership.ListMembers(ctx, config.Client)
 	if err != nil {
 		return nil, err

@@ -57,6 +57,12 @@ func (d *Device) WriteSuperblock(superblock Superblock) error {
 	return d.WriteAt(encodeSuperblock(superblock), 0)
 }
 
+// FindVolumeUUID returns the UUID in block, if that is an intact superblock.
+func FindVolumeUUID(block []byte) (id uuid.UUID, exists bool) {
+	superblock, err := decodeSuperblock(block)
+	return superblock.UUID, err == nil
+}
+
 func encodeSuperblock(superblock Superblock) []byte {
 	block := AllocateAligned(BlockSize)
 	copy(block, superblockMagic)

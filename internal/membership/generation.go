@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // GenerationInterval is the time between two advances of the generation by the oldest member.
@@ -19,21 +20,44 @@ const GenerationInterval = time.Second
 // ErrStoreRestored is meta.ErrStoreRestored.
 var ErrStoreRestored = meta.ErrStoreRestored
 
+// ErrDiskReformatted reports a disk that was formatted through another store.
+var ErrDiskReformatted = errors.New("the disk was formatted again")
+
 // DiskReader reads whole blocks of the volume's disk.
 type DiskReader interface {
 	ReadAt(buffer []byte, offset int64) error
 }
 
-// ReadStamp returns the newest generation stamp on the disk. A hung disk does not delay it past the end of ctx.
+// ReadStamp returns the newest generation stamp on the disk.
 func ReadStamp(ctx context.Context, device DiskReader, volume meta.Volume) (meta.GenerationStamp, error) {
-	slots, done := disk.AllocateAligned(meta.StampLength), make(chan error, 1)
-	go func() { done <- device.ReadAt(slots, meta.StampOffset) }()
+	slots, err := readBlocks(ctx, device, meta.StampOffset, meta.StampLength)
+	if err != nil {
+		return meta.GenerationStamp{}, err
+	}
+	return volume.DecodeStamps(slots), nil
+}
+
+// readBlocks returns at the end of ctx even if the disk hangs.
+func readBlocks(ctx context.Context, device DiskReader, offset int64, length int) ([]byte, error) {
+	blocks, done := disk.AllocateAligned(length), make(chan error, 1)
+	go func() { done <- device.ReadAt(blocks, offset) }()
 	select {
 	case <-ctx.Done():
-		return meta.GenerationStamp{}, fmt.Errorf("wait for the disk: %w", ctx.Err())
+		return nil, fmt.Errorf("wait for the disk: %w", ctx.Err())
 	case err := <-done:
-		return volume.DecodeStamps(slots), err
+		return blocks, err
 	}
+}
+
+// checkNotReformatted returns ErrDiskReformatted if the disk has the superblock of another volume.
+func checkNotReformatted(ctx context.Context, device DiskReader, volume meta.Volume) error {
+	block, err := readBlocks(ctx, device, 0, disk.BlockSize)
+	if err != nil {
+		return err
+	} else if id, exists := disk.FindVolumeUUID(block); exists && id != volume.UUID {
+		return fmt.Errorf("%w: it has volume %s instead of %s", ErrDiskReformatted, id, volume.UUID)
+	}
+	return nil
 }
 
 // CheckNotRestored returns ErrStoreRestored if the volume needs the recover command. It also fails
@@ -49,6 +73,9 @@ func CheckNotRestored(ctx context.Context, client *kv.Client, device DiskReader,
 // stamp proves that the store has lost commits. Only a caller that has passed this check advances the
 // generation, so unlike the store's revision it cannot catch up.
 func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) (stored meta.GenerationStamp, revision int64, err error) {
+	if err := checkNotReformatted(ctx, device, volume); err != nil {
+		return stored, 0, err
+	}
 	stamp, err := ReadStamp(ctx, device, volume)
 	if err != nil {
 		return stored, 0, err
@@ -75,7 +102,7 @@ func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
 	}
 	defer i.advancing.Unlock()
 	stamp, revision, err := readGeneration(ctx, i.Client, i.Disk, i.volume)
-	if errors.Is(err, ErrStoreRestored) {
+	if errors.Is(err, ErrStoreRestored) || errors.Is(err, ErrDiskReformatted) {
 		slog.Error("leaving the volume", "incarnation", i.ID, "error", err)
 		i.end()
 	}
@@ -93,16 +120,43 @@ func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
 	if err := i.Writer.Write(stamp.GetOffset(), [][]byte{i.volume.EncodeStamp(stamp)}); err != nil {
 		return fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
 	}
-	return nil
+	if !i.hasSlot.Load() {
+		err = i.writeSlot(stamp.Generation)
+		i.hasSlot.Store(err == nil)
+	}
+	return err
 }
 
-// TryAdvanceGeneration is AdvanceGeneration after a join or before a leave, which a disk that refuses
-// writes must not prevent. The next periodic advance makes up for a failure.
+// TryAdvanceGeneration is AdvanceGeneration after a join, which a disk that refuses writes must not prevent.
+// After a failure it retries in the background.
 func (i *Incarnation) TryAdvanceGeneration(ctx context.Context) {
+	if i.advanceWithTimeout(ctx) {
+		return
+	}
+	go func() {
+		for wait.Sleep(i.Lifetime, GenerationInterval) == nil && !i.hasSlot.Load() {
+			_ = i.AdvanceGeneration(i.Lifetime) // The first failure was logged.
+		}
+	}()
+}
+
+// TryRecordLeave advances the generation and records the leave on the disk, unless that refuses writes.
+// The incarnation must write no more data.
+func (i *Incarnation) TryRecordLeave(ctx context.Context) {
+	if !i.advanceWithTimeout(ctx) {
+		return
+	} else if err := i.writeSlot(0); err != nil {
+		slog.Warn("cannot record the leave", "error", err)
+	}
+}
+
+func (i *Incarnation) advanceWithTimeout(ctx context.Context) (hasAdvanced bool) {
 	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
 	defer cancel()
 	defer context.AfterFunc(i.Lifetime, cancel)()
-	if err := i.AdvanceGeneration(ctx); err != nil && i.Lifetime.Err() == nil {
+	err := i.AdvanceGeneration(ctx)
+	if err != nil && i.Lifetime.Err() == nil {
 		slog.Warn("cannot advance the generation", "error", err)
 	}
+	return err == nil
 }

@@ -63,6 +63,8 @@ type Incarnation struct {
 	renewed atomic.Pointer[chan struct{}]
 	// advancing keeps a leave and a periodic AdvanceGeneration from conflicting. No other lock is held when it is taken.
 	advancing wait.Mutex
+	// hasSlot is set once the disk has a meta.MemberSlot of the incarnation.
+	hasSlot atomic.Bool
 	// revoked has the ids of members that are known to be gone.
 	revoked idSet
 

@@ -72,7 +72,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := checkLivePeer(ctx, config, peers); err != nil {
 		return nil, err
 	}
-	id, err := issueID(ctx, config.Client, volume)
+	id, err := issueID(ctx, config.Client, volume, peers)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 }
 
 // issueID returns an id that no other caller gets. A lost reply only skips an id.
-func issueID(ctx context.Context, client *kv.Client, volume meta.Volume) (uint64, error) {
+func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, peers []Member) (uint64, error) {
 	key := meta.ClassIncarnation.Key()
 	for backoff := time.Millisecond; ; {
 		start := time.Now()
@@ -163,15 +163,16 @@ func issueID(ctx context.Context, client *kv.Client, volume meta.Volume) (uint64
 		if err != nil {
 			return 0, err
 		}
-		if lastID >= meta.MaxIncarnation {
+		id := selectID(lastID, peers)
+		if id > meta.MaxIncarnation {
 			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
 		}
 		var operation kv.Operation
 		state.RequireUnchanged(&operation)
 		operation.RequireRevision(key, state.Counter.ModRevision)
-		operation.Put(key, meta.EncodeCounter(lastID+1, state.Volume.FormatVersion))
+		operation.Put(key, meta.EncodeCounter(id, state.Volume.FormatVersion))
 		if _, err := client.Apply(ctx, &operation); !errors.Is(err, kv.ErrConflict) {
-			return lastID + 1, err
+			return id, err
 		}
 		// Only one of the attempts that overlap succeeds, so the backoff follows their duration.
 		backoff = min(2*max(backoff, time.Since(start)), maxIssueBackoff)

@@ -95,10 +95,11 @@ func eraseVolume(ctx context.Context, client *kv.Client) error {
 	counterKey := meta.ClassIncarnation.Key()
 	var operation kv.Operation
 	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+	operation.RequireRevision(meta.ClassOfflineLock.Key(), 0)
 	operation.DeleteSpan(kv.Span{Start: "\x00", End: counterKey})
 	operation.DeleteSpan(kv.Span{Start: counterKey + "\x00", End: "\xff"})
 	if _, err := client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
-		return errors.New("a node joined the volume during the format")
+		return errors.New("a node joined the volume during the format, or an offline command has locked the volume")
 	} else if err != nil {
 		return err
 	}

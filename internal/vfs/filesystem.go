@@ -125,7 +125,7 @@ func (fs *FileSystem) Close(ctx context.Context) error {
 	s := fs.session.Load()
 	context.AfterFunc(ctx, s.End)
 	publishErr := s.publishAll(ctx)
-	s.TryAdvanceGeneration(ctx)
+	s.TryRecordLeave(ctx)
 	fs.stop()
 	s.End()
 	<-fs.stopped
@@ -204,7 +204,7 @@ func (fs *FileSystem) replaceSession(lost *session) *session {
 		}
 		slog.Error("cannot join the volume again", "error", err)
 		// A failure that a retry will repeat must not leave calls waiting without end.
-		lost.isAwaitingRejoin.Store(!errors.Is(err, kv.ErrStoreRolledBack) && !errors.Is(err, membership.ErrStoreRestored))
+		lost.isAwaitingRejoin.Store(!errors.Is(err, kv.ErrStoreRolledBack) && !errors.Is(err, membership.ErrStoreRestored) && !errors.Is(err, membership.ErrDiskReformatted))
 		if !lost.isAwaitingRejoin.Load() {
 			fs.stop()
 		}

@@ -87,7 +87,7 @@ func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) 
 	if !s.isMember[incarnation] {
 		s.failf("P4: incarnation %d wrote block %d after its locks were revoked", incarnation, firstBlock)
 	}
-	if firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.StampOffset && blockCount == 1 {
+	if firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.MemberSlotsOffset && blockCount == 1 {
 		return
 	}
 	for area := s.volume.GetArea(firstBlock); area <= s.volume.GetArea(firstBlock+blockCount-1); area++ {

@@ -1,0 +1,76 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// selectID returns the first id after lastID whose slot no peer has, or the next id if peers have all slots.
+func selectID(lastID uint64, peers []Member) uint64 {
+	for id := lastID + 1; id <= lastID+meta.MemberSlotCount; id++ {
+		if !slices.ContainsFunc(peers, func(peer Member) bool { return peer.Incarnation%meta.MemberSlotCount == id%meta.MemberSlotCount }) {
+			return id
+		}
+	}
+	return lastID + 1
+}
+
+// writeSlot records the incarnation on the disk. A generation of 0 records its leave.
+func (i *Incarnation) writeSlot(generation uint64) error {
+	slot := meta.MemberSlot{Generation: generation, Member: meta.Member{
+		Incarnation: i.ID, NodeName: i.NodeName, Version: i.Version, FenceIdentity: i.Writer.Identity(), HasMarker: true,
+	}}
+	value, err := i.volume.EncodeMemberSlot(slot)
+	if err == nil {
+		err = i.Writer.Write(slot.GetOffset(), [][]byte{value})
+	}
+	if err != nil {
+		return fmt.Errorf("record incarnation %d on the disk: %w", i.ID, err)
+	}
+	return nil
+}
+
+// RestoreLostMembers adds a member without a lease for each node that joined after the backup from which the store
+// was restored, and has not left cleanly. It adds none that the store already records as fenced.
+func RestoreLostMembers(ctx context.Context, config Config) error {
+	volume, _, err := meta.ReadVolume(ctx, config.Client)
+	if err != nil {
+		return err
+	}
+	// A slot is written after its generation has committed, so the disk is read first.
+	blocks, err := readBlocks(ctx, config.Disk, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	if err != nil {
+		return err
+	}
+	pair, err := config.Client.ReadKey(ctx, meta.ClassGeneration.Key())
+	if err != nil {
+		return err
+	}
+	generation, _ := meta.DecodeNumber(pair.Value) // A counter that does not decode counts as 0.
+	slots := volume.DecodeMemberSlots(blocks)
+	for _, slot := range slots {
+		if slot.Generation <= generation || hasSuccessor(slot, slots) {
+			continue
+		}
+		var operation kv.Operation
+		operation.RequireRevision(meta.ClassGeneration.Key(), pair.ModRevision)
+		operation.RequireRevision(meta.ClassMember.Key(slot.Incarnation), 0)
+		operation.RequireRevision(meta.ClassTombstone.Key(slot.Incarnation), 0)
+		operation.Put(meta.ClassMember.Key(slot.Incarnation), slot.Encode())
+		if _, err := config.Client.Apply(ctx, &operation); ignoreConflict(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasSuccessor reports whether a later incarnation has reused the fence identity of slot, which requires its end.
+func hasSuccessor(slot meta.MemberSlot, slots []meta.MemberSlot) bool {
+	return slot.FenceIdentity.IsReusable() && slices.ContainsFunc(slots, func(other meta.MemberSlot) bool {
+		return other.Incarnation > slot.Incarnation && other.NodeName == slot.NodeName
+	})
+}

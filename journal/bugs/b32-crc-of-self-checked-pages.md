@@ -1,0 +1,8 @@
+# B32: files returned other files' bytes after a store restore
+
+- **Found by** the independent test of snapshots, backup and repair.
+- **Symptom.** 80 of 100 files had the content of later files, and `recover --checksums` reported nothing.
+- **Cause.** All data of one length whose pages end in their own CRC32C has the same CRC32C.
+- **Fix.** New chunks store 32 bits of XXH64. A reader also accepts the CRC32C, so old chunks need no flag. Older nodes cannot read new chunks, so the format version is 3. That also covers the preallocation records, which an independent test found unreadable for 0.4.0.
+- **Test.** `TestReusedBlockIsDetectedForPagesThatEndInTheirCRC`, `TestVolumeOfEachVersionOpensWhole`.
+- **Cost and limits.** Old chunks keep the weakness until they are rewritten, and their reads compute both sums. Random damage passes with a probability of 2^-31. The upgrade needs all nodes unmounted.

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+)
+
+func TestRecoverFencesANodeThatJoinedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startSmallCluster(t, localcluster.StoreBuiltin), t.TempDir()+"/backup"
+	cluster.GetNode(0).Terminate()
+	cluster.Run("store", "backup", backup).RequireSuccess(t)
+	startNode := func(name string) *harness.Process {
+		node := harness.StartProcess(t, nil, "mount", harness.CreateDirectory(t), "--dir", cluster.Directory, "--node-name", name)
+		harness.WaitUntil(t, name+" serves", func() bool { return strings.Contains(node.ReadLog(), "serving") })
+		return node
+	}
+	startNode("stopped").Terminate()
+	startNode("paused").Pause()
+	cluster.GetReplica(0).Kill()
+	defer restoreReplicas(t, cluster.GetState(), backup)()
+
+	result := cluster.Run("recover")
+	result.RequireSuccess(t)
+	require.Contains(t, result.Stderr, `"fenced a member" node=paused`)
+	require.NotContains(t, result.Stderr, "node=stopped")
+	require.NotContains(t, cluster.Run("recover").Stderr, "fenced a member")
+}
+
+// The disk gets a generation stamp only once a second, so it cannot show the loss of later commits.
+func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: localcluster.StoreBuiltin})
+	client, node, replica := connectToCluster(t, cluster), cluster.GetNode(0), cluster.GetReplica(0)
+	dataDirectory, copyDirectory := cluster.GetState().Replicas[0].DataDirectory, t.TempDir()
+	readGeneration := func() string {
+		pair, err := client.ReadKey(t.Context(), meta.ClassGeneration.Key())
+		require.NoError(t, err)
+		return string(pair.Value)
+	}
+	generation := readGeneration()
+	harness.WaitUntil(t, "a new generation", func() bool { return readGeneration() != generation })
+	node.Pause()
+	replica.Pause()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+	replica.Resume()
+	node.Resume()
+	writeFile(t, cluster.GetMount(0, "confirmed"), []byte("data"))
+	node.Kill()
+	replica.Kill()
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
+
+	var violation error
+	if result := cluster.Run("up", "--detach"); result.ExitCode != 0 {
+		result.RequireFailure(t, "leasefs recover")
+	} else if _, err := os.Stat(cluster.GetMount(0, "confirmed")); errors.Is(err, os.ErrNotExist) {
+		violation = errors.New("the rolled-back store mounts without recover, and lacks a closed file")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}

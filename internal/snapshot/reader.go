@@ -17,7 +17,7 @@ import (
 const (
 	cachedSegmentCount = 512
 	segmentKeysPerRead = 256
-	// readTimeout ends the wait for a quorum, during which the caller of a mount cannot be killed.
+	// readTimeout ends the wait for a quorum.
 	readTimeout = 30 * time.Second
 )
 

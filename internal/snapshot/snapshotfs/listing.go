@@ -28,8 +28,10 @@ func (n *node) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, sy
 }
 
 // Readdirent returns nil after the last entry.
-func (l *listing) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
-	entry, err := l.readNextEntry()
+func (l *listing) Readdirent(request context.Context) (*fuse.DirEntry, syscall.Errno) {
+	ctx, cancel := l.directory.watchCaller(request)
+	defer cancel()
+	entry, err := l.readNextEntry(ctx)
 	if err != nil {
 		return nil, l.directory.reportError(err)
 	} else if entry.Name == "" {
@@ -39,14 +41,14 @@ func (l *listing) Readdirent(context.Context) (*fuse.DirEntry, syscall.Errno) {
 	return &fuse.DirEntry{Name: entry.Name, Ino: entry.Number, Mode: entry.Type, Off: l.offset}, 0
 }
 
-func (l *listing) readNextEntry() (meta.Entry, error) {
+func (l *listing) readNextEntry(ctx context.Context) (meta.Entry, error) {
 	switch record := l.directory.record; l.offset {
 	case 0:
 		return meta.Entry{Name: ".", Number: record.Number, Type: syscall.S_IFDIR}, nil
 	case 1:
 		return meta.Entry{Name: "..", Number: max(record.Parent, meta.RootInode), Type: syscall.S_IFDIR}, nil
 	}
-	for pair, err := range l.directory.reader.Scan(l.directory.lifetime, l.remaining) {
+	for pair, err := range l.directory.reader.Scan(ctx, l.remaining) {
 		if err != nil {
 			return meta.Entry{}, err
 		}

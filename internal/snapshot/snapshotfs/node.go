@@ -16,12 +16,17 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/snapshot"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const cacheTimeout = time.Hour
+const (
+	cacheTimeout     = time.Hour
+	killPollInterval = 500 * time.Millisecond
+)
 
 // volume is what all nodes of a mount share.
 type volume struct {
@@ -44,7 +49,7 @@ type node struct {
 
 // NewServer returns the server for the FUSE connection of descriptor. Requests fail once ctx has ended.
 func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk, descriptor int) (*fuse.Server, error) {
-	root, err := (&volume{ctx, reader, device}).loadNode(meta.RootInode)
+	root, err := (&volume{ctx, reader, device}).loadNode(ctx, meta.RootInode)
 	if err != nil {
 		return nil, err
 	}
@@ -56,8 +61,25 @@ func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk
 	return fuse.NewServer(fs.NewNodeFS(root, options), fmt.Sprint("/dev/fd/", descriptor), &options.MountOptions)
 }
 
-func (v *volume) loadNode(number uint64) (*node, error) {
-	pair, err := snapshot.ReadKey(v.lifetime, v.reader, meta.ClassInode.Key(number))
+// watchCaller returns a context for a request that ends with the mount, or soon after its caller is killed.
+func (v *volume) watchCaller(request context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(v.lifetime)
+	caller, _ := fuse.FromContext(request)
+	thread := caller.Pid
+	timer := time.AfterFunc(killPollInterval, func() {
+		for ctx.Err() == nil && !procinfo.Host.IsKilled(thread) {
+			_ = wait.Sleep(ctx, killPollInterval)
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (v *volume) loadNode(ctx context.Context, number uint64) (*node, error) {
+	pair, err := snapshot.ReadKey(ctx, v.reader, meta.ClassInode.Key(number))
 	if err != nil {
 		return nil, err
 	}
@@ -68,22 +90,22 @@ func (v *volume) loadNode(number uint64) (*node, error) {
 	n := &node{volume: v, record: record, size: record.Size}
 	if record.IsDirectory() {
 		// One damaged segment has the times of many directories, whose files may be intact.
-		if err = n.loadDirectoryTimes(); errors.Is(err, meta.ErrCorrupt) {
+		if err = n.loadDirectoryTimes(ctx); errors.Is(err, meta.ErrCorrupt) {
 			slog.Warn("a directory of the snapshot has lost its times, and shows older ones", "inode", number, "error", err)
 			return n, nil
 		}
 	} else if record.SharedAppend {
-		err = n.loadAppends()
+		err = n.loadAppends(ctx)
 	}
 	return n, err
 }
 
-func (n *node) loadDirectoryTimes() error {
-	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassDirectoryTime.Key(n.record.Number))
+func (n *node) loadDirectoryTimes(ctx context.Context) error {
+	pair, err := snapshot.ReadKey(ctx, n.reader, meta.ClassDirectoryTime.Key(n.record.Number))
 	if err != nil {
 		return err
 	}
-	lateChange, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassLateChange.Key(n.record.Number))
+	lateChange, err := snapshot.ReadKey(ctx, n.reader, meta.ClassLateChange.Key(n.record.Number))
 	if err != nil {
 		return err
 	}
@@ -97,6 +119,8 @@ func (n *node) loadDirectoryTimes() error {
 func (n *node) reportError(err error) syscall.Errno {
 	if errors.Is(err, snapshot.ErrNotFound) {
 		return syscall.ESTALE
+	} else if errors.Is(err, context.Canceled) && n.lifetime.Err() == nil {
+		return syscall.EINTR // The caller was killed.
 	}
 	slog.Warn("cannot read from the snapshot", "path", "/"+n.Path(nil), "error", err)
 	return syscall.EIO
@@ -120,8 +144,10 @@ func (n *node) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 	return 0
 }
 
-func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.EntryKey(n.record.Number, name))
+func (n *node) Lookup(request context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	ctx, cancel := n.watchCaller(request)
+	defer cancel()
+	pair, err := snapshot.ReadKey(ctx, n.reader, meta.EntryKey(n.record.Number, name))
 	if err != nil {
 		return nil, n.reportError(err)
 	} else if !pair.Exists() {
@@ -131,7 +157,7 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	if err != nil {
 		return nil, n.reportError(err)
 	}
-	child, err := n.loadNode(entry.Number)
+	child, err := n.loadNode(ctx, entry.Number)
 	if err != nil {
 		return nil, n.reportError(err)
 	}

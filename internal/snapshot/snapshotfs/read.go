@@ -20,9 +20,9 @@ type extent struct {
 	chunk  meta.Chunk
 }
 
-func (n *node) loadAppends() error {
+func (n *node) loadAppends(ctx context.Context) error {
 	var appends []meta.Append
-	for pair, err := range n.reader.Scan(n.lifetime, meta.ClassAppend.GetSpan(n.record.Number)) {
+	for pair, err := range n.reader.Scan(ctx, meta.ClassAppend.GetSpan(n.record.Number)) {
 		if err != nil {
 			return err
 		}
@@ -50,18 +50,20 @@ func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, sys
 	return nil, fuse.FOPEN_KEEP_CACHE, 0
 }
 
-func (n *node) Read(_ context.Context, _ fs.FileHandle, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+func (n *node) Read(request context.Context, _ fs.FileHandle, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	ctx, cancel := n.watchCaller(request)
+	defer cancel()
 	start := min(uint64(offset), n.size)
 	destination = destination[:min(uint64(len(destination)), n.size-start)]
-	if err := n.readRange(destination, start); err != nil {
+	if err := n.readRange(ctx, destination, start); err != nil {
 		return nil, n.reportError(err)
 	}
 	return fuse.ReadResultData(destination), 0
 }
 
-func (n *node) readRange(destination []byte, start uint64) error {
+func (n *node) readRange(ctx context.Context, destination []byte, start uint64) error {
 	clear(destination)
-	extents, err := n.listExtents(start, start+uint64(len(destination)))
+	extents, err := n.listExtents(ctx, start, start+uint64(len(destination)))
 	if err != nil || len(extents) == 0 {
 		return err
 	}
@@ -78,18 +80,18 @@ func (n *node) readRange(destination []byte, start uint64) error {
 		contents.Release()
 	}
 	// The blocks of a deleted snapshot may have been reused, so this check follows the read.
-	return cmp.Or(n.reader.CheckExists(n.lifetime), err)
+	return cmp.Or(n.reader.CheckExists(ctx), err)
 }
 
 // listExtents returns those that have valid data from start to end.
-func (n *node) listExtents(start, end uint64) (extents []extent, err error) {
+func (n *node) listExtents(ctx context.Context, start, end uint64) (extents []extent, err error) {
 	addIfOverlapping := func(candidate extent) {
 		if max(start, candidate.offset) < min(end, candidate.offset+uint64(candidate.chunk.ValidLength)) {
 			extents = append(extents, candidate)
 		}
 	}
 	for index := start / meta.ExtentBlockSize; index*meta.ExtentBlockSize < min(end, n.record.Size); index++ {
-		extentBlock, err := n.readExtentBlock(index)
+		extentBlock, err := n.readExtentBlock(ctx, index)
 		if err != nil {
 			return nil, err
 		}
@@ -103,11 +105,11 @@ func (n *node) listExtents(start, end uint64) (extents []extent, err error) {
 	return extents, nil
 }
 
-func (n *node) readExtentBlock(index uint64) (meta.ExtentBlock, error) {
+func (n *node) readExtentBlock(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
 	if index == 0 {
 		return n.record.FirstExtentBlock, nil
 	}
-	pair, err := snapshot.ReadKey(n.lifetime, n.reader, meta.ClassExtentBlock.Key(n.record.Number, index))
+	pair, err := snapshot.ReadKey(ctx, n.reader, meta.ClassExtentBlock.Key(n.record.Number, index))
 	if err != nil || !pair.Exists() {
 		return nil, err
 	}

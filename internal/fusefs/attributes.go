@@ -63,14 +63,16 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		attributes, err = o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool { return false })
 	}
 	if err == nil && attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		err = o.fs.ConfirmCachedNames(interruption(cancel))
+		if err = o.applyDirectoryPermissions(interruption(cancel), &in.InHeader, &attributes); err == nil {
+			err = o.fs.ConfirmCachedNames(interruption(cancel))
+		}
 	}
 	isSizeLimited := false
 	if err == nil && inode == in.NodeId {
 		isSizeLimited, err = o.prepareSizeReply(interruption(cancel), &in.InHeader, &attributes)
 	}
 	if err != nil {
-		return toStatus(err)
+		return toStatus(o.describeReclaimedFile(interruption(cancel), &in.InHeader, err, out))
 	}
 	o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited)
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
@@ -160,6 +162,7 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	if name == capabilityXattr {
 		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid)
 	}
+	o.cachedACLs.noteRead(o.getInode(header.NodeId), name, xattrs)
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
 	if index < 0 {
 		return 0, fuse.ENODATA

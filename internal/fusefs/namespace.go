@@ -40,6 +40,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 		return err == nil && o.mayBeHiddenVictim(interruption(cancel), header.NodeId, &attributes)
 	})
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		o.dropReplacedACL(interruption(cancel), header, &attributes)
 		out.NodeId, err = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
 		return o.fillEntry(header, name, attributes, err, out)
 	}

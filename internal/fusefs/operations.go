@@ -35,6 +35,7 @@ type operations struct {
 	dentryMoves    sparse.Map[uint32, *dentryMove]
 	runningChanges runningChanges
 	parentLinks    parentLinks
+	cachedACLs     cachedACLs
 	lostLocks      lostLocks
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
@@ -112,6 +113,7 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	out.NodeId, out.Attr = cmp.Or(out.NodeId, attributes.Inode), convertAttributes(&attributes)
 	if out.IsDir() {
 		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
+		o.server.directories.NotePermissions(out.NodeId, getPermissions(&attributes))
 	}
 	out.SetEntryTimeout(o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}))
 	return fuse.OK

@@ -10,7 +10,8 @@ import (
 // Under a children lock the kernel gets a short timeout for a directory's attributes, which saves the permission
 // check of each path walk through it, but none for its name. Unlike a name, attributes can be withdrawn.
 
-const accessACLXattr = "system.posix_acl_access"
+// AccessACLXattr is the extended attribute with the access ACL.
+const AccessACLXattr = "system.posix_acl_access"
 
 // servedACLs is a set, with false positives, of the inodes whose access ACL the kernel may have cached.
 // It keeps that ACL if a LOOKUP finds the inode under a new name, until the attributes expire.
@@ -20,7 +21,7 @@ func (s *servedACLs) getSlot(inode uint64) *atomic.Bool { return &s[inode%uint64
 
 // NoteServedXattr precedes a reply with the value of an extended attribute.
 func (c *Cache) NoteServedXattr(inode uint64, name string) {
-	if name == accessACLXattr {
+	if name == AccessACLXattr {
 		c.grants.servedACLs.getSlot(inode).Store(true)
 	}
 }

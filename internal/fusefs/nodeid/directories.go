@@ -45,7 +45,8 @@ type directoryNode struct {
 	// isUnhashed means that a later lookup of entry has found no directory, so the kernel no longer finds the dentry by name.
 	isUnhashed bool
 	// boundAt is the monotonic time of the last lookup or rename that has led to entry.
-	boundAt time.Duration
+	boundAt     time.Duration
+	permissions permissionHistory
 }
 
 // Directories gives a directory a new node id when another node has renamed it.
@@ -60,8 +61,9 @@ type Directories struct {
 	aliasCount uint64
 	byID       map[uint64]*directoryNode
 	// byEntry has the nodes of each entry in the order of their last lookups.
-	byEntry map[Entry][]*directoryNode
-	byInode map[uint64][]*directoryNode
+	byEntry         map[Entry][]*directoryNode
+	byInode         map[uint64][]*directoryNode
+	rootPermissions permissionHistory
 }
 
 // AddLookup returns the node id for a reply that says that entry leads to the directory inode.

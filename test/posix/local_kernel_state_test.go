@@ -1,0 +1,184 @@
+package posix
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// checkRefusal returns a violation if a call has succeeded. It requires that a failure has the expected errno.
+func checkRefusal(t *testing.T, expected unix.Errno, err error) (violation error) {
+	t.Helper()
+	if err == nil {
+		return fmt.Errorf("the call succeeded, expected: %w", expected)
+	}
+	require.ErrorIs(t, err, expected)
+	return nil
+}
+
+// The kernel decides these calls without a request.
+func TestExclusionAcrossNodes(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	for name, create := range map[string]func(path string, mode uint32) error{"directory": unix.Mkdir, "FIFO": unix.Mkfifo} {
+		suite.Run("flock of a "+name, func(t *testing.T, a, b string) {
+			require.NoError(t, create(a+"/lock", 0o755))
+			tryLock := func(directory string) error {
+				return unix.Flock(int(testfs.OpenFile(t, directory+"/lock", unix.O_RDONLY|unix.O_NONBLOCK).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+			}
+			require.NoError(t, tryLock(a))
+			knownbug.ExpectFailure(t, checkRefusal(t, unix.EAGAIN, tryLock(b)))
+		})
+	}
+
+	suite.Run("F_SETLEASE", func(t *testing.T, a, b string) {
+		require.NoError(t, unix.Mknod(a+"/file", unix.S_IFREG|0o644, 0))
+		_, err := unix.FcntlInt(testfs.OpenFile(t, a+"/file", unix.O_RDONLY).Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+		if errors.Is(err, unix.EINVAL) {
+			t.Skip("this kernel grants no leases")
+		}
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, checkRefusal(t, unix.EAGAIN, testfs.TryOpen(b+"/file", unix.O_WRONLY|unix.O_NONBLOCK)))
+	})
+
+	suite.Run("a running program", func(t *testing.T, a, b string) {
+		testfs.RunScript(t, b, `cp "$(type -P sleep)" sleep`)
+		program := exec.Command("sh", "-c", `exec "$0" 600`, a+"/sleep")
+		require.NoError(t, program.Start())
+		defer program.Wait()         //nolint:errcheck // It ends by SIGKILL.
+		defer program.Process.Kill() //nolint:errcheck // It fails only after the exit.
+		harness.WaitUntil(t, "the program runs", func() bool {
+			path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", program.Process.Pid))
+			return filepath.Base(path) == "sleep"
+		})
+		knownbug.ExpectFailure(t, checkRefusal(t, unix.ETXTBSY, testfs.TryOpen(b+"/sleep", unix.O_WRONLY)))
+	})
+}
+
+// The kernel keeps a path and a watch with one dentry and node id.
+func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	// watch returns a function that reports a violation unless an event is queued.
+	watch := func(t *testing.T, path string, mask uint32) (checkEvent func() error) {
+		watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Close(watcher)) })
+		_, err = unix.InotifyAddWatch(watcher, path, mask)
+		require.NoError(t, err)
+		return func() error {
+			if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(watcher), Events: unix.POLLIN}}, 1000); count != 1 {
+				return fmt.Errorf("the watch of %q has no event %#x", path, mask)
+			}
+			return nil
+		}
+	}
+
+	suite.Run("getcwd follows a remote rename", func(t *testing.T, a, b string) {
+		var violation error
+		if output := testfs.RunScript(t, a, `mkdir old; cd old; mv "$1/old" "$1/new"; env pwd -P`, b); output != a+"/new\n" {
+			violation = fmt.Errorf("getcwd returned %q", output)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+
+	suite.Run("inotify reports a local create after a remote rename", func(t *testing.T, a, b string) {
+		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
+		require.NoError(t, os.Rename(b+"/old", b+"/new"))
+		testfs.WriteFile(t, a+"/new/output/file", "")
+		knownbug.ExpectFailure(t, checkEvent())
+	})
+
+	suite.Run("inotify reports a local rmdir that has waited", func(t *testing.T, a, b string) {
+		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/watched"), unix.IN_DELETE_SELF)
+		repeatConcurrently(t, 1, func(int) error {
+			time.Sleep(5 * time.Millisecond)
+			return unix.Stat(b+"/watched", new(unix.Stat_t))
+		})
+		require.NoError(t, os.Remove(a+"/watched"))
+		knownbug.ExpectIntermittentFailure(t, checkEvent())
+	})
+}
+
+// errorRecorder keeps the first error with one errno.
+type errorRecorder struct {
+	errno unix.Errno
+	first atomic.Pointer[error]
+}
+
+// filter returns err unless it has the errno.
+func (r *errorRecorder) filter(err error) error {
+	if errors.Is(err, r.errno) {
+		r.first.CompareAndSwap(nil, &err)
+		return nil
+	}
+	return err
+}
+
+func (r *errorRecorder) getFirst() error {
+	if first := r.first.Load(); first != nil {
+		return *first
+	}
+	return nil
+}
+
+// The kernel repeats a call only once, and a request can lack its thread id.
+func TestRacesThatOutlastTheKernelsRetry(t *testing.T) {
+	t.Parallel()
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("open with O_CREAT beside the creation of a FIFO", func(t *testing.T, a, b string) {
+			violations := errorRecorder{errno: unix.EEXIST}
+			repeatConcurrently(t, 2, func(worker int) error {
+				if worker == 0 {
+					return violations.filter(testfs.TryOpen(a+"/name", unix.O_RDWR|unix.O_CREAT))
+				}
+				_ = unix.Mkfifo(b+"/name", 0o644) // The other worker can have created the name.
+				return ignoreMissing(os.Remove(b + "/name"))
+			})
+			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+		})
+		if !suite.HidesCallers {
+			return
+		}
+
+		suite.Run("link beside the removal of an opened name", func(t *testing.T, a, _ string) {
+			testfs.WriteFile(t, a+"/file", "")
+			paths, violations := [2]string{testfs.MakeDirectory(t, a+"/0") + "/link", testfs.MakeDirectory(t, a+"/1") + "/link"}, errorRecorder{errno: unix.ENOENT}
+			repeatConcurrently(t, 3, func(worker int) error {
+				if worker == len(paths) {
+					_ = testfs.TryOpen(paths[0], unix.O_RDONLY) // The name is often absent.
+					return nil
+				} else if err := os.Link(a+"/file", paths[worker]); err != nil {
+					return violations.filter(err)
+				}
+				return os.Remove(paths[worker])
+			})
+			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+		})
+
+		suite.RunOnAllMounts("equal renames without replacement", func(t *testing.T, directories []string) {
+			violations := errorRecorder{errno: unix.EEXIST}
+			for index := range 100 {
+				source, target := fmt.Sprint("/source", index), fmt.Sprint("/target", index)
+				testfs.WriteFile(t, directories[0]+source, "")
+				testfs.RunConcurrently(t, 2, func(worker int) error {
+					directory := directories[worker]
+					return violations.filter(ignoreMissing(unix.Renameat2(unix.AT_FDCWD, directory+source, unix.AT_FDCWD, directory+target, unix.RENAME_NOREPLACE)))
+				})
+			}
+			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+		})
+	})
+}

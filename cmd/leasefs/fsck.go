@@ -45,7 +45,7 @@ func newFsckCommand() *cobra.Command {
 			if progress.finish(); err != nil {
 				return err
 			}
-			return errors.Join(printResult(command, *isJSON, report, printFsckReport), report.Err())
+			return errors.Join(printResult(command, *isJSON, report, printFsckReport), report.Err(), admin.CheckNotRestored(command.Context(), client, device))
 		})
 	}
 	return command
@@ -104,7 +104,7 @@ func newScrubCommand() *cobra.Command {
 			if progress.finish(); err != nil {
 				return err
 			}
-			return errors.Join(printResult(command, *isJSON, report, printScrubReport), report.Err())
+			return errors.Join(printResult(command, *isJSON, report, printScrubReport), report.Err(), admin.CheckNotRestored(command.Context(), client, device))
 		})
 	}
 	return command

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/leasefs/leasefs/internal/snapshot/storeimage"
 	"github.com/leasefs/leasefs/internal/store"
 )
 
@@ -103,7 +105,9 @@ func newStoreBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return store.SaveBackup(command.Context(), target.Endpoints, target.TLS, arguments[0])
+		return store.SaveBackup(command.Context(), target.Endpoints, target.TLS, arguments[0], func(backup *os.File) error {
+			return storeimage.CheckReplacement(arguments[0], backup, target.Volume)
+		})
 	}
 	return command
 }

@@ -105,8 +105,8 @@ func DownloadBackup(ctx context.Context, connection *grpc.ClientConn, file *os.F
 }
 
 // SaveBackup writes a backup from the leader among endpoints to path. It replaces path only with a complete, verified
-// backup. If the leader fails during the transfer, it starts again with the next one.
-func SaveBackup(ctx context.Context, endpoints []string, tlsConfig *tls.Config, path string) error {
+// backup that also passes checkBackup. If the leader fails during the transfer, it starts again with the next one.
+func SaveBackup(ctx context.Context, endpoints []string, tlsConfig *tls.Config, path string, checkBackup func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
@@ -125,6 +125,9 @@ func SaveBackup(ctx context.Context, endpoints []string, tlsConfig *tls.Config, 
 	}
 	if err == nil {
 		err = verifyBackupTables(file)
+	}
+	if err == nil {
+		err = checkBackup(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))

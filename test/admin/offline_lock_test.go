@@ -137,7 +137,7 @@ func TestRestoredStoreRefusesChangesUntilRecover(t *testing.T) {
 	cluster.Run("store", "backup", backup).RequireSuccess(t)
 	cluster.Down()
 	defer restoreReplicas(t, cluster.GetState(), backup)()
-	for _, command := range changingCommands {
+	for _, command := range append([]string{"store backup " + backup, "fsck", "scrub"}, changingCommands...) {
 		cluster.Run(strings.Fields(command)...).RequireFailure(t, "leasefs recover")
 	}
 	cluster.Run("recover").RequireSuccess(t)

@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/admin/testvolume"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
+	runOnEachStore(t, func(t *testing.T, store string) {
+		cluster, directory := startSmallCluster(t, store), t.TempDir()
+		path := directory + "/backup"
+		testfs.WriteFile(t, path, "no backup")
+		for range 2 {
+			cluster.Run("store", "backup", path).RequireSuccess(t)
+		}
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+
+		target := testvolume.StartStore(t, "")[0]
+		harness.Run(t, "store", "backup", path, "--endpoints", target).RequireFailure(t, "is kept", "no such volume")
+		startSmallCluster(t, store).Run("store", "backup", path).RequireFailure(t, "is kept", "a different volume")
+		cluster.GetNode(0).Terminate()
+		cluster.Run("migrate", "--to-endpoints", target).RequireSuccess(t)
+		cluster.Run("store", "backup", path).RequireFailure(t, "is kept", "retired")
+		requireContent(t, path, expected)
+		require.Equal(t, []string{"backup"}, testfs.ListNames(t, directory))
+
+		harness.Run(t, "store", "backup", path, "--endpoints", target).RequireSuccess(t)
+	})
+}

@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -191,7 +190,7 @@ func (s *session) publishAll(ctx context.Context) error {
 		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
-				err = cmp.Or(err, s.releaseLock(n))
+				_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.
 				n.appends.isActive.Store(false)
 				s.maintainAppender(ctx, n)
 				return err

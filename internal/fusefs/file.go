@@ -19,9 +19,10 @@ import (
 type openFile struct {
 	*vfs.Handle
 	hasRequestedLock atomic.Bool
-	// lockingUID and isReleased are set only with hasRequestedLock.
+	// These three are set only with hasRequestedLock.
 	lockingUID atomic.Uint32
 	isReleased atomic.Bool
+	lockRecord lockRecord
 	history    transferHistory
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped     atomic.Bool
@@ -167,6 +168,9 @@ func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking b
 	}
 	handle.lockingUID.Store(in.Uid)
 	handle.hasRequestedLock.Store(true)
+	if err := o.server.createLockRecord(&handle.lockRecord, in.NodeId); err != nil {
+		return toStatus(err)
+	}
 	request := getLockRequest(in)
 	if !request.IsFlock {
 		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +32,8 @@ type lostLocks struct {
 	// mutex serializes changes of the list, which replace it.
 	mutex sync.Mutex
 	list  atomic.Pointer[[]lostLock]
+
+	former formerLocks
 }
 
 func (l *lostLocks) listLocks() []lostLock {
@@ -80,13 +81,8 @@ func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
 
 func (s *Server) findProcessesByOpenInode(processes []uint32) map[uint64][]uint32 {
 	byInode := map[uint64][]uint32{}
-	for _, process := range slices.DeleteFunc(processes, func(process uint32) bool { return int(process) == os.Getpid() }) {
-		for _, descriptor := range procinfo.Host.ListDescriptors(process) {
-			file := readKernelCopy(procinfo.Host.GetDescriptorPath(process, descriptor))
-			if file.device == s.device.Number && !slices.Contains(byInode[file.inode], process) {
-				byInode[file.inode] = append(byInode[file.inode], process)
-			}
-		}
+	for _, descriptor := range listOpenDescriptors(processes, func(file fileID) bool { return file.device == s.device.Number }) {
+		byInode[descriptor.file.inode] = append(byInode[descriptor.file.inode], descriptor.process)
 	}
 	return byInode
 }
@@ -125,6 +121,7 @@ func (o *operations) noteFlush(header *fuse.InHeader) {
 // noteRelease ends all refusals for the locks of file.
 func (o *operations) noteRelease(file *openFile) {
 	if file.hasRequestedLock.Load() {
+		file.lockRecord.remove()
 		file.isReleased.Store(true)
 		o.lostLocks.update(func(list []lostLock) []lostLock {
 			return slices.DeleteFunc(list, func(lost lostLock) bool { return lost.file == file })
@@ -137,6 +134,9 @@ func isChange(r transport.Request) bool {
 	switch r.GetHeader().Opcode {
 	case transport.OpWrite:
 		return !isWriteback(r)
+	case transport.OpRead: // A store to a mapping begins with a fill.
+		in := transport.CastPrefix[fuse.ReadIn](r)
+		return in.ReadFlags&fuse.READ_LOCKOWNER == 0 && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY
 	case transport.OpOpen:
 		return transport.CastPrefix[fuse.OpenIn](r).Flags&syscall.O_TRUNC != 0
 	case transport.OpSetAttributes, transport.OpSetXattr, transport.OpRemoveXattr, transport.OpFallocate,
@@ -162,13 +162,19 @@ func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (vf
 // checkLostLocks takes a caller whose descriptors are hidden for the holder of each lost lock of its user.
 func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) error {
 	locks := o.lostLocks.listLocks()
-	if len(locks) == 0 {
-		return nil
+	formerHolders, err := o.server.listFormerHolders(&o.lostLocks.former)
+	if err != nil || len(locks)+len(formerHolders) == 0 {
+		return err
 	}
 	lineage, isHidden := procinfo.Host.ListLineage(header.Pid), !procinfo.Host.CanListDescriptors(header.Pid)
+	descendsFrom := func(holders []uint32) bool {
+		return slices.ContainsFunc(lineage, func(process uint32) bool { return slices.Contains(holders, process) })
+	}
+	if descendsFrom(formerHolders) {
+		return syscall.EIO
+	}
 	for _, lost := range locks {
-		isHolder := slices.ContainsFunc(lineage, func(process uint32) bool { return slices.Contains(lost.holders, process) })
-		if !isHolder && (!isHidden || header.Uid != lost.file.lockingUID.Load()) {
+		if !descendsFrom(lost.holders) && (!isHidden || header.Uid != lost.file.lockingUID.Load()) {
 			continue
 		}
 		if err := o.server.WaitForCloses(ctx, lost.inode); err != nil {

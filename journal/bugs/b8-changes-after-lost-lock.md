@@ -21,5 +21,6 @@
 
 ## What remains
 
-A former holder can still store to a mapping that it already had, once another process on its node has faulted the page in. The kernel sends no request for
+A former holder can still store to a mapping once another process on its node has faulted the page in. The kernel sends no request for
 that. Refusing the other process's fault would give SIGBUS to a healthy SQLite connection for as long as the old one stays open.
+`TestHolderOfALostLockCannotStoreToAMapping` shows it. After a [restart](new-lost-lock-after-restart.md), hidden callers are not found.

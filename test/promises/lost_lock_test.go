@@ -1,12 +1,15 @@
 package promises
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -45,4 +48,61 @@ func TestHolderOfALostLockChangesNothing(t *testing.T) {
 	require.Empty(t, holder.Execute("mkdir new"), "after the close")
 	require.Contains(t, holder.Execute(`echo >`+fifo+`; wait`), "Input/output error")
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved\n")
+}
+
+func TestHolderOfALostLockCannotMapAFileForWriting(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
+	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	fenceLockHolder(t, cluster, "lock")
+	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_RDWR})
+	require.False(t, holder.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")}), "the store")
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved")
+}
+
+func TestHolderOfALockOfAKilledNodeChangesNothing(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	holder, bystander := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0))
+	require.Empty(t, holder.Execute(`echo saved >"$1/data"; exec 9>"$1/lock"; flock 9`))
+	require.Empty(t, bystander.Execute(`exec 8<"$1/data"`))
+	for range 2 {
+		cluster.GetNode(0).Kill()
+		cluster.Up()
+		require.Contains(t, holder.Execute(`rm "$1/data"`), "Input/output error")
+		require.Empty(t, bystander.Execute(`touch "$1/data"`))
+	}
+	holder.Execute(`exec 7>&9 9>&-`)
+	require.Contains(t, holder.Execute(`rm "$1/data"`), "Input/output error", "with another descriptor")
+	holder.Execute(`exec 7>&-`)
+	require.Empty(t, holder.Execute(`rm "$1/data"`), "after the close")
+}
+
+// No request tells the node of a store to a page that another process has made writable.
+func TestHolderOfALostLockCannotStoreToAMapping(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	holder.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
+	holder.Require(fsyncCall)
+	fenceLockHolder(t, cluster, "data")
+
+	other := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	other.Require(testfs.Call{Operation: testfs.Store, Data: []byte("other")})
+	hasStored := holder.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")})
+	other.Require(fsyncCall)
+	content, err := os.ReadFile(cluster.GetMount(1, "data"))
+	require.NoError(t, err)
+	var violation error
+	if hasStored && string(content) == "stale" {
+		violation = errors.New("the store of a process that has lost its lock was saved")
+	} else {
+		require.Equal(t, "other", string(content))
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

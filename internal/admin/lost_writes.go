@@ -29,7 +29,9 @@ type IncompleteFile struct {
 	ModifyTime  time.Time `json:"modify_time"`
 }
 
-var lossCauses = map[meta.LossState]string{meta.PossibleLoss: "writer-died", meta.ConfirmedLoss: "writes-lost", meta.UnreportedLoss: "writes-lost"}
+var lossCauses = map[meta.LossState]string{
+	meta.PossibleLoss: "writer-died", meta.FencedLoss: "writes-lost", meta.ConfirmedLoss: "writes-lost", meta.UnreportedLoss: "writes-lost",
+}
 
 // ListIncompleteFiles scans all inodes, and returns the incomplete files in the order of their paths.
 func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFile, error) {
@@ -57,11 +59,19 @@ func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFi
 	return files, err
 }
 
-// findWrittenInodeKeys returns the keys of the inodes with a writer or a mark. It leaves corrupt records to fsck.
+// findWrittenInodeKeys returns the keys of the inodes with a writer, an appender or a mark. It leaves corrupt records to fsck.
 func findWrittenInodeKeys(ctx context.Context, client *kv.Client) (keys []string, err error) {
+	// A mark replaces an appender key, so these are read first.
+	hasAppender := map[uint64]bool{}
+	for pair, err := range client.Scan(ctx, meta.ClassAppender.GetSpan()) {
+		if err != nil {
+			return nil, err
+		}
+		hasAppender[meta.GetKeyNumber(pair.Key, 0)] = true
+	}
 	var mutex sync.Mutex
 	err = records.ScanEach(ctx, client, kv.List(meta.ClassInode.Key()), func(pair kv.Pair) error {
-		if inode, err := meta.DecodeInode(pair); err == nil && (inode.Writer != 0 || inode.LostWrites.State != meta.NoLoss) {
+		if inode, err := meta.DecodeInode(pair); err == nil && (inode.Writer != 0 || hasAppender[inode.Number] || inode.LostWrites.State != meta.NoLoss) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			keys = append(keys, pair.Key)
@@ -75,24 +85,32 @@ func findWrittenInodeKeys(ctx context.Context, client *kv.Client) (keys []string
 // lock and leave between two reads.
 func readIncompleteFiles(ctx context.Context, client *kv.Client, keys []string) ([]IncompleteFile, error) {
 	files := []IncompleteFile{}
-	for batch := range slices.Chunk(keys, kv.MaxWidth-1) {
+	for batch := range slices.Chunk(keys, (kv.MaxWidth-1)/2) {
 		queries := []kv.Query{{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}}
 		for _, key := range batch {
-			queries = append(queries, kv.Get(key))
+			queries = append(queries, kv.Get(key), kv.List(meta.ClassAppender.Key(meta.GetKeyNumber(key, 0))))
 		}
 		snapshot, err := client.ReadAlone(ctx, queries...)
 		if err != nil {
 			return nil, err
 		}
-		for _, result := range snapshot.Results[1:] {
-			inode, err := meta.DecodeInode(result.GetFirst())
+		isRevoked := func(id uint64) bool {
+			return !slices.ContainsFunc(snapshot.Results[0].Pairs, func(member kv.Pair) bool { return meta.GetKeyNumber(member.Key, 0) == id })
+		}
+		for results := range slices.Chunk(snapshot.Results[1:], 2) {
+			inode, err := meta.DecodeInode(results[0].GetFirst())
 			if err != nil {
 				return nil, err
 			} else if inode == nil {
 				continue
 			}
-			if !slices.ContainsFunc(snapshot.Results[0].Pairs, func(member kv.Pair) bool { return meta.GetKeyNumber(member.Key, 0) == inode.Writer }) {
+			if isRevoked(inode.Writer) {
 				inode.RemoveRevokedWriter()
+			}
+			for _, pair := range results[1].Pairs {
+				if appender := meta.GetKeyNumber(pair.Key, 1); isRevoked(appender) {
+					inode.LostWrites.Add(meta.PossibleLoss, appender)
+				}
 			}
 			if mark := inode.LostWrites; mark.State != meta.NoLoss {
 				files = append(files, IncompleteFile{

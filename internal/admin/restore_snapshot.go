@@ -121,7 +121,9 @@ func (r *restorer) copyFiles(ctx context.Context, reader *snapshot.Reader) error
 			for pair, err := range reader.Scan(ctx, span) {
 				if err != nil {
 					return err
-				} else if batch, byteCount = append(batch, pair), byteCount+len(pair.Value); len(batch) == pairsPerBatch || byteCount >= bytesPerBatch {
+				}
+				pair.Value = meta.ClearWriterIsClean(pair)
+				if batch, byteCount = append(batch, pair), byteCount+len(pair.Value); len(batch) == pairsPerBatch || byteCount >= bytesPerBatch {
 					fullBatch := batch
 					group.Go(func() error { return visit(fullBatch) })
 					batch, byteCount = nil, 0

@@ -47,6 +47,7 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 		p.pending = byteRange{}
 		p.mutex.Unlock()
 		s.device.InvalidatePageRange(inode, int64(expired.start), int64(expired.end-expired.start))
+		file.NoteExpiredPages()
 	})
 }
 

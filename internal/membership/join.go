@@ -206,7 +206,10 @@ func (i *Incarnation) register(ctx context.Context) error {
 		default:
 			return kv.ErrConflict
 		}
-		if err := i.commitJoin(ctx, state); !errors.Is(err, kv.ErrConflict) {
+		if err = markUnrecordedAppends(ctx, i.Client, state); err == nil {
+			err = i.commitJoin(ctx, state)
+		}
+		if !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}

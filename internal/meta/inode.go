@@ -50,6 +50,8 @@ type Inode struct {
 	Writer uint64
 	// WriterHasPages means that the kernel of Writer, unless that is 0, may have dirty pages of the file.
 	WriterHasPages bool
+	// WriterIsClean means that Writer, unless that is 0, buffers no write that has returned. It commits a record without this before it does.
+	WriterIsClean bool
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
 	// AttributeVersion counts the changes of the size, the permissions and SharedAppend.
@@ -128,6 +130,7 @@ const (
 	flagWriterHasPages
 	flagCount         = iota
 	flagPreallocation = 1 << (32 + flagCount)
+	flagWriterIsClean = 2 * flagPreallocation
 )
 
 func (i *Inode) getFlags() (flags uint64) {
@@ -136,6 +139,9 @@ func (i *Inode) getFlags() (flags uint64) {
 	}
 	if i.WriterHasPages {
 		flags |= flagWriterHasPages
+	}
+	if i.WriterIsClean {
+		flags |= flagWriterIsClean
 	}
 	if i.Preallocation.UnwrittenBlocks > 0 {
 		flags |= flagPreallocation
@@ -217,9 +223,9 @@ func (d *decoder) readInode(i *Inode) error {
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
-	flags := d.readBounded(2*flagPreallocation - 1)
+	flags := d.readBounded(2*flagWriterIsClean - 1)
 	i.SharedAppend, i.WriterHasPages, i.AttributeVersion = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0, uint32(flags>>flagCount)
-	if flags&flagPreallocation != 0 {
+	if i.WriterIsClean = flags&flagWriterIsClean != 0; flags&flagPreallocation != 0 {
 		i.Preallocation = d.readPreallocation()
 	}
 	i.Name = d.readString()

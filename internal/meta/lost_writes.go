@@ -1,6 +1,11 @@
 package meta
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
 
 // LostWritesXattr is the extended attribute whose removal clears LostWrites. It is neither stored nor listed.
 const LostWritesXattr = "user.leasefs.lost_writes"
@@ -17,7 +22,15 @@ const (
 	ConfirmedLoss
 	// UnreportedLoss is a ConfirmedLoss that has failed no write, and no writer's fsync, yet.
 	UnreportedLoss
+	// FencedLoss means that a node has discarded buffered writes because it lost its lease. Programs see it as they see a crash.
+	FencedLoss
 )
+
+// lossOrder is the order in which states replace each other.
+var lossOrder = []LossState{NoLoss, PossibleLoss, FencedLoss, ConfirmedLoss, UnreportedLoss}
+
+// IsWriterFailure reports whether the loss came with the end of its writer's incarnation, and so of that node's advisory locks.
+func (s LossState) IsWriterFailure() bool { return s == PossibleLoss || s == FencedLoss }
 
 // LostWrites marks a file whose content may be incomplete. The zero value is no mark.
 type LostWrites struct {
@@ -31,15 +44,37 @@ func (l *LostWrites) Add(state LossState, writer uint64) {
 	if l.State != NoLoss && l.Writer != writer {
 		writer = 0
 	}
-	*l = LostWrites{State: max(l.State, state), Writer: writer}
+	if slices.Index(lossOrder, state) < slices.Index(lossOrder, l.State) {
+		state = l.State
+	}
+	*l = LostWrites{State: state, Writer: writer}
 }
 
-// RemoveRevokedWriter turns the exclusive lock, if any, into a mark. The caller knows that its holder is revoked.
+// RemoveRevokedWriter turns the exclusive lock, if any, into a mark, unless its holder had nothing to lose. The caller
+// knows that the holder is revoked.
 func (i *Inode) RemoveRevokedWriter() {
-	if i.Writer != 0 {
+	if i.Writer != 0 && (!i.WriterIsClean || i.WriterHasPages) {
 		i.LostWrites.Add(PossibleLoss, i.Writer)
-		i.Writer = 0
 	}
+	i.Writer, i.WriterIsClean = 0, false
+}
+
+// ClearWriterIsClean returns the value of a pair of any class for a restore, which discards the later writes of every writer.
+// It leaves a value that does not decode to fsck.
+func ClearWriterIsClean(pair kv.Pair) []byte {
+	switch Class(pair.Key[:1]) {
+	case ClassInode:
+		if inode, err := DecodeInode(pair); err == nil && inode.WriterIsClean {
+			inode.WriterIsClean = false
+			return inode.Encode()
+		}
+	case ClassEntry:
+		if entry, err := DecodeEntry(pair); err == nil && entry.Inode != nil && entry.Inode.WriterIsClean {
+			entry.Inode.WriterIsClean = false
+			return entry.Inode.appendTo(appendEntryHeader(nil, entry.Inode))
+		}
+	}
+	return pair.Value
 }
 
 // writeLostWrites ends an inode's value. It writes nothing for a file without a mark.

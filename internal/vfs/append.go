@@ -204,7 +204,7 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 		return err
 	}
 	defer n.mutex.Unlock()
-	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true}); err != nil || n.buffer == nil {
+	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true, IsSynchronous: true}); err != nil || n.buffer == nil {
 		return err
 	}
 	return s.publish(n, keepLock, &kv.Operation{})

@@ -38,6 +38,8 @@ type Handle struct {
 	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.
 	lockedRanges meta.AdvisoryLocks
 	descriptor   descriptorState
+	// isClosing has the same guard.
+	isClosing bool
 	// index is the position in inode.open.handles, and has the same guard.
 	index int
 }
@@ -167,7 +169,7 @@ func (h *Handle) Close() {
 		_ = s.sync(s.Lifetime, n, keepLock) // Nobody is left to report a failure to, except the log.
 	}
 	h.unlockOwnRanges()
-	if h.options.IsWritable && n.getMode() == exclusive && n.open.countWriters() == 1 {
+	if h.options.IsWritable && n.open.startClosingWriter(h) && n.getMode() == exclusive {
 		_ = s.releaseLock(n)
 	}
 	h.setStreaming(false)

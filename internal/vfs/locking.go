@@ -55,6 +55,13 @@ func (s *session) isLockIdle(n *inode) bool {
 	if n.getMode() == unlocked || n.hasUnpublishedWrites() {
 		return false
 	}
+	if pages := n.kernelPages.Load(); pages != nil && pages.hasExpiredPages.Load() && n.getMode() == exclusive && pages.runningCallCount.Load() == 0 {
+		return true // Only a release proves that no page is dirty.
+	}
+	// The exclusive lock tells a snapshot that the file is being written.
+	if n.getMode() == exclusive && n.open.hasHandle(func(h *Handle) bool { return h.hasChangedFile.Load() }) {
+		return false
+	}
 	timeout := fileLockIdleTimeout
 	if record := n.record.Load(); record != nil && record.Links > 0 && (record.IsDirectory() || n.open.countHandles() > 0) {
 		timeout = reusedLockIdleTimeout
@@ -310,8 +317,11 @@ func (s *session) releaseLockWith(n *inode, acknowledgement *kv.Operation) error
 	case exclusive:
 		if s.publish(n, dropLock, operation.Clone()) == nil {
 			return nil
+		} else if n.getMode() == exclusive {
+			return s.publish(n, dropLock, &operation) // The writes are lost, but the lock must still pass on.
+		} else if acknowledgement == nil {
+			return nil
 		}
-		return s.publish(n, dropLock, &operation) // The writes are lost, but the lock must still pass on.
 	case shared:
 		operation.Delete(lock.GetSharedKey(n.number, s.ID))
 	case unlocked:

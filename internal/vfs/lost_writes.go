@@ -19,8 +19,8 @@ import (
 // meta.LostWritesXattr is removed. Meanwhile neither it nor a directory above it gets a new name.
 //
 // Writes are buffered under the exclusive lock, and no other node can miss their loss: the commit that
-// releases the lock carries the mark, and a lock that was never released counts as one. For shared
-// appends, the appender key has the role of the lock.
+// releases the lock carries the mark, and a lock that was never released counts as one, unless its record has
+// WriterIsClean. For shared appends, the appender key has the role of the lock.
 
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")
@@ -59,7 +59,9 @@ func (n *inode) updateLostWrites(record *meta.Inode) *bufferOutcome {
 // reportLostWrites marks the file and fails its writers.
 func (s *session) reportLostWrites(n *inode, cause error) {
 	state := meta.UnreportedLoss
-	if n.open.hasFailingSync() {
+	if s.Lifetime.Err() != nil {
+		state = meta.FencedLoss
+	} else if n.open.hasFailingSync() {
 		state = meta.ConfirmedLoss
 	}
 	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive})
@@ -85,6 +87,32 @@ func (s *session) noteLostLock(n *inode) {
 	if n.getMode() == exclusive {
 		n.unstoredOutcome.CompareAndSwap(nil, &bufferOutcome{writer: s.ID, heldLock: true})
 	}
+}
+
+// admitBufferedWrite requires the inode's mutex and the exclusive lock. It precedes a write that returns before its publication.
+func (s *session) admitBufferedWrite(n *inode) error {
+	if record := n.record.Load(); !record.WriterIsClean || record.WriterHasPages {
+		return nil
+	}
+	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = false })
+}
+
+// markWriterClean follows a Sync, which may have had no write to publish.
+func (s *session) markWriterClean(ctx context.Context, n *inode) error {
+	isDue := func() bool {
+		record := n.record.Load()
+		return n.getMode() == exclusive && !record.WriterIsClean && !record.WriterHasPages && !n.hasUnpublishedWrites() && n.unstoredOutcome.Load() == nil
+	}
+	if !isDue() {
+		return nil
+	} else if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	if !isDue() {
+		return nil
+	}
+	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true })
 }
 
 // storeOutcome commits n.unstoredOutcome. After a failure, maintainInodes calls it again.
@@ -125,7 +153,9 @@ func (h *Handle) syncChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return h.fs.session.Load().takeUnreportedLoss(ctx, h.inode)
+	s := h.fs.session.Load()
+	_ = s.markWriterClean(ctx, h.inode) // The changes are saved. After a failure, a crash marks the file.
+	return s.takeUnreportedLoss(ctx, h.inode)
 }
 
 // takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.
@@ -144,7 +174,7 @@ func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
 }
 
 // checkOtherWriters is the Sync of a handle that has changed nothing, and so asks about the writes of other handles.
-// A writable one ignores a PossibleLoss, because a database syncs its journal before it recovers from a crash.
+// A writable one ignores the failure of a writer, because a database syncs its journal before it recovers from that.
 func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
@@ -153,7 +183,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	record, err := s.getRecordWithLostWrites(ctx, h.inode)
 	if err != nil {
 		return err
-	} else if state := record.LostWrites.State; state >= meta.ConfirmedLoss || (state == meta.PossibleLoss && !h.options.IsWritable) {
+	} else if state := record.LostWrites.State; state != meta.NoLoss && (!state.IsWriterFailure() || !h.options.IsWritable) {
 		return newIncompleteFileError(record)
 	}
 	return nil

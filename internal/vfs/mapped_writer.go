@@ -24,16 +24,11 @@ func (s *session) lockForWritablePages(ctx context.Context, n *inode) error {
 	if err := s.lockExclusive(ctx, n, false); err != nil || n.record.Load().WriterHasPages {
 		return err
 	}
-	record := n.record.Load().Clone()
-	record.WriterHasPages = true
-	if err := s.commitRecord(n, record, &kv.Operation{}); err != nil {
+	err := s.commitWriterState(n, func(record *meta.Inode) { record.WriterHasPages = true })
+	if err != nil {
 		n.mutex.Unlock()
-		return err
 	}
-	if n.buffer != nil {
-		n.buffer.Record.Revision, n.buffer.Record.WriterHasPages = record.Revision, true
-	}
-	return nil
+	return err
 }
 
 // getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.

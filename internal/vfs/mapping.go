@@ -29,11 +29,24 @@ type kernelPages struct {
 	firstFillAt      time.Duration
 	usedUntil        atomic.Int64
 	runningCallCount atomic.Int32
+	hasExpiredPages  atomic.Bool
 	// sizeLimit is the offset from which the kernel may zero pages, or noSizeLimit. It is written under the inode's mutex.
 	sizeLimit atomic.Uint64
 }
 
 func (n *inode) hasKernelPages() bool { return n.kernelPages.Load() != nil }
+
+// NoteExpiredPages records that the kernel has dropped pages that were filled for a splice.
+func (h *Handle) NoteExpiredPages() {
+	if pages := h.inode.kernelPages.Load(); pages != nil {
+		pages.hasExpiredPages.Store(true)
+	}
+}
+
+// mayHaveDirtyPages requires mutex. A writable mapping keeps its handle open, and needs one that can also read.
+func (n *inode) mayHaveDirtyPages() bool {
+	return n.getMode() == exclusive && n.hasKernelPages() && n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && !h.options.IsWriteOnly })
+}
 
 // ReadPages is Read for the kernel's page cache, which backs mappings. The caller has locked the pages, and none of
 // them is valid. ReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock

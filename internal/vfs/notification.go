@@ -17,6 +17,8 @@ import (
 // maxInlineWidth limits a commit with notifications. The read that checks them has two more queries.
 const maxInlineWidth = kv.MaxWidth - 2
 
+var errNotificationPending = errors.New("the call was interrupted after its change, and before all other nodes had that")
+
 // notifier tracks this node's changes to a file's size or permissions of which subscribers may not know.
 //
 // Such a change first tries to commit on the condition that there is no subscriber. If there is one, it commits
@@ -258,16 +260,19 @@ func (o *notifier) isDue() bool {
 	return o.rounds.revision.Load() < o.changeCount.Load() && !hook.IsSet(hook.SkipSubscriberNotification)
 }
 
-// notifyAfterChange is notifySubscribers for a call that has taken effect, and so must not fail because it is
-// interrupted or the store is full. After an interrupt, the notification continues in the background.
+// notifyAfterChange is notifySubscribers for a call that has taken effect, and so must fail neither with the error of ctx nor
+// because the store is full. After the end of ctx it returns errNotificationPending.
 func (s *session) notifyAfterChange(ctx context.Context, n *inode) error {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, kv.StoreFullRetryDelay) {
 		if err := s.notifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
 			return err
 		}
 	}
+	if !n.kernel.notifier.isDue() {
+		return nil
+	}
 	s.notifyInBackground(n)
-	return nil
+	return errNotificationPending
 }
 
 // notifyInBackground covers the publications for which no call waits.

@@ -34,6 +34,7 @@ type openState struct {
 	// lockingHandles has the handles whose lockedRanges include a lock of each owner.
 	lockingHandles      map[lockOwner][]*Handle
 	writerCount         int
+	closingWriterCount  int
 	isMapped            bool
 	hasHadWritablePages bool
 	hold                alloc.Hold
@@ -56,10 +57,22 @@ func (o *openState) countWriters() int {
 	return o.writerCount
 }
 
-func (o *openState) hasWriter(pid uint32) bool {
+// startClosingWriter reports whether all other writable handles are closing too.
+func (o *openState) startClosingWriter(h *Handle) (isLast bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return pid != 0 && slices.ContainsFunc(o.handles, func(h *Handle) bool { return h.options.IsWritable && h.options.PID == pid })
+	h.isClosing, o.closingWriterCount = true, o.closingWriterCount+1
+	return o.closingWriterCount == o.writerCount
+}
+
+func (o *openState) hasHandle(matches func(*Handle) bool) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.ContainsFunc(o.handles, matches)
+}
+
+func (o *openState) hasWriter(pid uint32) bool {
+	return pid != 0 && o.hasHandle(func(h *Handle) bool { return h.options.IsWritable && h.options.PID == pid })
 }
 
 // hasMapping reports whether a page was faulted in since the file was opened.
@@ -175,6 +188,9 @@ func (fs *FileSystem) removeHandle(h *Handle) {
 	o.handles.remove(h)
 	if h.options.IsWritable {
 		o.writerCount--
+	}
+	if h.isClosing {
+		o.closingWriterCount--
 	}
 	o.releaseIfClosed(h.inode.number)
 	o.mutex.Unlock()

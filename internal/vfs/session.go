@@ -225,7 +225,7 @@ func (s *session) dropInodeState(n *inode) {
 		s.discardBuffer(n, kv.ErrFenced)
 	}
 	hasPages := n.hasKernelPages() || n.open.hasMapping()
-	if hasPages && n.getMode() == exclusive {
+	if n.mayHaveDirtyPages() {
 		s.reportLostWrites(n, kv.ErrFenced)
 	}
 	if s.discardAppends(n, kv.ErrFenced); hasPages {

@@ -41,12 +41,15 @@ func (s *session) modifyContent(ctx context.Context, n *inode, content contentCh
 		}
 		return err
 	}
-	release := lockRelease(n.open.countWriters() == 0 && !n.hasKernelPages() && n.released.Load() == nil && !n.getWorkingRecord().HasExcessExtentBlocks())
+	isLockUnused := n.open.countWriters() == 0 && !n.hasKernelPages() && n.released.Load() == nil
+	release := lockRelease(isLockUnused && !n.getWorkingRecord().HasExcessExtentBlocks())
 	if err := s.publish(n, release, &kv.Operation{}); err != nil || release == dropLock {
 		return err
 	}
 	if s.freeExcessExtentBlocks(s.Lifetime, n) != nil {
 		s.reclaimer.AddKeyed(n.number, 0) // The change has taken effect.
+	} else if isLockUnused {
+		_ = s.publish(n, dropLock, &kv.Operation{}) // After a failure, the lock is released as idle.
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/wait"
@@ -25,11 +26,11 @@ func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
 	if !n.kernel.notifier.isDue() {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for wasBlocking := false; wait.Sleep(ctx, maxTruncationDelay/2) == nil; {
+		for wasBlocking := false; wait.Sleep(limited, maxTruncationDelay/2) == nil; {
 			isBlocking := n.kernel.truncationWaiterCount.Load() > 0
 			if isBlocking && wasBlocking {
 				return
@@ -37,5 +38,8 @@ func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
 			wasBlocking = isBlocking
 		}
 	}()
-	return s.notifyAfterChange(ctx, n)
+	if err := s.notifyAfterChange(limited, n); !errors.Is(err, errNotificationPending) || ctx.Err() != nil {
+		return err
+	}
+	return nil
 }

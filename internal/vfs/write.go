@@ -163,6 +163,11 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 	if offset > meta.MaxFileSize || offset+uint64(len(data)) > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
+	if !options.IsSynchronous {
+		if err := s.admitBufferedWrite(n); err != nil {
+			return err
+		}
+	}
 	b := s.getBuffer(n)
 	err := b.PrepareWrite(ctx, offset, len(data))
 	if err == nil {
@@ -281,6 +286,8 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	var extentBlocks map[uint64]meta.ExtentBlock
 	var err error
 	if b != nil {
+		// The write that has filled a buffer is likely to have a successor.
+		b.Record.WriterIsClean = b.Record.WriterIsClean || (b.HasWrites && !b.IsFull())
 		if record = b.Record; release == keepLock {
 			b.KeepSmallWrites()
 		}
@@ -291,7 +298,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	if err == nil {
 		outcome := n.updateLostWrites(record)
 		if release == dropLock {
-			record.Writer, record.WriterHasPages = 0, false
+			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}
 		s.markExcessExtentBlocks(operation, record)
 		if err = s.commitRecord(n, record, operation); err == nil {
@@ -326,6 +333,19 @@ func (s *session) commitRecord(n *inode, record *meta.Inode, operation *kv.Opera
 		record.Revision = revision
 		s.fs.observe(n, record, revision)
 		n.keepClosingLease(leased)
+	}
+	return err
+}
+
+// commitWriterState requires the inode's mutex and the exclusive lock. It applies change to the published record and
+// to that of the buffer, and publishes no write.
+func (s *session) commitWriterState(n *inode, change func(*meta.Inode)) error {
+	record := n.record.Load().Clone()
+	change(record)
+	err := s.commitRecord(n, record, &kv.Operation{})
+	if err == nil && n.buffer != nil {
+		n.buffer.Record.Revision = record.Revision
+		change(n.buffer.Record)
 	}
 	return err
 }

@@ -90,12 +90,13 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	cluster, a, b := startClusterWithTarget(t)
 	savedWriter := startBufferedWriter(t, a+"/saved")
 	savedWriter.Require(fsyncCall)
+	testfs.OpenInProcess(t, a+"/unwritten", unix.O_CREAT|unix.O_WRONLY)
 	startBufferedWriter(t, a+"/source")
 	reader := testfs.OpenInProcess(t, a+"/source", unix.O_RDONLY)
 	cluster.GetNode(0).Pause()
 	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
 	require.NoError(t, os.Chmod(b+"/saved", 0o600))
-	require.Equal(t, map[string]string{"/saved": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
+	require.Equal(t, map[string]string{"/unwritten": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
 
 	cluster.GetNode(0).Resume()
 	harness.WaitUntil(t, "the rejoined node's report on both files", func() bool {
@@ -103,7 +104,7 @@ func TestLostWritesAfterAFence(t *testing.T) {
 		return len(causes) == 1 && causes["/source"] == "writes-lost"
 	})
 	reader.RequireErrno(unix.EIO, fsyncCall)
-	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
+	require.NoError(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")
 	testfs.Append(t, b+"/source", "suffix")
 	requireUnpublishable(t, cluster, "/source")
 	savedWriter.Require(fsyncCall)

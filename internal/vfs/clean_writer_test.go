@@ -1,0 +1,171 @@
+package vfs_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+func writeByte(t *testing.T, handle *vfs.Handle, isSynchronous bool) {
+	require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{IsSynchronous: isSynchronous}))
+}
+
+func readRecord(t *testing.T, v *memvolume.Volume, inode uint64) *meta.Inode {
+	pair, err := v.Client.ReadKey(t.Context(), meta.ClassInode.Key(inode))
+	require.NoError(t, err)
+	record, err := meta.DecodeInode(pair)
+	require.NoError(t, err)
+	return record
+}
+
+func TestDeathMarksOnlyAFileWithBufferedWrites(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		afterSync func(t *testing.T, handle *vfs.Handle)
+		expected  error
+	}{
+		"synced":            {func(*testing.T, *vfs.Handle) {}, nil},
+		"synchronous write": {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, true) }, nil},
+		"published by age":  {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false); time.Sleep(6 * time.Second) }, nil},
+		"buffered write":    {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false) }, vfs.ErrIncompleteFile},
+		"page fill": {func(t *testing.T, h *vfs.Handle) {
+			_, err := h.ReadPages(t.Context(), 0, make([]byte, 4096))
+			require.NoError(t, err)
+		}, vfs.ErrIncompleteFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				renamer := startNode(t, v, nil)
+				writer, partition := startPartitionableNode(t, v)
+				handle, _ := createFile(t, writer, "log")
+				writeByte(t, handle, false)
+				require.NoError(t, handle.Sync(t.Context()))
+				testCase.afterSync(t, handle)
+				partition()
+				require.ErrorIs(t, renameLog(t, renamer), testCase.expected)
+			})
+		})
+	}
+}
+
+func TestFenceKeepsAWriteOnlyHandleWhoseFileHasPages(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		writer, file, err := fs.Create(t.Context(), describeFile("log"), writeOnly)
+		require.NoError(t, err)
+		writeByte(t, writer, true)
+		reader, err := fs.Open(t.Context(), file.Inode, vfs.OpenOptions{})
+		require.NoError(t, err)
+		_, err = reader.ReadPages(t.Context(), 0, make([]byte, 4096))
+		require.NoError(t, err)
+		revokeAllLeases(t, v)
+		time.Sleep(time.Minute)
+		writeByte(t, writer, true)
+		require.NoError(t, renameLog(t, fs))
+	})
+}
+
+func TestLockEndsOnceSplicedPagesHaveExpired(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		handle, inode := createFile(t, startNode(t, v, nil), "log")
+		writeByte(t, handle, true)
+		_, err := handle.ReadPages(t.Context(), 0, make([]byte, 4096))
+		require.NoError(t, err)
+		handle.NoteExpiredPages()
+		time.Sleep(time.Second)
+		require.Zero(t, readRecord(t, v, inode).Writer)
+	})
+}
+
+func TestTruncationByPathReleasesItsLock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		handle, inode := createFile(t, fs, "log")
+		require.NoError(t, handle.Write(t.Context(), 2*meta.ExtentBlockSize, []byte("x"), vfs.WriteOptions{}))
+		handle.Close()
+		_, err := fs.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64)})
+		require.NoError(t, err)
+		require.Zero(t, readRecord(t, v, inode).Writer)
+	})
+}
+
+// Both calls wait for the same publication, and so decide on the exclusive lock at about the same time.
+func TestConcurrentClosesReleaseTheLock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		first, inode := createFile(t, fs, "log")
+		first.Close()
+		for range 3000 {
+			closed := make(chan struct{})
+			var handles [2]*vfs.Handle
+			for index := range handles {
+				var err error
+				handles[index], err = fs.Open(t.Context(), inode, writable)
+				require.NoError(t, err)
+			}
+			writeByte(t, handles[0], false)
+			for _, handle := range handles {
+				go func() {
+					handle.Close()
+					closed <- struct{}{}
+				}()
+			}
+			_, _ = <-closed, <-closed
+			require.Zero(t, readRecord(t, v, inode).Writer)
+		}
+	})
+}
+
+func TestListingHasTheFileOfARevokedAppender(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const revokedIncarnation = 99
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		file, err := fs.Make(t.Context(), describeFile("log"))
+		require.NoError(t, err)
+		var operation kv.Operation
+		operation.Put(meta.ClassAppender.Key(file.Inode, revokedIncarnation), nil)
+		_, err = v.Client.Apply(t.Context(), &operation)
+		require.NoError(t, err)
+		files, err := admin.ListIncompleteFiles(t.Context(), v.Client)
+		require.NoError(t, err)
+		require.Len(t, files, 1)
+		require.Equal(t, []string{"/log"}, files[0].Paths)
+	})
+}
+
+func TestInterruptedChangeFailsUntilOtherKernelsHaveIt(t *testing.T) {
+	t.Parallel()
+	size, mode := uint64(1), uint32(0o600)
+	for name, change := range map[string]vfs.AttributeChange{"truncate": {Size: &size}, "chmod": {Mode: &mode}} {
+		runWithSubscriptionFixture(t, name, func(f *subscriptionFixture) {
+			f.openFile(f.reader, vfs.OpenOptions{})
+			f.isReaderCutOff.Store(true)
+			defer f.isReaderCutOff.Store(false)
+			ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+			defer cancel()
+			_, err := f.writer.SetAttributes(ctx, f.inode, change)
+			require.Error(f.t, err)
+			require.NotErrorIs(f.t, err, ctx.Err(), "the error of a call without an effect")
+		})
+	}
+}

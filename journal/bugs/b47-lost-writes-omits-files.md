@@ -1,0 +1,16 @@
+# B47: `lost-writes` omits files
+
+- **Found by:** independent tests of backups and of the deployment.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After `snapshot restore`, the file of a writer that had been idle for 10 s was not marked | Its lock, the only evidence, had been released as idle | The lock stays while a descriptor that has changed the file is open. A restore clears `WriterIsClean` | `TestRestoreMarksAFileWhoseWriterWasIdle` |
+| A shared log was listed only after the next mount | The command ignored appender keys | It counts those of revoked incarnations | `TestListingHasTheFileOfARevokedAppender` |
+| After the upgrade, a shared log of crashed 0.3 nodes was not listed | 0.3 writes no appender keys | The converting mount writes one for each open gate | `TestUpgradeOfVersion1RecordsAnAppenderForEachOpenGate` |
+
+- **Cost:** other nodes read a file without leases for as long as its writer keeps it open. A log that 0.3 nodes shared until just before a clean stop is marked too.
+
+## What remains
+
+Another node's recall, as for a `chmod`, also ends the lock. A snapshot from then until the next write does not mark the file, which lacks no write that
+had returned. A pin key that says "written" would cover that, but snapshots store no pins.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -92,16 +93,36 @@ func checkBlank(ctx context.Context, client *kv.Client, device *disk.Device) err
 // eraseVolume deletes every key of the volume, after which no node can join it. It keeps the
 // incarnation counter, so that ids stay unique for the fence.
 func eraseVolume(ctx context.Context, client *kv.Client) error {
-	counterKey := meta.ClassIncarnation.Key()
 	var operation kv.Operation
 	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 	operation.RequireRevision(meta.ClassOfflineLock.Key(), 0)
-	operation.DeleteSpan(kv.Span{Start: "\x00", End: counterKey})
-	operation.DeleteSpan(kv.Span{Start: counterKey + "\x00", End: "\xff"})
+	operation.Delete(meta.ClassVolume.Key())
 	if _, err := client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
 		return errors.New("a node joined the volume during the format, or an offline command has locked the volume")
 	} else if err != nil {
 		return err
 	}
+	counterKey := meta.ClassIncarnation.Key()
+	for _, span := range []kv.Span{{Start: "\x00", End: counterKey}, {Start: counterKey + "\x00", End: "\xff"}} {
+		if err := records.Scan(ctx, client, kv.Query{Span: span, KeysOnly: true}, func(pairs []kv.Pair) error { return erasePage(ctx, client, pairs) }); err != nil {
+			return fmt.Errorf("erase the previous volume, which is no longer usable: %w", err)
+		}
+	}
 	return nil
+}
+
+// erasePage deletes consecutive keys. The store holds all keys of a deletion in memory, and applies nothing else meanwhile.
+func erasePage(ctx context.Context, client *kv.Client, pairs []kv.Pair) error {
+	if len(pairs) == 0 {
+		return nil
+	}
+	var operation kv.Operation
+	operation.RequireRevision(meta.ClassVolume.Key(), 0)
+	operation.RequireRevision(meta.ClassOfflineLock.Key(), 0)
+	operation.DeleteSpan(kv.Span{Start: pairs[0].Key, End: pairs[len(pairs)-1].Key + "\x00"})
+	_, err := client.Apply(ctx, &operation)
+	if errors.Is(err, kv.ErrConflict) {
+		return errors.New("another command has created or locked a volume of this name")
+	}
+	return err
 }

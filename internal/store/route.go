@@ -101,13 +101,7 @@ func (current *server) forwardRequest(ctx context.Context, replicaStatus *replic
 	forwardContext, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, forwardedKey, "1"))
 	defer cancel()
 	go func() {
-		for observed := replicaStatus; observed.Leader == replicaStatus.Leader; observed = current.replica.GetStatus() {
-			select {
-			case <-observed.Changed:
-			case <-forwardContext.Done():
-				return
-			}
-		}
+		current.waitForLeaderLoss(forwardContext, replicaStatus)
 		cancel()
 	}()
 	err = forward(forwardContext, connection)
@@ -118,6 +112,24 @@ func (current *server) forwardRequest(ctx context.Context, replicaStatus *replic
 		return rpctypes.ErrGRPCTimeoutDueToLeaderFail
 	}
 	return err
+}
+
+// waitForLeaderLoss returns when ctx or the term of observed ends, or after leaderWaitTimeout without a leader. A follower
+// also forgets a leader whose heartbeats are only late.
+func (current *server) waitForLeaderLoss(ctx context.Context, observed *replica.Status) {
+	for term := observed.Term; observed.Term == term; observed = current.replica.GetStatus() {
+		var timeout <-chan time.Time
+		if observed.Leader == 0 {
+			timeout = time.After(leaderWaitTimeout)
+		}
+		select {
+		case <-observed.Changed:
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // serveOnLeader answers a unary request with serve on the leader, or by forwarding it as method.

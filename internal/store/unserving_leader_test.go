@@ -94,3 +94,29 @@ func TestBackupContinuesAfterTheLeaderPauses(t *testing.T) {
 	command.WaitForExit()
 	require.Greater(t, getFileSize(backup), int64(48<<20), command.ReadLog())
 }
+
+func TestForwardedWriteSurvivesLateHeartbeats(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	followers[0].putKey(t, "key", "old")
+	before, err := followers[0].getStatus()
+	require.NoError(t, err)
+	followers[1].process.Kill() // No election can succeed during the pause.
+	leader.process.Pause()
+	result := make(chan error, 1)
+	go func() {
+		_, err := pb.NewKVClient(followers[0].connection).Put(t.Context(), &pb.PutRequest{Key: []byte("key"), Value: []byte("new")})
+		result <- err
+	}()
+	harness.WaitUntil(t, "the follower forgets its leader", func() bool {
+		status, err := followers[0].getStatus()
+		return err == nil && status.Leader == 0
+	})
+	leader.process.Resume()
+	err = <-result
+	followers[0].putKey(t, "other", "value")
+	after, statusErr := followers[0].getStatus()
+	require.NoError(t, statusErr)
+	require.True(t, err == nil || after.RaftTerm > before.RaftTerm, "the write failed without an election: %v", err)
+}

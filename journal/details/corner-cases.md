@@ -16,7 +16,7 @@
 | Advisory locks on a directory, FIFO or device | They exclude only processes of the same node, and not those that open a directory after another node has renamed it. The node logs a warning once if a directory stays locked for 10 s | Lock a regular file |
 | A change of attributes or a read of an ACL through an `O_PATH` descriptor, or through any on a node that has lost its lease | It uses the owner and ACL that this node last saw, so a new owner gets `EPERM` | `fstat` the descriptor first, or use the path |
 | A rename relative to a working directory or descriptor, after another node has moved an *ancestor* of that directory, if the kernel's locks stay busy or the node cannot resolve the new path through its mount point | It fails with `EINVAL` if its source is a former ancestor, and with `ENOTEMPTY` if its target is one | Enter the directory again by its path |
-| `..` in a directory that another node has moved, under those conditions or after its removal | It fails with `ESTALE`. For a hidden caller, io_uring, or a rare call such as `chroot` or `bind`, it leads to the old parent | Use an absolute path |
+| `..` in a directory that another node has moved, under those conditions or after its removal | It fails with `ESTALE`. For a hidden caller, io_uring, or a rare call such as `chroot` or `bind`, so does any other path from that directory | Use an absolute path |
 | `F_SETLEASE` | Another node's `open` does not break the lease | Use advisory locks |
 | A read into a shared mapping by io_uring or a hidden caller, from another mount, or with `O_DIRECT` from another file system | Its data can be lost if another node uses the mapped file, or a process maps it, during the call | Read into other memory, and copy |
 | Loads from a mapping | They can be old until the recall has dropped the pages, or while the node is paused | Map the file again |

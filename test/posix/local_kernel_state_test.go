@@ -101,13 +101,19 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		knownbug.ExpectFailure(t, checkEvent())
 	})
 
-	suite.Run("inotify reports a local rmdir that has waited", func(t *testing.T, a, b string) {
-		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/watched"), unix.IN_DELETE_SELF)
-		repeatConcurrently(t, 1, func(int) error {
-			time.Sleep(5 * time.Millisecond)
-			return unix.Stat(b+"/watched", new(unix.Stat_t))
+	t.Run("inotify reports a local rmdir that has waited", func(t *testing.T) {
+		t.Parallel()
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+		testfs.MakeDirectory(t, cluster.GetMount(1, "watched")) // Its creator has its lock.
+		checkEvent, creator := watch(t, cluster.GetMount(0, "watched"), unix.IN_DELETE_SELF), cluster.GetNode(1)
+		creator.Pause()
+		testfs.RunConcurrently(t, 2, func(worker int) error {
+			if worker == 0 {
+				return unix.Rmdir(cluster.GetMount(0, "watched"))
+			}
+			time.Sleep(500 * time.Millisecond)
+			return unix.Kill(creator.PID, unix.SIGCONT)
 		})
-		require.NoError(t, os.Remove(a+"/watched"))
 		knownbug.ExpectIntermittentFailure(t, checkEvent())
 	})
 }

@@ -1,0 +1,8 @@
+# B68: a directory's move starved, and changes in a moved directory deadlocked
+
+- **Found by:** the independent tests of names and of recovery.
+- **How it showed:** a move to depth 10 took as long as unrelated moves went on. `setxattr` and a rename in a moved directory took 7 to 15 s.
+- **Cause:** the check for a cycle needed the volume's topology key unchanged during a read of each ancestor. And `setxattr` held a lock that the move
+  of its dentry needed, for all 20 attempts.
+- **Fix:** every second attempt of a move is conditional on the ancestors' records instead, for up to 80 ancestors. A change that resolves no `..` makes 3 attempts and goes on.
+- **Tests:** `TestDirectoryMoveFinishesBesideUnrelatedMoves`, `TestOppositeDirectoryMovesFormNoCycle`, `TestRenamesBesideAnOpenDirectory`. The scripts' calls took 0.08 s and 0.2 s.

@@ -53,6 +53,8 @@ type Device struct {
 	closeQueue     func() error
 	// avoidsAIOWrites makes every write a pwrite(2).
 	avoidsAIOWrites bool
+	// writeMutex is held by each write if sharesWriteErrors.
+	writeMutex sync.Mutex
 	// ioMutex is held shared by each read and write, and exclusively by RunQuiesced. A Device shares it
 	// with those that were reopened from it.
 	ioMutex *ioMutex
@@ -195,6 +197,10 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 	if d.IsRemote() {
 		return d.remote.WriteAt(buffer, offset)
 	}
+	if d.sharesWriteErrors() {
+		d.writeMutex.Lock()
+		defer d.writeMutex.Unlock()
+	}
 	if !d.avoidsAIOWrites && d.queue.TryWrite(d.descriptor, buffer, offset) {
 		return nil
 	}
@@ -207,6 +213,12 @@ func (d *Device) WriteAt(buffer []byte, offset int64) error {
 		return fmt.Errorf("disk write of %d bytes at offset %d: %w", len(buffer), offset, err)
 	}
 	return nil
+}
+
+// sharesWriteErrors reports whether a direct write can go through the page cache, as on Btrfs. Linux reports a failed
+// writeback once for each open file description, so one of two concurrent writes could take the error of the other.
+func (d *Device) sharesWriteErrors() bool {
+	return !d.isBlockDevice && d.fileSystemType != unix.EXT4_SUPER_MAGIC && d.fileSystemType != unix.XFS_SUPER_MAGIC && d.fileSystemType != unix.TMPFS_MAGIC
 }
 
 // prepareBlockingCall keeps the process running during a pread(2) or pwrite(2). On tmpfs those only copy.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/leasefs/leasefs/internal/embeddedetcd"
 )
@@ -25,8 +26,10 @@ func newEtcdCommand() *cobra.Command {
 	addSizeFlag(flags, &config.QuotaBytes, "etcd-quota", 8<<30, "maximum size of the database")
 	flags.UintVar(&config.MaxTxnOperations, "etcd-max-txn-ops", 16384, "maximum number of operations in a transaction")
 	flags.BoolVar(&config.Join, "etcd-join", false, "start a member that was added to a running cluster")
+	addOwnerOnlyFlag(flags, &config.OwnerOnly)
 	markFlagsRequired(command, "name", "data-dir", "listen-client", "listen-peer", "initial-cluster")
 	tls := addTLSFlags(command)
+	command.MarkFlagsMutuallyExclusive(ownerOnlyFlagName, "tls-cert")
 	monitoringConfig := addMonitoringFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.TLS = tls.info
@@ -34,4 +37,10 @@ func newEtcdCommand() *cobra.Command {
 		return embeddedetcd.Run(command.Context(), config)
 	}
 	return command
+}
+
+const ownerOnlyFlagName = "owner-only"
+
+func addOwnerOnlyFlag(flags *pflag.FlagSet, ownerOnly *bool) {
+	flags.BoolVar(ownerOnly, ownerOnlyFlagName, false, "admit only processes of this user and of root on this host, as 'leasefs up' does")
 }

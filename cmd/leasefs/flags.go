@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -71,6 +72,9 @@ func (f *volumeFlags) resolve() (volumeTarget, error) {
 			return volumeTarget{}, err
 		}
 		if len(target.Endpoints) == 0 {
+			if err := localcluster.CheckPortOwner(context.Background(), f.directory); err != nil {
+				return volumeTarget{}, err
+			}
 			target.Endpoints = state.Endpoints
 		}
 		if target.Disk == "" {

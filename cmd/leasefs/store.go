@@ -60,6 +60,7 @@ func newStoreServeCommand() *cobra.Command {
 	initialCluster := addInitialClusterFlag(command)
 	flags.IntVar(&config.MaxTxnRate, "max-txn-rate", 0, "delay write transactions beyond this `count` per second; 0 for no limit")
 	flags.BoolVar(&config.AllowInsecure, "allow-insecure", false, "listen beyond loopback without TLS")
+	addOwnerOnlyFlag(flags, &config.OwnerOnly)
 	flags.BoolVar(&config.DistrustData, "distrust-data", false, "treat the data directory as outdated, and catch up before voting")
 	flags.BoolVar(&config.TrustData, "trust-data", false, "after a reboot, do not wait for all other voters; only for a disk that was not rolled back to a snapshot")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-dir", fmt.Sprint("/dev/shm/leasefs-store-", os.Geteuid()), "`directory` on tmpfs for the number of the last log write, which reveals a rollback of the disk")

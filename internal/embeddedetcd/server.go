@@ -31,6 +31,8 @@ type Config struct {
 	MaxTxnOperations uint
 	// Join starts a member that was added to a running cluster.
 	Join bool
+	// OwnerOnly admits only the processes of this user and of root, in place of TLS.
+	OwnerOnly bool
 	// TLS, unless empty, is required of both clients and peers.
 	TLS        transport.TLSInfo
 	Monitoring monitoring.Config
@@ -38,7 +40,11 @@ type Config struct {
 
 // Run serves until ctx ends or the member fails. The process must exit when Run returns.
 func Run(ctx context.Context, config Config) error {
-	server, err := embed.StartEtcd(buildEtcdConfig(config))
+	start, listenerFailures := embed.StartEtcd, make(chan error, 2)
+	if config.OwnerOnly {
+		start = func(etcd *embed.Config) (*embed.Etcd, error) { return startOwnerOnly(etcd, listenerFailures) }
+	}
+	server, err := start(buildEtcdConfig(config))
 	if err != nil {
 		return fmt.Errorf("start etcd member %q: %w", config.Name, err)
 	}
@@ -56,6 +62,8 @@ func Run(ctx context.Context, config Config) error {
 
 	select {
 	case err := <-server.Err():
+		return err
+	case err := <-listenerFailures:
 		return err
 	case <-server.Server.StopNotify():
 		return fmt.Errorf("etcd member %q stopped", config.Name)

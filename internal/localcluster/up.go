@@ -270,7 +270,7 @@ func (l *launcher) listReplicaDaemons() []*daemon {
 		if l.state.Settings.Store == StoreBuiltin {
 			arguments = []string{"store", "serve", "--max-txn-rate", strconv.Itoa(l.state.Settings.MaxTxnRate)}
 		}
-		arguments = append(arguments, "--data-dir", replica.DataDirectory, "--name", replica.Name, "--listen-client", endpoint,
+		arguments = append(arguments, "--owner-only", "--data-dir", replica.DataDirectory, "--name", replica.Name, "--listen-client", endpoint,
 			"--listen-peer", replica.PeerAddress, "--initial-cluster", strings.Join(members, ","))
 		daemons = append(daemons, &daemon{
 			Process:        &replica.Process,

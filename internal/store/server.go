@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/leasefs/leasefs/internal/peeruser"
 	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/replica"
@@ -38,6 +39,8 @@ type Config struct {
 	Version string
 	// AllowInsecure permits listening beyond loopback without TLS.
 	AllowInsecure bool
+	// OwnerOnly admits only the processes of this user and of root on this host.
+	OwnerOnly bool
 	// MaxTxnRate, if not 0, delays write requests beyond this many per second.
 	MaxTxnRate int
 }
@@ -109,14 +112,21 @@ func openListener(config Config, address string) (net.Listener, error) {
 		return nil, fmt.Errorf("listen address %q is not loopback: pass --tls-ca, --tls-cert and --tls-key, or --allow-insecure", address)
 	}
 	listener, err := net.ListenTCP("tcp", resolved)
-	return rawListener{listener}, err
+	return rawListener{listener, config.OwnerOnly}, err
 }
 
 // rawListener accepts sockets whose system calls do not wake the Go runtime's monitor thread.
-type rawListener struct{ *net.TCPListener }
+type rawListener struct {
+	*net.TCPListener
+	isOwnerOnly bool
+}
 
 func (listener rawListener) Accept() (net.Conn, error) {
-	socket, err := listener.AcceptTCP()
+	accept := (*net.TCPListener).AcceptTCP
+	if listener.isOwnerOnly {
+		accept = peeruser.Accept
+	}
+	socket, err := accept(listener.TCPListener)
 	if err != nil {
 		return nil, err
 	}

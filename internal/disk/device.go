@@ -242,6 +242,13 @@ func (d *Device) RunQuiesced(operation func() error) error {
 	return operation()
 }
 
+// RunAsIO calls operation, which sends a command to the disk, with the exclusion from RunQuiesced that a read has.
+func (d *Device) RunAsIO(operation func() error) error {
+	d.ioMutex.RLock()
+	defer d.ioMutex.RUnlock()
+	return operation()
+}
+
 func checkAlignment(buffer []byte, offset int64) error {
 	misalignment := 0
 	if len(buffer) > 0 {

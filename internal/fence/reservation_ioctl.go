@@ -106,8 +106,14 @@ type ioctlArgument interface {
 	registrationArgument | reservationArgument | preemptArgument | int32 | scsiCommand | nvmeCommand
 }
 
+// sendIoctl is replaced by the tests with a fake disk.
+var sendIoctl = func(descriptor int, request uintptr, argument unsafe.Pointer) (status uintptr, errno unix.Errno) {
+	status, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(argument))
+	return status, errno
+}
+
 func callIoctl[Argument ioctlArgument](descriptor int, request uintptr, argument *Argument) (status uintptr, err error) {
-	status, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(argument)))
+	status, errno := sendIoctl(descriptor, request, unsafe.Pointer(argument))
 	if errno != 0 {
 		return 0, errno
 	}

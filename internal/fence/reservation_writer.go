@@ -34,6 +34,7 @@ type reservationWriter struct {
 	// predecessorKey is 0, or the key of a Writer that ran on this host, possibly under another host name.
 	predecessorKey reservationKey
 	stopPolling    context.CancelFunc
+	lossDetection  sync.WaitGroup
 
 	// pathMutex serializes changes of the key's registrations.
 	pathMutex sync.Mutex
@@ -72,6 +73,9 @@ func (m *reservationMethod) createWriter(ctx context.Context, incarnation uint64
 		return nil, errors.Join(err, w.Close())
 	}
 	go wait.Repeat(polling, pathPollInterval, w.registerNewPaths)
+	if !target.IsCheck { // A check must see only the disk's own rejections.
+		w.lossDetection.Go(func() { wait.Repeat(polling, pathPollInterval, w.detectReservationLoss) })
+	}
 	return w, nil
 }
 
@@ -237,6 +241,7 @@ func (w *reservationWriter) writeOnce(offset int64, segments [][]byte) error {
 // Close releases the key, so that the initiator can be used under another host name or in another machine.
 func (w *reservationWriter) Close() error {
 	w.stopPolling()
+	w.lossDetection.Wait()
 	w.pathMutex.Lock()
 	defer w.pathMutex.Unlock()
 	if w.registeredPaths == nil {

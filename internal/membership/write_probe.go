@@ -19,8 +19,9 @@ const (
 // startWriteProbes ends the incarnation once it has lost its disk access, also if it writes no file. A name can be off
 // while its member is alive: after a late fence, a fence for another volume, or a restart of the disk server. Such a
 // member fails the check of every node that joins, and keeps its host's other nodes from switching the name on.
+// A disk that has lost its reservation gets it back only when a member joins again.
 func (i *Incarnation) startWriteProbes() {
-	if !i.Writer.Identity().IsReusable() {
+	if identity := i.Writer.Identity(); !identity.IsReusable() && !identity.HasInitiators() {
 		return
 	}
 	block := make([]byte, disk.BlockSize)

@@ -2,6 +2,8 @@ package vfs_test
 
 import (
 	"context"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,32 +107,23 @@ func TestTruncationByPathReleasesItsLock(t *testing.T) {
 	})
 }
 
-// Both calls wait for the same publication, and so decide on the exclusive lock at about the same time.
 func TestConcurrentClosesReleaseTheLock(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		fs := startNode(t, v, nil)
 		first, inode := createFile(t, fs, "log")
-		first.Close()
-		for range 3000 {
-			closed := make(chan struct{})
-			var handles [2]*vfs.Handle
-			for index := range handles {
-				var err error
-				handles[index], err = fs.Open(t.Context(), inode, writable)
-				require.NoError(t, err)
-			}
-			writeByte(t, handles[0], false)
-			for _, handle := range handles {
-				go func() {
-					handle.Close()
-					closed <- struct{}{}
-				}()
-			}
-			_, _ = <-closed, <-closed
-			require.Zero(t, readRecord(t, v, inode).Writer)
-		}
+		second, err := fs.Open(t.Context(), inode, writable)
+		require.NoError(t, err)
+		writeByte(t, first, true)
+		unblock := first.BlockCloses()
+		var closes sync.WaitGroup
+		closes.Go(first.Close)
+		closes.Go(second.Close)
+		_ = syscall.Nanosleep(&syscall.Timespec{Nsec: 100e6}, nil) // The simulated clock stops during a wait for a mutex.
+		unblock()
+		closes.Wait()
+		require.Zero(t, readRecord(t, v, inode).Writer)
 	})
 }
 

@@ -20,3 +20,9 @@ func (fs *FileSystem) ReadEntriesForLater(t *testing.T, directory uint64) (remem
 		fs.session.Load().rememberEntries(n, entries, snapshot.Revision)
 	}
 }
+
+// BlockCloses makes each Close of the file wait between its decision on the exclusive lock and the removal of its handle.
+func (h *Handle) BlockCloses() (unblock func()) {
+	h.inode.kernel.subscription.mutex.Lock()
+	return h.inode.kernel.subscription.mutex.Unlock
+}

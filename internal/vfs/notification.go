@@ -17,7 +17,8 @@ import (
 // maxInlineWidth limits a commit with notifications. The read that checks them has two more queries.
 const maxInlineWidth = kv.MaxWidth - 2
 
-var errNotificationPending = errors.New("the call was interrupted after its change, and before all other nodes had that")
+// ErrNotificationPending reports an interrupted change that has taken effect, but may not have reached all kernels.
+var ErrNotificationPending = errors.New("the call was interrupted after its change, and before all other nodes had that")
 
 // notifier tracks this node's changes to a file's size or permissions of which subscribers may not know.
 //
@@ -261,7 +262,7 @@ func (o *notifier) isDue() bool {
 }
 
 // notifyAfterChange is notifySubscribers for a call that has taken effect, and so must fail neither with the error of ctx nor
-// because the store is full. After the end of ctx it returns errNotificationPending.
+// because the store is full. After the end of ctx it returns ErrNotificationPending.
 func (s *session) notifyAfterChange(ctx context.Context, n *inode) error {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, kv.StoreFullRetryDelay) {
 		if err := s.notifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
@@ -272,7 +273,7 @@ func (s *session) notifyAfterChange(ctx context.Context, n *inode) error {
 		return nil
 	}
 	s.notifyInBackground(n)
-	return errNotificationPending
+	return ErrNotificationPending
 }
 
 // notifyInBackground covers the publications for which no call waits.

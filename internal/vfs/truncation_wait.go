@@ -38,7 +38,7 @@ func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
 			wasBlocking = isBlocking
 		}
 	}()
-	if err := s.notifyAfterChange(limited, n); !errors.Is(err, errNotificationPending) || ctx.Err() != nil {
+	if err := s.notifyAfterChange(limited, n); !errors.Is(err, ErrNotificationPending) || ctx.Err() != nil {
 		return err
 	}
 	return nil

@@ -110,7 +110,7 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 	switch errors.As(err, &errno); {
 	case o.hasCrashed.Load():
 		return failed
-	case err == nil:
+	case err == nil || errors.Is(err, vfs.ErrNotificationPending): // The model must show the effect of both.
 		return succeeded
 	case errors.Is(err, chunkio.ErrChecksum) || errors.Is(err, meta.ErrCorrupt):
 		o.failf("%s: %s failed on intact hardware: %v", o.name, call, err)

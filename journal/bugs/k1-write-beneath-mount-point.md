@@ -6,4 +6,5 @@
 - **Fix.** With `--keep-mount`, which the packaged unit and `up` pass, the mount stays and fails every call until the next node replaces it.
 - **Test.** `TestCleanRestartNeverExposesTheUnderlyingDirectory`, with the unit's flags but without systemd.
 - **Cost.** After `systemctl stop`, the mount point needs `umount`.
-- **Limit.** A node that is not root must detach the dead mount before `fusermount3` can mount, which leaves a gap of one such call. That was not run: only root can open `/dev/fuse` on the test machine.
+- **Still open.** A node that is not root must detach the dead mount before `fusermount3` can mount, which leaves a gap of one such call.
+  `TestKnownBugUnprivilegedRestartExposesTheUnderlyingDirectory` is expected to fail. A stop without `--keep-mount` exposes the directory, as any unmount does.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/big"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,10 +15,13 @@ import (
 
 const (
 	scanConcurrency = 16
-	// scanPageSize keeps a page of the largest inodes below the store's limit for a response. After a page with
-	// more than scanPageBytes, the next ones of that scan are shorter.
+	// After a page with more than scanPageBytes, the next ones of that scan are shorter than scanPageSize.
 	scanPageSize  = 1024
 	scanPageBytes = 4 << 20
+	// A page that has not arrived after pageTimeout may be too large for the store or the network. It is read
+	// again with minPageSize, at which even the largest inodes take about scanPageBytes.
+	pageTimeout = 3 * time.Second
+	minPageSize = 32
 	// midpointBytes is the length of the key prefix that a span is split on.
 	midpointBytes = 40
 )
@@ -36,7 +40,7 @@ func Scan(ctx context.Context, client *kv.Client, query kv.Query, visit func([]k
 	scanSpan = func(span kv.Span) error {
 		for pending := []kv.Span{span}; len(pending) > 0; {
 			span, pending = pending[len(pending)-1], pending[:len(pending)-1]
-			snapshot, err := client.ReadAlone(ctx, kv.Query{Span: span, Limit: int(pageSize.Load()), KeysOnly: query.KeysOnly})
+			snapshot, err := readPage(ctx, client, kv.Query{Span: span, Limit: int(pageSize.Load()), KeysOnly: query.KeysOnly})
 			if err != nil {
 				return err
 			}
@@ -59,13 +63,24 @@ func Scan(ctx context.Context, client *kv.Client, query kv.Query, visit func([]k
 	return group.Wait()
 }
 
-// fitPageSize returns the size of a page of pairs like those of page, which is not empty.
+func readPage(ctx context.Context, client *kv.Client, query kv.Query) (kv.Snapshot, error) {
+	pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	if snapshot, err := client.ReadAlone(pageContext, query); err == nil || pageContext.Err() == nil {
+		return snapshot, err
+	}
+	query.Limit = minPageSize
+	return client.ReadAlone(ctx, query)
+}
+
+// fitPageSize returns the size of a page of pairs like those of page, which is not empty. It grows gradually, because
+// a short page may end just before large values.
 func fitPageSize(page []kv.Pair) int {
 	byteCount := 1
 	for _, pair := range page {
 		byteCount += len(pair.Value)
 	}
-	return min(1+len(page)*scanPageBytes/byteCount, scanPageSize)
+	return min(1+len(page)*scanPageBytes/byteCount, 2*len(page), scanPageSize)
 }
 
 func splitSpan(span kv.Span) []kv.Span {

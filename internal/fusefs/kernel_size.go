@@ -54,7 +54,7 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 	current := readKernelCopy(path)
 	if ctx.Err() != nil { // file can be out of date by now.
 		return false
-	} else if current.inode != file.Inode || current.size < file.Size {
+	} else if !file.IsSizeRaised && (current.inode != file.Inode || current.size < file.Size) {
 		s.raiseKernelSize(file.Inode, file.Size)
 	}
 	if path == "" || readKernelCopy(path) == s.describeKernelCopy(file) {

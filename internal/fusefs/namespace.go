@@ -157,6 +157,7 @@ func (o *operations) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 	}
 	out.Fh = o.listings.add(listing)
+	o.server.writeback.noteOpenedDirectory(in.Pid, out.Fh)
 	return fuse.OK
 }
 
@@ -166,4 +167,7 @@ func (o *operations) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.
 	}))
 }
 
-func (o *operations) ReleaseDir(in *fuse.ReleaseIn) { o.listings.remove(in.Fh).Close() }
+func (o *operations) ReleaseDir(in *fuse.ReleaseIn) {
+	o.server.writeback.noteReleasedDirectory(in.Fh)
+	o.listings.remove(in.Fh).Close()
+}

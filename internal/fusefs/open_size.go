@@ -96,13 +96,12 @@ func (o *openSize) Raise(size uint64, onEnd func()) {
 
 func (o *openSize) TryLower(ctx context.Context, size uint64) {
 	defer o.server.device.SuspendMemoryLimit()()
-	returned := make(chan struct{})
+	initial, returned := o.Read(), make(chan struct{})
 	o.stats.Go(func() {
 		defer close(returned)
 		_, _ = refreshKernelCopy(context.Background(), o.path) // The caller reads the size again.
 	})
 	// The stat can apply a size that is out of date by now, and then wait for the caller's page.
-	initial := o.Read()
 	pollUntil(returned, func() bool {
 		current := o.Read()
 		return current <= size || current != initial || ctx.Err() != nil

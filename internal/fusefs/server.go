@@ -133,7 +133,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	}
 	s.closes.noteRequest(r, &s.operations.files)
 	if isWriteback(r) {
-		s.writeback.noteStart(header.NodeId)
+		s.writeback.noteStart(header)
 	}
 	switch header.Opcode {
 	case transport.OpNotifyReply:
@@ -177,7 +177,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	if isBackgroundRequest(r) {
 		defer s.closes.noteReply(r.GetHeader().Unique)
 		if isWriteback(r) {
-			defer s.writeback.noteEnd(r.GetHeader().NodeId)
+			defer s.writeback.noteEnd(r.GetHeader().Unique)
 		}
 	}
 	start, header := wait.GetMonotonicTime(), r.GetHeader()

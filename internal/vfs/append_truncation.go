@@ -20,6 +20,7 @@ func (s *session) shrinkSharedAppend(ctx context.Context, n *inode, change Attri
 		return err
 	}
 	err := s.transact(ctx, func(t *transaction) error {
+		t.ticketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive } // A page fill has ended shared append mode.
 		records, err := t.edit(n)
 		if err != nil {
 			return err

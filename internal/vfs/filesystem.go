@@ -90,6 +90,7 @@ type FileSystem struct {
 	// writablePageFileCount is the number of open files with openState.hasHadWritablePages.
 	writablePageFileCount atomic.Int64
 	writableFillCount     atomic.Uint64
+	runningFillCount      atomic.Int32
 	lostBufferCount       atomic.Uint64
 
 	lifetime context.Context

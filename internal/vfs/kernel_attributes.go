@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -33,7 +34,10 @@ type kernelAttributes struct {
 	shrinkCount atomic.Uint32
 	size        sizeTracking
 	// dropping is held during a drop of pages. It is taken after releasing, and before the inode's mutex.
-	dropping wait.Mutex
+	dropping              wait.Mutex
+	isDroppingUnconfirmed atomic.Bool
+	// refusedPages has the pages whose readahead has failed with errRefusedReadahead.
+	refusedPages pageset.Set
 	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.
 	truncationWaiterCount atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
@@ -107,11 +111,15 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 	k := &n.kernel
 	finishedTruncations := k.finishedTruncations.Load()
 	attributes, err := s.getAttributes(ctx, n)
-	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || !reply.keepsSize(attributes.Size)) {
+	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || reply.size.Load()-1 > attributes.Size) {
 		err = s.waitForAttributeReply(ctx, n, opener)
 	}
-	if k.size.noteReport(attributes.Size); err == nil && (k.size.hasRequestedFill.Load() || n.getSizeLimit() < attributes.Size) && s.needsSizeCheck(n, attributes.Size) {
-		_, err = s.setKernelSize(ctx, n, &attributes, true)
+	if k.size.noteReport(attributes.Size); err == nil && (k.size.hasRequestedFill.Load() || n.getSizeLimit() < attributes.Size) {
+		if s.needsSizeCheck(n, attributes.Size) {
+			_, err = s.setKernelSize(ctx, n, &attributes, true)
+		} else {
+			attributes.IsSizeRaised = k.size.isConfirmed(attributes.Size)
+		}
 	}
 	if err != nil {
 		return false, err

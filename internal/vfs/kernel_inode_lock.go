@@ -43,15 +43,20 @@ func (r *attributeReply) getSizeLimit() uint64 {
 	return r.size.Load() - 1
 }
 
-// keepsSize reports whether the reply leaves a kernel's size of size unchanged.
-func (r *attributeReply) keepsSize(size uint64) bool {
-	return r == nil || (r.size.Load() <= size+1 && r.getSizeLimit() >= size)
-}
-
 // mayBeDroppingPages reports whether a kernel whose size is kernelSize can be in the last step of a call during which it
 // ignores other replies.
 func (r *attributeReply) mayBeDroppingPages(kernelSize uint64) bool {
 	return r != nil && (r.kind == allocationReply || (r.kind == truncationReply && kernelSize == r.getSizeLimit()))
+}
+
+// finishWrite is noteWriteReply for a write that does not hold the inode's mutex. A limit can be newer than its change.
+func (s *session) finishWrite(n *inode, end uint64, options WriteOptions) {
+	s.noteWriteReply(n, end, options)
+	for n.getSizeLimit() < end {
+		if s.removeSizeLimit(s.Lifetime, n, end) != nil {
+			return // The session has ended, which fails the handle if the write is lost.
+		}
+	}
 }
 
 // noteWriteReply precedes the reply to a write, after which the kernel raises its size to end.

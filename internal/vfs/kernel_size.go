@@ -21,6 +21,7 @@ import (
 //   - The size in that stat's reply, or in one to SETATTR or LINK, is a size limit until the kernel has finished applying it.
 //     The kernel's size does not rise above a limit. A fill cannot wait, because the truncation may be waiting for its page.
 //     Its pages inherit the limit, and keep it until they are dropped.
+//   - A write whose reply is already on its way can still raise the size. So writeback saves no zeros from beyond that limit.
 
 const (
 	noSizeLimit = math.MaxUint64
@@ -46,6 +47,10 @@ type sizeTracking struct {
 	confirmed atomic.Uint64
 	// ownStats is replaced under the inode's mutex.
 	ownStats atomic.Pointer[[]ownStat]
+	// lowering is held during KernelSize.TryLower, without any other mutex.
+	lowering wait.Mutex
+	// runningWriteEnd is an offset to which a running write will raise the size at least, or 0.
+	runningWriteEnd atomic.Uint64
 	// hasRequestedFill is set before a fill waits for anything.
 	hasRequestedFill atomic.Bool
 	// isReported means that a reply has carried the size since the inode entered the table.
@@ -97,6 +102,16 @@ func (n *inode) getSizeLimit() uint64 {
 		limit = min(limit, pages.sizeLimit.Load())
 	}
 	return limit
+}
+
+// getPendingWriteEnd returns the size to which the kernel may yet raise its own for a write, or 0. After another
+// node's truncation, that can be beyond the end of the file.
+func (n *inode) getPendingWriteEnd() uint64 {
+	end := n.kernel.size.runningWriteEnd.Load()
+	if reply := n.kernel.lastReply.Load(); reply != nil && reply.kind == writeReply {
+		return max(end, reply.size.Load()-1)
+	}
+	return end
 }
 
 // removeSizeLimit ends one of the limits below size. The caller must not hold the inode's mutex.
@@ -182,10 +197,24 @@ func (n *inode) raiseKernelSize(kernel KernelSize, size uint64) (kernelSize uint
 			}
 		})
 	}
-	if kernelSize = kernel.Read(); kernelSize == size && k.lastReply.Load().keepsSize(size) {
+	isStable := n.getSizeLimit() >= size && n.getPendingWriteEnd() <= size
+	if kernelSize = kernel.Read(); kernelSize == size && isStable && n.getPendingWriteEnd() <= size {
 		k.size.confirmed.Store(size + 1)
 	}
 	return kernelSize
+}
+
+// tryLowerKernelSize makes one attempt at a time, because each caller then has the kernel ignore the pending replies.
+// The timeout is for a stat that waits for the page of the next caller.
+func (n *inode) tryLowerKernelSize(ctx context.Context, kernel KernelSize, size uint64) {
+	ctx, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
+	defer cancel()
+	if z := &n.kernel.size; kernel.Read() > size && z.lowering.Lock(ctx) == nil {
+		defer z.lowering.Unlock()
+		if kernel.Read() > size {
+			kernel.TryLower(ctx, size)
+		}
+	}
 }
 
 func (s *session) openKernelSize(ctx context.Context, n *inode) KernelSize {
@@ -217,14 +246,13 @@ func (s *session) setKernelSize(ctx context.Context, n *inode, file *Attributes,
 		return false, nil
 	}
 	defer kernel.Close()
+	n.tryLowerKernelSize(ctx, kernel, file.Size)
 	if err := s.lockWithoutSizeLimit(ctx, n, file, !mayWait); err != nil {
 		return false, err
 	}
-	kernelSize := n.raiseKernelSize(kernel, file.Size)
-	if n.mutex.Unlock(); kernelSize > file.Size {
-		kernel.TryLower(ctx, file.Size)
-	}
-	return kernelSize < file.Size, nil
+	defer n.mutex.Unlock()
+	file.IsSizeRaised = n.raiseKernelSize(kernel, file.Size) >= file.Size
+	return !file.IsSizeRaised || n.getSizeLimit() < file.Size, nil
 }
 
 // PrepareRefreshReply precedes the reply with file to this process's own stat, after which returned is closed. It
@@ -291,67 +319,16 @@ func (n *inode) getRecordedSize(fallback uint64) uint64 {
 	return fallback
 }
 
-// fillSizeCheck makes the kernel's size agree with the file's for one fill.
-type fillSizeCheck struct {
-	session *session
-	inode   *inode
-	// end is that of the fill.
-	end uint64
-	// kernel is nil until isOpened, and if the file cannot be reached.
-	kernel       KernelSize
-	isOpened     bool
-	attemptCount int
-}
-
-func (c *fillSizeCheck) open(ctx context.Context) {
-	c.kernel, c.isOpened = c.session.openKernelSize(ctx, c.inode), true
-}
-
-func (c *fillSizeCheck) close() {
-	if c.kernel != nil {
-		c.kernel.Close()
+// listSavedRanges returns the parts of a writeback of data at offset that the kernel cannot have zeroed.
+func (p *kernelPages) listSavedRanges(offset uint64, data []byte) (saved []pageset.Range) {
+	limit := p.sizeLimit.Load()
+	for start, end := 0, int(min(limit-min(limit, offset), uint64(len(data)))); start < len(data); start, end = end+1, end+1 {
+		for end < len(data) && data[end] != 0 {
+			end++
+		}
+		if end > start {
+			saved = append(saved, pageset.Range{Offset: offset + uint64(start), Length: uint64(end - start)})
+		}
 	}
-}
-
-// isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
-func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
-	n := c.inode
-	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
-	if n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
-		return true
-	} else if c.kernel == nil {
-		return c.isOpened
-	}
-	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
-	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped this page.
-	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected && (c.attemptCount == 0 || !reply.mayBeDroppingPages(kernelSize)) {
-		return false
-	}
-	if limit < size && limit < c.end {
-		pages.sizeLimit.Store(min(limit, pages.sizeLimit.Load()))
-	}
-	return true
-}
-
-// prepareRetry follows a failure of isSatisfied. The caller must not hold the inode's mutex.
-func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
-	if !c.isOpened {
-		c.open(ctx)
-		return ctx.Err()
-	}
-	n := c.inode
-	defer n.startTruncationWait()()
-	if n.kernel.lastReply.Load().getSizeLimit() < size {
-		// The probe finds a reply that was applied long ago.
-		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
-		defer cancel()
-		_ = c.session.waitForAttributeReply(limited, n, n.kernel.subscription.getOpener())
-		return ctx.Err()
-	}
-	if err := wait.Backoff(ctx, c.attemptCount); err != nil {
-		return err
-	}
-	c.attemptCount++
-	c.kernel.TryLower(ctx, size)
-	return nil
+	return saved
 }

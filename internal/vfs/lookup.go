@@ -25,6 +25,8 @@ type Attributes struct {
 	// MayHaveOldTimes means that a directory's ModifyTime and ChangeTime are only the latest that this node has seen.
 	// No program may get them, so the kernel must not cache the attributes, and Lease applies only to the name.
 	MayHaveOldTimes bool
+	// IsSizeRaised tells Kernel.RefreshAttributes that the kernel has had Size already, so that a lower one is newer.
+	IsSizeRaised bool
 	// Lease tells whether the kernel may cache the attributes.
 	Lease CacheLease
 

@@ -48,16 +48,15 @@ func (n *inode) mayHaveDirtyPages() bool {
 	return n.getMode() == exclusive && n.hasKernelPages() && n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && !h.options.IsWriteOnly })
 }
 
-// ReadPages is Read for the kernel's page cache, which backs mappings. The caller has locked the pages, and none of
-// them is valid. ReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock
+// tryReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock
 // is exclusive if they can be dirtied, because writeback replaces whole pages.
-func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byte) (int, error) {
+func (h *Handle) tryReadPages(ctx context.Context, offset uint64, destination []byte, isReadahead bool) (int, error) {
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return 0, err
 	}
 	n := h.inode
-	pages, err := s.addKernelPages(ctx, n, pageset.Range{Offset: offset, Length: uint64(len(destination))})
+	pages, err := s.addKernelPages(ctx, n, pageset.Range{Offset: offset, Length: uint64(len(destination))}, isReadahead)
 	if err != nil {
 		return 0, err
 	}
@@ -75,12 +74,12 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 }
 
 // addKernelPages returns with the inode's mutex held, and with a lock whose release drops the pages of fill.
-func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Range) (*kernelPages, error) {
+func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Range, isReadahead bool) (*kernelPages, error) {
 	if pages := n.kernelPages.Load(); pages != nil {
 		pages.NoteFill(fill)
 	}
 	n.kernel.size.hasRequestedFill.Store(true)
-	check := fillSizeCheck{session: s, inode: n, end: fill.Offset + fill.Length}
+	check := fillSizeCheck{session: s, inode: n, end: fill.Offset + fill.Length, isReadahead: isReadahead}
 	defer check.close()
 	for suspension := (*pageset.Suspension)(nil); ; {
 		err := s.lockForPageFill(ctx, n)
@@ -160,14 +159,17 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 		return err
 	}
 	defer n.kernel.dropping.Unlock()
-	if err := s.lockInode(ctx, n); err != nil || !n.hasKernelPages() {
-		return err
-	}
 	pages := n.kernelPages.Load()
+	if pages == nil { // A drop needs no valid lock.
+		if err := s.lockInode(ctx, n); err != nil || !n.hasKernelPages() {
+			return err
+		}
+		pages = n.kernelPages.Load()
+		n.mutex.Unlock()
+	}
 	defer pages.ResumeFills()
 	defer n.startTruncationWait()()
 	for {
-		n.mutex.Unlock()
 		err := pages.Drop(ctx, dropped, func(r pageset.Range) {
 			s.fs.config.Kernel.InvalidatePages(n.number, r.Offset, r.Length)
 			s.hasDroppedPages.Store(true)
@@ -181,6 +183,7 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 		if err != nil {
 			return err
 		} else if pages.Overlaps(dropped) {
+			n.mutex.Unlock()
 			continue
 		}
 		if dropped == pageset.RangeFrom(0) {
@@ -232,18 +235,19 @@ func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) err
 		return err
 	}
 	defer n.mutex.Unlock()
-	if n.getMode() != exclusive || n.mayHaveStalePage(offset, len(data)) {
+	// Without pages, this lock is not the one under which the page was filled.
+	pages := n.kernelPages.Load()
+	if n.getMode() != exclusive || pages == nil || n.mayHaveStalePage(offset, len(data)) {
 		s.reportLostWrites(n, errStalePage)
 		return errStalePage
 	}
-	if pages := n.kernelPages.Load(); pages != nil {
-		pages.NoteWriteback()
+	pages.NoteWriteback()
+	for _, saved := range pages.listSavedRanges(offset, clampToSize(data, offset, n.getWorkingRecord().Size)) {
+		if err := s.bufferWrite(s.Lifetime, n, saved.Offset, data[saved.Offset-offset:][:saved.Length], WriteOptions{}); err != nil {
+			return err
+		}
 	}
-	size := n.getWorkingRecord().Size
-	if offset >= size {
-		return nil
-	}
-	return s.bufferWrite(s.Lifetime, n, offset, data[:min(uint64(len(data)), size-offset)], WriteOptions{})
+	return nil
 }
 
 // hasIntactWriter reports whether a writable handle has not failed.

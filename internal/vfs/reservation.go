@@ -45,6 +45,10 @@ func (t *transaction) applyStallPolicy() {
 	t.stallPolicy, _ = t.ctx.Value(stallPolicyKey{}).(*StallPolicy)
 }
 
+// satisfactionPollInterval covers a lock that this node has taken without the end of a ticket. A truncation that stayed in the
+// queue would block the writeback that the recall of that lock needs.
+const satisfactionPollInterval = 100 * time.Millisecond
+
 // waitForTicket returns kv.ErrConflict once ticketRequest is satisfied or obsolete, or ErrStalled. A long wait
 // releases the transaction's other tickets, so that a dead holder of n blocks no call on their inodes.
 func (t *transaction) waitForTicket(n *inode) (*lock.Ticket, error) {
@@ -60,7 +64,12 @@ func (t *transaction) waitForTicket(n *inode) (*lock.Ticket, error) {
 		case delay == 0 || yieldDelay < delay:
 			delay = yieldDelay
 		}
-		return delay, err
+		if request.IsSatisfied == nil || err != nil {
+			return delay, err
+		} else if request.IsSatisfied() {
+			return 0, kv.ErrConflict
+		}
+		return min(cmp.Or(delay, satisfactionPollInterval), satisfactionPollInterval), nil
 	}
 	return t.session.locks.WaitForTicket(t.ctx, n.number, request)
 }

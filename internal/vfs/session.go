@@ -171,6 +171,7 @@ func (s *session) maintainInodes(ctx context.Context) error {
 		case s.isLockIdle(n):
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n) })
 		}
+		s.dropUnconfirmedPages(n)
 		s.pinIfLongOpen(n)
 		s.subscribeInBackground(n)
 		s.notifyInBackground(n)
@@ -182,12 +183,12 @@ func (s *session) maintainInodes(ctx context.Context) error {
 }
 
 // publishAll publishes every buffer and dirty page before a clean leave. It releases the exclusive locks, which
-// would otherwise mark their files with meta.PossibleLoss.
+// would otherwise mark their files with meta.PossibleLoss, and drops the pages that the dead mount would keep serving.
 func (s *session) publishAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
-		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
+		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.hasKernelPages() || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
 				_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.

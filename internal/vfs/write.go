@@ -67,6 +67,11 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	end, isAcknowledged := offset+uint64(len(data)), false
+	runningEnd := &h.inode.kernel.size.runningWriteEnd
+	defer runningEnd.Store(0)
+	if options.IsAppend {
+		runningEnd.Store(offset)
+	}
 	if acknowledge := options.Acknowledge; acknowledge != nil {
 		options.Acknowledge = func() {
 			isAcknowledged = true
@@ -80,13 +85,13 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		err = s.writeWhole(ctx, h, offset, data, options)
 	}
 	if err == nil && options.IsSynchronous {
-		if options.IsAppend {
+		if runningEnd.Store(end); options.IsAppend {
 			h.inode.kernel.appendEnd.Store(end)
 		}
 		err = h.Sync(s.Lifetime)
 	}
 	if err == nil && !isAcknowledged {
-		s.noteWriteReply(h.inode, end, options)
+		s.finishWrite(h.inode, end, options)
 	}
 	return err
 }

@@ -207,3 +207,28 @@ func newCounterStep(name string, load, store func(value []byte) error) func() er
 		return store([]byte{expected})
 	}
 }
+
+// One node shrinks a file to which all append, and whose last page two of them store to. No byte of it is ever zero.
+func TestTruncationsBesideSharedAppendsAndStores(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("two nodes", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", "x")
+		var steps []func() error
+		for _, directory := range []string{a, b} {
+			file, appender := testfs.OpenFile(t, directory+"/f", unix.O_RDWR), testfs.OpenFile(t, directory+"/f", unix.O_WRONLY|unix.O_APPEND)
+			mapping := testfs.MapFile(t, file, 1, unix.MAP_SHARED)
+			steps = append(steps,
+				func() error { return errors.Join(ignoreLength(appender.WriteString("xxxxxxxxxx")), appender.Sync()) },
+				func() error { return testfs.CopyInKernel(mapping, []byte("x")) },
+				func() error {
+					content := make([]byte, pageBytes)
+					length, err := unix.Pread(int(file.Fd()), content, 0)
+					if offset := bytes.IndexByte(content[:max(length, 0)], 0); offset >= 0 {
+						return fmt.Errorf("the byte at offset %d of %d is zero", offset, length)
+					}
+					return err
+				})
+		}
+		truncator := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
+		runBesideLoad(t, func() error { return repeatCall(30, func(int) error { return truncator.Truncate(1) }) }, steps...)
+	})
+}

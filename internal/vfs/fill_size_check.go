@@ -1,0 +1,101 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// pageLockTimeout is how long a fill waits for a call that will change the kernel's size, and that may be waiting for the
+// lock of its page. Until the next refresh, a splice can then return the padding of that page. No data is lost.
+const pageLockTimeout = 500 * time.Millisecond
+
+// fillSizeCheck makes the kernel's size agree with the file's for one fill; see kernel_size.go.
+type fillSizeCheck struct {
+	session *session
+	inode   *inode
+	// end is that of the fill.
+	end         uint64
+	isReadahead bool
+	// kernel is nil until isOpened, and if the file cannot be reached.
+	kernel   KernelSize
+	isOpened bool
+	// waitStart is the time at which the kernel's size was first too large, or about to become so by a write.
+	waitStart       time.Duration
+	isAwaitingWrite bool
+	attemptCount    int
+	// awaitedReply has been the last reply since replyWaitStart.
+	awaitedReply   *attributeReply
+	replyWaitStart time.Duration
+}
+
+func (c *fillSizeCheck) close() {
+	if c.kernel != nil {
+		c.kernel.Close()
+	}
+}
+
+// measureWait starts the wait with its first call.
+func (c *fillSizeCheck) measureWait() time.Duration {
+	now := c.session.Now()
+	c.waitStart = cmp.Or(c.waitStart, now)
+	return now - c.waitStart
+}
+
+func (c *fillSizeCheck) measureReplyWait(reply *attributeReply) time.Duration {
+	if c.awaitedReply != reply {
+		c.awaitedReply, c.replyWaitStart = reply, c.session.Now()
+	}
+	return c.session.Now() - c.replyWaitStart
+}
+
+// isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
+func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
+	n := c.inode
+	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
+	if c.isAwaitingWrite = c.end > size && n.getPendingWriteEnd() > size && c.measureWait() < pageLockTimeout; c.isAwaitingWrite {
+		return false
+	} else if n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
+		return true
+	} else if c.kernel == nil {
+		return c.isOpened
+	}
+	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
+	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
+	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected &&
+		(c.measureReplyWait(reply) < pageLockTimeout || !reply.mayBeDroppingPages(kernelSize)) {
+		return false
+	}
+	if limit < size && limit < c.end {
+		pages.sizeLimit.Store(min(limit, pages.sizeLimit.Load()))
+		n.kernel.mayBeStale.Store(true)
+		c.session.subscribeInBackground(n) // The refresh drops the pages.
+	}
+	return true
+}
+
+// prepareRetry follows a failure of isSatisfied for a file of size bytes. The caller must not hold the inode's mutex.
+func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
+	s, n := c.session, c.inode
+	switch {
+	case !c.isAwaitingWrite && !c.isOpened:
+		c.kernel, c.isOpened = s.openKernelSize(ctx, n), true
+		return ctx.Err()
+	case c.isReadahead && c.measureWait() > sizeLimitTimeout:
+		return errRefusedReadahead
+	case c.isAwaitingWrite && n.kernel.size.runningWriteEnd.Load() > size:
+		return wait.Sleep(ctx, inodeLockPollInterval)
+	}
+	defer n.startTruncationWait()()
+	if c.isAwaitingWrite || n.kernel.lastReply.Load().getSizeLimit() < size {
+		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
+		defer cancel()
+		_ = s.waitForAttributeReply(limited, n, n.kernel.subscription.getOpener()) // The next attempt sees the outcome.
+	} else if c.attemptCount++; wait.Backoff(ctx, c.attemptCount-1) == nil {
+		n.tryLowerKernelSize(ctx, c.kernel, size)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,19 @@
+package vfs
+
+import (
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
+)
+
+// The kernel serves cached pages without a request. A node that is cut off from the store learns of its fence only when it
+// returns, so it drops its pages as soon as its locks are no longer valid, which is seconds before they can pass on.
+
+// dropUnconfirmedPages runs in each maintenance pass.
+func (s *session) dropUnconfirmedPages(n *inode) {
+	if n.hasKernelPages() && s.Now() >= s.GetValidUntil() {
+		s.runInBackground(n, &n.kernel.isDroppingUnconfirmed, func() {
+			if s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)) == nil {
+				n.mutex.Unlock()
+			}
+		})
+	}
+}

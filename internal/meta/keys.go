@@ -52,7 +52,7 @@ const (
 	ClassAreaUsage     Class = "s" // usage page index: UsagePage.
 	ClassAllocationLog Class = "U" // incarnation, sequence: runs that became referenced.
 	ClassFreeLog       Class = "F" // incarnation, sequence: runs that became unreferenced.
-	ClassPreallocation Class = "r" // Empty. A preallocation that leaves little free space rewrites it. Longer keys are ignored.
+	ClassPreallocation Class = "r" // Empty. A preallocation that leaves little free space rewrites it. With the number 0: each ordered one does.
 	ClassMergeState    Class = "S" // MergeState.
 )
 

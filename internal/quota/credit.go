@@ -25,9 +25,6 @@ const (
 const (
 	// creditShare is the inverse of the share of a limit that all credits together can have, unless minCredits allows more.
 	creditShare = 200
-	// reclaimTimeout is how long a write waits for the reclamation of unlinked files, which may instead be open.
-	reclaimTimeout = 5 * time.Second
-	reclaimPoll    = 100 * time.Millisecond
 	// mergeDelay is the time after which the merged counters of a healthy cluster include a change.
 	mergeDelay = 1500 * time.Millisecond
 	// creditLifetime ends the polling of the counter of an idle account.
@@ -133,10 +130,7 @@ func (t *Tracker) IsLimited(owner meta.Owner, resource Resource) bool {
 // appendCharges requires mutex.
 func (t *Tracker) appendCharges(charges []charge, request Request) []charge {
 	for index, account := range request.Owner.ListAccounts() {
-		next := charge{request.getCreditKey(account), request.Amount, request.Inode}
-		if account.Kind == meta.AccountVolume && t.volume.hasSnapshots {
-			next.amount += request.ReplacedBlocks
-		}
+		next := charge{request.getCreditKey(account), t.volume.getChargedAmount(request, account), request.Inode}
 		if next.amount > 0 && t.isEnforced(next.creditKey) && (request.PreviousOwner == nil || request.PreviousOwner.ListAccounts()[index] != account) {
 			charges = append(charges, next)
 		}
@@ -225,15 +219,19 @@ func (t *Tracker) renewAndDebit(ctx context.Context, c *credit, debited charge) 
 	if err := t.publishAdmitted(ctx, c); err != nil {
 		return err
 	}
-	for deadline := t.incarnation.Now() + reclaimTimeout; ; {
+	for reclamation := t.startReclamationWait(); ; {
 		exact, err := t.readExactUsage(ctx, debited.account)
 		if err != nil {
 			return err
 		}
-		if mustWait, err := t.applyRenewal(debited, exact.counters[debited.account].AccountUsage, exact.memberCount); !mustWait || t.incarnation.Now() >= deadline {
+		if mustWait, err := t.applyRenewal(debited, exact.counters[debited.account].AccountUsage, exact.memberCount); !mustWait || reclamation.hasExpired() {
 			return err
-		} else if err := wait.Sleep(ctx, reclaimPoll); err != nil {
+		} else if err := reclamation.sleep(ctx); err != nil {
 			return err
+		} else if reclamation.isExtended {
+			t.mutex.Lock()
+			c.reclaimDeadline = reclamation.deadline
+			t.mutex.Unlock()
 		}
 	}
 }

@@ -118,6 +118,7 @@ func (t *Tracker) poll(ctx context.Context) error {
 func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, volume volumeLimit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	volume.totalBlocks = max(volume.totalBlocks, t.volume.totalBlocks) // A renewal may have read a later size.
 	if t.volume = volume; changedLimits != nil {
 		t.limits = changedLimits
 	}

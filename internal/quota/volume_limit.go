@@ -36,6 +36,14 @@ func (v volumeLimit) isNearlyFull(usage meta.AccountUsage) bool {
 	return int64(v.totalBlocks)-usage.Blocks < max(int64(v.totalBlocks)/marginShare, minMarginBlocks)
 }
 
+// getChargedAmount returns the part of request that counts against account.
+func (v volumeLimit) getChargedAmount(request Request, account meta.Account) int64 {
+	if account.Kind == meta.AccountVolume && v.hasSnapshots {
+		return request.Amount + request.ReplacedBlocks
+	}
+	return request.Amount
+}
+
 // getBlockLimit also leaves room for overwrites and for the overshoot if hasUnwrittenBlocks.
 func (v volumeLimit) getBlockLimit(isRoot, hasUnwrittenBlocks bool) int64 {
 	var keptBlocks uint64
@@ -52,17 +60,21 @@ func (v volumeLimit) getBlockLimit(isRoot, hasUnwrittenBlocks bool) int64 {
 type exactUsage struct {
 	counters    map[meta.Account]Counter
 	memberCount int64
+	// orderRevision is that of the order key of preallocations.
+	orderRevision int64
 }
 
+// readExactUsage also updates the size of the volume, which may have grown since the last poll.
 func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) (exactUsage, error) {
 	var queries []kv.Query
 	readsFrees := false
 	for _, account := range accounts {
 		queries, readsFrees = append(queries, getCounterQuery(account)), readsFrees || (account == meta.Account{} && t.getVolumeLimit().hasSnapshots)
 	}
-	queries = append(queries, kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true}, kv.Get(meta.ClassMergeState.Key()))
+	queries = append(queries, kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true}, kv.Get(meta.ClassMergeState.Key()),
+		kv.Get(meta.ClassVolume.Key()), kv.Get(getOrderKey()))
 	if readsFrees {
-		queries = append(queries, kv.Get(meta.ClassVolume.Key()), kv.List(meta.ClassFreeLog.Key()))
+		queries = append(queries, kv.List(meta.ClassFreeLog.Key()))
 	}
 	logs, err := readLogs(ctx, t.incarnation.Client, queries...)
 	if err != nil {
@@ -71,16 +83,19 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	counters, results := logs.sumCounters(logs.results[:len(accounts)]...), logs.results[len(accounts):]
 	space, _ := meta.DecodeMergeState(results[1].GetFirst())
 	held := meta.AccountUsage{Blocks: int64(space.HeldBlocks)}
+	volume, err := meta.DecodeVolume(results[2].GetFirst())
+	if err != nil {
+		return exactUsage{}, err
+	}
+	t.mutex.Lock()
+	t.volume.totalBlocks = max(t.volume.totalBlocks, volume.CountBlocks())
+	t.mutex.Unlock()
 	if readsFrees { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
-		volume, err := meta.DecodeVolume(results[2].GetFirst())
-		if err != nil {
-			return exactUsage{}, err
-		}
-		held.OrphanBlocks = countLoggedBlocks(volume, results[3].Pairs)
+		held.OrphanBlocks = countLoggedBlocks(volume, results[4].Pairs)
 		held.Blocks += held.OrphanBlocks
 	}
 	counters[meta.Account{}] = Counter{AccountUsage: counters[meta.Account{}].Add(held)}
-	return exactUsage{counters, max(results[0].Count, 1)}, nil
+	return exactUsage{counters, max(results[0].Count, 1), results[3].GetFirst().ModRevision}, nil
 }
 
 func countLoggedBlocks(volume meta.Volume, pairs []kv.Pair) (blockCount int64) {

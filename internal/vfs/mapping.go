@@ -197,7 +197,7 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 
 // isReleaseDelayed reports whether recalls need more time. The time to drop a file's pages grows with their number.
 func (s *session) isReleaseDelayed() bool {
-	return s.hasDroppedPages.Swap(false) || s.allocator.IsStalledByOtherNodes()
+	return s.hasDroppedPages.Swap(false) || s.hasReleaseProgress.Swap(false) || s.allocator.IsStalledByOtherNodes()
 }
 
 // noteRefill requires mutex and a lock. The kernel fills a page only after it has dropped the old one.

@@ -148,6 +148,8 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 	n.noteInodeLockHolder()
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return Attributes{}, err
+	} else if err := s.admitLink(ctx, n); err != nil {
+		return Attributes{}, err
 	}
 	err = s.transact(ctx, func(t *transaction) error {
 		if _, err := t.requireDirectory(parent); err != nil {

@@ -34,16 +34,12 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		return syscall.EFBIG
 	}
 	h.hasChangedFile.Store(true)
-	admitted := quota.Request{Resource: quota.Blocks}
+	admitted := quota.Preallocation{Request: quota.Request{Resource: quota.Blocks}}
 	changeFile := func() (err error) {
 		if options.Releases {
-			firstChunk := (offset + meta.ChunkSize - 1) / meta.ChunkSize
-			err = s.getBuffer(n).ReleasePreallocation(ctx, meta.BlockRange{Start: firstChunk * meta.BlocksPerChunk, End: end / meta.ChunkSize * meta.BlocksPerChunk})
-		} else if length > 0 { // A chunk stores all blocks up to its last written one.
-			err = s.preallocate(ctx, n, meta.BlockRange{Start: offset / meta.ChunkSize * meta.BlocksPerChunk, End: meta.CountBlocks(int(end))}, &admitted)
-		}
-		if err == nil && options.Zeroes {
-			err = s.zeroRange(n, offset, min(end, n.record.Load().Size))
+			err = s.punchHole(ctx, n, offset, end, &admitted)
+		} else if length > 0 {
+			err = s.preallocate(ctx, n, offset, end, options.Zeroes, &admitted)
 		}
 		if err != nil {
 			return err
@@ -67,32 +63,93 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 			return err
 		} else if !errors.Is(err, errNotAdmitted) {
 			return err
-		} else if err := s.quotas.AdmitPreallocation(ctx, admitted); err != nil {
+		} else if err := s.quotas.AdmitPreallocation(ctx, &admitted); err != nil {
 			return err
 		}
 	}
 }
 
-// preallocate adds blocks to the preallocation of a file without unpublished writes. If that takes more than admitted,
-// it raises that and returns errNotAdmitted. It requires the inode's mutex and the exclusive lock.
-func (s *session) preallocate(ctx context.Context, n *inode, blocks meta.BlockRange, admitted *quota.Request) error {
+// requireAdmitted raises admitted and returns errNotAdmitted if the other counts exceed it.
+func requireAdmitted(admitted *quota.Preallocation, owner meta.Owner, addedCount, replacedCount uint64) error {
+	if int64(addedCount) <= admitted.Amount && int64(replacedCount) <= admitted.ReplacedBlocks {
+		return nil
+	}
+	admitted.Owner, admitted.Amount, admitted.ReplacedBlocks = owner, int64(addedCount), int64(replacedCount)
+	return errNotAdmitted
+}
+
+// punchHole has the requirements of preallocate.
+func (s *session) punchHole(ctx context.Context, n *inode, offset, end uint64, admitted *quota.Preallocation) error {
+	b := s.getBuffer(n)
+	extentBlock, err := s.getCachedExtentBlock(ctx, n, end/meta.ExtentBlockSize)
+	if last := extentBlock.GetChunk(end / meta.ChunkSize); end%meta.ChunkSize > 0 && end%meta.ChunkSize < uint64(last.ValidLength) {
+		admitted.ReservesNothing = true
+		err = requireAdmitted(admitted, b.Record.GetOwner(), 0, last.CountBlocks()) // zeroRange rewrites it.
+	}
+	if err != nil {
+		return err
+	}
+	firstChunk := (offset + meta.ChunkSize - 1) / meta.ChunkSize
+	if err := b.ReleasePreallocation(ctx, meta.BlockRange{Start: firstChunk * meta.BlocksPerChunk, End: end / meta.ChunkSize * meta.BlocksPerChunk}); err != nil {
+		return err
+	}
+	return s.zeroRange(n, offset, min(end, b.Record.Size))
+}
+
+// preallocate reserves the bytes from offset to end of a file without unpublished writes. If that takes more than
+// admitted, it raises that and returns errNotAdmitted. It requires the inode's mutex and the exclusive lock.
+func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64, zeroes bool, admitted *quota.Preallocation) error {
+	// A chunk stores all blocks up to its last written one.
+	blocks := meta.BlockRange{Start: offset / meta.ChunkSize * meta.BlocksPerChunk, End: meta.CountBlocks(int(end))}
 	b := s.getBuffer(n)
 	previous := b.Record.Preallocation
 	next, err := b.PlanPreallocation(ctx, blocks)
+	var zeroedCount uint64
+	if err == nil && zeroes { // These blocks become reserved, although a snapshot may keep them.
+		zeroedCount, err = b.CountStored(ctx, meta.BlockRanges{blocks})
+	}
+	if err == nil {
+		err = requireAdmitted(admitted, b.Record.GetOwner(), next.UnwrittenBlocks-previous.UnwrittenBlocks, zeroedCount)
+	}
 	if err != nil {
 		return err
-	} else if amount := int64(next.UnwrittenBlocks - previous.UnwrittenBlocks); amount > admitted.Amount {
-		admitted.Owner, admitted.Amount = b.Record.GetOwner(), amount
-		return errNotAdmitted
 	}
-	if b.Record.Preallocation = next; !s.quotas.NeedsConfirmation(*admitted) {
+	if s.quotas.NeedsConfirmation(quota.Request{Amount: admitted.Amount}) {
+		if err := s.commitPreallocation(n, next, admitted); err != nil {
+			return err
+		} else if err := s.quotas.ConfirmPreallocation(s.Lifetime, admitted.Request); err != nil {
+			_ = s.publish(n, keepLock, &kv.Operation{}) // This restores previous. A failure leaves the space reserved.
+			return err
+		}
+	}
+	if b.Record.Preallocation = next; !zeroes {
 		return nil
+	}
+	zeroed := quota.Request{Owner: admitted.Owner, ReplacedBlocks: int64(zeroedCount)}
+	if err := s.zeroRange(n, offset, min(end, b.Record.Size)); err != nil || !s.quotas.NeedsConfirmation(zeroed) {
+		return err
 	} else if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
 		return err
-	} else if err := s.quotas.ConfirmPreallocation(s.Lifetime, *admitted); err != nil {
-		s.getBuffer(n).Record.Preallocation = previous
-		_ = s.publish(n, keepLock, &kv.Operation{}) // A failed fallocate may leave its space reserved.
-		return err
 	}
-	return nil
+	err = s.quotas.ConfirmPreallocation(s.Lifetime, zeroed)
+	if err != nil && s.getBuffer(n).ReleasePreallocation(s.Lifetime, blocks) == nil {
+		_ = s.publish(n, keepLock, &kv.Operation{}) // A failure leaves the space reserved.
+	}
+	return err
+}
+
+// commitPreallocation changes the published record, but not the preallocation in the inode's buffer. It returns
+// errNotAdmitted if a competing preallocation has committed since the admission.
+func (s *session) commitPreallocation(n *inode, preallocation meta.Preallocation, admitted *quota.Preallocation) error {
+	record := n.record.Load().Clone()
+	record.Preallocation = preallocation
+	var operation kv.Operation
+	hasConditions := admitted.PlanCommit(&operation)
+	err := s.commitRecord(n, record, &operation)
+	if err == nil {
+		n.buffer.Record.Revision = record.Revision
+	} else if hasConditions && errors.Is(err, kv.ErrConflict) {
+		return errNotAdmitted
+	}
+	return err
 }

@@ -3,10 +3,11 @@ package vfs
 import (
 	"context"
 	"errors"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -83,39 +84,74 @@ func (s *session) admitCreate(ctx context.Context, request NewInode) error {
 	return s.quotas.Admit(ctx, quota.Request{Owner: newRecord(0, request, parent, 0).GetOwner(), Resource: quota.Inodes, Amount: 1})
 }
 
-func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, length int, isAppend bool) error {
-	if !s.quotas.HasLimits() {
+// admitLink counts a file of O_TMPFILE when it gets its first name, because an unlinked inode counts against no limit.
+func (s *session) admitLink(ctx context.Context, n *inode) error {
+	if !s.quotas.HasLimits() || !n.open.isLinkable.Load() {
 		return nil
 	}
 	record, err := s.getRecentRecord(ctx, n)
 	if err != nil {
 		return err
 	}
-	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Inode: n.number}
-	if isAppend {
-		offset = max(offset, record.Size)
-		blocks := meta.BlockRange{Start: offset / disk.BlockSize, End: meta.CountBlocks(int(offset) + length)}
-		request.Amount = int64(min(meta.CountBlocks(length), blocks.End-blocks.Start-record.Preallocation.Ranges.CountOverlap(blocks)))
-		return s.quotas.Admit(ctx, request)
+	return s.quotas.Admit(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Inodes, Amount: 1})
+}
+
+// admitWrite may admit a write by an upper bound of its blocks, but refuses it only by a count under the file's lock.
+func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, length int, options WriteOptions) error {
+	if !s.quotas.HasLimits() {
+		return nil
 	}
-	// New chunks at the end of a file need no count under its lock.
-	if request.Amount = int64(meta.CountBlocks(length)); offset >= record.Size && offset%meta.ChunkSize == 0 && s.quotas.TryAdmit(request) {
-		return nil
-	} else if !s.quotas.IsLimited(request.Owner, quota.Blocks) {
-		return nil
-	} else if request.Amount, request.ReplacedBlocks, err = s.lockAndCountBlocks(ctx, n, offset, length); err != nil {
+	record, err := s.getRecentRecord(ctx, n)
+	if err != nil || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
 		return err
 	}
+	if pending := n.open.splitAppend.Load(); (pending == nil || pending.callID != options.Call.ID) && options.Call.Length != UnboundedLength {
+		length = max(length, int(options.Call.Length)) // The refusal of a later piece would cut the append.
+	}
+	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: int64(meta.CountBlocks(length)), Inode: n.number}
+	switch {
+	case options.IsAppend && n.prefersSharedAppend(): // The lock would end that mode.
+		if err := s.quotas.Admit(ctx, request); !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+	case options.IsAppend && n.getMode() != exclusive: // The last chunk may be a hole, which the append fills.
+		if request.Amount += meta.BlocksPerChunk; s.quotas.TryAdmit(request) {
+			return nil
+		}
+	case !options.IsAppend && offset >= record.Size && offset%meta.ChunkSize == 0:
+		if s.quotas.TryAdmit(request) {
+			return nil
+		}
+	}
+	addedCount, replaced, err := s.lockAndCountBlocks(ctx, n, offset, length, options.IsAppend)
+	if err != nil {
+		return err
+	}
+	request.Amount = addedCount
+	for _, run := range replaced {
+		request.ReplacedBlocks += int64(run.Count)
+	}
+	if s.quotas.TryAdmit(request) {
+		return nil
+	}
+	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, replaced)
+	if err != nil {
+		return err
+	}
+	request.ReplacedBlocks = int64(heldCount)
 	return s.quotas.Admit(ctx, request)
 }
 
-func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount, replacedCount int64, err error) {
+func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint64, length int, isAppend bool) (addedCount int64, replaced []meta.Run, err error) {
 	if err := s.waitForAppends(ctx, n); err != nil {
-		return 0, 0, err
+		return 0, nil, err
 	} else if err := s.lockExclusive(ctx, n, false); err != nil {
-		return 0, 0, err
+		return 0, nil, err
 	}
 	defer n.mutex.Unlock()
+	if isAppend {
+		offset = n.getWorkingRecord().Size
+	}
 	return s.countWrittenBlocks(ctx, n, offset, length)
 }
 
@@ -135,35 +171,33 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	return s.quotas.CheckNotExceeded(ctx, record.GetOwner())
 }
 
-// countWrittenBlocks returns how many blocks a write would add to the file beyond its preallocation, and how many
-// published ones it would replace. It requires the inode's mutex and a lock.
-func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount, replacedCount int64, err error) {
+// countWrittenBlocks returns how many blocks a write would add to the file beyond its preallocation, and the
+// published ones that it would replace. It requires the inode's mutex and a lock.
+func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount int64, replaced []meta.Run, err error) {
 	preallocated := n.record.Load().Preallocation.Ranges
 	first, end := meta.GetChunkRange(offset, length)
 	for index := first; index < end; index++ {
-		oldLength, err := s.getChunkLength(ctx, n, index)
-		if err != nil {
-			return 0, 0, err
+		var published meta.Chunk
+		var oldLength int
+		if n.buffer != nil && n.buffer.HasChunk(index) {
+			oldLength = n.buffer.GetChunkLength(index)
+		} else if extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
+			return 0, nil, err
+		} else {
+			published = extentBlock.GetChunk(index)
+			oldLength = int(published.Length)
 		}
-		_, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
+		from, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
 		start := index * meta.BlocksPerChunk
 		added := meta.BlockRange{Start: start + meta.CountBlocks(oldLength), End: start + meta.CountBlocks(max(to, oldLength))}
-		addedCount += int64(added.End - added.Start - preallocated.CountOverlap(added))
-		hasUnwrittenBlocks := preallocated.CountOverlap(meta.BlockRange{Start: added.Start, End: start + meta.BlocksPerChunk}) > 0
-		if !hasUnwrittenBlocks && (n.buffer == nil || !n.buffer.HasChunk(index)) {
-			replacedCount += int64(meta.CountBlocks(oldLength))
+		unreservedCount := added.End - added.Start - preallocated.CountOverlap(added)
+		addedCount += int64(unreservedCount)
+		// A chunk can be filled up to the end of its reserved or stored blocks, also if a snapshot holds it.
+		if unreservedCount > 0 || from < int(published.ValidLength) {
+			replaced = append(replaced, published.Runs...)
 		}
 	}
-	return addedCount, replacedCount, nil
-}
-
-// getChunkLength returns how many bytes of a chunk are stored or buffered.
-func (s *session) getChunkLength(ctx context.Context, n *inode, index uint64) (int, error) {
-	if n.buffer != nil && n.buffer.HasChunk(index) {
-		return n.buffer.GetChunkLength(index), nil
-	}
-	extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock)
-	return int(extentBlock.GetChunk(index).Length), err
+	return addedCount, replaced, nil
 }
 
 // admitOwnerChange lets root exceed the limits of the new owner.

@@ -65,6 +65,8 @@ type session struct {
 	admissionCount         atomic.Int64
 	// hasDroppedPages is set by each invalidation of a release, and cleared by isReleaseDelayed.
 	hasDroppedPages atomic.Bool
+	// hasReleaseProgress is set by noteProgress, and cleared by isReleaseDelayed.
+	hasReleaseProgress atomic.Bool
 
 	dropOnce         sync.Once
 	isAwaitingRejoin atomic.Bool
@@ -91,7 +93,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.storage = writeback.Storage{
 		Lifetime: s.Lifetime, Writer: chunkio.NewWriter(incarnation, s.allocator), Allocator: s.allocator,
-		Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks,
+		Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks, VisitExtentBlocks: s.visitExtentBlocks,
 	}
 	s.locks = lock.NewManager(incarnation)
 	s.advisories = lock.NewAdvisoryTable(s.locks, fs.config.Kernel.WaitForCloses)

@@ -121,6 +121,7 @@ func (s *session) freeExcessExtentBlocks(ctx context.Context, n *inode) error {
 		if err := s.commitRecord(n, record, &operation); err != nil {
 			return err
 		}
+		s.noteProgress(n)
 	}
 	return nil
 }
@@ -136,34 +137,33 @@ func (s *session) trimLinkedFile(ctx context.Context, number uint64) error {
 	return err
 }
 
-// zeroRange requires the inode's mutex and the exclusive lock. It may publish in several steps.
+// zeroRange requires the inode's mutex and the exclusive lock. It may publish in several steps, and adds no block.
 func (s *session) zeroRange(n *inode, offset, end uint64) error {
-	ctx := s.Lifetime
-	for offset < end {
-		dataOffset, err := s.findBoundary(ctx, n.record.Load(), offset, true)
-		if errors.Is(err, syscall.ENXIO) || (err == nil && dataOffset >= end) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	if offset >= end {
+		return nil
+	}
+	ctx, record := s.Lifetime, n.record.Load().Clone()
+	return s.visitExtentBlocks(ctx, record, offset/meta.ExtentBlockSize, meta.CountExtentBlocks(end), func(extentBlockIndex uint64, extentBlock meta.ExtentBlock) (err error) {
 		b := s.getBuffer(n)
-		for offset = dataOffset; offset < min(end, (dataOffset/meta.ExtentBlockSize+1)*meta.ExtentBlockSize); {
-			index, start := offset/meta.ChunkSize, offset%meta.ChunkSize
-			chunkEnd := (index + 1) * meta.ChunkSize
-			if end >= min(chunkEnd, b.Record.Size) {
-				err = b.CutChunk(ctx, index, uint32(start))
-			} else {
-				err = b.Write(ctx, offset, make([]byte, end-offset))
+		for position, chunk := range extentBlock {
+			index := extentBlockIndex*meta.ChunksPerExtentBlock + uint64(position)
+			start := index * meta.ChunkSize
+			from, validEnd := max(offset, start), start+uint64(chunk.ValidLength)
+			switch {
+			case from >= min(end, validEnd):
+			case end >= validEnd:
+				err = b.CutChunk(ctx, index, uint32(from-start))
+			default:
+				err = b.Write(ctx, from, make([]byte, end-from))
 			}
-			if offset = chunkEnd; err != nil {
+			if err != nil {
 				return err
 			}
 		}
 		if b.IsFull() {
-			if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
-				return err
-			}
+			err = s.publish(n, keepLock, &kv.Operation{})
+			*record = *n.record.Load().Clone()
 		}
-	}
-	return nil
+		return err
+	})
 }

@@ -60,7 +60,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if options.MayBeAppend && s.isPieceDue(h.inode) {
 		return ErrAmbiguousOffset
 	}
-	if err := s.admitWrite(ctx, h.inode, offset, len(data), options.IsAppend); err != nil {
+	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil {
 		return err
 	}
 	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {

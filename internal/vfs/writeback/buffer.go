@@ -55,6 +55,8 @@ type Storage struct {
 	DirtyBytes *atomic.Int64
 	// ReadChunks reads chunks of the file with an inode number.
 	ReadChunks func(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error)
+	// VisitExtentBlocks calls visit for the stored extent blocks of record from index first up to but excluding end.
+	VisitExtentBlocks func(ctx context.Context, record *meta.Inode, first, end uint64, visit func(uint64, meta.ExtentBlock) error) error
 }
 
 // Buffer is the next version of a file. Chunks that a sequential writer has filled go to the

@@ -32,16 +32,22 @@ func (b *Buffer) ReleasePreallocation(ctx context.Context, released meta.BlockRa
 }
 
 // countUnwritten returns the number of blocks in ranges that the published version does not store.
-func (b *Buffer) countUnwritten(ctx context.Context, ranges meta.BlockRanges) (blockCount uint64, _ error) {
+func (b *Buffer) countUnwritten(ctx context.Context, ranges meta.BlockRanges) (uint64, error) {
+	storedCount, err := b.CountStored(ctx, ranges)
+	return ranges.CountOverlap(meta.BlockRange{End: meta.MaxFileSize}) - storedCount, err
+}
+
+// CountStored returns the number of blocks in ranges that the published version stores.
+func (b *Buffer) CountStored(ctx context.Context, ranges meta.BlockRanges) (blockCount uint64, _ error) {
 	const blocksPerExtentBlock = meta.BlocksPerChunk * meta.ChunksPerExtentBlock
 	for _, current := range ranges {
-		blockCount += current.End - current.Start
-		for index := current.Start / blocksPerExtentBlock; index*blocksPerExtentBlock < current.End && index < max(b.Record.ExtentBlockLimit, 1); index++ {
-			extentBlock, err := b.getExtentBlock(ctx, index)
-			if err != nil {
-				return 0, err
-			}
-			blockCount -= meta.BlockRanges{current}.CountStored(index*meta.ChunksPerExtentBlock, extentBlock...)
+		first, end := current.Start/blocksPerExtentBlock, (current.End+blocksPerExtentBlock-1)/blocksPerExtentBlock
+		err := b.storage.VisitExtentBlocks(ctx, b.Record, first, end, func(index uint64, extentBlock meta.ExtentBlock) error {
+			blockCount += meta.BlockRanges{current}.CountStored(index*meta.ChunksPerExtentBlock, extentBlock...)
+			return nil
+		})
+		if err != nil {
+			return 0, err
 		}
 	}
 	return blockCount, nil

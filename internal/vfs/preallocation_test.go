@@ -1,0 +1,161 @@
+package vfs_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+var (
+	synchronousWrite = vfs.WriteOptions{IsSynchronous: true}
+	holePunch        = vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}
+)
+
+// fillUserSpace leaves no block for testUser.
+func fillUserSpace(t *testing.T, fs *vfs.FileSystem, expected syscall.Errno) {
+	for _, length := range []int{meta.ChunkSize, disk.BlockSize} {
+		filler, _ := createUserFile(t, fs, fmt.Sprint("filler", length))
+		writeUntilRefused(t, filler, length, vfs.WriteOptions{}, expected)
+	}
+}
+
+func TestZeroRangeDoesNotReserveTheBlocksOfASnapshot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		fs := startNode(t, v, nil)
+		held, _ := createUserFile(t, fs, "held")
+		require.NoError(t, held.Write(ctx, 0, make([]byte, 40*areaBytes), synchronousWrite))
+		preallocated, _ := createUserFile(t, fs, "preallocated")
+		require.NoError(t, preallocated.Allocate(ctx, 0, 45*areaBytes, vfs.AllocateOptions{}))
+		createSnapshot(t, v)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, syscall.ENOSPC, held.Allocate(ctx, 0, 40*areaBytes, vfs.AllocateOptions{Zeroes: true}))
+		require.NoError(t, held.Allocate(ctx, 0, 10*areaBytes, vfs.AllocateOptions{Zeroes: true}))
+		require.NoError(t, held.Write(ctx, 0, make([]byte, 10*areaBytes), synchronousWrite))
+		require.NoError(t, preallocated.Write(ctx, 0, make([]byte, 45*areaBytes), synchronousWrite))
+		checkVolume(t, v)
+	})
+}
+
+func TestSmallRecordsFillAPreallocationAtALimit(t *testing.T) {
+	t.Parallel()
+	const length, recordBytes = 2 * meta.ChunkSize, 1000
+	for _, isAppend := range []bool{false, true} {
+		for _, refusal := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx := memvolume.Format(t, 100), t.Context()
+				fs := startNode(t, v, nil)
+				if refusal == syscall.EDQUOT {
+					setLimits(t, v, testUser, meta.Limits{Bytes: 4 * length})
+				}
+				handle, _ := createUserFile(t, fs, "log")
+				require.NoError(t, handle.Allocate(ctx, 0, length, vfs.AllocateOptions{KeepsSize: isAppend}))
+				options := vfs.WriteOptions{IsAppend: isAppend, IsSynchronous: true}
+				require.NoError(t, handle.Write(ctx, 0, make([]byte, recordBytes), options))
+				createSnapshot(t, v)
+				time.Sleep(3 * time.Second)
+				fillUserSpace(t, fs, refusal)
+				for offset := uint64(recordBytes); offset+recordBytes <= length; offset += recordBytes {
+					require.NoError(t, handle.Write(ctx, offset, make([]byte, recordBytes), options), "offset %d, append %t", offset, isAppend)
+				}
+				require.NoError(t, handle.Write(ctx, 0, make([]byte, recordBytes), synchronousWrite), "the snapshot holds an older version of this chunk")
+			})
+		}
+	}
+}
+
+func TestAppendUsesThePreallocationOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		a, b := startNode(t, v, nil), startNode(t, v, nil)
+		setLimits(t, v, testUser, meta.Limits{Bytes: 8 * meta.ChunkSize})
+		appender, number := createUserFile(t, a, "log")
+		require.NoError(t, appender.Write(ctx, 0, []byte("x"), synchronousAppend))
+		require.NoError(t, openFile(t, b, number, writable).Allocate(ctx, 0, 4*meta.ChunkSize, vfs.AllocateOptions{KeepsSize: true}))
+		fillUserSpace(t, b, syscall.EDQUOT)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 3*meta.ChunkSize, writeUntilRefused(t, appender, meta.ChunkSize, synchronousAppend, syscall.EDQUOT))
+	})
+}
+
+func TestConcurrentPreallocationsSucceedWhileTheyFit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.FormatWithAreaBlocks(t, 64, 1024)
+		setLimits(t, v, testUser, meta.Limits{Bytes: 25 << 20})
+		var handles []*vfs.Handle
+		for index := range 3 {
+			handle, _ := createUserFile(t, startNode(t, v, delayByMillisecond), fmt.Sprint(index))
+			handles = append(handles, handle)
+		}
+		var callers sync.WaitGroup
+		var successCount atomic.Int32
+		for _, handle := range handles {
+			callers.Go(func() {
+				if err := handle.Allocate(t.Context(), 0, 10<<20, vfs.AllocateOptions{}); err == nil {
+					successCount.Add(1)
+				} else {
+					assert.Equal(t, syscall.EDQUOT, err)
+				}
+			})
+		}
+		callers.Wait()
+		require.EqualValues(t, 2, successCount.Load())
+		checkVolume(t, v)
+	})
+}
+
+func TestFallocateSpendsNoTimeOnHoles(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 40
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		handle, _ := createFile(t, startNode(t, v, delayByMillisecond), "sparse")
+		require.NoError(t, handle.Write(ctx, size-1, []byte("x"), synchronousWrite))
+		start := time.Now()
+		require.Equal(t, syscall.ENOSPC, handle.Allocate(ctx, 0, size, vfs.AllocateOptions{}))
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestLongHolePunchExtendsARecall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const extentBlockCount = 4000
+		v, ctx := memvolume.FormatWithAreaBlocks(t, 16, 1024), t.Context()
+		var requestDelay atomic.Int64
+		a := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: time.Duration(requestDelay.Load())} })
+		b := startNode(t, v, nil)
+		handle, number := createFile(t, a, "sparse")
+		for index := range uint64(extentBlockCount) {
+			require.NoError(t, handle.Write(ctx, index*meta.ExtentBlockSize, []byte("x"), vfs.WriteOptions{}))
+		}
+		require.NoError(t, handle.Sync(ctx))
+		requestDelay.Store(int64(400 * time.Millisecond))
+		var caller sync.WaitGroup
+		caller.Go(func() { assert.NoError(t, handle.Allocate(ctx, 0, extentBlockCount*meta.ExtentBlockSize, holePunch)) })
+		time.Sleep(time.Second)
+		start := time.Now()
+		attributes, err := b.SetAttributes(ctx, number, vfs.AttributeChange{Mode: new(uint32(0o600))})
+		caller.Wait()
+		requestDelay.Store(0)
+		require.NoError(t, err)
+		require.Zero(t, attributes.Blocks)
+		require.Greater(t, time.Since(start), 40*time.Second, "the punch must outlast the deadline of a recall")
+	})
+}

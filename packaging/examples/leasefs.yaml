@@ -5,7 +5,8 @@ endpoints:
   - store3:2379
 disk: /dev/mapper/shared
 memory-limit: 4GiB
-metrics-listen: ":9740"
+# Metrics have no authentication. To scrape them from another machine, use an address of the management network.
+metrics-listen: localhost:9740
 tls-ca: /etc/leasefs/ca.crt
 tls-cert: /etc/leasefs/host.crt
 tls-key: /etc/leasefs/host.key

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -23,10 +24,8 @@ func (s *Server) isPathOf(path string, inode uint64) bool {
 // findInodePath returns a path in /proc to an open file, or "" if there is none. Unlike a name, it needs
 // no directory's lock. It is a descriptor of thread if possible, and otherwise valid until release is called.
 func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
-	for _, descriptor := range procinfo.Host.ListDescriptors(thread) {
-		if path := procinfo.Host.GetDescriptorPath(thread, descriptor); s.isPathOf(path, inode) {
-			return path, func() {}
-		}
+	if path := s.findDescriptorPath(thread, inode); path != "" {
+		return path, func() {}
 	}
 	if !s.operations.isDeniedHandles.Load() {
 		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
@@ -36,6 +35,37 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 		release()
 	}
 	return s.openInInodeDirectory(ctx, inode)
+}
+
+// descriptorHints has the number at which a search has last seen each inode. Without it, the searches for all files of one
+// process would take quadratic time. Its mutex is a leaf.
+var descriptorHints struct {
+	mutex   sync.Mutex
+	byInode recentMap[uint64, int]
+}
+
+// findDescriptorPath returns the path of a descriptor of inode in thread, or "".
+func (s *Server) findDescriptorPath(thread uint32, inode uint64) string {
+	if thread == 0 {
+		return ""
+	}
+	descriptorHints.mutex.Lock()
+	hint := descriptorHints.byInode.get(inode)
+	descriptorHints.mutex.Unlock()
+	if path := procinfo.Host.GetDescriptorPath(thread, hint); hint != 0 && s.isPathOf(path, inode) {
+		return path
+	}
+	for _, descriptor := range procinfo.Host.ListDescriptors(thread) {
+		path := procinfo.Host.GetDescriptorPath(thread, descriptor)
+		if file := readKernelCopy(path); file.device == s.device.Number {
+			descriptorHints.mutex.Lock()
+			descriptorHints.byInode.set(file.inode, descriptor)
+			if descriptorHints.mutex.Unlock(); file.inode == inode {
+				return path
+			}
+		}
+	}
+	return ""
 }
 
 // openOnIsolatedThread is findInodePath for the descriptor that open returns.

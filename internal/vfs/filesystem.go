@@ -84,6 +84,9 @@ type FileSystem struct {
 	creations runningCreations
 	// dirtyBytes is the memory in all write buffers.
 	dirtyBytes atomic.Int64
+	// listingBytes is the size of the pages of all open listings.
+	listingBytes  atomic.Int64
+	notifications *notificationQueue
 	// streamCount is the number of handles in the middle of a sequential read.
 	streamCount atomic.Int64
 	session     atomic.Pointer[session]
@@ -106,7 +109,7 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 	if config.Membership.Disk == nil {
 		config.Membership.Disk = config.Disk
 	}
-	fs := &FileSystem{config: config, client: config.Membership.Client, stopped: make(chan struct{})}
+	fs := &FileSystem{notifications: newNotificationQueue(), config: config, client: config.Membership.Client, stopped: make(chan struct{})}
 	fs.table.initialize()
 	fs.cache.LimitBytes = config.MemoryLimit / 4
 	fs.clock.wallClock = config.WallClock

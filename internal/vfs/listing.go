@@ -14,6 +14,8 @@ import (
 const (
 	entriesPerRead = 1024
 	dotEntryCount  = 2
+	// listingMemoryShare is the inverse of the share of the memory limit that the pages of idle listings can take.
+	listingMemoryShare = 8
 	// unknownInode is the number of no inode. It is not 0, which makes readdir(3) skip the entry.
 	unknownInode = 1<<32 - 1
 	// removedInode is that of the empty entry in place of a removed name, which keeps the offsets of the later ones.
@@ -42,6 +44,8 @@ type Listing struct {
 	page       listingPage
 	pageOffset uint64
 	isLastPage bool
+	// countedBytes is the part of FileSystem.listingBytes that is for page.
+	countedBytes int64
 	// ranges has the pages since offset 0, except empty ones.
 	ranges []listedRange
 }
@@ -73,6 +77,7 @@ func (l *Listing) Close() {
 		l.fs.removeHandle(l.handle)
 		l.directory.cancelPinIfClosed()
 	}
+	l.fs.listingBytes.Add(-l.countedBytes)
 	l.fs.table.release(l.directory)
 }
 
@@ -87,6 +92,7 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 		return err
 	}
 	defer l.mutex.Unlock()
+	defer l.limitPageMemory()
 	if offset == 0 || l.pageOffset == 0 {
 		if err := l.loadFirstPage(ctx, s); err != nil {
 			return err
@@ -112,6 +118,19 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 			return nil
 		}
 	}
+}
+
+// limitPageMemory drops the page if all listings together exceed their share. The next Read then loads it again.
+func (l *Listing) limitPageMemory() {
+	var pageBytes int64
+	if l.page.entryCount > 0 {
+		pageBytes = int64(len(l.page.packed.Value()))
+	}
+	if l.fs.listingBytes.Add(pageBytes-l.countedBytes) > l.fs.config.MemoryLimit/listingMemoryShare && pageBytes > 0 {
+		l.fs.listingBytes.Add(-pageBytes)
+		l.page, l.isLastPage, pageBytes = newListingPage(nil), false, 0
+	}
+	l.countedBytes = pageBytes
 }
 
 func (l *Listing) loadFirstPage(ctx context.Context, s *session) error {

@@ -258,7 +258,7 @@ func (s *session) serveRecall(recall kv.Pair) {
 		go s.serveAdvisoryRecall(inode, recall)
 		return
 	} else if lock.IsNotification(recall.Key) {
-		go s.serveNotification(recall)
+		s.fs.notifications.add(recall, s.serveNotification)
 		return
 	}
 	n := s.fs.table.acquire(number)

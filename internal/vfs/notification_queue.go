@@ -1,0 +1,48 @@
+package vfs
+
+import (
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+)
+
+const (
+	// maxRunningNotifications limits the threads that refresh the kernel, which compete with the heartbeat for the processors.
+	maxRunningNotifications = 16
+	// notificationSlotTimeout is how long a notification counts as running. One that takes longer may be waiting for a node
+	// that waits for a later notification.
+	notificationSlotTimeout = 250 * time.Millisecond
+)
+
+// notificationQueue serves each version of a notification key once at a time, although every heartbeat reports it.
+type notificationQueue struct {
+	slots chan struct{}
+	// pending has a notificationVersion for each notification that is queued or running.
+	pending sync.Map
+}
+
+type notificationVersion struct {
+	key      string
+	revision int64
+}
+
+func newNotificationQueue() *notificationQueue {
+	return &notificationQueue{slots: make(chan struct{}, maxRunningNotifications)}
+}
+
+// add calls serve on another goroutine.
+func (q *notificationQueue) add(notification kv.Pair, serve func(kv.Pair)) {
+	version := notificationVersion{notification.Key, notification.ModRevision}
+	if _, isPending := q.pending.LoadOrStore(version, nil); isPending {
+		return
+	}
+	go func() {
+		defer q.pending.Delete(version)
+		q.slots <- struct{}{}
+		timer := time.AfterFunc(notificationSlotTimeout, func() { <-q.slots })
+		if serve(notification); timer.Stop() {
+			<-q.slots
+		}
+	}()
+}

@@ -64,7 +64,9 @@ func isTooLargeToShare(record *meta.Inode) bool {
 func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) error {
 	n := h.inode
 	a := &n.appends
-	if err := s.lockRegisteredAppends(ctx, n); err != nil {
+	if err := s.WaitUntilValid(ctx); err != nil {
+		return err
+	} else if err := s.lockRegisteredAppends(ctx, n); err != nil {
 		return err
 	}
 	if s.Lifetime.Err() != nil || h.getFailure() != nil {

@@ -130,6 +130,19 @@ func (t *transaction) requireNoBufferedAppends(n *inode) error {
 	return err
 }
 
+// waitForEarlierAppends precedes a truncation, which must remove the appends that other nodes have buffered. It gives up
+// if a release waits for the writeback that the truncation suspends, because their publication may need that release.
+func (s *session) waitForEarlierAppends(ctx context.Context, n *inode) error {
+	if n.hasCreationLock.Load() {
+		return nil // The file has never been in shared append mode.
+	}
+	err := s.waitForAppenders(ctx, n.number, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
+	if errors.Is(err, ErrStalled) && ctx.Err() == nil {
+		return nil
+	}
+	return err
+}
+
 // sweepAppenders marks the files of all revoked appenders.
 func (s *session) sweepAppenders(ctx context.Context) error {
 	for pair, err := range s.Client.Scan(ctx, kv.Prefix(meta.ClassAppender.Key())) {

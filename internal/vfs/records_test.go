@@ -38,8 +38,16 @@ func TestBufferedSharedAppendFailsAfterAnExtensionToTheSizeLimit(t *testing.T) {
 		_, inode := createFile(t, first, "log")
 		appender := openFile(t, second, inode, writable)
 		require.NoError(t, appender.Write(ctx, 0, []byte("data"), vfs.WriteOptions{IsAppend: true}))
-		_, err := first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(meta.MaxFileSize))})
-		require.NoError(t, err)
+		extended := make(chan error, 1)
+		go func() {
+			_, err := first.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(meta.MaxFileSize))})
+			extended <- err
+		}()
+		// The extension waits only for the appends before its start. A write fails once an earlier one has been lost.
+		for len(extended) == 0 && appender.Write(ctx, 0, []byte("data"), vfs.WriteOptions{IsAppend: true}) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, <-extended)
 		require.Equal(t, syscall.EFBIG, appender.Sync(ctx))
 	})
 }

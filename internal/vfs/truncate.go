@@ -63,6 +63,9 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 	if change.Handle != nil {
 		change.Handle.hasChangedFile.Store(true)
 	}
+	if err := s.waitForEarlierAppends(ctx, n); err != nil {
+		return err
+	}
 	setSize := func() error {
 		if err := change.getHandleFailure(); err != nil {
 			return err

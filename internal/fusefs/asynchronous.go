@@ -78,18 +78,45 @@ func (s *Server) checkPosition(ctx context.Context, history *transferHistory, r 
 	seriesStart := history.extendSeries(r.header.Pid, r.offset, r.length)
 	lastOffset, lastSeriesStart := history.lastOffset.Swap(r.offset+1), history.lastSeriesStart.Swap(seriesStart+1)
 	if (lastOffset == r.offset+1 || lastSeriesStart == r.offset+1) && s.ringProbe.getDefects(r.descriptorFlags).keepsPosition &&
-		s.mayUseRing(ctx, history, r.header, r.length) && slices.ContainsFunc(s.listRingSubmissions(r.header.Pid, r.header.NodeId), r.isAtCurrentPosition) {
+		s.mayUseRing(ctx, history, r.header, r.length) && s.mayBeAtCurrentPosition(ctx, history, r) {
 		return 0, syscall.ESPIPE
 	}
 	return seriesStart, nil
 }
 
+// mayBeAtCurrentPosition reports whether r can come from an io_uring entry with the offset -1. If no entry accounts for r,
+// that has been overwritten, and only a descriptor at another position rules the offset out.
+func (s *Server) mayBeAtCurrentPosition(ctx context.Context, history *transferHistory, r transferRequest) bool {
+	thread, queues := r.header.Pid, s.listRingSubmissions(r.header.Pid, r.header.NodeId)
+	if slices.ContainsFunc(queues, r.isAtCurrentPosition) {
+		return true
+	} else if len(queues) == 0 || slices.ContainsFunc(slices.Concat(queues...), r.mayComeFrom) || !isCertainlyRing(ctx, history, thread) {
+		return false
+	}
+	positions := s.listPositions(thread, r.header.NodeId)
+	return len(positions) == 0 || slices.Contains(positions, r.offset)
+}
+
+// listPositions returns the positions of a thread's descriptors of inode.
+func (s *Server) listPositions(thread uint32, inode uint64) (positions []uint64) {
+	for _, descriptor := range procinfo.Host.ListDescriptors(thread) {
+		if !s.isPathOf(procinfo.Host.GetDescriptorPath(thread, descriptor), inode) {
+			continue
+		} else if position, isKnown := procinfo.Host.ReadPosition(thread, descriptor); isKnown {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+func (r transferRequest) mayComeFrom(e submission) bool {
+	return e.kind == r.kind && e.maySend(r.offset, r.length, r.offset) && (!e.isRegistered || e.offset != uring.CurrentPosition)
+}
+
 // isAtCurrentPosition reports whether the newest entry of queue that can have sent r has the offset -1. On a registered
 // file that offset is no evidence, because the file can be a socket or pipe.
 func (r transferRequest) isAtCurrentPosition(queue []submission) bool {
-	index := slices.IndexFunc(queue, func(e submission) bool {
-		return e.kind == r.kind && e.maySend(r.offset, r.length, r.offset) && (!e.isRegistered || e.offset != uring.CurrentPosition)
-	})
+	index := slices.IndexFunc(queue, r.mayComeFrom)
 	return index >= 0 && queue[index].offset == uring.CurrentPosition
 }
 
@@ -101,7 +128,7 @@ func (s *Server) mayUseRing(ctx context.Context, history *transferHistory, heade
 	case call.Number == unix.SYS_IO_URING_ENTER:
 		return true
 	case call.Number == unix.SYS_IO_SUBMIT,
-		(call.Number == unix.SYS_PREAD64 || call.Number == unix.SYS_PWRITE64) && call.Arguments[2] == uint64(length),
+		(call.Number == unix.SYS_READ || call.Number == unix.SYS_PREAD64 || call.Number == unix.SYS_PWRITE64) && call.Arguments[2] == uint64(length),
 		s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, call.GetDescriptor()), header.NodeId):
 		return false
 	}

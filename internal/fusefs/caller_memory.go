@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 // maxBufferCount is UIO_MAXIOV.
@@ -14,14 +15,22 @@ const maxBufferCount = 1024
 // maxCallBytes is MAX_RW_COUNT.
 var maxCallBytes = uint64(1<<31 - unix.Getpagesize())
 
-// callerBuffers is the memory of one transfer.
-type callerBuffers []unix.RemoteIovec
+// transferMemory locates the buffers of one transfer, without a copy of its vector.
+type transferMemory struct {
+	// length counts buffers if isVector, and otherwise bytes.
+	address, length   uint64
+	thread            uint32
+	is32Bit, isVector bool
+}
 
-// listBuffers interprets the arguments of a transfer. length counts buffers if isVector, and otherwise bytes.
-func listBuffers(caller procinfo.Call, address, length uint64, isVector bool) (buffers callerBuffers) {
-	words := []uint64{address, length}
-	if isVector {
-		words = procinfo.Host.ReadWords(caller, address, 2*min(length, maxBufferCount))
+func locateMemory(caller procinfo.Call, address, length uint64, isVector bool) transferMemory {
+	return transferMemory{address, length, caller.Thread, caller.Is32Bit, isVector}
+}
+
+func (m transferMemory) listBuffers() (buffers []unix.RemoteIovec) {
+	words := []uint64{m.address, m.length}
+	if m.isVector {
+		words = procinfo.Host.ReadWords(procinfo.Call{Thread: m.thread, Is32Bit: m.is32Bit}, m.address, 2*min(m.length, maxBufferCount))
 	}
 	for pair := range slices.Chunk(words, 2) {
 		buffers = append(buffers, unix.RemoteIovec{Base: uintptr(pair[0]), Len: int(pair[1])})
@@ -29,9 +38,15 @@ func listBuffers(caller procinfo.Call, address, length uint64, isVector bool) (b
 	return buffers
 }
 
-func (b callerBuffers) countBytes() (total uint64) {
-	for _, buffer := range b {
+func (m transferMemory) countBytes() (total uint64) {
+	for _, buffer := range m.listBuffers() {
 		total += min(uint64(buffer.Len), maxCallBytes)
 	}
 	return min(total, maxCallBytes)
+}
+
+// mayBeCutByBuffers reports whether a request of the transfer can use all its pages with fewer than fullRequestBytes. Each
+// buffer can leave two pages almost empty.
+func (m transferMemory) mayBeCutByBuffers() bool {
+	return m.isVector && m.length > 1 && m.countBytes()+2*m.length*uint64(unix.Getpagesize()) > transport.MaxTransferBytes
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	// A piece needs one page fill at most, after which a recall leaves its pages for a moment.
 	storedPieceBytes = 64 << 10
 	maxStoreAttempts = 100
+	// maxMappedParts is 16 times the pages of a request. Only an io_submit that repeats one range can have more.
+	maxMappedParts = 4096
 )
 
 type mappingList struct {
@@ -76,13 +79,13 @@ func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []
 	if !isKnown {
 		return nil
 	}
-	for _, read := range s.listReads(call, in.NodeId) {
+	for read := range s.listReads(call, in.NodeId) {
 		offset := read.offset
-		for _, buffer := range read.buffers {
+		for _, buffer := range read.memory.listBuffers() {
 			// first and end are the offsets in the file that the request has in common with the buffer.
 			first, end := max(offset, in.Offset), min(offset+uint64(buffer.Len), in.Offset+uint64(in.Size))
 			address := uint64(buffer.Base) + first - offset
-			for index := 0; first < end && index < len(mappings); index++ {
+			for index := 0; first < end && index < len(mappings) && len(parts) < maxMappedParts; index++ {
 				if low, high := max(address, mappings[index].Start), min(address+end-first, mappings[index].End); low < high {
 					start := first - in.Offset + low - address
 					parts = append(parts, mappedPart{byteRange{start, start + high - low}, low})
@@ -98,20 +101,21 @@ func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []
 }
 
 // listReads returns the reads of call that can be for inode.
-func (s *Server) listReads(call procinfo.Call, inode uint64) []submission {
+func (s *Server) listReads(call procinfo.Call, inode uint64) iter.Seq[submission] {
 	offset, isVector := call.Arguments[3], slices.Contains([]uint64{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, call.Number)
+	var reads []submission
 	switch {
 	case call.Number == unix.SYS_IO_SUBMIT:
 		return s.listSubmittedTransfers(call, inode, readSubmission)
 	case !isVector && call.Number != unix.SYS_READ && call.Number != unix.SYS_PREAD64:
-		return nil
+		return slices.Values(reads)
 	case call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || int64(offset) == -1:
 		var isKnown bool
 		if offset, isKnown = procinfo.Host.ReadPosition(call.Thread, call.GetDescriptor()); !isKnown {
-			return nil
+			return slices.Values(reads)
 		}
 	}
-	return []submission{{offset: offset, buffers: listBuffers(call, call.Arguments[1], call.Arguments[2], isVector)}}
+	return slices.Values(append(reads, submission{offset: offset, memory: locateMemory(call, call.Arguments[1], call.Arguments[2], isVector)}))
 }
 
 // storeMappedParts returns once each of parts of reply is in the page cache, or has been written back from there.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
 // maxShortReads bounds the distinct short reads that a handle remembers.
@@ -61,22 +62,49 @@ func (s *Server) noteRead(ctx context.Context, history *transferHistory, in *fus
 // last. Their requests do not reveal their length.
 func (s *Server) findSplitReads(ctx context.Context, history *transferHistory, in *fuse.ReadIn, covered byteRange) (starts []byteRange) {
 	mayBeSplit := covered.start < in.Offset || (covered.end > in.Offset && int(in.Size) >= fullRequestBytes)
-	if !mayBeSplit || !s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
+	if (!mayBeSplit && in.Pid == 0) || !s.mayUseRing(ctx, history, &in.InHeader, in.Size) {
 		return nil
 	}
+	queues := s.listRingSubmissions(in.Pid, in.NodeId)
+	if starts = s.findCutVectors(in, queues, covered.end); len(starts) > 0 || !mayBeSplit {
+		return starts
+	}
 	hasOwnEntry := false
-	for _, entry := range slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...) {
+	for _, entry := range slices.Concat(queues...) {
 		start := entry.getStart(covered.start)
 		if entry.kind != readSubmission || entry.isRegistered || start < covered.start || !entry.maySend(in.Offset, in.Size, start) {
 			continue
 		}
 		hasOwnEntry = true
-		if entry.buffers.countBytes() > uint64(in.Size) && start < covered.end {
+		if entry.memory.countBytes() > uint64(in.Size) && start < covered.end {
 			starts = append(starts, byteRange{start, start + 1})
 		}
 	}
 	if !hasOwnEntry && isCertainlyRing(ctx, history, in.Pid) {
 		return listRequestStarts(covered.start, in.Offset)
+	}
+	return starts
+}
+
+// findCutVectors is findSplitReads for a vector of so many buffers that the kernel cuts it into requests of any length.
+// Only the newest entry of each queue that can have sent in counts. end is where the data has ended.
+func (s *Server) findCutVectors(in *fuse.ReadIn, queues [][]submission, end uint64) (starts []byteRange) {
+	request := transferRequest{kind: readSubmission, offset: in.Offset, length: in.Size}
+	for _, queue := range queues {
+		index := slices.IndexFunc(queue, request.mayComeFrom)
+		if index < 0 || !queue[index].memory.mayBeCutByBuffers() {
+			continue
+		}
+		entry := queue[index]
+		candidates, byteCount := []uint64{entry.offset}, entry.memory.countBytes()
+		if entry.offset == uring.CurrentPosition {
+			candidates = s.listPositions(in.Pid, in.NodeId)
+		}
+		for _, start := range candidates {
+			if start <= in.Offset && start < end && in.Offset-start < byteCount && byteCount > uint64(in.Size) {
+				starts = append(starts, byteRange{start, start + 1})
+			}
+		}
 	}
 	return starts
 }

@@ -1,15 +1,19 @@
 package fusefs
 
 import (
-	"os"
+	"iter"
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-// maxControlBlocks is the default of fs.aio-max-nr.
-const maxControlBlocks = 1 << 16
+const (
+	// maxControlBlocks is the default of fs.aio-max-nr.
+	maxControlBlocks = 1 << 16
+	// maxRingSubmissions bounds the queue entries that one request keeps. Older ones count as overwritten.
+	maxRingSubmissions = 4096
+)
 
 type submissionKind int
 
@@ -40,7 +44,7 @@ type submission struct {
 	offset uint64
 	// certainBytes is the length, or 0 for a vector of io_uring, which its caller may already have reused.
 	certainBytes uint64
-	buffers      callerBuffers
+	memory       transferMemory
 	// isRegistered means that the entry names a registered file, which can be any.
 	isRegistered bool
 }
@@ -59,8 +63,8 @@ func convertRingEntry(caller procinfo.Call, e uring.Entry) submission {
 	if isVector {
 		certainBytes = 0
 	}
-	buffers := listBuffers(caller, e.Buffer, uint64(e.Length), isVector)
-	return submission{ringKinds[e.Opcode], e.Flags, e.Offset, certainBytes, buffers, e.EntryFlags&uring.RegisteredFile != 0}
+	memory := locateMemory(caller, e.Buffer, uint64(e.Length), isVector)
+	return submission{ringKinds[e.Opcode], e.Flags, e.Offset, certainBytes, memory, e.EntryFlags&uring.RegisteredFile != 0}
 }
 
 // mayHavePiece reports whether one of the transfer's requests can have pieceBytes.
@@ -74,7 +78,7 @@ func (s submission) maySend(offset uint64, pieceBytes uint32, position uint64) b
 	if offset < start {
 		return false
 	} else if s.certainBytes == 0 {
-		return offset == start || offset-start < s.buffers.countBytes()
+		return offset == start || offset-start < s.memory.countBytes()
 	}
 	end := offset - start + uint64(pieceBytes)
 	return (offset == start || offset-start >= uint64(fullRequestBytes)) &&
@@ -88,25 +92,29 @@ func (s submission) getStart(position uint64) uint64 {
 	return s.offset
 }
 
-// mayBeCutAt reports whether a request of pieceBytes can be full although the write has more. Each buffer
-// can leave two pages of a request almost empty.
-func (s submission) mayBeCutAt(pieceBytes uint32) bool {
-	return s.kind == writeSubmission && !s.isRegistered && s.buffers.countBytes() > uint64(pieceBytes) &&
-		int(pieceBytes)+2*len(s.buffers)*os.Getpagesize() >= fullRequestBytes
-}
-
-// listSubmittedTransfers returns the reads or the writes of inode in an io_submit.
-func (s *Server) listSubmittedTransfers(call procinfo.Call, inode uint64, kind submissionKind) (transfers []submission) {
-	for _, address := range procinfo.Host.ReadWords(call, call.Arguments[2], min(call.Arguments[1], maxControlBlocks)) {
-		for _, block := range procinfo.ReadArray[controlBlock](procinfo.Host, call.Thread, address, 1) {
-			path := procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor))
-			if aioKinds[block.opcode] == kind && s.isPathOf(path, inode) {
-				buffers := listBuffers(call, block.buffer, block.length, block.opcode >= firstAIOVectorOpcode)
-				transfers = append(transfers, submission{kind, block.flags, block.offset, buffers.countBytes(), buffers, false})
+// listSubmittedTransfers returns the reads or the writes of inode in an io_submit. It reads them one at a time.
+func (s *Server) listSubmittedTransfers(call procinfo.Call, inode uint64, kind submissionKind) iter.Seq[submission] {
+	pointerBytes := uint64(8)
+	if call.Is32Bit {
+		pointerBytes = 4
+	}
+	return func(yield func(submission) bool) {
+		for index := range min(call.Arguments[1], maxControlBlocks) {
+			var blocks []controlBlock
+			if pointers := procinfo.Host.ReadWords(call, call.Arguments[2]+index*pointerBytes, 1); pointers != nil {
+				blocks = procinfo.ReadArray[controlBlock](procinfo.Host, call.Thread, pointers[0], 1)
+			}
+			if blocks == nil {
+				return // So does the kernel.
+			}
+			if block := blocks[0]; aioKinds[block.opcode] == kind && s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor)), inode) {
+				memory := locateMemory(call, block.buffer, block.length, block.opcode >= firstAIOVectorOpcode)
+				if !yield(submission{kind, block.flags, block.offset, memory.countBytes(), memory, false}) {
+					return
+				}
 			}
 		}
 	}
-	return transfers
 }
 
 // listRingSubmissions returns, for each io_uring queue of a thread's process, the entries that can be for inode, the
@@ -115,17 +123,23 @@ func (s *Server) listRingSubmissions(thread uint32, inode uint64) (queues [][]su
 	matchesByDescriptor := map[uint32]bool{}
 	isMatch := func(descriptor uint32) bool {
 		if _, isChecked := matchesByDescriptor[descriptor]; !isChecked {
+			if len(matchesByDescriptor) == maxRingSubmissions {
+				clear(matchesByDescriptor)
+			}
 			matchesByDescriptor[descriptor] = s.isPathOf(procinfo.Host.GetDescriptorPath(thread, int(descriptor)), inode)
 		}
 		return matchesByDescriptor[descriptor]
 	}
+	keptCount := 0
 	for _, entries := range procinfo.Host.ReadSubmissionQueues(thread) {
 		var queue []submission
 		caller := procinfo.Call{Thread: thread}
 		caller.Is32Bit, _ = procinfo.Host.Is32Bit(thread)
-		for _, entry := range entries {
-			if ringKinds[entry.Opcode] != 0 && (entry.EntryFlags&uring.RegisteredFile != 0 || isMatch(entry.Descriptor)) {
-				queue = append(queue, convertRingEntry(caller, entry))
+		for entry := range entries {
+			if keptCount == maxRingSubmissions {
+				return append(queues, queue)
+			} else if ringKinds[entry.Opcode] != 0 && (entry.EntryFlags&uring.RegisteredFile != 0 || isMatch(entry.Descriptor)) {
+				queue, keptCount = append(queue, convertRingEntry(caller, entry)), keptCount+1
 			}
 		}
 		queues = append(queues, queue)

@@ -47,14 +47,16 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	if len(data) >= earlyReplyBytes {
 		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }
 	}
-	if !options.IsAppend && len(data) < fullRequestBytes {
+	// The wait for the lock lets a refresh replace the kernel's size, so the call is inspected before that.
+	size, isLocked := handle.GetLockedSize(ctx)
+	if !options.IsAppend && isLocked && !mayBeCut(ctx, in) {
 		options.MayBeAppend = true
 		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
 			return err
 		}
 		options.MayBeAppend = false
 	}
-	if err := o.server.applyWriteCall(ctx, in, &options); errors.Is(err, errUnknownWriteFlags) {
+	if err := o.server.applyWriteCall(ctx, in, isLocked && size == in.Offset, &options); errors.Is(err, errUnknownWriteFlags) {
 		return o.writeWithUnknownFlags(ctx, handle, in, data, options)
 	} else if err != nil {
 		return err
@@ -73,8 +75,10 @@ func (o *operations) writeWithUnknownFlags(ctx context.Context, handle *openFile
 	// With the current size, the kernel sends the retry of an append with the right offset.
 	path, release := o.server.findInodePath(ctx, in.Pid, in.NodeId)
 	defer release()
-	_, _ = refreshKernelCopy(ctx, path)
-	return syscall.EAGAIN
+	if _, _ = refreshKernelCopy(ctx, path); isCertainlyRing(ctx, &handle.history, in.Pid) {
+		return syscall.EAGAIN
+	}
+	return syscall.EINTR // Most programs repeat an ordinary call after this.
 }
 
 // acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one

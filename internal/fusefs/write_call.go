@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"iter"
 	"slices"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -19,44 +21,77 @@ var minCutRequestBytes = uint32(transport.MaxTransferBytes / unix.Getpagesize())
 
 var callSeed = maphash.MakeSeed()
 
-// errUnknownWriteFlags reports that an io_uring write may have a flag that overrides its descriptor's O_APPEND.
+// errUnknownWriteFlags reports that a write of io_uring or a hidden caller may have a flag that overrides its descriptor's O_APPEND.
 var errUnknownWriteFlags = errors.New("the write may have RWF_APPEND or RWF_NOAPPEND")
 
 // applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call. Only the
-// arguments of the call in which the thread is blocked can change where the data goes.
-func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, options *vfs.WriteOptions) error {
+// arguments of the call in which the thread is blocked can change where the data goes. With wasAtEnd, the request's offset
+// was the file's size when it arrived.
+func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd bool, options *vfs.WriteOptions) (err error) {
 	readCall := procinfo.Host.ReadCall
 	if in.Flags&unix.O_DIRECT != 0 { // The write can be asynchronous.
 		readCall = procinfo.Host.ReadLatestCall
 	}
 	call, isKnown := readCall(ctx, in.Pid)
 	var length uint64
+	if int(in.Size) >= fullRequestBytes {
+		length = vfs.UnboundedLength
+	}
 	switch {
-	case !isKnown || call.Number == unix.SYS_IO_URING_ENTER:
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		entries := slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...)
-		if mayOverrideAppend(in, entries, func() (uint64, bool) { return s.readKernelSize(ctx, &in.InHeader) }) {
-			return errUnknownWriteFlags
+	case !isKnown || !isWriteCall(call):
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if s.mayHaveAppendFlags(ctx, in, wasAtEnd) {
+			err = errUnknownWriteFlags
 		}
 		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
 		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
-		if int(in.Size) >= fullRequestBytes || (len(entries) == 0 && in.Size >= minCutRequestBytes) ||
-			slices.ContainsFunc(entries, func(e submission) bool { return e.mayBeCutAt(in.Size) }) {
+		if in.Size >= minCutRequestBytes && (options.IsAppend || err != nil) {
 			length = vfs.UnboundedLength
 		}
 	case call.Number == unix.SYS_IO_SUBMIT:
-		options.IsAppend, length = classifyWrite(in, s.listSubmittedTransfers(call, in.NodeId, writeSubmission), options.IsAppend)
+		var appendBytes uint64
+		if options.IsAppend, appendBytes = classifyWrite(in, s.listSubmittedTransfers(call, in.NodeId, writeSubmission), options.IsAppend); options.IsAppend {
+			length = appendBytes
+		}
 	default:
-		if options.IsAppend = isAppend(options.IsAppend, getWriteFlags(call)); options.IsAppend {
-			length = countWriteBytes(call)
+		options.IsAppend, length = isAppend(options.IsAppend, getWriteFlags(call)), countWriteBytes(call)
+	}
+	options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length}
+	return err
+}
+
+// mayHaveAppendFlags is for a write whose call is unknown. The kernel sends RWF_APPEND as a write at its own size, and a
+// queue entry can be overwritten or hidden, so every such write may have that flag.
+func (s *Server) mayHaveAppendFlags(ctx context.Context, in *fuse.WriteIn, wasAtEnd bool) bool {
+	readKernelSize := sync.OnceValues(func() (uint64, bool) { return s.readKernelSize(ctx, &in.InHeader) })
+	if in.Flags&unix.O_APPEND == 0 {
+		if wasAtEnd {
+			return true
+		} else if size, isKnown := readKernelSize(); isKnown && size == in.Offset {
+			return true
 		}
 	}
-	if options.IsAppend {
-		options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length}
+	return mayOverrideAppend(in, slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...), readKernelSize)
+}
+
+// mayBeCut reports whether a WRITE is full, or can be a piece of a visible call with many buffers.
+func mayBeCut(ctx context.Context, in *fuse.WriteIn) bool {
+	if in.Size < minCutRequestBytes || int(in.Size) >= fullRequestBytes {
+		return in.Size >= minCutRequestBytes
 	}
-	return nil
+	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
+	return isKnown && countWriteBytes(call) > uint64(in.Size)
+}
+
+// isWriteCall reports whether the arguments of call describe its writes. io_uring can write at the end of any other call, and
+// /proc shows an int 0x80 of a 64-bit program with its i386 number, which for no write is one of these.
+func isWriteCall(call procinfo.Call) bool {
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_IO_SUBMIT:
+		return true
+	}
+	return call.IsSplice()
 }
 
 func isAppend(isAppendDescriptor bool, callFlags uint32) bool {
@@ -65,9 +100,9 @@ func isAppend(isAppendDescriptor bool, callFlags uint32) bool {
 
 // classifyWrite reports whether a WRITE that belongs to one of submissions is an append, and the total length
 // of the appends among them.
-func classifyWrite(in *fuse.WriteIn, submissions []submission, isAppendDescriptor bool) (_ bool, appendBytes uint64) {
+func classifyWrite(in *fuse.WriteIn, submissions iter.Seq[submission], isAppendDescriptor bool) (_ bool, appendBytes uint64) {
 	hasAppend := false
-	for _, write := range submissions {
+	for write := range submissions {
 		switch {
 		case write.kind != writeSubmission:
 		case isAppend(isAppendDescriptor, write.flags):
@@ -112,7 +147,7 @@ func countWriteBytes(call procinfo.Call) uint64 {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		return min(call.Arguments[2], maxCallBytes)
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return listBuffers(call, call.Arguments[1], call.Arguments[2], true).countBytes()
+		return locateMemory(call, call.Arguments[1], call.Arguments[2], true).countBytes()
 	}
 	return 0
 }

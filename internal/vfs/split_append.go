@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"syscall"
@@ -11,16 +12,19 @@ import (
 )
 
 const (
-	// pieceTimeout is how long a release waits for the next piece of an append, and
-	// splitAppendTimeout for all of them. The latter is below the deadline for a recall.
-	pieceTimeout       = 5 * time.Second
+	// splitAppendTimeout is how long a release waits for the end of a call. It is below the deadline for a recall, and
+	// outlasts a page fault of the caller that waits for the fence of a dead node.
 	splitAppendTimeout = 20 * time.Second
+	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
+	pieceDelay = 50 * time.Millisecond
+	// maxPieceNotificationDelay is how long the notification for a piece of unknown length may block a release.
+	maxPieceNotificationDelay = 200 * time.Millisecond
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
 )
 
-// AppendCall describes the system call that an append belongs to, which may arrive in several pieces.
+// AppendCall describes the system call that a write belongs to, which may arrive in several pieces.
 type AppendCall struct {
 	// ID is equal for all pieces.
 	ID uint64
@@ -28,25 +32,25 @@ type AppendCall struct {
 	Length uint64
 }
 
-// splitAppend is an append of which some pieces are still to come. It is immutable.
+// splitAppend is a write of which some pieces are still to come. It is immutable.
 //
 // The kernel sends the pieces in order, and no other write to the file between them. The node keeps
-// the exclusive lock meanwhile, but for a limited time, because the caller may have stopped or
-// failed. A piece that would then follow another node's data fails, which makes the call a short write.
+// the exclusive lock meanwhile, but for a limited time, because the caller's page fault may be waiting for the
+// node that waits for the lock. A piece that would then follow another node's data fails, which makes the call a short write.
 type splitAppend struct {
 	handle *Handle
 	callID uint64
 	// nextOffset is the kernel's offset of the next piece, and size is the file's size before it.
 	nextOffset, size uint64
 	remainingBytes   uint64
-	expiresAt        time.Duration
+	lockGeneration   uint64
 	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
 }
 
 // continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
 func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *splitAppend {
-	if options.MayBeAppend {
+	if options.Call == (AppendCall{}) {
 		return nil
 	} else if previous := n.open.splitAppend.Load(); previous == nil || (previous.callID == options.Call.ID && previous.nextOffset == offset) {
 		return previous
@@ -61,19 +65,32 @@ func (h *Handle) endOwnAppend() {
 	}
 }
 
-// isPieceDue reports whether an append of known length is incomplete, and has not timed out.
-func (s *session) isPieceDue(n *inode) bool {
+// isPieceDue reports whether a write of known length is incomplete.
+func (n *inode) isPieceDue() bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && !pending.mayBeComplete && s.Now() < pending.expiresAt
+	return pending != nil && !pending.mayBeComplete
 }
 
-// isAwaitingPiece reports whether the exclusive lock must be kept for the rest of an append.
+// isAwaitingPiece reports whether the exclusive lock must be kept for the rest of a write.
 func (s *session) isAwaitingPiece(n *inode) bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && (pending.mayBeComplete || s.Now() < pending.expiresAt)
+	return pending != nil && pending.lockGeneration == n.lockGeneration.Load()
 }
 
-// appendPiece appends data under the exclusive lock. previous is nil for the first piece of a call.
+// GetLockedSize returns the file's size with this node's buffered writes, if the node holds the exclusive lock.
+func (h *Handle) GetLockedSize(ctx context.Context) (size uint64, isLocked bool) {
+	n := h.inode
+	if n.getMode() != exclusive || n.mutex.Lock(ctx) != nil {
+		return 0, false
+	}
+	defer n.mutex.Unlock()
+	if n.getMode() != exclusive {
+		return 0, false
+	}
+	return n.getWorkingRecord().Size, true
+}
+
+// appendPiece writes data under the exclusive lock. previous is nil for the first piece of a call.
 func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitAppend, offset uint64, data []byte, options WriteOptions) error {
 	n := h.inode
 	if released := n.released.Load(); released != nil && previous == nil {
@@ -86,7 +103,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	}
 	err := s.waitForAppends(ctx, n)
 	if err == nil {
-		err = s.lockForChange(ctx, n, false, describeWrite(offset, data, true))
+		err = s.lockForChange(ctx, n, false, describeWrite(offset, data, options.IsAppend))
 	}
 	if err != nil {
 		n.open.splitAppend.Store(nil)
@@ -97,33 +114,73 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	size, remainingBytes, length := n.getWorkingRecord().Size, options.Call.Length, uint64(len(data))
 	if err := h.getFailure(); err != nil {
 		return err
-	} else if previous != nil && previous.size != size {
+	} else if previous != nil && previous.isInterrupted(n, options.IsAppend) {
 		return syscall.EINTR
+	} else if options.MayBeAppend && n.isOffsetAmbiguous(offset) {
+		return ErrAmbiguousOffset
 	}
 	if previous != nil && remainingBytes != UnboundedLength {
 		remainingBytes = min(remainingBytes, previous.remainingBytes)
 	}
-	options.Acknowledge = nil // The next piece looks for this one before it takes the mutex.
-	if err = s.bufferWrite(ctx, n, size, data, options); err == nil && remainingBytes > length {
-		n.open.splitAppend.Store(&splitAppend{
+	var next *splitAppend
+	if remainingBytes > length {
+		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, expiresAt: s.Now() + pieceTimeout, mayBeComplete: remainingBytes == UnboundedLength,
-		})
+			remainingBytes: remainingBytes - length, lockGeneration: n.lockGeneration.Load(), mayBeComplete: remainingBytes == UnboundedLength,
+		}
+	}
+	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
+	if err = s.bufferRequest(ctx, n, offset, data, options); err != nil {
+		n.open.splitAppend.CompareAndSwap(next, nil)
 	}
 	return err
 }
 
-// lockInodeForRelease is lockInodeWithoutPages at an instant between two append calls.
+// isInterrupted reports whether another node may have written since the last piece. It requires the inode's mutex and the exclusive lock.
+func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
+	if isAppend {
+		return a.size != n.getWorkingRecord().Size
+	}
+	return !a.mayBeComplete && a.lockGeneration != n.lockGeneration.Load()
+}
+
+// syncWrite makes a synchronous write durable. A subscriber's refresh can need the lock that is kept for the next piece, so
+// the last piece waits for the notification. If the length is unknown, each piece does, unless that blocks a release.
+func (s *session) syncWrite(h *Handle) error {
+	n := h.inode
+	if !s.isAwaitingPiece(n) {
+		return h.Sync(s.Lifetime)
+	} else if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || n.isPieceDue() {
+		return err
+	}
+	limited, cancel := context.WithCancel(s.Lifetime)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for blocked := time.Duration(0); blocked < maxPieceNotificationDelay && wait.Sleep(limited, pieceDelay) == nil; {
+			if n.released.Load() != nil {
+				blocked += pieceDelay
+			}
+		}
+	}()
+	if err := h.Sync(limited); limited.Err() == nil || s.Lifetime.Err() != nil {
+		return err
+	}
+	s.notifyInBackground(n)
+	return h.getFailure()
+}
+
+// lockInodeForRelease is lockInodeWithoutPages at an instant between two write calls.
 func (s *session) lockInodeForRelease(n *inode) error {
 	for start, isProbing := s.Now(), false; ; {
 		if err := s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
 		pending := n.open.splitAppend.Load()
-		if pending == nil || s.Now() >= min(max(pending.expiresAt, start+pieceTimeout), start+splitAppendTimeout) {
+		if pending == nil || s.Now() >= start+splitAppendTimeout {
 			return nil
 		}
-		if n.mutex.Unlock(); pending.mayBeComplete && !isProbing {
+		if n.mutex.Unlock(); !isProbing && (pending.mayBeComplete || s.Now() >= start+pieceDelay) {
 			isProbing = true
 			s.startInodeLockProbe(s.Lifetime, n, pending.handle.options.PID)
 		}

@@ -32,7 +32,7 @@ var ErrAmbiguousOffset = errors.New("the offset may be an outdated size of the f
 type WriteOptions struct {
 	// IsAppend writes at the end of the file, whatever the offset.
 	IsAppend bool
-	// Call keeps the pieces of one append together.
+	// Call keeps the pieces of one call together.
 	Call AppendCall
 	// MayBeAppend means that the caller has not ruled out an append, for which offset would be the size
 	// that the kernel last saw. Write then returns ErrAmbiguousOffset if that makes a difference.
@@ -57,7 +57,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	h.hasChangedFile.Store(true)
-	if options.MayBeAppend && s.isPieceDue(h.inode) {
+	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
 	}
 	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil {
@@ -88,7 +88,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		if runningEnd.Store(end); options.IsAppend {
 			h.inode.kernel.appendEnd.Store(end)
 		}
-		err = h.Sync(s.Lifetime)
+		err = s.syncWrite(h)
 	}
 	if err == nil && !isAcknowledged {
 		s.finishWrite(h.inode, end, options)
@@ -134,12 +134,21 @@ func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, 
 	if err := h.getFailure(); err != nil {
 		return err // A publication failed while this write waited, and it must not leave a gap.
 	}
-	size := n.getWorkingRecord().Size
-	if options.IsAppend {
-		return s.bufferWrite(ctx, n, size, data, options)
-	}
-	if options.MayBeAppend && offset != size && (n.buffer == nil || offset >= n.buffer.MinKernelSize) {
+	if options.MayBeAppend && n.isOffsetAmbiguous(offset) {
 		return ErrAmbiguousOffset
+	}
+	return s.bufferRequest(ctx, n, offset, data, options)
+}
+
+// isOffsetAmbiguous requires the inode's mutex and the exclusive lock.
+func (n *inode) isOffsetAmbiguous(offset uint64) bool {
+	return offset != n.getWorkingRecord().Size && (n.buffer == nil || offset >= n.buffer.MinKernelSize)
+}
+
+// bufferRequest is bufferWrite for the offset that the kernel has sent.
+func (s *session) bufferRequest(ctx context.Context, n *inode, offset uint64, data []byte, options WriteOptions) error {
+	if options.IsAppend {
+		return s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options)
 	}
 	err := s.bufferWrite(ctx, n, offset, data, options)
 	if b := n.buffer; b != nil && err == nil {

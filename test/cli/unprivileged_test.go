@@ -3,9 +3,11 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
 )
@@ -37,6 +39,14 @@ func TestUpAsUnprivilegedUser(t *testing.T) {
 		open(T, ">>", $ARGV[0]) and open(W, ">>", $ARGV[0]) and unlink $ARGV[0] or die;
 		print W "abc"; close W or die; print_size; truncate(T, 1) or die; print_size`
 	require.Equal(t, "31", runAsNobody("perl", "-e", printKernelSizes, cluster.GetMount(0, "log"), cluster.GetMount(1, "log")).RequireSuccess(t))
+	// The last step is an io_submit of 4096 bytes from an invalid address, after which the kernel truncates the file to its own size.
+	const printRemoteSizes = `($local, $remote, $setup, $submit, $direct) = @ARGV; sysopen(W, $local, 0101 | $direct) or die;
+		sub append { open(A, ">>", $remote) or die; print A "abc"; close A or die }
+		append; print sysseek(W, 0, 2); truncate($remote, 1) or die; print sysseek(W, 0, 2); append;
+		syscall(0 + $setup, 1, $context = pack("Q", 0)) == 0 or die; $block = pack("x16 S S L Q Q Q x16", 1, 0, fileno W, 4096, 4096, 0);
+		syscall(0 + $submit, unpack("Q", $context), 1, $list = pack("P", $block)) == 1 or die; close W; print -s $remote`
+	require.Equal(t, "314", runAsNobody("perl", "-e", printRemoteSizes, cluster.GetMount(1, "sizes"), cluster.GetMount(0, "sizes"),
+		strconv.Itoa(unix.SYS_IO_SETUP), strconv.Itoa(unix.SYS_IO_SUBMIT), strconv.Itoa(unix.O_DIRECT)).RequireSuccess(t))
 	cluster.GetNode(1).Kill()
 	runAsNobody(binary, "up", "--detach", "--dir", cluster.Directory).RequireSuccess(t)
 	require.Equal(t, "content\n", runAsNobody("cat", cluster.GetMount(1, "file")).RequireSuccess(t))

@@ -1,12 +1,19 @@
 package procinfo
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxMappingCount exceeds the default of vm.max_map_count.
+const maxMappingCount = 1 << 16
 
 // Mapping is a line of /proc/TID/maps.
 type Mapping struct {
@@ -15,9 +22,20 @@ type Mapping struct {
 }
 
 func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) (mappings []Mapping, isKnown bool) {
-	content, isKnown := r.readThreadFile(thread, "maps")
-	for line := range strings.Lines(content) {
-		if !isSelected(line) {
+	file, err := os.Open(r.getThreadPath(thread, "maps"))
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	lines := bufio.NewReader(file)
+	for isContinuation := false; len(mappings) < maxMappingCount; {
+		text, isPrefix, err := lines.ReadLine()
+		if err != nil {
+			return mappings, errors.Is(err, io.EOF)
+		}
+		// Only the path can exceed the buffer.
+		line, isStart := string(text), !isContinuation
+		if isContinuation = isPrefix; !isStart || !isSelected(line) {
 			continue
 		}
 		var m Mapping
@@ -27,7 +45,7 @@ func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) 
 			mappings = append(mappings, m)
 		}
 	}
-	return mappings, isKnown
+	return mappings, true
 }
 
 // ListSharedMappings returns the MAP_SHARED mappings of files on device in the process of thread, or nil if they are unknown.
@@ -66,11 +84,12 @@ func (r *Reader) querySharedMappings(thread uint32) (mappings []Mapping, isSuppo
 		return nil, true
 	}
 	defer unix.Close(descriptor)
-	for address := uint64(0); ; {
+	for address := uint64(0); len(mappings) < maxMappingCount; {
 		query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: flags, address: address}
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(&query))); errno != 0 {
 			return mappings, errno == unix.ENOENT
 		}
 		mappings, address = append(mappings, Mapping{query.start, query.end, query.offset, unix.Mkdev(query.major, query.minor), query.inode}), query.end
 	}
+	return mappings, true
 }

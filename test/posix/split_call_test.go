@@ -1,0 +1,123 @@
+package posix
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestRingReadsIntoManyBuffersEndWithTheFile(t *testing.T) {
+	t.Parallel()
+	testfs.RunWithVisibleAndHiddenCallers(t, addVectorReadCases)
+}
+
+func addVectorReadCases(suite *testfs.Suite) {
+	for _, testCase := range []struct{ bufferBytes, fileBytes int }{{512, 1000}, {512, 128 * kib}, {512, 200_000}, {4096, 1000}, {4096, 1_500_000}} {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+			expected, ring := testfs.GenerateBytes(1, testCase.fileBytes), requireRing(t)
+			testfs.WriteFile(t, a+"/f", expected)
+			entry, buffers := describeVectorRead(t, a+"/f", testCase.bufferBytes)
+			for _, variant := range []uring.Entry{{}, {EntryFlags: forceWorker}, {}, {Offset: 7}, {Offset: uring.CurrentPosition}} {
+				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
+				length, err := ring.Run(entry, nil)
+				require.NoError(t, err)
+				if suite.HidesCallers && length > len(expected) {
+					knownbug.ExpectIntermittentFailure(t, fmt.Errorf("read %d bytes from a file of %d", length, len(expected)))
+					return
+				}
+				testfs.RequireBytes(t, expected[max(int64(entry.Offset), 0):], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
+			}
+		})
+	}
+}
+
+func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	for name, testCase := range map[string]struct{ flags, bufferCount, bufferBytes int }{
+		"one buffer": {0, 1, 16*mib + 1}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib}, "small buffers": {unix.O_DSYNC, 1024, 3},
+	} {
+		suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
+			testfs.WriteFile(t, directories[0]+"/f", "")
+			for range 6 {
+				files := []*os.File{}
+				for _, directory := range directories {
+					files = append(files, testfs.OpenFile(t, directory+"/f", unix.O_WRONLY|testCase.flags))
+				}
+				testfs.RunConcurrently(t, len(files), func(index int) error {
+					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
+					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)
+					return errors.Join(err, files[index].Close())
+				})
+				content, err := os.ReadFile(directories[0] + "/f")
+				require.NoError(t, err)
+				require.Equal(t, testCase.bufferCount*testCase.bufferBytes, bytes.Count(content, content[:1]), "bytes of the first writer")
+			}
+		})
+	}
+}
+
+// The other node is a subscriber, whose refresh first publishes its own appends.
+func TestSynchronousLargeAppendBesideSharedAppends(t *testing.T) {
+	t.Parallel()
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("O_SYNC", func(t *testing.T, a, b string) {
+			files, record := openSharedAppenders(t, a, b), bytes.Repeat([]byte("L"), 3*mib)
+			synchronous := testfs.OpenFile(t, a+"/f", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
+			testfs.RepeatDuring(t, func() error {
+				_, firstErr := files[0].WriteString("a")
+				_, secondErr := files[1].WriteString("b")
+				time.Sleep(time.Millisecond)
+				return errors.Join(firstErr, secondErr)
+			}, func() error {
+				for range 5 {
+					time.Sleep(100 * time.Millisecond) // The small appends start shared append mode again.
+					if length, err := unix.Write(int(synchronous.Fd()), record); err != nil || length != len(record) {
+						return errors.Join(err, fmt.Errorf("appended %d of %d bytes", length, len(record)))
+					}
+				}
+				return nil
+			})
+			content, err := os.ReadFile(b + "/f")
+			require.NoError(t, err)
+			require.Equal(t, 5, bytes.Count(content, record))
+		})
+	})
+}
+
+// The append's last page is a mapping of a file whose writer has died, so its fault waits for the fence.
+func TestAppendThatWaitsForADeadNodeStaysWhole(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(2, "source"), make([]byte, 4*kib))
+	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
+	mapping, err := unix.Mmap(int(testfs.OpenFile(t, cluster.GetMount(0, "source"), unix.O_RDONLY).Fd()), 0, 4*kib, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	large := testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_WRONLY|unix.O_APPEND)
+	small := testfs.OpenFile(t, cluster.GetMount(1, "log"), unix.O_WRONLY|unix.O_APPEND)
+	testfs.WriteAt(t, testfs.OpenFile(t, cluster.GetMount(2, "source"), unix.O_WRONLY), 0, "\x00")
+	cluster.GetNode(2).Kill()
+	var length int
+	testfs.RunConcurrently(t, 2, func(index int) (err error) {
+		if index == 0 {
+			length, err = unix.Writev(int(large.Fd()), [][]byte{make([]byte, 2*mib), mapping})
+		} else {
+			time.Sleep(200 * time.Millisecond)
+			_, err = small.WriteString("b")
+		}
+		return err
+	})
+	require.Equal(t, 2*mib+len(mapping), length)
+}

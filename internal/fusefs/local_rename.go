@@ -32,7 +32,8 @@ type localRename struct {
 	node, inode uint64
 	// coveredUntil is the monotonic time before which a lookup overlaps the request, and has passed no barrier.
 	coveredUntil atomic.Int64
-	// These two are set before finished is closed.
+	// These are set before finished is closed. moveCount is that of node after the rename.
+	moveCount                          uint64
 	hasMovedInode, hasOutlastedBarrier bool
 	finished                           chan struct{}
 }
@@ -55,9 +56,17 @@ func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry
 			r.coveredUntil.Store(now)
 		}
 		r.hasMovedInode = status.Ok() && committedInode == inode
+		r.moveCount = o.server.directories.CountMoves(node)
 		close(r.finished)
 		time.AfterFunc(localRenameLifetime, func() { o.server.localRenames.Remove(dentry, r) })
 	}
+}
+
+// isLateRevalidation reports whether the LOOKUP of thread can only have found the dentry of r under its old name before the
+// kernel applied r. After another move, the dentry can have that name again.
+func (o *operations) isLateRevalidation(ctx context.Context, thread uint32, r *localRename) bool {
+	return wait.IsClosed(r.finished) && !r.hasOutlastedBarrier && o.server.directories.CountMoves(r.node) == r.moveCount &&
+		procinfo.Host.IsRevalidating(ctx, thread)
 }
 
 // tryKeepRenamedDentry answers a LOOKUP that began at startTime, if its result could invalidate a renamed dentry.
@@ -71,8 +80,7 @@ func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, de
 	r := o.server.localRenames.Get(dentry)
 	if r == nil || r.inode == foundInode {
 		return false, nil
-	} else if int64(startTime) >= r.coveredUntil.Load() &&
-		(foundInode != 0 || !wait.IsClosed(r.finished) || r.hasOutlastedBarrier || !procinfo.Host.IsRevalidating(ctx, thread)) {
+	} else if int64(startTime) >= r.coveredUntil.Load() && (foundInode != 0 || !o.isLateRevalidation(ctx, thread, r)) {
 		return false, nil
 	} else if err := waitForChannel(ctx, r.finished); err != nil || !r.hasMovedInode {
 		return err != nil, err

@@ -6,4 +6,4 @@
 - **Fix:** a request that has run for 0.5 s polls whether its caller is killed.
 - **Tests:** `TestKilledCallerOfASnapshotMountExitsWithoutAQuorum`.
 - **Open:** the kernel repeats a call once, so a late retry that meets a new holder waits under the directory's lock
-  (`TestLateRetryOfAStalledChangeBlocksNoOtherCall`). A longer reservation [starved other nodes](../lock-queues.md). The queue of `mkdir` calls for their parent's lock is unchanged.
+  (`TestLateRetryOfAStalledChangeBlocksNoOtherCall`). A longer reservation [made convoys](../lock-queues.md). The queue of `mkdir` calls for their parent's lock is unchanged.

@@ -37,6 +37,12 @@ func TestRenamesBesideAnOpenDirectory(t *testing.T) {
 		})
 	})
 
+	suite.Run("a name that it has had again is absent after a remote rename", func(t *testing.T, a, b string) {
+		testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/first"), unix.O_PATH)
+		require.NoError(t, errors.Join(unix.Rename(a+"/first", a+"/second"), unix.Rename(a+"/second", a+"/first"), unix.Rename(b+"/first", b+"/third")))
+		testfs.RequireMissing(t, a+"/first")
+	})
+
 	suite.Run("its parent is right after a rename of a file with its former name", func(t *testing.T, a, b string) {
 		job := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/incoming/job"), unix.O_PATH)
 		require.NoError(t, os.Rename(b+"/incoming/job", testfs.MakeDirectory(t, b+"/done")+"/moved"))

@@ -45,7 +45,9 @@ type directoryNode struct {
 	// isUnhashed means that a later lookup of entry has found no directory, so the kernel no longer finds the dentry by name.
 	isUnhashed bool
 	// boundAt is the monotonic time of the last lookup or rename that has led to entry.
-	boundAt     time.Duration
+	boundAt time.Duration
+	// moveCount counts the renames and lookups that may have moved the dentry.
+	moveCount   uint64
 	permissions permissionHistory
 }
 
@@ -140,6 +142,16 @@ func (d *Directories) FindNode(entry Entry) (id, inode uint64) {
 	return 0, 0
 }
 
+// CountMoves returns a number that grows before each move of the dentry of a node id, or 0 for an unknown id.
+func (d *Directories) CountMoves(id uint64) uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.byID[id]; node != nil {
+		return node.moveCount
+	}
+	return 0
+}
+
 // NoteNoDirectory precedes a reply that says that entry is absent or leads to a file, for a lookup that began at startTime.
 func (d *Directories) NoteNoDirectory(entry Entry, startTime time.Duration) {
 	d.mutex.Lock()
@@ -167,9 +179,11 @@ func (d *Directories) NoteRename(source, target Entry, isExchange bool) (hasMove
 	moved, replaced := d.findLatest(source), d.findLatest(target)
 	if moved != nil {
 		d.setEntry(moved, target)
+		moved.moveCount++
 	}
 	if replaced != nil && isExchange {
 		d.setEntry(replaced, source)
+		replaced.moveCount++
 	}
 	return moved != nil || replaced != nil
 }
@@ -214,6 +228,7 @@ func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 		return false
 	}
 	node.lookupCount++
+	node.moveCount++
 	return true
 }
 

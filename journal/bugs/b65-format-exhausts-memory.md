@@ -6,4 +6,6 @@
 - **Fix:** `eraseVolume` deletes the volume record first, and then pages of 1,024 keys, each only while no volume of that name exists. An interrupted
   format can be repeated. A limit in the store was rejected: nodes delete ranges without knowing their size, and would fail for good. So one huge
   `etcdctl del --prefix` still has this cost.
-- **Test:** `TestFormatErasesALargeVolumeInPages`.
+- **Failed attempt:** pages alone reached 3,395 MiB with 6 million files, because only log bytes started checkpoints. The tombstones of range deletions
+  now count too, and the peak was 2,113 MiB (one run each, on one replica).
+- **Test:** `TestFormatErasesALargeVolumeInPages`, `TestRangeDeletionReportsItsTombstones`.

@@ -104,7 +104,8 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	}
 	applySeconds.Observe(time.Since(start).Seconds())
 	last := entries[len(entries)-1]
-	if replica.uncheckpointedBytes.Add(int64(countEntryBytes(message))) > checkpointBytes || last.Index > replica.checkpointIndex.Load()+checkpointEntryCount {
+	unsavedBytes := replica.uncheckpointedBytes.Add(int64(countEntryBytes(message)) + replica.Engine.TakeTombstoneBytes())
+	if unsavedBytes > checkpointBytes || last.Index > replica.checkpointIndex.Load()+checkpointEntryCount {
 		signalChannel(replica.checkpointRequests)
 	}
 	replica.driveRaft(func() {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// checkpointBytes of applied entries trigger a checkpoint. From throttledBytes on, apply slows down
+	// checkpointBytes of applied entries and their tombstones trigger a checkpoint. From throttledBytes on, apply slows down
 	// from maxThrottledRate in bytes/s, and at maxUnsavedBytes it waits. This bounds the unsaved records
 	// in memory and the replay after a restart, without a long stall.
 	checkpointBytes  = 192 << 20

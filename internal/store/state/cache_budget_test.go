@@ -53,3 +53,14 @@ func TestMergedNodesKeepTheirUnknownGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeDeletionReportsItsTombstones(t *testing.T) {
+	engine := openColdEngine(t)
+	engine.TakeTombstoneBytes()
+	command, _, _ := cutCommand(encodeCommand(t, wire.KindDeleteRange, &pb.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("9")}))
+	keyCount := len(engine.model)
+	engine.applyWrite(modelWrite{Command: command, span: wire.Span{Key: "0", End: "9"}}, nil)
+	require.Positive(t, keyCount)
+	require.GreaterOrEqual(t, engine.TakeTombstoneBytes(), int64(keyCount*newRecord("00", "").estimateSize()))
+	require.Zero(t, engine.TakeTombstoneBytes())
+}

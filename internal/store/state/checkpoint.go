@@ -79,6 +79,10 @@ func (engine *Engine) WriteCheckpoint(hooks CheckpointHooks) (uint64, error) {
 	return engine.checkpointIndex, err
 }
 
+// TakeTombstoneBytes estimates the memory that range deletions since its last call hold until a checkpoint. Unlike that
+// of other writes, it is unrelated to the size of their log entries.
+func (engine *Engine) TakeTombstoneBytes() int64 { return engine.tombstoneBytes.Swap(0) }
+
 // IsCacheOverBudget reports whether WriteCheckpoint has to shrink the cache, which reads alone can fill.
 func (engine *Engine) IsCacheOverBudget() bool {
 	engine.mutex.Lock()

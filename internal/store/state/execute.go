@@ -221,7 +221,9 @@ func (current *executor) executeDeleteRange(operation *wire.Operation) {
 			return true
 		})
 		for _, item := range current.matches {
-			deleteKey(item.getKey())
+			if deleteKey(item.getKey()); item.firstRevision <= current.writer.cache.frozenRevision {
+				current.writer.tombstoneBytes.Add(int64(item.estimateSize()))
+			}
 		}
 		current.clearMatches()
 	}

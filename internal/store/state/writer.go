@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
@@ -10,6 +11,8 @@ import (
 type writer struct {
 	cache  cache
 	events []event
+	// tombstoneBytes is the result of the next TakeTombstoneBytes.
+	tombstoneBytes atomic.Int64
 }
 
 // putKey applies put at revision and returns the previous record, or nil if the key did not exist.

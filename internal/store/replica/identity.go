@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,13 +58,15 @@ func openIdentityFile(directory string) (*identityFile, error) {
 
 func (file *identityFile) getEpoch(id uint64) uint64 { return file.current.Load().Epochs[id] }
 
-// updateIdentity durably raises the stored epochs to epochs, and applies change.
+// updateIdentity durably raises the stored epochs to epochs, and applies change. An ordinary restart writes nothing.
 func (file *identityFile) updateIdentity(epochs map[uint64]uint64, change func(*identity)) error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	next := *file.current.Load()
 	next.Epochs = mergeEpochs(next.Epochs, epochs)
-	change(&next)
+	if change(&next); reflect.DeepEqual(&next, file.current.Load()) {
+		return nil
+	}
 	content, err := json.Marshal(next)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package posix
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -12,19 +13,25 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+// The test is not parallel, because another test's exec would close a copy of the descriptor, and so publish the append.
 func TestTruncationRemovesBufferedAppendsOfAnotherNode(t *testing.T) {
-	t.Parallel()
-	suite := testfs.NewSuite(t, 2)
-	for _, script := range []string{"printf new > f", "truncate -s 0 f; printf new >> f"} {
-		suite.Run(script, func(t *testing.T, a, b string) {
-			files := openSharedAppenders(t, a, b)
-			require.NoError(t, files[1].Close())
-			_, err := files[0].WriteString("old")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	for name, truncate := range map[string]func(path string) error{
+		"O_TRUNC":  func(path string) error { return testfs.TryOpen(path, unix.O_WRONLY|unix.O_TRUNC) },
+		"truncate": func(path string) error { return unix.Truncate(path, 0) },
+	} {
+		var files []*os.File
+		for index := range 2 {
+			files = append(files, testfs.OpenFile(t, cluster.GetMount(index, name), unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND))
+		}
+		for index := range 7 {
+			_, err := files[index%2].WriteString("old")
 			require.NoError(t, err)
-			testfs.RunScript(t, b, script)
-			require.NoError(t, files[0].Close())
-			testfs.RequireContent(t, b+"/f", "new")
-		})
+		}
+		require.NoError(t, truncate(files[1].Name()))
+		_, err := files[1].WriteString("new")
+		require.NoError(t, errors.Join(err, files[1].Close(), files[0].Close()))
+		testfs.RequireContent(t, files[1].Name(), "new")
 	}
 }
 

@@ -45,7 +45,10 @@ func addVectorReadCases(suite *testfs.Suite) {
 
 func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 	t.Parallel()
-	suite := testfs.NewSuite(t, 2)
+	testfs.RunWithVisibleAndHiddenCallers(t, addOverlappingWriteCases)
+}
+
+func addOverlappingWriteCases(suite *testfs.Suite) {
 	for name, testCase := range map[string]struct{ flags, bufferCount, bufferBytes int }{
 		"one buffer": {0, 1, 16*mib + 1}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib}, "small buffers": {unix.O_DSYNC, 1024, 3},
 	} {
@@ -59,11 +62,20 @@ func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 				testfs.RunConcurrently(t, len(files), func(index int) error {
 					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
 					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)
+					if suite.HidesCallers && errors.Is(err, unix.EINTR) { // The offset was the old size.
+						_, err = unix.Pwritev(int(files[index].Fd()), buffers, 0)
+					}
 					return errors.Join(err, files[index].Close())
 				})
 				content, err := os.ReadFile(directories[0] + "/f")
 				require.NoError(t, err)
-				require.Equal(t, testCase.bufferCount*testCase.bufferBytes, bytes.Count(content, content[:1]), "bytes of the first writer")
+				require.Len(t, content, testCase.bufferCount*testCase.bufferBytes)
+				count := bytes.Count(content, content[:1])
+				if suite.HidesCallers && testCase.bufferCount > 1 && count < len(content) {
+					knownbug.ExpectIntermittentFailure(t, fmt.Errorf("%d of %d bytes are from the first writer", count, len(content)))
+					return
+				}
+				require.Equal(t, len(content), count, "bytes of the first writer")
 			}
 		})
 	}

@@ -19,7 +19,7 @@
 | `..` in a directory that another node has moved, under those conditions or after its removal | It fails with `ESTALE`. For a hidden caller, io_uring, or a rare call such as `chroot` or `bind`, so does any other path from that directory | Use an absolute path |
 | `F_SETLEASE` | Another node's `open` does not break the lease | Use advisory locks |
 | A read into a shared mapping by io_uring or a hidden caller, from another mount, or with `O_DIRECT` from another file system | Its data can be lost if another node uses the mapped file, or a process maps it, during the call | Read into other memory, and copy |
-| Loads from a mapping | They can be old until the recall has dropped the pages, or while the node is paused | Map the file again |
+| Loads from a mapping | They can be old while the node is paused, or after it has died | Map the file again |
 
 ## Hidden callers
 
@@ -77,7 +77,7 @@ After a rename or a failed removal of a file whose write is waiting, `/proc/PID/
 | `EIO` on every call on a descriptor | It lost buffered writes, dirty mapped pages or an advisory lock. Open the file again | Writes since the last successful `fsync` or `close` may be lost |
 | `ENOSPC` | The volume or the store is full. Reported by `write`, `fsync` or `close`, and then by every call on the descriptor. Deleting and shrinking files works on a full volume. A write first waits for the space that was deleted before it began, and for unused areas of other nodes: a few seconds, or until a dead node is fenced | The same |
 | `EINTR` | A signal reached a wait for an advisory lock, or any call that then stayed blocked for 3 s without a quorum or 20 s with one. `close` waits 27 s more. A call that publishes buffered writes as a side effect, such as `chmod` or an unlock, waits for space regardless | No, except that a `close` or `fsync` continues in the background |
-| `EINTR` without a signal | The node took the request for one that the kernel sends by itself for io_uring: a read of what a short read left over, or a hidden caller's `ftruncate` after a failed write to a file that had a `fallocate` or `copy_file_range`. `fstat` the descriptor and repeat the call | No |
+| `EINTR` without a signal | The node took the request for one that the kernel sends by itself for io_uring: a read of what a short read left over, or a hidden caller's `ftruncate` after a failed write to a file that had a `fallocate`. `fstat` the descriptor and repeat the call | No |
 | `ESTALE` | The file was unlinked and reclaimed while this node was fenced, or the working directory was removed. Or another node moved it, and 20 attempts to correct its `..` found the kernel's locks taken | No |
 | `ENOTCONN`, `ECONNABORTED` | The node's process has ended. Mount again | Unknown |
 | `SIGBUS` | A page of a mapping could not be read, for one of the reasons for `EIO` | |

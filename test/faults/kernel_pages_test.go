@@ -37,8 +37,9 @@ func TestLateReplyKeepsAStoreToARemoteAppend(t *testing.T) {
 		"chmod": func(path string) error { return os.Chmod(path, 0o600) },
 	} {
 		name := newFileName()
-		testfs.WriteFile(t, b.getPath(name), "12345")
+		testfs.WriteFile(t, b.getPath(name), "1234")
 		file := testfs.OpenFile(t, a.getPath(name), unix.O_RDWR)
+		require.NoError(t, appendByte(b.getPath(name))) // The first refresh always probes the kernel's lock.
 		mapping := testfs.MapFile(t, file, 6, unix.MAP_SHARED)
 		isChanged := func(*pb.TxnRequest) bool {
 			var stat unix.Stat_t
@@ -51,7 +52,7 @@ func TestLateReplyKeepsAStoreToARemoteAppend(t *testing.T) {
 		size, err := getKernelSize(file)
 		require.NoError(t, errors.Join(err, unix.Msync(mapping, unix.MS_SYNC)))
 		require.Equal(t, 6, size, "FIONREAD after %s", description)
-		testfs.RequireContent(t, b.getPath(name), "12345s")
+		testfs.RequireContent(t, b.getPath(name), "1234xs")
 		require.NoError(t, errors.Join(testfs.UnmapFile(mapping), file.Close()))
 	}
 }
@@ -66,11 +67,12 @@ func TestPartitionedNodeServesNoOldPages(t *testing.T) {
 	mapping := mapForReading(t, testfs.OpenFile(t, a.getPath("file"), unix.O_RDONLY), len(loaded))
 	require.NoError(t, testfs.CopyInKernel(loaded, mapping))
 
-	unblock := a.proxy.Requests.Block()
+	unblockRequests, unblockEvents := a.proxy.Requests.Block(), a.proxy.Events.Block()
 	overwriteFile(t, b.getPath("file"), []byte("new"))
 	load := startCall(func() error { return testfs.CopyInKernel(loaded, mapping) })
 	load.hasReturned(200 * time.Millisecond)
-	unblock()
+	unblockRequests()
+	unblockEvents()
 	require.NoError(t, load.wait())
 	require.Equal(t, "new", string(loaded))
 }

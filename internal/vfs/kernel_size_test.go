@@ -1,0 +1,80 @@
+package vfs_test
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// pageCacheKernel has the size of one file, and counts the invalidations of its pages.
+type pageCacheKernel struct {
+	cachelessKernel
+	size, invalidationCount atomic.Uint64
+}
+
+func (k *pageCacheKernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return k }
+func (k *pageCacheKernel) InvalidatePages(_, _, _ uint64)                                { k.invalidationCount.Add(1) }
+func (k *pageCacheKernel) Read() uint64                                                  { return k.size.Load() }
+func (k *pageCacheKernel) TryLower(_ context.Context, size uint64)                       { k.size.Store(size) }
+func (k *pageCacheKernel) DiscardReplies()                                               {}
+func (k *pageCacheKernel) Close()                                                        {}
+
+func (k *pageCacheKernel) Raise(size uint64, onEnd func()) {
+	k.size.Store(size)
+	onEnd()
+}
+
+func TestFillIsAnsweredOnlyUnderTheSizeOfItsFile(t *testing.T) {
+	for _, kernelSize := range []uint64{10, 3 * 4096} {
+		synctest.Test(t, func(t *testing.T) {
+			kernel := new(pageCacheKernel)
+			handle, _ := createFile(t, startNodeWithKernel(t, memvolume.Format(t, 4), nil, kernel), "file")
+			require.NoError(t, handle.Write(t.Context(), 0, make([]byte, 100), vfs.WriteOptions{}))
+			kernel.size.Store(kernelSize)
+			_, err := handle.ReadPages(t.Context(), 0, make([]byte, 4096))
+			require.NoError(t, err)
+			require.EqualValues(t, 100, kernel.Read())
+		})
+	}
+}
+
+// The node's own stat has lowered the size, and its truncation of the page cache waits for the fill.
+func TestFillUnderARunningTruncationLosesNoLaterData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), new(pageCacheKernel)
+		local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
+		writer, inode := createFile(t, remote, "file")
+		content, page := bytes.Repeat([]byte("x"), 200), make([]byte, 4096)
+		require.NoError(t, writer.Write(ctx, 0, content[:100], vfs.WriteOptions{IsSynchronous: true}))
+		mapped := openFile(t, local, inode, writable)
+		file, err := local.GetAttributesForRefresh(ctx, inode)
+		require.NoError(t, err)
+		returned := make(chan struct{})
+		require.NoError(t, local.PrepareRefreshReply(ctx, &file, func() (uint64, bool) { return 300, true }, returned))
+		kernel.size.Store(file.Size)
+
+		require.NoError(t, writer.Write(ctx, 100, content[100:], vfs.WriteOptions{}))
+		_, err = mapped.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		require.EqualValues(t, 100, kernel.Read())
+		clear(page[100:])
+		page[0], content[0] = 's', 's'
+		require.NoError(t, mapped.WritePages(ctx, 0, page))
+		close(returned)
+
+		_, err = local.SetKernelSize(ctx, &file, true)
+		require.NoError(t, err)
+		require.EqualValues(t, 200, kernel.Read())
+		require.Positive(t, kernel.invalidationCount.Load())
+		length, err := mapped.Read(ctx, 0, page)
+		require.NoError(t, err)
+		require.Equal(t, content, page[:length])
+	})
+}

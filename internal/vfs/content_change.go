@@ -2,12 +2,15 @@ package vfs
 
 import (
 	"context"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
 
 // The node changes a file's bytes only while the kernel has no page of them, because writeback replaces whole pages. The
 // kernel's own invalidation does not suffice: a fault can refill a page before the request, and an append lands elsewhere.
+
+const allocationReplyTimeout = 5 * time.Second
 
 // contentChange is the bytes that a call writes or zeroes. The zero value changes none.
 type contentChange struct {
@@ -33,6 +36,51 @@ func (c contentChange) getRange(size uint64) pageset.Range {
 
 // lockForChange is lockExclusive at an instant when the kernel has no page that change affects.
 func (s *session) lockForChange(ctx context.Context, n *inode, mayShare bool, change contentChange) error {
+	if change != (contentChange{}) && !change.isAppend && !change.isWriteRequest {
+		return s.lockForAllocation(ctx, n, change)
+	}
+	return s.lockWithoutAffectedPages(ctx, n, mayShare, change)
+}
+
+// lockForAllocation keeps the lock until the kernel has applied the reply to a fallocate. That zeroes the range in the
+// page cache, which must not have another node's later write by then.
+func (s *session) lockForAllocation(ctx context.Context, n *inode, change contentChange) error {
+	n.noteInodeLockHolder()
+	if released := n.released.Load(); released != nil {
+		// Otherwise one call after another could keep the lock from a node that waits for it.
+		select {
+		case <-*released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := s.lockWithoutAffectedPages(ctx, n, false, change)
+	if err == nil {
+		n.kernel.lastReply.Store(&attributeReply{kind: allocationReply})
+	}
+	return err
+}
+
+// lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply of lockForAllocation can reach a page. The
+// timeout ends a deadlock with the next holder of the kernel's lock, such as a rename that waits for the recalling node.
+func (s *session) lockInodeAfterAllocation(n *inode) error {
+	isPending := func() bool {
+		reply := n.kernel.lastReply.Load()
+		return reply != nil && reply.kind == allocationReply && n.getMode() == exclusive && n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly })
+	}
+	for deadline := s.Now() + allocationReplyTimeout; ; n.mutex.Unlock() {
+		if isPending() {
+			ctx, cancel := context.WithTimeout(s.Lifetime, deadline-s.Now())
+			_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
+			cancel()
+		}
+		if err := s.lockInodeForRelease(n); err != nil || !isPending() || s.Now() >= deadline {
+			return err
+		}
+	}
+}
+
+func (s *session) lockWithoutAffectedPages(ctx context.Context, n *inode, mayShare bool, change contentChange) error {
 	if err := s.lockExclusive(ctx, n, mayShare); err != nil {
 		return err
 	}

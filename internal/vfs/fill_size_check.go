@@ -56,9 +56,11 @@ func (c *fillSizeCheck) measureReplyWait(reply *attributeReply) time.Duration {
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
 	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
-	if c.isAwaitingWrite = c.end > size && n.getPendingWriteEnd() > size && c.measureWait() < pageLockTimeout; c.isAwaitingWrite {
+	// A write waits for the node's running stats, which may be waiting for this page. It then drops the pages beyond their limit.
+	mayOutgrowPage := c.end > size && n.getPendingWriteEnd() > size
+	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && c.measureWait() < pageLockTimeout; c.isAwaitingWrite {
 		return false
-	} else if n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
+	} else if !mayOutgrowPage && n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
 		return true
 	} else if c.kernel == nil {
 		return c.isOpened
@@ -69,8 +71,8 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 		(c.measureReplyWait(reply) < pageLockTimeout || !reply.mayBeDroppingPages(kernelSize)) {
 		return false
 	}
-	if limit < size && limit < c.end {
-		pages.sizeLimit.Store(min(limit, pages.sizeLimit.Load()))
+	if mayOutgrowPage || limit < min(size, c.end) {
+		pages.sizeLimit.Store(min(limit, size, pages.sizeLimit.Load()))
 		n.kernel.mayBeStale.Store(true)
 		c.session.subscribeInBackground(n) // The refresh drops the pages.
 	}

@@ -305,7 +305,7 @@ func (s *session) releaseLockWith(n *inode, acknowledgement *kv.Operation) error
 	}()
 	s.invalidateDirectory(n)
 	s.subscribeCoveredReaders(n)
-	if err := s.lockInodeForRelease(n); err != nil {
+	if err := s.lockInodeAfterAllocation(n); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()

@@ -10,8 +10,8 @@
 | `sendfile` or `splice` while the node is paused and fenced, on a kernel that serves them from the page cache (6.12.124 does not) | It can return old pages, if the file was mapped or prefetched on this node, or spliced in the last 20 ms before the pause | Use `read`, or open the file with `O_DIRECT` |
 | io_uring transfers at offset -1 | Some kernels do not advance the position for them, which the node probes at mount. It then fails the next one with `ESPIPE`, but `read`, `write` and `lseek` use the old position | Pass offsets |
 | io_uring writes with `RWF_APPEND` or `RWF_NOAPPEND` | The request lacks these flags. If another node has changed the size, the first fails with `EAGAIN` and can be repeated. The second can fail with `EOPNOTSUPP` | Use `O_APPEND`, or a descriptor without it |
-| io_uring with a queue entry that is reused before its completion | The node cannot find the entry. `RWF_APPEND` can then overwrite another node's append, `RWF_NOAPPEND` is ignored, and transfers at offset -1 can overlap, as they can on a registered file | Use `O_APPEND` and offsets |
-| An io_uring read of more than 256 pages across the end of the file, if 256 pages hold less than 1020 KiB of it, if another read of the same descriptor and offset runs beside it, or if the queue lacks its entry but has an older one for its last request | It can return repeated data, and the other read can fail with `EINTR` | End the read at the file's size |
+| io_uring with a queue entry that is reused before its completion | The node cannot find the entry. `RWF_NOAPPEND` is then ignored. A write at the kernel's old size fails once with `EAGAIN`, unless a refresh replaces that size just as the write starts; `RWF_APPEND` then overwrites another node's append | Use `O_APPEND` and offsets |
+| An io_uring read of more than 256 pages across the end of the file, if 256 pages hold less than 1020 KiB of it and the queue lacks its entry, if another read of the same descriptor and offset runs beside it, or if the queue lacks its entry but has an older one for its last request | It can return repeated data, and the other read can fail with `EINTR` | End the read at the file's size |
 | An io_uring read of 1020 KiB or more across the end of a registered file, beside a second read of its offset or of the large reads that directly precede it | The same | End the read at the file's size |
 | Advisory locks on a directory, FIFO or device | They exclude only processes of the same node, and not those that open a directory after another node has renamed it. The node logs a warning once if a directory stays locked for 10 s | Lock a regular file |
 | A change of attributes or a read of an ACL through an `O_PATH` descriptor, or through any on a node that has lost its lease | It uses the owner and ACL that this node last saw, so a new owner gets `EPERM` | `fstat` the descriptor first, or use the path |
@@ -51,7 +51,7 @@
 | Any open file or directory (`pin`), or a file that it has just created | Changes of the owner or an ACL, until the node's lease expires. Those of any FIFO or device wait too | Its kernel checks `fchmod` against the old owner |
 | A file open for reading (`pin`, after a second) | `close` and `fsync` after a change of its size; `truncate`; changes of its mode, owner or ACL | Its kernel answers some calls from the old attributes |
 | A read lease, from a lookup of a file in its last 1.5 s. If the store's leader changes, on any file | The same calls, but only until the node's lease expires, and not those that write a new file | It may have opened the file |
-| Buffered shared appends | A rename or link of that file | They may still be published |
+| Buffered shared appends | A rename, link or truncation of that file | They may still be published |
 | Its read horizon and areas | Writes that find no other free space | It may still read freed blocks, or write to its areas |
 
 A waiting change delays other calls in its directory on its own node by 50 ms, and a waiting rename delays changes of its

@@ -53,12 +53,31 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 		}
 		volume.AreaCount = volume.CountAreas(diskSize)
 		var operation kv.Operation
+		if err := requireMemberDiskSizes(ctx, client, &operation, volume.GetDiskBytes()); err != nil {
+			return Growth{}, err
+		}
 		operation.RequireRevision(meta.ClassVolume.Key(), revision)
 		operation.Put(meta.ClassVolume.Key(), volume.Encode())
 		if _, err := state.Commit(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 			return Growth{}, err
 		}
 	}
+}
+
+// requireMemberDiskSizes fails unless each member can reach diskBytes, and makes operation conditional on that.
+func requireMemberDiskSizes(ctx context.Context, client *kv.Client, operation *kv.Operation, diskBytes int64) error {
+	snapshot, err := client.Read(ctx, kv.List(meta.ClassMember.Key()))
+	if err != nil {
+		return err
+	}
+	operation.RequireNoneNewer(meta.ClassMember.GetSpan(), snapshot.Revision)
+	for _, pair := range snapshot.Results[0].Pairs {
+		member, decodeErr := meta.DecodeMember(pair)
+		if err = errors.Join(err, decodeErr); member.DiskBytes != 0 && member.DiskBytes < diskBytes {
+			err = errors.Join(err, fmt.Errorf("node %q sees a disk of %d bytes, fewer than the required %d; restart it, and repeat the command", member.NodeName, member.DiskBytes, diskBytes))
+		}
+	}
+	return err
 }
 
 // prepareDisk returns the number of bytes for the volume to span, once the disk durably has them.

@@ -24,6 +24,8 @@ const (
 	releaseRounds = 7
 	// ownerWaitLifetime is how long after a wait for the owners of areas a new write still shares its rounds.
 	ownerWaitLifetime = time.Second
+	// unpinTimeout outlasts the pin of a closed file, whose deletion is deferred until the next commit.
+	unpinTimeout = HorizonInterval + 2*shortagePoll
 	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
 	reclaimRounds = 60
 )
@@ -100,6 +102,7 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	for _, stage := range []reclaimStage{
 		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasOrphanUntil(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
@@ -232,6 +235,16 @@ func (a *Allocator) hasInlineOrphan(ctx context.Context, state *reclaimState, bo
 	}
 	log, _ := meta.DecodeInlineLogs(snapshot.Results[0].Pairs)
 	return len(log.Orphans) > 0, nil
+}
+
+// hasOrphanUntil includes pinned orphans, which may already be closed, until the boot time deadline.
+func (a *Allocator) hasOrphanUntil(deadline time.Duration) func(context.Context, *reclaimState, int64) (bool, error) {
+	return func(ctx context.Context, state *reclaimState, bound int64) (bool, error) {
+		if a.incarnation.Now() >= deadline {
+			return false, nil
+		}
+		return a.hasLogRecord(meta.ClassOrphan)(ctx, state, bound)
+	}
 }
 
 // hasUnpinnedOrphan ignores files that a member has open, because their space is in use.

@@ -37,6 +37,8 @@ type Config struct {
 	Disk     DiskReader
 	NodeName string
 	Version  string
+	// DiskBytes is meta.Member.DiskBytes.
+	DiskBytes int64
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 }

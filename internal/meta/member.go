@@ -20,6 +20,8 @@ type Member struct {
 	Version string `json:"version,omitempty"`
 	// JoinLease is the first lease. While it exists, a late duplicate of the join can commit.
 	JoinLease int64 `json:"join_lease,omitempty"`
+	// DiskBytes is the size of a disk that the node cannot rescan, or 0.
+	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.
 	FenceError string `json:"fence_error,omitempty"`
 	// TakeoverCount is how often a further node has started to fence the member.

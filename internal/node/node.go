@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := fusefs.NewServer()
 	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime},
+		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, DiskBytes: device.GetFixedSize(), Now: wait.GetBootTime},
 		Volume:     volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/alloc"
@@ -84,6 +85,11 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 		if err == nil {
 			_, err = s.compactAppends(ctx, n)
 		}
+		if errors.Is(err, syscall.ENOSPC) {
+			if latest, readErr := s.fs.readView(ctx, n, 0, 0); readErr == nil && latest.record.Revision != v.record.Revision {
+				continue // Another node's compaction has used the free blocks.
+			}
+		}
 		if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
@@ -101,12 +107,16 @@ func (s *session) compactAppends(ctx context.Context, n *inode) (*view, error) {
 	if err != nil || !v.record.SharedAppend || (v.isGateOpen && len(v.appends) == 0) {
 		return v, err
 	}
+	fitting, err := s.selectFittingAppends(ctx, v)
+	if err != nil {
+		return nil, err
+	}
 	b := s.storage.NewBuffer(v.record, func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
 		return s.loadExtentBlockInto(ctx, v, index)
 	})
 	defer b.Close()
 	var operation kv.Operation
-	compacted, chunks := reclaim.PlanAppendRemoval(&operation, v.appends)
+	compacted, chunks := reclaim.PlanAppendRemoval(&operation, fitting)
 	if len(chunks) > 0 {
 		err = b.PrepareWrite(ctx, b.Record.Size, 1) // It reads the last chunk.
 	}
@@ -131,6 +141,25 @@ func (s *session) compactAppends(ctx context.Context, n *inode) (*view, error) {
 		operation.Delete(meta.ClassCompactionOwner.Key(n.number))
 	}
 	return v, s.commitRecord(n, b.Record, &operation)
+}
+
+// selectFittingAppends returns the oldest appends of v whose compaction fits the free blocks, but at least one.
+// Each step frees the space for the next.
+func (s *session) selectFittingAppends(ctx context.Context, v *view) ([]meta.Append, error) {
+	if len(v.appends) <= 1 || !s.quotas.HasLimits() { // A nearly full volume has a limit.
+		return v.appends, nil
+	}
+	usage, err := s.fs.GetUsage(ctx)
+	length := int(v.record.Size % meta.ChunkSize)
+	for index, appended := range v.appends {
+		for _, chunk := range appended.Chunks {
+			length += int(chunk.ValidLength)
+		}
+		if index > 0 && usage.UsedBlocks+meta.CountBlocks(length) > usage.TotalBlocks {
+			return v.appends[:index], err
+		}
+	}
+	return v.appends, err
 }
 
 // countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.

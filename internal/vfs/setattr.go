@@ -52,6 +52,8 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 			return err
 		}
 		return s.notifyAfterTruncation(ctx, n)
+	} else if err = s.waitForBufferSpace(ctx, n, change); err != nil {
+		return err
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
 		err = bufferErr
 	} else {
@@ -62,6 +64,24 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 		return err
 	}
 	return s.notifyAfterChange(ctx, n)
+}
+
+// waitForBufferSpace precedes a change that publishes the file's buffer, because ctx cannot end the wait of a publication.
+func (s *session) waitForBufferSpace(ctx context.Context, n *inode, change AttributeChange) error {
+	if !change.setsPermissions() || !n.hasUnpublishedWrites() {
+		return nil
+	} else if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	var blockCount uint64
+	if n.buffer != nil {
+		blockCount = n.buffer.CountUnallocatedBlocks()
+	}
+	n.mutex.Unlock()
+	if s.allocator.WaitForBlockedAllocations(ctx) != nil || s.allocator.WaitForSpace(ctx, blockCount, s.Now()) != nil {
+		return ctx.Err() // The publication reports any other error to the writers.
+	}
+	return nil
 }
 
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.

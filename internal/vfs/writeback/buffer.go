@@ -126,6 +126,16 @@ func (b *Buffer) GetChunkLength(index uint64) int {
 	return max(len(chunk.data), int(chunk.stored.Length), chunk.patch.offset+len(chunk.patch.data))
 }
 
+// CountUnallocatedBlocks returns the blocks that a publication would have to allocate.
+func (b *Buffer) CountUnallocatedBlocks() (blockCount uint64) {
+	for _, chunk := range b.chunks {
+		if chunk.request == nil && (chunk.data != nil || chunk.patch.data != nil) {
+			blockCount += meta.CountBlocks(b.GetChunkLength(chunk.index))
+		}
+	}
+	return blockCount
+}
+
 // GetWriteError returns the first failure of a disk write, or of the read for a patch.
 func (b *Buffer) GetWriteError() error { return b.writeErr }
 

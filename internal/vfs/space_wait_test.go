@@ -1,0 +1,100 @@
+package vfs_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// fillAllBlocks writes chunks until none fits, and returns the failed handle.
+func fillAllBlocks(t *testing.T, fs *vfs.FileSystem, name string) (*vfs.Handle, uint64) {
+	handle, number := createFile(t, fs, name)
+	var err error
+	for err == nil {
+		err = handle.Write(t.Context(), 0, make([]byte, meta.ChunkSize), synchronousAppend)
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	return handle, number
+}
+
+// The kernel reports a close asynchronously, so the pin of an unlinked file can outlive it.
+func TestWriteWaitsForThePinOfAClosedFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		fs := startNode(t, v, nil)
+		filler, _ := fillAllBlocks(t, fs, "filler")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 1, v.CountKeys(meta.ClassPin))
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "filler", false))
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(100*time.Millisecond, func() { filler.Close() })
+		next, _ := createFile(t, fs, "next")
+		require.NoError(t, next.Write(ctx, 0, make([]byte, areaBytes), synchronousWrite))
+	})
+}
+
+func TestChmodThatWaitsForSpaceCanBeInterrupted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, caller := memvolume.Format(t, 16), vfs.Caller{PID: 7}
+		fs := startNode(t, v, nil)
+		reader, device := startCountingNode(t, v)
+		device.latency = 20 * time.Second
+		filler, fillerNumber := fillAllBlocks(t, fs, "filler")
+		filler.Close()
+		slowHandle := openFile(t, reader, fillerNumber, vfs.OpenOptions{})
+		go func() {
+			defer slowHandle.Close()
+			_, _ = slowHandle.Read(t.Context(), 0, make([]byte, 1)) // It holds the horizon.
+		}()
+		synctest.Wait()
+		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, "filler", false))
+		handle, attributes, err := fs.Create(t.Context(), describeFile("file"), vfs.OpenOptions{IsWritable: true, PID: caller.PID})
+		require.NoError(t, err)
+		require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{}))
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		start := time.Now()
+		_, err = fs.SetAttributes(ctx, attributes.Inode, vfs.AttributeChange{Caller: caller, Mode: new(uint32(0o604))})
+		require.Less(t, time.Since(start), time.Second)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NoError(t, handle.Sync(t.Context()))
+	})
+}
+
+func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 64), t.Context()
+		a, firstDevice := startCountingNode(t, v)
+		b, secondDevice := startCountingNode(t, v)
+		firstDevice.latency, secondDevice.latency = time.Minute, time.Minute // This delays the compaction.
+		other := startNode(t, v, nil)
+		first, number := createFile(t, a, "log")
+		appenders := []*vfs.Handle{first, openFile(t, b, number, writable)}
+		for index := range 12 {
+			require.NoError(t, appenders[index%2].Write(ctx, 0, make([]byte, meta.ChunkSize), synchronousAppend))
+		}
+		filler, fillerNumber := fillAllBlocks(t, other, "filler")
+		filler.Close()
+		attributes, err := other.GetAttributes(ctx, fillerNumber)
+		require.NoError(t, err)
+		_, err = other.SetAttributes(ctx, fillerNumber, vfs.AttributeChange{Size: new(attributes.Size - 4*meta.ChunkSize)})
+		require.NoError(t, err)
+		require.Greater(t, v.CountKeys(meta.ClassAppend), 6)
+		synctest.Wait()
+		firstDevice.latency, secondDevice.latency = 0, 0
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, v.CountKeys(meta.ClassAppend))
+		require.NoError(t, openFile(t, other, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite))
+	})
+}

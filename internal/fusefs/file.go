@@ -66,7 +66,8 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-		length, err := handle.ReadPages(ctx, in.Offset, buffer)
+		isSplice := func() bool { return isFillForSplice(ctx, handle, in.Pid) }
+		length, err := handle.ReadPages(vfs.WithSpliceCheck(ctx, isSplice), in.Offset, buffer)
 		o.server.expireSplicedPages(ctx, handle, in)
 		return length, toStatus(err)
 	}

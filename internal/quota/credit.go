@@ -182,7 +182,7 @@ func (t *Tracker) CheckNotExceeded(ctx context.Context, owner meta.Owner) error 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, next := range t.appendCharges(nil, Request{Owner: owner, Resource: Blocks, Amount: 1}) {
-		if usage := counters[next.account]; usage.Blocks-usage.OrphanBlocks > t.getLimit(next.creditKey, usage.AccountUsage) {
+		if t.isExceeded(next.creditKey, counters[next.account].AccountUsage) {
 			return next.getErrno()
 		}
 	}
@@ -275,7 +275,12 @@ func (t *Tracker) applyRenewal(debited charge, usage meta.AccountUsage, memberCo
 
 // computeCredit returns the node's share of what remains of a limit, up to the largest credit. It requires mutex.
 func (t *Tracker) computeCredit(key creditKey, usage meta.AccountUsage) int64 {
-	limit, memberCount := t.getLimit(key, usage), t.credits[key].memberCount
+	return t.computeShare(key, usage, t.credits[key].memberCount)
+}
+
+// computeShare is computeCredit among memberCount nodes.
+func (t *Tracker) computeShare(key creditKey, usage meta.AccountUsage, memberCount int64) int64 {
+	limit := t.getLimit(key, usage)
 	remaining := limit - key.resource.getUsed(usage)
 	return min(max(remaining, 0)/(2*memberCount), max(limit/creditShare/memberCount, minCredits[key.resource]))
 }

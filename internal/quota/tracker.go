@@ -19,6 +19,8 @@ type Publisher struct {
 	PublishInodes func(ctx context.Context, numbers []uint64)
 	// StartPublishingAll does not wait.
 	StartPublishingAll func()
+	// ReleasePages returns once the kernel has dropped the pages of the inodes, and the dirty ones are published.
+	ReleasePages func(numbers []uint64)
 }
 
 // Tracker logs the usage changes of one incarnation, and admits its writes and creates. It is safe for concurrent use.
@@ -34,15 +36,16 @@ type Tracker struct {
 	announcedUntil                       time.Duration
 	hasPolled                            bool
 
-	mutex   sync.Mutex
-	volume  volumeLimit
-	limits  map[meta.Account]meta.Limits
-	credits map[creditKey]*credit
+	mutex       sync.Mutex
+	volume      volumeLimit
+	limits      map[meta.Account]meta.Limits
+	credits     map[creditKey]*credit
+	fillCredits map[meta.Owner]*fillCredit
 }
 
 // Start returns a Tracker that follows the limits until the incarnation ends.
 func Start(ctx context.Context, incarnation *membership.Incarnation, publisher Publisher) (*Tracker, error) {
-	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}}
+	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}, fillCredits: map[meta.Owner]*fillCredit{}}
 	if err := t.poll(ctx); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,21 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 	_ = group.Wait() // A failure is reported to the file's writers.
 }
 
+func (s *session) releasePages(numbers []uint64) {
+	var group errgroup.Group
+	group.SetLimit(leaveConcurrency)
+	for _, number := range numbers {
+		if n := s.fs.table.find(number); n != nil && n.hasKernelPages() {
+			group.Go(func() error {
+				n := s.fs.table.acquire(number)
+				defer s.fs.table.release(n)
+				return s.releaseLock(n)
+			})
+		}
+	}
+	_ = group.Wait() // A failure is reported to the file's writers.
+}
+
 // compactCommittedAppends makes the appends that have committed so far count in the usage.
 func (s *session) compactCommittedAppends(ctx context.Context, n *inode) error {
 	for revision := s.Client.GetRevision(); n.prefersSharedAppend(); {
@@ -111,7 +126,7 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: int64(meta.CountBlocks(length)), Inode: n.number}
 	switch {
 	case options.IsAppend && n.prefersSharedAppend(): // The lock would end that mode.
-		if err := s.quotas.Admit(ctx, request); !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.ENOSPC) {
+		if err := s.quotas.Admit(ctx, request); !isLimitError(err) {
 			return err
 		}
 	case options.IsAppend && n.getMode() != exclusive: // The last chunk may be a hole, which the append fills.
@@ -165,10 +180,26 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	if offset >= record.Size || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
 		return nil
 	}
-	if blockCount, _, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset))); blockCount == 0 {
+	blockCount, _, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
+	if blockCount == 0 {
 		return err
 	}
-	return s.quotas.CheckNotExceeded(ctx, record.GetOwner())
+	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: blockCount, Inode: h.inode.number})
+	if isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool); isSet && isLimitError(err) && isSplice() {
+		return nil
+	}
+	return err
+}
+
+type spliceCheckKey struct{}
+
+// WithSpliceCheck returns a context for ReadPages, under which no limit refuses a fill if isSplice reports true.
+func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context {
+	return context.WithValue(ctx, spliceCheckKey{}, isSplice)
+}
+
+func isLimitError(err error) bool {
+	return errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC)
 }
 
 // countWrittenBlocks returns how many blocks a write would add to the file beyond its preallocation, and the

@@ -1,0 +1,88 @@
+package quota
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// minFillCredit lets every faulting thread use its pages before the next release.
+const minFillCredit = 2048
+
+// fillCredit bounds the pages of holes that the kernel can dirty for one owner. Stores are invisible, so when it is
+// used up, the node drops those pages, which publishes the dirty ones, and then reads the exact usage. No fill waits for
+// that release, because the release may wait for the fill's pages. Tracker.mutex guards it.
+type fillCredit struct {
+	balance int64
+	// inodes have had fills since the last release began.
+	inodes      map[uint64]struct{}
+	isReleasing bool
+	// isRenewed means that the usage was read after the last release.
+	isRenewed bool
+}
+
+// AdmitPageFill fails like Admit if the linked files of the owner are beyond a limit on blocks. It waits only for the store.
+func (t *Tracker) AdmitPageFill(ctx context.Context, request Request) error {
+	if err := t.CheckNotExceeded(ctx, request.Owner); err != nil || t.tryDebitFill(request) {
+		return err
+	}
+	accounts := request.Owner.ListAccounts()
+	exact, err := t.readExactUsage(ctx, accounts[:]...)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var credits []int64
+	for _, next := range t.appendCharges(nil, request) {
+		usage := exact.counters[next.account].AccountUsage
+		if t.isExceeded(next.creditKey, usage) {
+			return next.getErrno()
+		}
+		credits = append(credits, t.computeShare(next.creditKey, usage, exact.memberCount))
+	}
+	c := t.fillCredits[request.Owner]
+	if !c.isRenewed && len(credits) > 0 {
+		c.balance, c.isRenewed = max(slices.Min(credits), minFillCredit), true
+	}
+	t.debitFill(c, request)
+	return nil
+}
+
+func (t *Tracker) tryDebitFill(request Request) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c := t.fillCredits[request.Owner]
+	if c == nil {
+		c = &fillCredit{inodes: map[uint64]struct{}{}}
+		t.fillCredits[request.Owner] = c
+	}
+	if c.isRenewed {
+		t.debitFill(c, request)
+	}
+	return c.isRenewed
+}
+
+// debitFill requires mutex.
+func (t *Tracker) debitFill(c *fillCredit, request Request) {
+	c.inodes[request.Inode] = struct{}{}
+	if c.balance -= request.Amount; c.balance > 0 || c.isReleasing {
+		return
+	}
+	numbers := slices.Sorted(maps.Keys(c.inodes))
+	clear(c.inodes)
+	c.isReleasing = true
+	go func() {
+		t.publisher.ReleasePages(numbers)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		c.isReleasing, c.isRenewed = false, false
+	}()
+}
+
+// isExceeded requires mutex.
+func (t *Tracker) isExceeded(key creditKey, usage meta.AccountUsage) bool {
+	return usage.Blocks-usage.OrphanBlocks > t.getLimit(key, usage)
+}

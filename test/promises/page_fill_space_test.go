@@ -1,0 +1,86 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestByteLimitBoundsMappedStoresAndAllowsSendfile(t *testing.T) {
+	t.Parallel()
+	const size, maxBytes = 128 * testfs.MiB, 21 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	cluster.Run("quota", "set", "--user", fmt.Sprint(os.Geteuid()), "--bytes", "4MiB").RequireSuccess(t)
+	file := testfs.OpenFile(t, cluster.GetMount(0, "sparse"), unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, file.Truncate(size))
+	mapping, buffer := testfs.MapFile(t, file, size, unix.MAP_SHARED), make([]byte, testfs.MiB)
+	for offset := 0; offset < size; offset += len(buffer) {
+		require.NoError(t, testfs.CopyInKernel(buffer, mapping[offset:][:len(buffer)]), "load at offset %d", offset)
+	}
+	var err error
+	for offset := 0; offset < size && err == nil; offset += len(buffer) {
+		err = testfs.CopyInKernel(mapping[offset:], testfs.GenerateBytes(offset, len(buffer)))
+	}
+	require.ErrorIs(t, err, unix.EFAULT)
+	require.NoError(t, file.Sync())
+	require.LessOrEqual(t, testfs.GetDescriptorStat(t, file).Blocks*512, int64(maxBytes))
+
+	hole, err := testfs.ReadBySendfile(testfs.OpenFile(t, file.Name(), unix.O_RDWR), size-testfs.MiB)
+	require.NoError(t, err)
+	testfs.RequireBytes(t, make([]byte, testfs.MiB), hole, "hole")
+}
+
+// readSplicedAtENOSPC requires that read(2) works, and returns an ENOSPC from sendfile.
+func readSplicedAtENOSPC(t *testing.T, path string) error {
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	actual, err := testfs.ReadBySendfile(testfs.OpenFile(t, path, unix.O_RDONLY), 0)
+	if errors.Is(err, unix.ENOSPC) {
+		return fmt.Errorf("sendfile of %q: %w", path, err)
+	}
+	require.NoError(t, err)
+	testfs.RequireBytes(t, expected, actual, path)
+	return nil
+}
+
+func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 16 * testfs.MiB})
+	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
+	testfs.RunConcurrently(t, 2, func(index int) error {
+		file, err := os.OpenFile(cluster.GetMount(index, "log"), unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		for record := testfs.GenerateBytes(index, 60_000); err == nil; {
+			_, err = file.Write(record)
+		}
+		if errors.Is(err, unix.ENOSPC) {
+			return nil
+		}
+		return err
+	})
+	knownbug.ExpectIntermittentFailure(t, readSplicedAtENOSPC(t, cluster.GetMount(2, "log")))
+}
+
+func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "etcd", Env: []string{"LEASEFS_ETCD_QUOTA=1MiB"}})
+	testfs.WriteFile(t, cluster.GetMount(0, "saved"), "content")
+	var err error
+	for index := 0; err == nil; index++ {
+		err = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+	knownbug.ExpectIntermittentFailure(t, readSplicedAtENOSPC(t, cluster.GetMount(1, "saved")))
+}

@@ -35,14 +35,15 @@ var lossCauses = map[meta.LossState]string{
 
 // ListIncompleteFiles scans all inodes, and returns the incomplete files in the order of their paths.
 func ListIncompleteFiles(ctx context.Context, client *kv.Client) ([]IncompleteFile, error) {
-	if _, _, err := meta.ReadVolume(ctx, client); err != nil {
+	volume, _, err := meta.ReadVolume(ctx, client)
+	if err != nil {
 		return nil, err
 	}
 	keys, err := findWrittenInodeKeys(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	files, err := readIncompleteFiles(ctx, client, keys)
+	files, err := readIncompleteFiles(ctx, client, &volume, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func findWrittenInodeKeys(ctx context.Context, client *kv.Client) (keys []string
 
 // readIncompleteFiles reads the inodes together with the member keys, because a writer can release its
 // lock and leave between two reads.
-func readIncompleteFiles(ctx context.Context, client *kv.Client, keys []string) ([]IncompleteFile, error) {
+func readIncompleteFiles(ctx context.Context, client *kv.Client, volume *meta.Volume, keys []string) ([]IncompleteFile, error) {
 	files := []IncompleteFile{}
 	for batch := range slices.Chunk(keys, (kv.MaxWidth-1)/2) {
 		queries := []kv.Query{{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}}
@@ -105,7 +106,7 @@ func readIncompleteFiles(ctx context.Context, client *kv.Client, keys []string) 
 				continue
 			}
 			if isRevoked(inode.Writer) {
-				inode.RemoveRevokedWriter()
+				inode.RemoveRevokedWriter(volume)
 			}
 			for _, pair := range results[1].Pairs {
 				if appender := meta.GetKeyNumber(pair.Key, 1); isRevoked(appender) {

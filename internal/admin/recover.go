@@ -78,6 +78,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 		return fmt.Errorf("the volume has used %d of its %d incarnation ids, but a recovery skips %d", lastID, meta.MaxIncarnation, skippedCount)
 	}
 	offline.LastIncarnation = lastID + skippedCount
+	offline.Volume.LastRecoveredIncarnation = offline.LastIncarnation
 	// Older nodes would ignore RecoveryID and the generation.
 	offline.Volume.RecoveryID, offline.Volume.FormatVersion = rand.Text(), meta.FormatVersion
 	var operation kv.Operation

@@ -121,9 +121,7 @@ func (r *restorer) copyFiles(ctx context.Context, reader *snapshot.Reader) error
 			for pair, err := range reader.Scan(ctx, span) {
 				if err != nil {
 					return err
-				}
-				pair.Value = meta.ClearWriterIsClean(pair)
-				if batch, byteCount = append(batch, pair), byteCount+len(pair.Value); len(batch) == pairsPerBatch || byteCount >= bytesPerBatch {
+				} else if batch, byteCount = append(batch, pair), byteCount+len(pair.Value); len(batch) == pairsPerBatch || byteCount >= bytesPerBatch {
 					fullBatch := batch
 					group.Go(func() error { return visit(fullBatch) })
 					batch, byteCount = nil, 0

@@ -178,13 +178,13 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 	for index := len(file.Appends) - 1; index >= appendCount && err == nil; index-- {
 		err = r.quarantineKey(ctx, file.Appends[index].Key)
 	}
+	inode.RemoveRevokedWriter(&r.offline.Volume)
 	planAppendState(operation, inode, appendCount > 0, r.incarnation)
 	return absentCount > 0 && inode.Blocks < recordedBlocks, err
 }
 
 func planAppendState(operation *kv.Operation, inode *meta.Inode, hasAppends bool, compactionOwner uint64) {
 	operation.Delete(meta.ClassAppendGate.Key(inode.Number))
-	inode.RemoveRevokedWriter()
 	if inode.SharedAppend = hasAppends; hasAppends {
 		operation.Put(meta.ClassCompactionOwner.Key(inode.Number), meta.EncodeNumber(compactionOwner))
 	} else {
@@ -200,6 +200,7 @@ func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, i
 		}
 	}
 	inode.FirstExtentBlock, inode.Blocks, inode.ExtentBlockLimit, inode.Size = nil, 0, 0, uint64(len(inode.Target))
+	inode.RemoveRevokedWriter(&r.offline.Volume)
 	planAppendState(operation, inode, false, 0)
 	if err := r.quarantineSpan(ctx, kv.Prefix(meta.ClassExtentBlock.Key(inode.Number))); err != nil {
 		return err

@@ -3,8 +3,6 @@ package meta
 import (
 	"math"
 	"slices"
-
-	"github.com/leasefs/leasefs/internal/kv"
 )
 
 // LostWritesXattr is the extended attribute whose removal clears LostWrites. It is neither stored nor listed.
@@ -52,29 +50,11 @@ func (l *LostWrites) Add(state LossState, writer uint64) {
 
 // RemoveRevokedWriter turns the exclusive lock, if any, into a mark, unless its holder had nothing to lose. The caller
 // knows that the holder is revoked.
-func (i *Inode) RemoveRevokedWriter() {
-	if i.Writer != 0 && (!i.WriterIsClean || i.WriterHasPages) {
+func (i *Inode) RemoveRevokedWriter(volume *Volume) {
+	if i.Writer != 0 && (!i.WriterIsClean || i.WriterHasPages || i.Writer <= volume.LastRecoveredIncarnation) {
 		i.LostWrites.Add(PossibleLoss, i.Writer)
 	}
 	i.Writer, i.WriterIsClean = 0, false
-}
-
-// ClearWriterIsClean returns the value of a pair of any class for a restore, which discards the later writes of every writer.
-// It leaves a value that does not decode to fsck.
-func ClearWriterIsClean(pair kv.Pair) []byte {
-	switch Class(pair.Key[:1]) {
-	case ClassInode:
-		if inode, err := DecodeInode(pair); err == nil && inode.WriterIsClean {
-			inode.WriterIsClean = false
-			return inode.Encode()
-		}
-	case ClassEntry:
-		if entry, err := DecodeEntry(pair); err == nil && entry.Inode != nil && entry.Inode.WriterIsClean {
-			entry.Inode.WriterIsClean = false
-			return entry.Inode.appendTo(appendEntryHeader(nil, entry.Inode))
-		}
-	}
-	return pair.Value
 }
 
 // writeLostWrites ends an inode's value. It writes nothing for a file without a mark.

@@ -47,9 +47,9 @@ func (o *bufferOutcome) applyTo(record *meta.Inode) {
 
 // updateLostWrites brings the mark up to date in a copy of the record of an inode that no other member has locked
 // exclusively. It returns the outcome that a commit of record stores.
-func (n *inode) updateLostWrites(record *meta.Inode) *bufferOutcome {
+func (s *session) updateLostWrites(n *inode, record *meta.Inode) *bufferOutcome {
 	if n.getMode() != exclusive {
-		record.RemoveRevokedWriter()
+		record.RemoveRevokedWriter(&s.fs.config.Volume)
 	}
 	outcome := n.unstoredOutcome.Load()
 	outcome.applyTo(record)
@@ -208,7 +208,7 @@ func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.
 	}
 	defer n.mutex.Unlock()
 	record = n.record.Load().Clone()
-	n.updateLostWrites(record)
+	s.updateLostWrites(n, record)
 	return record, nil
 }
 

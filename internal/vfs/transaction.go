@@ -224,7 +224,7 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 		}
 		meta.RequireUnchanged(&t.Operation, record)
 		records[index] = record.Clone()
-		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, outcome: n.updateLostWrites(records[index])})
+		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, outcome: t.session.updateLostWrites(n, records[index])})
 	}
 	t.now = t.session.fs.clock.getNext()
 	return records, nil

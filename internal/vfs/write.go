@@ -310,7 +310,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 		record = n.record.Load().Clone()
 	}
 	if err == nil {
-		outcome := n.updateLostWrites(record)
+		outcome := s.updateLostWrites(n, record)
 		if release == dropLock {
 			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}

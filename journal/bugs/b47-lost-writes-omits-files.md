@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| After `snapshot restore`, the file of a writer that had been idle for 10 s was not marked | Its lock, the only evidence, had been released as idle | The lock stays while a descriptor that has changed the file is open. A restore clears `WriterIsClean` | `TestRestoreMarksAFileWhoseWriterWasIdle` |
+| After `snapshot restore`, the file of a writer that had been idle for 10 s was not marked | Its lock, the only evidence, had been released as idle | The lock stays while a descriptor that has changed the file is open. `WriterIsClean` [does not count](new-restored-store-trusts-clean-writer.md) after a restore | `TestRestoreMarksAFileWhoseWriterWasIdle` |
 | A shared log was listed only after the next mount | The command ignored appender keys | It counts those of revoked incarnations | `TestListingHasTheFileOfARevokedAppender` |
 | After the upgrade, a shared log of crashed 0.3 nodes was not listed | 0.3 writes no appender keys | The converting mount writes one for each open gate | `TestUpgradeOfVersion1RecordsAnAppenderForEachOpenGate` |
 

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 func TestRecoverFencesANodeThatJoinedAfterTheBackup(t *testing.T) {
@@ -67,4 +68,19 @@ func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
 		violation = errors.New("the rolled-back store mounts without recover, and lacks a closed file")
 	}
 	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+func TestRecoverMarksAFileThatWasBeingWrittenAtTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, backup := startSmallCluster(t, localcluster.StoreBuiltin), t.TempDir()+"/backup"
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "partial"), os.O_CREATE|os.O_WRONLY)
+	writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("first half")})
+	writer.Require(testfs.Call{Operation: testfs.Fsync})
+	cluster.Run("store", "backup", backup).RequireSuccess(t)
+	writer.Require(testfs.Call{Operation: testfs.Close})
+	cluster.GetNode(0).Terminate()
+	cluster.GetReplica(0).Kill()
+	defer restoreReplicas(t, cluster.GetState(), backup)()
+	cluster.Run("recover").RequireSuccess(t)
+	require.Contains(t, cluster.Run("lost-writes").RequireSuccess(t), `"/partial"`)
 }

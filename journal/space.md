@@ -98,7 +98,7 @@ lowers the valid length of the last one. The rewritten key has the highest revis
 | **Ranges in the inode, whose unwritten blocks count in the usage** | Chosen. The credits of [quotas](quotas.md) are the shared budget, so a volume with free space pays nothing |
 
 Credits assume that free space shrinks no faster than the disk writes, which one `fallocate` breaks. So a large one is published, then checked against
-the exact usage, and withdrawn if it does not fit. Two concurrent ones can both fail. If little space remains, it first waits 1 s, in which each node
+the exact usage, and withdrawn if it does not fit. If little space remains, it first waits 1 s, in which each node
 drops its credits and publishes its buffers. A node that is paused for that second keeps its credit and buffers, or writes without a limit until its next poll.
 
 Root's limit was at first 99.5%. Nine `dd` on three nodes then overshot it by 1.6 of the 2.5 MiB that a 512 MiB volume kept, so small volumes keep more.

@@ -64,6 +64,25 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 	})
 }
 
+// The kernel may never repeat the change, so a reservation must not block other nodes.
+func TestUnusedReservationDoesNotBlockARival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, name := memvolume.Format(t, 4), t.Context(), vfs.Name{Parent: meta.RootInode, Name: "file"}
+		holder, partition := startPartitionableNode(t, v)
+		remover, rival := startNode(t, v, nil), startNode(t, v, nil)
+		file, err := rival.Make(ctx, describeFile(name.Name))
+		require.NoError(t, err)
+		require.NoError(t, openFile(t, holder, file.Inode, writable).Write(ctx, 0, []byte("data"), vfs.WriteOptions{}))
+		partition()
+		require.NoError(t, remover.Reserve(ctx, vfs.Scope{Source: name, Target: name}))
+
+		start := time.Now()
+		require.NoError(t, rival.Remove(ctx, name.Parent, name.Name, false))
+		require.Less(t, time.Since(start), time.Second)
+		require.Equal(t, syscall.ENOENT, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file.Inode}))
+	})
+}
+
 // The name never leads to a file of another user, so EPERM would combine the results of two reads.
 func TestErrnoHoldsAtOneInstant(t *testing.T) {
 	const root, user, requestDelay = meta.RootInode, 1001, 10 * time.Millisecond

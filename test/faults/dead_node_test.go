@@ -63,3 +63,22 @@ func TestOnlyLockConflictsWaitForDeadNode(t *testing.T) {
 	testfs.RequireContent(t, survivors[1].getPath("shared", "closed"), "closed\n")
 	c.runFsck()
 }
+
+func TestCreatesAndReadsDoNotWaitForDeadChildrenLock(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	dead, survivor := c.nodes[0], c.nodes[1]
+	unblockFence, err := c.setHook(nil, hook.BeforeFence, blockCaller)
+	require.NoError(t, err)
+	watcher := c.watchCoveredFile(survivor, dead)
+	require.NoError(t, dead.kill())
+	require.NoError(t, watcher.stop())
+	require.NotNil(t, c.waitForPause(hook.BeforeFence, waitTimeout, survivor))
+
+	require.NoError(t, startScript(t.Context(), survivor, "ls -l; cat "+watcher.name+"; mkdir directory; echo new > new; cat new").wait())
+	removal := startScript(t.Context(), survivor, "rm "+watcher.name)
+	unblockFence()
+	require.NoError(t, removal.wait())
+}

@@ -124,10 +124,8 @@ func requireWholeAppends(t *testing.T, files []*os.File, recordBytes int, append
 func TestAppendFlagsOfOneCall(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	writeWithFlags := func(t *testing.T, file *os.File, offset int64, data string, flags int) {
+		skipWithoutWriteFlags(t, flags)
 		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(data)}, offset, flags)
-		if flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP) {
-			t.Skip("RWF_NOAPPEND needs Linux 6.9")
-		}
 		require.NoError(t, err)
 	}
 	for script, expected := range map[string]string{

@@ -17,8 +17,9 @@ import (
 
 func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfer) int {
 	t.Helper()
+	skipWithoutWriteFlags(t, int(r.flags))
 	length, err := submit(r)
-	if errors.Is(err, uring.ErrUnavailable) || (r.flags == unix.RWF_NOAPPEND && errors.Is(err, unix.EOPNOTSUPP)) {
+	if errors.Is(err, uring.ErrUnavailable) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
@@ -204,6 +205,9 @@ func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, submit := range asynchronousInterfaces {
 		for _, flags := range []struct{ open, overwrite, append int }{{0, 0, unix.RWF_APPEND}, {unix.O_APPEND, unix.RWF_NOAPPEND, 0}} {
+			if name == "io_uring" && flags.overwrite == unix.RWF_NOAPPEND {
+				continue // The node refuses it, as completed_entries_test.go asserts.
+			}
 			for _, logName := range []string{"f", "log"} {
 				suite.Run(fmt.Sprintf("%s %+v %s", name, flags, logName), func(t *testing.T, a, b string) {
 					expected := map[string][]byte{"f": testfs.GenerateBytes(0, recordCount*recordBytes)}

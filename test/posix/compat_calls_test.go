@@ -30,6 +30,9 @@ func TestAppendFlagsOfA32BitProgram(t *testing.T) {
 		writeFlags, expected string
 	}{"RWF_APPEND": {0, "0x10", "123remoteAB"}, "RWF_NOAPPEND": {unix.O_APPEND, "0x20", "1ABremote"}} {
 		suite.Run(name, func(t *testing.T, a, b string) {
+			if testCase.openFlags == unix.O_APPEND {
+				skipWithoutWriteFlags(t, unix.RWF_NOAPPEND)
+			}
 			program := filepath.Join(t.TempDir(), "writer")
 			compiler := exec.CommandContext(t.Context(), "gcc", "-m32", "-static", "-nostdlib", "-DFLAGS="+testCase.writeFlags, "-x", "assembler-with-cpp", "-o", program, "-")
 			compiler.Stdin = strings.NewReader(compatWriterSource)
@@ -41,8 +44,8 @@ func TestAppendFlagsOfA32BitProgram(t *testing.T) {
 			writer.ExtraFiles = []*os.File{testfs.OpenFile(t, a+"/f", unix.O_WRONLY|testCase.openFlags)}
 			testfs.Append(t, b+"/f", "remote")
 			err := writer.Run()
-			if writer.ProcessState == nil || writer.ProcessState.ExitCode() == int(unix.EOPNOTSUPP) {
-				t.Skipf("the kernel lacks i386 emulation or %s: %v", name, err)
+			if writer.ProcessState == nil {
+				t.Skipf("the kernel lacks i386 emulation: %v", err)
 			}
 			require.NoError(t, err)
 			testfs.RequireContent(t, b+"/f", testCase.expected)

@@ -168,7 +168,7 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 		for seed := range byte(8) {
 			callers.Go(func() {
 				source := rand.NewChaCha8([32]byte{seed})
-				for range 20 {
+				for range 40 {
 					payload := make([]byte, lengths[rand.New(source).IntN(len(lengths))])
 					_, _ = source.Read(payload)
 					assertEcho(t, client, source.Uint64()%(echoInHandler+1), payload)

@@ -39,8 +39,8 @@ func TestByteLimitBoundsMappedStoresAndAllowsSendfile(t *testing.T) {
 	testfs.RequireBytes(t, make([]byte, testfs.MiB), hole, "hole")
 }
 
-// readSplicedAtENOSPC requires that read(2) works, and returns an ENOSPC from sendfile.
-func readSplicedAtENOSPC(t *testing.T, path string) error {
+// compareSendfileWithRead requires that read(2) works, and returns an ENOSPC from sendfile.
+func compareSendfileWithRead(t *testing.T, path string) error {
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
 	actual, err := testfs.ReadBySendfile(testfs.OpenFile(t, path, unix.O_RDONLY), 0)
@@ -62,7 +62,7 @@ func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 			return err
 		}
 		defer file.Close()
-		for record := testfs.GenerateBytes(index, 60_000); err == nil; {
+		for record := testfs.GenerateBytes(index, 20_000); err == nil; {
 			_, err = file.Write(record)
 		}
 		if errors.Is(err, unix.ENOSPC) {
@@ -70,7 +70,7 @@ func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 		}
 		return err
 	})
-	knownbug.ExpectIntermittentFailure(t, readSplicedAtENOSPC(t, cluster.GetMount(2, "log")))
+	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
 }
 
 func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {
@@ -82,5 +82,32 @@ func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {
 		err = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
-	knownbug.ExpectIntermittentFailure(t, readSplicedAtENOSPC(t, cluster.GetMount(1, "saved")))
+	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(1, "saved")))
+}
+
+func TestSendfileReadsASharedLogWithADamagedLastChunk(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 64 * testfs.MiB})
+	path, content := cluster.GetMount(0, "log"), testfs.GenerateBytes(1, 2*testfs.MiB+100)
+	testfs.WriteFile(t, path, content)
+	offset := findOnDisk(t, cluster, content[len(content)-64:])
+	require.NotEqual(t, -1, offset)
+	disk := testfs.OpenFile(t, cluster.GetState().Disk, unix.O_WRONLY)
+	testfs.WriteAt(t, disk, int64(offset), []byte{^content[len(content)-64]})
+	require.NoError(t, disk.Sync())
+	writer := testfs.OpenInProcess(t, path, unix.O_WRONLY)
+	writer.Require(newWriteCall(content[:1]))
+	appender := testfs.OpenInProcess(t, cluster.GetMount(1, "log"), unix.O_WRONLY|unix.O_APPEND)
+	appender.Run(newWriteCall([]byte("record\n"))) // It may report the damage.
+	appender.Run(closeCall)
+	writer.Require(closeCall)
+
+	file, sink := testfs.OpenFile(t, path, unix.O_RDONLY), testfs.OpenFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
+	_, err := file.ReadAt(make([]byte, testfs.KiB), 0)
+	require.NoError(t, err)
+	if _, err = unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, testfs.KiB); !errors.Is(err, unix.EIO) {
+		require.NoError(t, err)
+		testfs.RequireDescriptorContent(t, sink, content[:testfs.KiB])
+	}
+	knownbug.ExpectIntermittentFailure(t, err)
 }

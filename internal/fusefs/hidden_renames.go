@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // This file does the job of lastLookups for callers outside this process's PID namespace, whose requests have no
@@ -29,8 +30,8 @@ const (
 	lockProbeTimeout = 20 * time.Millisecond
 	// pairedLockProbeTimeout is longer, because a call that meets it twice fails.
 	pairedLockProbeTimeout = 100 * time.Millisecond
-	// maxPairedLockProbeTimeout ends the doubling timeouts of a lookup that may be that retry, because a loaded machine also delays a probe.
-	maxPairedLockProbeTimeout = 16 * pairedLockProbeTimeout
+	// maxRetryDelay ends a deadlock with a call that checks the directory's permissions under the lock for which the probe waits.
+	maxRetryDelay = time.Second
 	// victimLockProbeTimeout is shorter, because every removal of one of several names waits that long.
 	victimLockProbeTimeout = 2 * time.Millisecond
 	// maxSourcesPerFile bounds the store reads of a lookup, for a file with many links.
@@ -57,15 +58,12 @@ type hiddenLookups struct {
 	unlockedAt recentMap[uint64, uint64]
 	// openedEntries has the names under which an open has found a second node id, and has used up its retry.
 	openedEntries recentMap[nodeid.Entry, bool]
-	// refusedFiles has the FIFOs and sockets whose last lookup has got ESTALE.
-	refusedFiles recentMap[uint64, bool]
 }
 
 func (h *hiddenLookups) add(inode uint64, entry nodeid.Entry, nodeID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.sequence++
-	h.refusedFiles.remove(inode)
 	others := slices.DeleteFunc(h.byInode.get(inode), func(l hiddenLookup) bool { return l.entry == entry })
 	h.byInode.set(inode, slices.Insert(others[:min(len(others), maxSourcesPerFile-1)], 0, hiddenLookup{entry, nodeID, h.sequence}))
 }
@@ -103,15 +101,6 @@ func (h *hiddenLookups) noteRefusedOpen(nodeID uint64) {
 	}
 }
 
-// markRefused reports whether the previous lookup of inode has got ESTALE too.
-func (h *hiddenLookups) markRefused(inode uint64) (wasRefused bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	wasRefused = h.refusedFiles.get(inode)
-	h.refusedFiles.set(inode, true)
-	return wasRefused
-}
-
 func (h *hiddenLookups) hasRefusedOpen(entry nodeid.Entry) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -130,10 +119,9 @@ func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entr
 	mayHaveSource := func() bool { return o.findMovedSource(ctx, file, entry) == file.Inode }
 	switch {
 	case isPairedByNode(file.Mode):
-		for timeout := pairedLockProbeTimeout; mayHaveSource() && o.probeDirectoryLock(ctx, entry.Parent, timeout) && mayHaveSource(); timeout *= 2 {
-			if timeout == maxPairedLockProbeTimeout || (timeout == pairedLockProbeTimeout && !o.server.lookups.hidden.markRefused(file.Inode)) {
-				return 0, unix.ESTALE
-			}
+		if mayHaveSource() && o.probeDirectoryLock(ctx, entry.Parent, pairedLockProbeTimeout) && mayHaveSource() {
+			o.delayRetry(file.Inode, entry)
+			return 0, unix.ESTALE
 		}
 	case isVictim && !o.server.lookups.hidden.hasRefusedOpen(entry):
 		nodeID |= nodeid.MovedBit
@@ -144,6 +132,15 @@ func (o *operations) chooseHiddenFileNode(ctx context.Context, entry nodeid.Entr
 	}
 	o.server.lookups.hidden.add(file.Inode, entry, nodeID)
 	return nodeID, nil
+}
+
+// delayRetry blocks the walks through the directory of target until the pending probe has arrived. That can be queued behind
+// a writer that has not run yet, and the retry would take the shared lock ahead of both, and block its own probe again.
+func (o *operations) delayRetry(inode uint64, target nodeid.Entry) {
+	deadline := wait.GetMonotonicTime() + maxRetryDelay
+	o.server.BlockWalks(o.getInode(target.Parent), 0).RemoveWhen(func() bool {
+		return len(o.server.lookups.hidden.listSources(inode, target)) == 0 || wait.GetMonotonicTime() > deadline
+	})
 }
 
 // findMovedSource returns the node id that a running rename to target may hold for a former name of file, or 0.

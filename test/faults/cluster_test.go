@@ -39,6 +39,8 @@ type clusterOptions struct {
 	dataDirectory string
 	// namespaceOwner, if set, is the result of testfs.StartInNamespaces. The nodes run in its namespaces.
 	namespaceOwner int
+	// isMixed makes rounds run history.Mixed in place of the other workloads.
+	isMixed bool
 }
 
 // node is one mount, which reaches the store only through its proxy.
@@ -56,6 +58,7 @@ type cluster struct {
 	directory     string
 	diskPath      string
 	hookDirectory string
+	isMixed       bool
 	// endpoints and connections reach the replicas directly.
 	endpoints   []string
 	connections []*grpc.ClientConn
@@ -72,7 +75,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	// The harness checks the logs in this directory for panics and data races.
-	c := &cluster{t: t, directory: harness.NewCluster(t).Directory}
+	c := &cluster{t: t, directory: harness.NewCluster(t).Directory, isMixed: options.isMixed}
 	dataDirectory := cmp.Or(options.dataDirectory, c.directory)
 	c.diskPath, c.hookDirectory = filepath.Join(dataDirectory, "disk"), filepath.Join(c.directory, "hooks")
 	for _, name := range []string{"log", "hooks", "records"} {
@@ -174,6 +177,9 @@ func (c *cluster) shutDown() {
 	for _, d := range c.daemons {
 		d.isDisabled.Store(true)
 	}
+	if c.t.Failed() {
+		c.dumpGoroutines()
+	}
 	if err := errors.Join(killDaemons(c.daemons), mountpoint.DetachUnder(c.directory)); err != nil {
 		c.t.Error(err)
 	}
@@ -185,6 +191,16 @@ func (c *cluster) shutDown() {
 		c.t.Logf("logs and records are in %q (copy error: %v)", directory, err)
 	}
 	c.daemons = nil
+}
+
+// dumpGoroutines ends the nodes with SIGQUIT, so that their logs show the cause of a hang. A stopped node writes nothing.
+func (c *cluster) dumpGoroutines() {
+	for _, n := range c.nodes {
+		_ = n.getProcess().Signal(syscall.SIGQUIT)
+	}
+	_ = waitUntil("exit of the nodes", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.getProcess().IsAlive() })
+	})
 }
 
 // killDaemons signals all daemons before it waits for any, so that they die together.

@@ -91,7 +91,7 @@ func (c *cluster) probeLateWrite(victim, successor *node, name string) error {
 	isPaused := c.waitForPause(hook.BeforeDiskWrite, 5*time.Second, victim) != nil
 	unset()
 	if !isPaused {
-		return errors.Join(fmt.Errorf("%s did not reach the pause point", victim.name), victim.resume())
+		return errors.Join(fmt.Errorf("%w: %s did not reach the pause point", errNotInjected, victim.name), victim.resume())
 	}
 
 	pausedAt := time.Now()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/test/faults/proxy"
@@ -34,15 +35,38 @@ type injector struct {
 	// scratchDirectory is relative to the root of the volume, and is removed after the round.
 	scratchDirectory string
 	round            *round
+	// fault is the record of the outermost fault, as of its start.
+	fault history.Operation
 }
 
 // recordFault records the interval in which call runs as a fault of the node with index nodeIndex.
 func (in *injector) recordFault(name history.Action, nodeIndex int, call func() error) (err error) {
-	in.recorder.Record(history.Operation{Workload: history.Faults, Action: name, Node: nodeIndex}, func(*history.Operation) error {
+	in.recorder.Record(history.Operation{Workload: history.Faults, Action: name, Node: nodeIndex}, func(fault *history.Operation) error {
+		if in.fault.ID == 0 {
+			in.fault = *fault
+			defer func() { in.fault = history.Operation{} }()
+		}
+		pids := in.listLivePIDs(nodeIndex)
 		err = call()
+		fault.HasNoExit = !slices.Contains(pids, 0) && slices.Equal(pids, in.listLivePIDs(nodeIndex))
 		return err
 	})
 	return err
+}
+
+// listLivePIDs returns the process ids of the nodes that nodeIndex selects, with 0 for a dead one.
+func (in *injector) listLivePIDs(nodeIndex int) (pids []int) {
+	for _, n := range in.nodes {
+		if nodeIndex != history.AllNodes && nodeIndex != n.index {
+			continue
+		}
+		pid := 0
+		if process := n.getProcess(); process.IsAlive() {
+			pid = process.PID
+		}
+		pids = append(pids, pid)
+	}
+	return pids
 }
 
 // sleepBetween sleeps for a duration from the range [low, high), in seconds.

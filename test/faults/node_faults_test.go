@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -41,7 +42,7 @@ var nodeFaults = []faultKind{
 	{name: "revoke_lease", inject: revokeLease},
 	{name: "jump_clock", inject: newHookFault(hook.ClockOffset, "1h", "-1h", "6s", "-6s"), causesNoError: true},
 	{name: "fail_disk_writes", inject: newHookFault(hook.DiskWriteError, "")},
-	{name: "slow_disk", inject: newHookFault(hook.DiskDelay, "50ms", "500ms", "3s")},
+	{name: "slow_disk", inject: newHookFault(hook.DiskDelay, "50ms", "500ms", "3s"), causesNoError: true},
 	{name: "corrupt_blocks", inject: newProbeFault((*cluster).probeCorruption), causesNoError: true},
 	{name: "late_disk_write", inject: newProbeFault((*cluster).probeLateWrite)},
 	{name: check.FullVolume, inject: fillAndFreeVolume, affectsAllNodes: true},
@@ -92,8 +93,18 @@ func freezeNode(in *injector) error {
 	err = writeControl(cgroup, "cgroup.freeze", 1)
 	in.sleepForFault()
 	err = errors.Join(err, writeControl(cgroup, "cgroup.freeze", 0))
-	_ = writeControl(parent, "cgroup.procs", pid) // Another fault may have killed the node.
-	return errors.Join(err, waitUntil("removal of "+cgroup, waitTimeout, func() bool { return os.Remove(cgroup) == nil }))
+	var members []byte
+	if waitErr := waitUntil("removal of "+cgroup, waitTimeout, func() bool {
+		// The node may have started a child meanwhile, and another fault may have killed the node.
+		members, _ = os.ReadFile(filepath.Join(cgroup, "cgroup.procs"))
+		for member := range bytes.FieldsSeq(members) {
+			_ = os.WriteFile(filepath.Join(parent, "cgroup.procs"), member, 0)
+		}
+		return os.Remove(cgroup) == nil
+	}); waitErr != nil {
+		return errors.Join(err, fmt.Errorf("%w: it holds the processes %q, and the node was %d", waitErr, members, pid))
+	}
+	return err
 }
 
 func findOwnCgroup() (string, error) {
@@ -242,13 +253,22 @@ func newHookFault(name hook.Name, values ...string) func(*injector) error {
 // newProbeFault runs a probe, which an overlapping fault may disturb.
 func newProbeFault(probe func(c *cluster, target, other *node, name string) error) func(*injector) error {
 	return func(in *injector) error {
-		return tolerateOverlap(probe(in.cluster, in.target, in.chooseOtherNode(), in.chooseScratchName()))
+		other := in.chooseOtherNode()
+		return in.tolerateOverlap(probe(in.cluster, in.target, other, in.chooseScratchName()), in.target, other)
 	}
 }
 
-func tolerateOverlap(err error) error {
-	if err == nil || errors.Is(err, errViolation) || errors.Is(err, errNoReturn) {
+// tolerateOverlap turns the error of a probe into errNotInjected if another fault may fail calls on one of nodes.
+func (in *injector) tolerateOverlap(err error, nodes ...*node) error {
+	if err == nil || errors.Is(err, errViolation) || errors.Is(err, errNoReturn) || errors.Is(err, errNotInjected) {
 		return err
+	}
+	faults, readErr := history.MergeRecords([]string{in.round.getRecordPath("faults")}, 0)
+	if !slices.ContainsFunc(faults, func(fault history.Operation) bool {
+		return fault.Workload == history.Faults && fault.ID != in.fault.ID &&
+			slices.ContainsFunc(nodes, func(n *node) bool { return check.MayFailCalls(fault, n.index, in.fault.Call) })
+	}) {
+		return errors.Join(fmt.Errorf("no other fault explains: %w", err), readErr)
 	}
 	return fmt.Errorf("%w: %w", errNotInjected, err)
 }
@@ -262,6 +282,8 @@ func fillAndFreeVolume(in *injector) error {
 	var usage unix.Statfs_t // It counts up to 64 MiB that the writer has not published as free.
 	if ctx.Err() != nil && unix.Statfs(in.target.mount, &usage) == nil && int64(usage.Bfree)*usage.Frsize < 96<<20 {
 		fillErr = nil
+	} else if ctx.Err() != nil && fillErr != nil {
+		fillErr = fmt.Errorf("%w: the volume did not fill in time: %w", errNotInjected, fillErr)
 	}
 	in.sleepBetween(1, 3)
 	var removeErr error
@@ -271,7 +293,7 @@ func fillAndFreeVolume(in *injector) error {
 		removeErr = cmp.Or(directoryErr, os.RemoveAll(in.target.getPath(name)))
 		return removeErr == nil || errors.Is(removeErr, unix.ENOSPC) || in.target.recoverMount() != nil
 	})
-	return cmp.Or(errors.Join(err, removeErr), tolerateOverlap(fillErr))
+	return cmp.Or(errors.Join(err, removeErr), in.tolerateOverlap(fillErr, in.target))
 }
 
 // newPausePointFault stops the target at point until after its fence, and then resumes or kills it.

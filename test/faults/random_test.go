@@ -51,6 +51,13 @@ func TestHiddenCallersUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestMixedCallsUnderRandomFaults(t *testing.T) {
+	if !runInOwnProcess(t) {
+		*rateFlag *= float64(len(history.Workloads)) // The mounts get the same load from one workload.
+		runRandomFaults(t, clusterOptions{isMixed: true}, *seedFlag)
+	}
+}
+
 func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	require.GreaterOrEqual(t, *mountsFlag, 3, "-faults.mounts")
 	kindPattern, err := regexp.Compile(*kindsFlag)

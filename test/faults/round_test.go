@@ -51,7 +51,7 @@ func (c *cluster) startRound(command []string, name string, seed uint64) *round 
 	now, _ := history.ReadMonotonicClock()
 	c.t.Logf("%s starts at %s, which is %.3f in the records", name, time.Now().Format("15:04:05.000"), time.Duration(now).Seconds())
 	require.NoError(c.t, os.Mkdir(c.nodes[0].getPath(r.injector.scratchDirectory), 0o755))
-	harness.RunProgram(c.t, nil, command[0], slices.Concat(command[1:], []string{"prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes))})...).RequireSuccess(c.t)
+	harness.RunProgram(c.t, nil, command[0], slices.Concat(command[1:], []string{"prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes)), fmt.Sprint("--mixed=", c.isMixed)})...).RequireSuccess(c.t)
 	for _, n := range c.nodes {
 		arguments := append(r.listArguments("record", n), "--seed", fmt.Sprint(seed), "--rate", fmt.Sprint(*rateFlag), "--duration", "24h")
 		d := c.newDaemon("recorder"+fmt.Sprint(n.index), arguments...)
@@ -73,7 +73,7 @@ func (r *round) waitForEveryWorkload() {
 	require.NoError(r.t, waitUntil("a successful operation of every workload", waitTimeout, func() bool {
 		operations, err := history.MergeRecords(r.listRecords(), 0)
 		require.NoError(r.t, err)
-		return !slices.ContainsFunc(history.Workloads, func(workload history.Workload) bool {
+		return !slices.ContainsFunc(history.SelectWorkloads(r.isMixed), func(workload history.Workload) bool {
 			return !slices.ContainsFunc(operations, func(o history.Operation) bool { return o.Workload == workload && !o.HasFailed() })
 		})
 	}))
@@ -86,7 +86,7 @@ func (r *round) getRecordPath(source string) string {
 func (r *round) listArguments(subcommand string, n *node) []string {
 	return slices.Concat(r.command, []string{
 		subcommand, n.getPath(r.name), "--nodes", fmt.Sprint(len(r.nodes)), "--node", fmt.Sprint(n.index),
-		"--clock", "monotonic", "--output", r.getRecordPath(subcommand + "-" + n.name),
+		"--clock", "monotonic", "--output", r.getRecordPath(subcommand + "-" + n.name), fmt.Sprint("--mixed=", r.isMixed),
 	})
 }
 

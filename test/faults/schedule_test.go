@@ -60,6 +60,11 @@ func newSchedule(c *cluster, seed uint64, isEnabled func(faultKind) bool) *sched
 	if isEnabled(slowCommitReplies) {
 		s.lanes = append(s.lanes, &lane{random: newRandom(random.Uint64()), kinds: []faultKind{slowCommitReplies}, meanGap: 1})
 	}
+	if c.isMixed { // All its clients use the same files, so that any fault of a node blocks them all.
+		for _, l := range s.lanes {
+			l.meanGap = 10
+		}
+	}
 	return s
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/history"
 )
@@ -57,7 +59,19 @@ func killReplicas(c *cluster, indexes []int) (func() error, error) {
 }
 
 func stopReplicas(c *cluster, indexes []int) (func() error, error) {
-	return func() error { return c.forEachReplica(indexes, (*daemon).resume) }, c.forEachReplica(indexes, (*daemon).pause)
+	return func() error { return c.forEachReplica(indexes, (*daemon).resume) }, c.forEachReplica(indexes, (*daemon).pauseAndWait)
+}
+
+// pauseAndWait returns once the daemon has stopped. Until one of its threads gets a CPU for the signal, the others run on.
+func (d *daemon) pauseAndWait() error {
+	return errors.Join(d.pause(), waitUntil("stop of "+d.name, waitTimeout, func() bool {
+		process, err := procfs.NewProc(d.getProcess().PID)
+		if err != nil {
+			return true
+		}
+		stat, err := process.Stat()
+		return err != nil || stat.State == "T"
+	}))
 }
 
 // newReplicaPartition cuts each replica off from its peers. Nodes still reach it, so a deposed

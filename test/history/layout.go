@@ -31,3 +31,9 @@ func GetFileLength(stamp uint64) int64 {
 	}
 	return int64(1+(hash>>8)%(limit/WordSize)) * WordSize
 }
+
+// A file of the Mixed workload starts with MixedSlotCount registers of one word each. Its log follows in the same page.
+const (
+	MixedSlotCount    = 4
+	MixedHeaderLength = MixedSlotCount * WordSize
+)

@@ -26,12 +26,24 @@ const (
 	Quiet     Workload = "quiet"
 	Archives  Workload = "archives"
 	Owned     Workload = "owned"
+	// Mixed runs only where it is selected.
+	Mixed Workload = "mixed"
+	// Roots holds the clients' opens of the run's directory.
+	Roots Workload = "roots"
 	// Faults holds the injected faults: Action is the kind, and Node the target or AllNodes.
 	Faults Workload = "faults"
 )
 
-// Workloads lists every workload that clients run.
+// Workloads lists the workloads that clients run by default.
 var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks, Quiet, Archives, Owned}
+
+// SelectWorkloads returns only Mixed if isMixed, and otherwise Workloads.
+func SelectWorkloads(isMixed bool) []Workload {
+	if isMixed {
+		return []Workload{Mixed}
+	}
+	return Workloads
+}
 
 // Action names one system call, or a short fixed sequence of them.
 type Action string
@@ -105,6 +117,8 @@ type Operation struct {
 	IsBlocking bool `json:"blocking,omitempty"`
 	// IsSynced marks an fsync, and a write with one or with O_SYNC.
 	IsSynced bool `json:"synced,omitempty"`
+	// HasNoExit marks a fault during which no process of its nodes ended.
+	HasNoExit bool `json:"no_exit,omitempty"`
 
 	Inode       uint64  `json:"inode,omitempty"`
 	IsDirectory bool    `json:"directory,omitempty"`

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/leasefs/leasefs/test/history"
@@ -84,7 +85,7 @@ func (l *appendLog) checkRead(read operation) *Violation {
 	next, isBoundary := slices.BinarySearch(l.ends, end)
 	if isBoundary {
 		next++
-	} else if end > read.Offset && !l.hasUnpublished(read) {
+	} else if end > read.Offset && !l.isBoundaryWithUnpublished(read, end) {
 		return newViolation(fmt.Sprintf("the log appeared to end at offset %d, which is not the end of a record", end), read)
 	}
 	for _, run := range l.runs[next:] {
@@ -97,12 +98,16 @@ func (l *appendLog) checkRead(read operation) *Violation {
 	return nil
 }
 
-// hasUnpublished reports whether the node of read may have had records in its buffer.
-func (l *appendLog) hasUnpublished(read operation) bool {
+// isBoundaryWithUnpublished reports whether end is the end of a record of the final log, plus the lengths of
+// some records that the node of read may have had in its buffer.
+func (l *appendLog) isBoundaryWithUnpublished(read operation, end int64) bool {
+	publishedEnds := map[int64]bool{end: true}
 	for _, write := range l.writes {
 		if write.Call <= read.Return && isUnpublishedFor(write, read) {
-			return true
+			for _, publishedEnd := range slices.Collect(maps.Keys(publishedEnds)) {
+				publishedEnds[publishedEnd-write.Length] = true
+			}
 		}
 	}
-	return false
+	return publishedEnds[0] || slices.ContainsFunc(l.ends, func(recordEnd int64) bool { return publishedEnds[recordEnd] })
 }

@@ -78,6 +78,9 @@ func checkPhases(name string, changes, reads []operation) *Violation {
 		if earliest > started {
 			return newViolation(fmt.Sprintf("%q had a state that no call had set", name), append(changes, read)...)
 		}
+		if creation.HasFailed() {
+			creation.Return = history.Never // No later write of this file shows the end of its buffer.
+		}
 		if isUnpublishedFor(creation, read) {
 			earliest = min(earliest, incomplete)
 		} else if read.Action == history.Read && earliest >= extracted && !slices.Equal(read.Runs, []history.Run{{Stamp: creation.Stamp, Length: creation.Length}}) {

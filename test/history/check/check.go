@@ -5,7 +5,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"runtime"
@@ -57,6 +56,7 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 	history.Quiet:     checkRegister,
 	history.Archives:  checkArchives,
 	history.Owned:     checkUnbufferedRegister,
+	history.Mixed:     checkMixed,
 }
 
 // CheckHistory returns the violations in operations, which must be in call order.
@@ -83,6 +83,9 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	_ = group.Wait() // No checker returns an error.
 
 	violations := slices.Concat(checkCoverage(operations), checkErrors(operations, options), checkQuorum(operations))
+	if !options.HasUnrecordedFaults {
+		violations = append(violations, checkDurations(operations)...)
+	}
 	for index, result := range results {
 		if result != nil {
 			result.Message = fmt.Sprintf("object %q: %s", names[index], result.Message)
@@ -94,8 +97,9 @@ func CheckHistory(operations []operation, options Options) []Violation {
 
 // checkCoverage rejects a history that would pass because it holds nothing to check.
 func checkCoverage(operations []operation) []Violation {
+	isMixed := slices.ContainsFunc(operations, func(o operation) bool { return o.Workload == history.Mixed })
 	var violations []Violation
-	for _, workload := range history.Workloads {
+	for _, workload := range history.SelectWorkloads(isMixed) {
 		for phase, isAudit := range map[string]bool{"run": false, "audit": true} {
 			if !slices.ContainsFunc(operations, func(o operation) bool {
 				return o.Workload == workload && o.IsAudit == isAudit && !o.HasFailed()
@@ -130,32 +134,40 @@ func selectSuccesses(operations []operation, actions ...history.Action) []operat
 	return slices.DeleteFunc(selectOperations(operations, actions...), operation.HasFailed)
 }
 
-// selectReads returns the successful reads of a file's data or size, in call order. An lseek starts
-// with the earliest call of its node that it overlaps: the kernel answers SEEK_END from its own copy
-// of the size, and discards the daemon's fresh value if the reply to such a call arrived meanwhile.
+// selectReads returns the successful reads of a file's data or size, in call order.
 func selectReads(operations []operation) []operation {
-	reads := selectSuccesses(operations, history.Read, history.Stat)
-	for index, read := range reads {
-		if read.Name == "lseek" {
-			first := slices.IndexFunc(operations, func(o operation) bool { return o.Node == read.Node && read.Call <= o.Return })
-			reads[index].Call = operations[first].Call
-		}
-	}
-	slices.SortStableFunc(reads, func(a, b operation) int { return cmp.Compare(a.Call, b.Call) })
-	return reads
+	return selectSuccesses(operations, history.Read, history.Stat)
 }
 
-// indexWrites returns the Write operations by stamp.
+// indexWrites returns the Write operations by stamp. Each successful one must be durable. A failed one
+// gets the time by which its node no longer buffered it as its Return.
 func indexWrites(operations []operation) map[uint64]operation {
 	writes := map[uint64]operation{}
 	for _, write := range selectOperations(operations, history.Write) {
+		if write.HasFailed() {
+			write.Return = findSettlementTime(write, operations)
+		}
 		writes[write.Stamp] = write
 	}
 	return writes
 }
 
-// isUnpublishedFor reports whether read may have seen write in the buffer of their common node.
-// Such data is promised to no other node, and may be lost.
+// findSettlementTime returns a time by which the failed change was published or discarded: its node
+// has made a later write of the object durable, or another node has read its stamp.
+func findSettlementTime(failed operation, operations []operation) int64 {
+	settledAt := history.Never
+	for _, o := range operations {
+		isLaterWrite := o.Node == failed.Node && o.Action == history.Write && o.Call > failed.Return
+		isRemoteRead := o.Node != failed.Node && failed.Action == history.Write && slices.ContainsFunc(o.Runs, func(run history.Run) bool { return run.Stamp == failed.Stamp })
+		if !o.HasFailed() && (isLaterWrite || isRemoteRead) {
+			settledAt = min(settledAt, o.Return)
+		}
+	}
+	return max(settledAt, failed.Return)
+}
+
+// isUnpublishedFor reports whether read may have seen write, a result of indexWrites, in the buffer of their
+// common node. Such data is promised to no other node, and may be lost.
 func isUnpublishedFor(write, read operation) bool {
-	return write.Node == read.Node && !read.IsAudit && (write.HasFailed() || read.Call <= write.Return)
+	return write.Node == read.Node && !read.IsAudit && read.Call <= write.Return
 }

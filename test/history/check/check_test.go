@@ -135,6 +135,7 @@ func TestCheckRegister(t *testing.T) {
 	write, older, newer := newWrite(2, 0, 16), newRead(16, history.InitialStamp, 16), newRead(16, 2, 16)
 	runScenarios(t, checkRegister, map[string]scenario{
 		"own unpublished data is lost": {[]operation{withFailure(write), withNode(newer, 0), older}, ""},
+		"lost data returns":            {[]operation{withFailure(write), newer, newWrite(3, 0, 16), withNode(newer, 0)}, illegal},
 		"published data is lost":       {[]operation{withFailure(write), newer, older}, illegal},
 		"stale read":                   {[]operation{write, older}, illegal},
 		"stale read on the writer":     {[]operation{write, withNode(older, 0)}, illegal},
@@ -151,7 +152,7 @@ func TestCheckVersions(t *testing.T) {
 	staleSeek := operation{ID: 1, Node: 1, Action: history.Stat, Name: "lseek"}
 	runScenarios(t, checkVersions, map[string]scenario{
 		"stale lseek":                {[]operation{base, commit, staleSeek}, "stale"},
-		"stale lseek beside a stat":  {[]operation{withLateReturn(newSize(0)), base, commit, staleSeek}, ""},
+		"stale lseek beside a stat":  {[]operation{withLateReturn(newSize(0)), base, commit, staleSeek}, "stale"},
 		"lseek older than that stat": {[]operation{base, commit, withLateReturn(newSize(24)), staleSeek}, "stale"},
 		"unpublished data":           {[]operation{base, commit, overwrite, withNode(newer, 0), older}, ""},
 		"failed commit":              {[]operation{base, commit, overwrite, withFailure(commit), older}, ""},
@@ -197,18 +198,20 @@ func TestCheckAppends(t *testing.T) {
 	first, other := newWrite(2, 0, 16), newWrite(3, 0, 8)
 	audit := withAudit(newRead(0, 2, 16, 3, 8))
 	runScenarios(t, checkAppends, map[string]scenario{
-		"concurrent records":    {[]operation{withLateReturn(other), first, newRead(0, 2, 16), audit}, ""},
-		"failed record is lost": {[]operation{first, withFailure(other), withAudit(newRead(0, 2, 16))}, ""},
-		"lost record":           {[]operation{first, other, withAudit(newRead(0, 3, 8))}, "missing"},
-		"repeated record":       {[]operation{withLateReturn(first), other, withAudit(newRead(0, 2, 16, 3, 8, 2, 16))}, "repeated"},
-		"torn record":           {[]operation{first, withAudit(newRead(0, 2, 8))}, "not whole"},
-		"zero bytes":            {[]operation{first, withAudit(newRead(0, 0, 8, 2, 16))}, "unknown stamp"},
-		"wrong order":           {[]operation{other, first, audit}, "follows"},
-		"stale tail":            {[]operation{first, other, newRead(0, 2, 16), audit}, "stale"},
-		"stale size":            {[]operation{first, other, newSize(16), audit}, "stale"},
-		"size inside a record":  {[]operation{withLateReturn(first), withLateReturn(other), newSize(8), audit}, "not the end"},
-		"order changes":         {[]operation{withLateReturn(first), withLateReturn(other), newRead(0, 3, 8), audit}, "differs"},
-		"no audit":              {[]operation{first}, "no audit"},
+		"concurrent records":      {[]operation{withLateReturn(other), first, newRead(0, 2, 16), audit}, ""},
+		"failed record is lost":   {[]operation{first, withFailure(other), withAudit(newRead(0, 2, 16))}, ""},
+		"lost record":             {[]operation{first, other, withAudit(newRead(0, 3, 8))}, "missing"},
+		"repeated record":         {[]operation{withLateReturn(first), other, withAudit(newRead(0, 2, 16, 3, 8, 2, 16))}, "repeated"},
+		"torn record":             {[]operation{first, withAudit(newRead(0, 2, 8))}, "not whole"},
+		"zero bytes":              {[]operation{first, withAudit(newRead(0, 0, 8, 2, 16))}, "unknown stamp"},
+		"wrong order":             {[]operation{other, first, audit}, "follows"},
+		"stale tail":              {[]operation{first, other, newRead(0, 2, 16), audit}, "stale"},
+		"stale size":              {[]operation{first, other, newSize(16), audit}, "stale"},
+		"size inside a record":    {[]operation{withLateReturn(first), withLateReturn(other), newSize(8), audit}, "not the end"},
+		"size with an own record": {[]operation{first, withNode(withFailure(newWrite(4, 0, 32)), 1), newSize(48), other, audit}, ""},
+		"torn size beside it":     {[]operation{first, withNode(withFailure(newWrite(4, 0, 32)), 1), newSize(40), other, audit}, "not the end"},
+		"order changes":           {[]operation{withLateReturn(first), withLateReturn(other), newRead(0, 3, 8), audit}, "differs"},
+		"no audit":                {[]operation{first}, "no audit"},
 	})
 }
 
@@ -242,6 +245,9 @@ func TestCheckErrors(t *testing.T) {
 	fault := operation{Workload: history.Faults, Action: "kill_node", Return: 199 * second}
 	failure := operation{Workload: history.Names, Error: "EIO"}
 	staleRead := operation{Workload: history.Publish, Action: history.Read, Error: "ESTALE"}
+	replacement := operation{Workload: history.Publish, Action: history.Write, Call: 205 * second}
+	pause := fault
+	pause.HasNoExit = true
 	machineFailure := operation{Workload: history.Faults, Action: MachineFailure}
 	lostWrite := operation{Workload: history.Registers, Object: "f#0", Action: history.Write, Error: "EIO"}
 	lostWriteAgain := lostWrite
@@ -279,7 +285,10 @@ func TestCheckErrors(t *testing.T) {
 		"fsync before it":                  {[]operation{fault, failedSync("f#1"), lostWrite}, "no such fault"},
 		"fsync of another file":            {[]operation{fault, lostWrite, failedSync("g#0")}, "no such fault"},
 		"close after a lost write":         {[]operation{fault, lostWrite, withNode(lostWrite, 1)}, "no such fault"},
-		"ESTALE after a fence":             {[]operation{fault, staleRead}, ""},
+		"ESTALE after a fence":             {[]operation{fault, staleRead, replacement}, ""},
+		"ESTALE without a removal":         {[]operation{fault, staleRead}, "no call removed"},
+		"ENOTCONN after an exit":           {[]operation{fault, {Error: "ENOTCONN"}}, ""},
+		"ENOTCONN without an exit":         {[]operation{pause, {Error: "ENOTCONN"}}, "no such fault"},
 		"ESTALE without a fence":           {[]operation{fault, withNode(staleRead, 1)}, "no such fault"},
 		"call never returns":               {[]operation{fault, {Error: history.NoReturn}}, "no fault may cause"},
 		"recorder is killed":               {[]operation{{Error: history.NoReturn}, machineFailure}, ""},
@@ -296,6 +305,24 @@ func TestCheckQuorum(t *testing.T) {
 	legal := []operation{outage, cachedRead, withFailure(newRead(8)), withLateReturn(newRead(8)), withNode(newRead(8), 0)}
 	require.Empty(t, checkQuorum(assignTimes(legal)))
 	require.Len(t, checkQuorum(assignTimes([]operation{outage, newRead(8)})), 1)
+
+	lateRead := operation{Node: 1, Workload: history.Locks, Action: history.Read, Call: 102*second + second/10}
+	require.Len(t, checkQuorum(assignTimes([]operation{outage, lateRead})), 1)
+	earlyWrite := operation{Node: 1, Action: history.Write, Call: 101 * second, Return: 101 * second}
+	commit := operation{Node: 1, Workload: history.Versions, Action: history.Commit}
+	require.Empty(t, checkQuorum(assignTimes([]operation{outage, commit})))
+	require.Len(t, checkQuorum(assignTimes([]operation{outage, earlyWrite, commit})), 1)
+}
+
+func TestCheckDurations(t *testing.T) {
+	call := operation{Call: 100 * second, Return: 190 * second}
+	newFault := func(node int, start, end int64) operation {
+		return operation{Workload: history.Faults, Node: node, Call: start * second, Return: end * second}
+	}
+	require.Empty(t, checkDurations([]operation{call, newFault(1, 120, 150)}))
+	require.Len(t, checkDurations([]operation{call, newFault(history.NoNode, 120, 140)}), 1)
+	require.Len(t, checkDurations([]operation{newFault(1, 90, 120), call, newFault(1, 170, 200)}), 1)
+	require.Len(t, checkDurations([]operation{call, newFault(1, 150, 160)}), 1)
 }
 
 func TestInterruptedCallMustHaveNoEffect(t *testing.T) {

@@ -56,7 +56,11 @@ func checkErrors(operations []operation, options Options) []Violation {
 	slices.SortStableFunc(failed, func(x, y operation) int { return cmp.Compare(x.Return, y.Return) })
 	losses := listPossibleLosses(operations, faults, options)
 	for _, o := range failed {
-		if reason := explainFailure(o, faults, options); reason != "" && !losses.takeReportedLoss(o) {
+		reason := explainFailure(o, faults, options)
+		if reason == "" && o.Error == "ESTALE" && !mayFollowRemoval(o, operations) {
+			reason = "although no call removed a file"
+		}
+		if reason != "" && !mayReportMark(o, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}
@@ -69,6 +73,27 @@ func checkErrors(operations []operation, options Options) []Violation {
 	return violations
 }
 
+// mayFollowRemoval reports whether a name of the object of failure may have been removed while failure used its file.
+func mayFollowRemoval(failure operation, operations []operation) bool {
+	return slices.ContainsFunc(operations, func(o operation) bool {
+		isRemoval := o.Action == history.Unlink || o.Action == history.Rmdir || o.Action == history.Rename ||
+			o.Workload == history.Publish && o.Action == history.Write
+		return isRemoval && o.Object == failure.Object && o.Answer == "" && o.Call <= failure.Return && (o.HasFailed() || failure.GetStart() <= o.Return)
+	})
+}
+
+// mayReportMark reports whether failure is the link of a file that an earlier fault may have marked. The
+// Mixed workload never truncates to size 0, so the mark stays.
+func mayReportMark(failure operation, faults []operation) bool {
+	return failure.Workload == history.Mixed && failure.Action == history.Link && failure.Error == "EIO" &&
+		slices.ContainsFunc(faults, func(fault operation) bool { return fault.Node != history.NoNode && fault.Call <= failure.Return })
+}
+
+// MayFailCalls reports whether fault may still fail calls of node at the time start, or later.
+func MayFailCalls(fault history.Operation, node int, start int64) bool {
+	return affectsNode(fault, node) && start <= fault.Return+int64(recoveryTimeout)
+}
+
 func affectsNode(fault operation, node int) bool {
 	return fault.Node == history.AllNodes || fault.Node == node
 }
@@ -77,9 +102,10 @@ func affectsNode(fault operation, node int) bool {
 func explainFailure(failure operation, faults []operation, options Options) string {
 	followsFault := func(start int64) bool {
 		return options.HasUnrecordedFaults || slices.ContainsFunc(faults, func(fault operation) bool {
-			return affectsNode(fault, failure.Node) &&
+			return MayFailCalls(fault, failure.Node, start) &&
+				(!fault.HasNoExit || failure.Error != "ENOTCONN" && failure.Error != "ECONNABORTED") &&
 				(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
-				fault.Call <= failure.Return && start <= fault.Return+int64(recoveryTimeout)
+				fault.Call <= failure.Return
 		})
 	}
 	switch {

@@ -27,6 +27,8 @@ type Config struct {
 	Instance uint64
 	// Rate is the mean number of steps per second of each client.
 	Rate float64
+	// IsMixed selects history.Mixed in place of all other workloads.
+	IsMixed bool
 	// LocalMutex is set when several nodes run in one process on a local file system, where a read
 	// is not atomic against a write. It serializes data transfers, and it disables the fcntl
 	// locks that belong to a process.
@@ -67,6 +69,7 @@ var drivers = map[history.Workload]driver{
 	history.Quiet:     {prepareQuiet, newQuietStep, auditQuiet},
 	history.Archives:  {prepareArchives, newArchivesStep, auditArchives},
 	history.Owned:     {prepareOwned, newOwnedStep, auditOwned},
+	history.Mixed:     {prepareMixed, newMixedStep, auditMixed},
 }
 
 // Prepare creates config.Directory, which must not exist, with the initial state of a run.
@@ -74,7 +77,7 @@ func Prepare(config Config) error {
 	if err := os.Mkdir(config.Directory, 0o755); err != nil {
 		return err
 	}
-	for _, workload := range history.Workloads {
+	for _, workload := range history.SelectWorkloads(config.IsMixed) {
 		for group := range config.getGroupCount() {
 			if err := drivers[workload].prepare(config.Directory, group); err != nil {
 				return fmt.Errorf("prepare workload %s: %w", workload, err)
@@ -87,7 +90,7 @@ func Prepare(config Config) error {
 // Run runs the clients of one node until ctx ends and their calls in flight have returned.
 func Run(ctx context.Context, config Config, recorder *history.Recorder) {
 	var clients sync.WaitGroup
-	for workloadIndex, workload := range history.Workloads {
+	for workloadIndex, workload := range history.SelectWorkloads(config.IsMixed) {
 		for index := int(min(config.Instance, 1)); index < clientsPerWorkload; index++ {
 			number := uint64(config.Node+1)<<8 | uint64(workloadIndex)<<4 | uint64(index)
 			c := &client{
@@ -106,7 +109,10 @@ func runClient(ctx context.Context, c *client) {
 	const retryInterval = 200 * time.Millisecond
 	step := drivers[c.workload].newStep(c)
 	for ctx.Err() == nil {
-		if c.openRoot() == nil {
+		opened := c.recorder.Record(operation{Node: c.Node, Workload: history.Roots, Action: history.Open}, func(result *operation) error {
+			return acceptAnswer(result, c.openRoot(), unix.ENOENT) // A node without root unmounts before it mounts.
+		})
+		if !opened.HasFailed() && opened.Answer == "" {
 			for c.hasFailed = false; !c.hasFailed && ctx.Err() == nil; {
 				step()
 				sleepContext(ctx, time.Duration(c.random.ExpFloat64()/c.Rate*float64(time.Second)))
@@ -119,7 +125,7 @@ func runClient(ctx context.Context, c *client) {
 
 // Audit records the final state of every object.
 func Audit(config Config, recorder *history.Recorder) error {
-	for _, workload := range history.Workloads {
+	for _, workload := range history.SelectWorkloads(config.IsMixed) {
 		c := &client{
 			Config: config, workload: workload, recorder: recorder, isAudit: true,
 			random: rand.New(rand.NewPCG(config.Seed, 0)), lastStamp: uint64(config.Node+1)<<40 | 0xff<<32,

@@ -40,6 +40,7 @@ func newNodeCommand(name, summary string, config *workload.Config, run func() er
 		},
 	}
 	command.Flags().IntVar(&config.NodeCount, "nodes", 0, "number of mounts in the run; the same for every command")
+	command.Flags().BoolVar(&config.IsMixed, "mixed", false, "run only the workload that mixes all kinds of calls on one file; the same for every command")
 	return command
 }
 

@@ -41,11 +41,14 @@ type Tracker struct {
 	limits      map[meta.Account]meta.Limits
 	credits     map[creditKey]*credit
 	fillCredits map[meta.Owner]*fillCredit
+	// rewriteCredit is that of WaitForRewriteCredit.
+	rewriteCredit credit
 }
 
 // Start returns a Tracker that follows the limits until the incarnation ends.
 func Start(ctx context.Context, incarnation *membership.Incarnation, publisher Publisher) (*Tracker, error) {
 	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}, fillCredits: map[meta.Owner]*fillCredit{}}
+	t.rewriteCredit.unpublished = map[uint64]struct{}{}
 	if err := t.poll(ctx); err != nil {
 		return nil, err
 	}

@@ -62,14 +62,17 @@ type exactUsage struct {
 	memberCount int64
 	// orderRevision is that of the order key of preallocations.
 	orderRevision int64
+	// unreservedBlocks are neither stored, preallocated nor held. They include unmergedFreeBlocks, which are
+	// counted only with snapshots or if volumeLimit.limitsRewrites. Both need the account of the volume.
+	unreservedBlocks, unmergedFreeBlocks int64
 }
 
 // readExactUsage also updates the size of the volume, which may have grown since the last poll.
 func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) (exactUsage, error) {
 	var queries []kv.Query
-	readsFrees := false
+	limit, readsFrees := t.getVolumeLimit(), false
 	for _, account := range accounts {
-		queries, readsFrees = append(queries, getCounterQuery(account)), readsFrees || (account == meta.Account{} && t.getVolumeLimit().hasSnapshots)
+		queries, readsFrees = append(queries, getCounterQuery(account)), readsFrees || (account == meta.Account{} && (limit.hasSnapshots || limit.limitsRewrites()))
 	}
 	queries = append(queries, kv.Query{Span: meta.ClassMember.GetSpan(), CountOnly: true}, kv.Get(meta.ClassMergeState.Key()),
 		kv.Get(meta.ClassVolume.Key()), kv.Get(getOrderKey()))
@@ -90,12 +93,17 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	t.mutex.Lock()
 	t.volume.totalBlocks = max(t.volume.totalBlocks, volume.CountBlocks())
 	t.mutex.Unlock()
-	if readsFrees { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
-		held.OrphanBlocks = countLoggedBlocks(volume, results[4].Pairs)
+	exact := exactUsage{counters: counters, memberCount: max(results[0].Count, 1), orderRevision: results[3].GetFirst().ModRevision}
+	exact.unreservedBlocks = int64(volume.CountBlocks()) - counters[meta.Account{}].Blocks - held.Blocks
+	if readsFrees {
+		exact.unmergedFreeBlocks = countLoggedBlocks(volume, results[4].Pairs)
+	}
+	if limit.hasSnapshots { // Only its merge shows whether a snapshot holds a freed block, so until then it counts as an orphan's.
+		held.OrphanBlocks = exact.unmergedFreeBlocks
 		held.Blocks += held.OrphanBlocks
 	}
 	counters[meta.Account{}] = Counter{AccountUsage: counters[meta.Account{}].Add(held)}
-	return exactUsage{counters, max(results[0].Count, 1), results[3].GetFirst().ModRevision}, nil
+	return exact, nil
 }
 
 func countLoggedBlocks(volume meta.Volume, pairs []kv.Pair) (blockCount int64) {

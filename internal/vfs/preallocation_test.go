@@ -2,6 +2,8 @@ package vfs_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -157,5 +159,56 @@ func TestLongHolePunchExtendsARecall(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, attributes.Blocks)
 		require.Greater(t, time.Since(start), 40*time.Second, "the punch must outlast the deadline of a recall")
+	})
+}
+
+func TestRewrittenChunksLeaveThePreallocatedSpace(t *testing.T) {
+	t.Parallel()
+	const length, pieceBytes = 40 * areaBytes, meta.ChunkSize / 4
+	for _, name := range []string{"random order", "concurrent overwrite"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx := memvolume.Format(t, 200), t.Context()
+				a, b := startNode(t, v, delayByMillisecond), startNode(t, v, delayByMillisecond)
+				writePieces := func(handle *vfs.Handle, indexes []int) error {
+					for _, index := range indexes {
+						if err := handle.Write(ctx, uint64(index)*pieceBytes, make([]byte, pieceBytes), vfs.WriteOptions{IsSynchronous: index == indexes[len(indexes)-1]}); err != nil {
+							return err
+						}
+					}
+					return nil
+				}
+				shuffled := rand.New(rand.NewPCG(1, 1)).Perm(length / pieceBytes)
+				sorted, half := slices.Sorted(slices.Values(shuffled)), len(shuffled)/2
+				indexes, overwritten := shuffled, []int(nil)
+				if name == "concurrent overwrite" {
+					indexes, overwritten = sorted, sorted
+				}
+				preallocated, _ := createFile(t, a, "preallocated")
+				require.NoError(t, preallocated.Allocate(ctx, 0, length, vfs.AllocateOptions{}))
+				require.NoError(t, writePieces(preallocated, indexes[:half]))
+				filler, _ := createFile(t, b, "filler")
+				writeUntilRefused(t, filler, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+				overwriteResult := make(chan error)
+				go func() { overwriteResult <- writePieces(filler, overwritten) }()
+				assert.NoError(t, writePieces(preallocated, indexes[half:]))
+				require.NoError(t, <-overwriteResult)
+				checkVolume(t, v)
+			})
+		})
+	}
+}
+
+func TestPreallocationJoinsCloseRangesAtTheirLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const excessCount = 10
+		v := memvolume.FormatWithAreaBlocks(t, 16, 1024)
+		handle, _ := createFile(t, startNode(t, v, nil), "image")
+		for index := range uint64(meta.MaxPreallocatedRanges + excessCount) {
+			require.NoError(t, handle.Allocate(t.Context(), index*meta.ChunkSize, disk.BlockSize, vfs.AllocateOptions{Zeroes: true}), "range %d", index)
+		}
+		require.EqualValues(t, meta.MaxPreallocatedRanges+excessCount*meta.BlocksPerChunk, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+		checkVolume(t, v)
 	})
 }

@@ -138,18 +138,20 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 			return nil
 		}
 	}
-	addedCount, replaced, err := s.lockAndCountBlocks(ctx, n, offset, length, options.IsAppend)
+	written, err := s.lockAndCountBlocks(ctx, n, offset, length, options.IsAppend)
 	if err != nil {
 		return err
+	} else if err := s.quotas.WaitForRewriteCredit(ctx, n.number, written.rewrittenCount); err != nil {
+		return err
 	}
-	request.Amount = addedCount
-	for _, run := range replaced {
+	request.Amount = written.addedCount
+	for _, run := range written.replaced {
 		request.ReplacedBlocks += int64(run.Count)
 	}
 	if s.quotas.TryAdmit(request) {
 		return nil
 	}
-	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, replaced)
+	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, written.replaced)
 	if err != nil {
 		return err
 	}
@@ -157,11 +159,11 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 	return s.quotas.Admit(ctx, request)
 }
 
-func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint64, length int, isAppend bool) (addedCount int64, replaced []meta.Run, err error) {
+func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint64, length int, isAppend bool) (writtenBlocks, error) {
 	if err := s.waitForAppends(ctx, n); err != nil {
-		return 0, nil, err
+		return writtenBlocks{}, err
 	} else if err := s.lockExclusive(ctx, n, false); err != nil {
-		return 0, nil, err
+		return writtenBlocks{}, err
 	}
 	defer n.mutex.Unlock()
 	if isAppend {
@@ -180,11 +182,11 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	if offset >= record.Size || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
 		return nil
 	}
-	blockCount, _, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
-	if blockCount == 0 {
+	written, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
+	if written.addedCount == 0 {
 		return err
 	}
-	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: blockCount, Inode: h.inode.number})
+	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number})
 	if isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool); isSet && isLimitError(err) && isSplice() {
 		return nil
 	}
@@ -202,9 +204,16 @@ func isLimitError(err error) bool {
 	return errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC)
 }
 
-// countWrittenBlocks returns how many blocks a write would add to the file beyond its preallocation, and the
-// published ones that it would replace. It requires the inode's mutex and a lock.
-func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (addedCount int64, replaced []meta.Run, err error) {
+// writtenBlocks is the effect of a write on the blocks of its file.
+type writtenBlocks struct {
+	// addedCount excludes preallocated blocks. rewrittenCount blocks, published or not, get a second copy.
+	addedCount, rewrittenCount int64
+	// replaced are the published blocks that count against the volume if a snapshot holds them.
+	replaced []meta.Run
+}
+
+// countWrittenBlocks requires the inode's mutex and a lock.
+func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (written writtenBlocks, _ error) {
 	preallocated := n.record.Load().Preallocation.Ranges
 	first, end := meta.GetChunkRange(offset, length)
 	for index := first; index < end; index++ {
@@ -212,23 +221,25 @@ func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint6
 		var oldLength int
 		if n.buffer != nil && n.buffer.HasChunk(index) {
 			oldLength = n.buffer.GetChunkLength(index)
+			written.rewrittenCount += int64(n.buffer.CountRewrittenBlocks(index))
 		} else if extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
-			return 0, nil, err
+			return writtenBlocks{}, err
 		} else {
 			published = extentBlock.GetChunk(index)
 			oldLength = int(published.Length)
+			written.rewrittenCount += int64(published.CountBlocks())
 		}
 		from, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
 		start := index * meta.BlocksPerChunk
 		added := meta.BlockRange{Start: start + meta.CountBlocks(oldLength), End: start + meta.CountBlocks(max(to, oldLength))}
 		unreservedCount := added.End - added.Start - preallocated.CountOverlap(added)
-		addedCount += int64(unreservedCount)
+		written.addedCount += int64(unreservedCount)
 		// A chunk can be filled up to the end of its reserved or stored blocks, also if a snapshot holds it.
 		if unreservedCount > 0 || from < int(published.ValidLength) {
-			replaced = append(replaced, published.Runs...)
+			written.replaced = append(written.replaced, published.Runs...)
 		}
 	}
-	return addedCount, replaced, nil
+	return written, nil
 }
 
 // admitOwnerChange lets root exceed the limits of the new owner.

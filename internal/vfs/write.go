@@ -198,7 +198,7 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 	if b.GetWriteError() != nil {
 		err = b.GetWriteError()
 		s.discardBuffer(n, err)
-	} else if err == nil && b.IsFull() {
+	} else if err == nil && (b.IsFull() || (n.hasKernelPages() && s.quotas.ExceedsRewriteLimit(int64(b.CountReplacingChunks())*meta.BlocksPerChunk))) {
 		err = s.publish(n, keepLock, &kv.Operation{})
 	}
 	return err

@@ -126,10 +126,22 @@ func (b *Buffer) GetChunkLength(index uint64) int {
 	return max(len(chunk.data), int(chunk.stored.Length), chunk.patch.offset+len(chunk.patch.data))
 }
 
+// CountRewrittenBlocks returns the blocks that a further write would store again, of a chunk for which HasChunk is true.
+func (b *Buffer) CountRewrittenBlocks(index uint64) uint64 {
+	if b.findChunk(index).needsAllocation() {
+		return 0
+	}
+	return meta.CountBlocks(b.GetChunkLength(index))
+}
+
+func (c *dirtyChunk) needsAllocation() bool {
+	return c.request == nil && (c.data != nil || c.patch.data != nil)
+}
+
 // CountUnallocatedBlocks returns the blocks that a publication would have to allocate.
 func (b *Buffer) CountUnallocatedBlocks() (blockCount uint64) {
 	for _, chunk := range b.chunks {
-		if chunk.request == nil && (chunk.data != nil || chunk.patch.data != nil) {
+		if chunk.needsAllocation() {
 			blockCount += meta.CountBlocks(b.GetChunkLength(chunk.index))
 		}
 	}
@@ -142,9 +154,14 @@ func (b *Buffer) GetWriteError() error { return b.writeErr }
 // KeepSmallWrites precedes Prepare. It leaves the chunks of a small publication in memory for ReplaceCachedChunks.
 func (b *Buffer) KeepSmallWrites() { b.keepsWrittenData = len(b.chunks) <= maxKeptChunks }
 
+// CountReplacingChunks returns an upper bound of the chunks that replace stored ones.
+func (b *Buffer) CountReplacingChunks() int {
+	return max(len(b.chunks), len(b.staged)) - b.compactCount
+}
+
 // IsFull reports whether the buffer must be published before the next write.
 func (b *Buffer) IsFull() bool {
-	return max(len(b.chunks), len(b.staged))-b.compactCount >= maxDirtyChunks || b.dirtyExtentBlockCount >= maxDirtyExtentBlocks
+	return b.CountReplacingChunks() >= maxDirtyChunks || b.dirtyExtentBlockCount >= maxDirtyExtentBlocks
 }
 
 // EstimateBlocks never reports 0 for a file with data, which archivers would take for one hole.

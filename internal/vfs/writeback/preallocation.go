@@ -1,20 +1,31 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// PlanPreallocation returns the preallocation of Record with the blocks of added.
+// maxJoinedGapBlocks bounds what one call reserves beyond its range.
+const maxJoinedGapBlocks = 1024
+
+// PlanPreallocation returns the preallocation of Record with the blocks of added. Beyond meta.MaxPreallocatedRanges,
+// it also reserves the shortest gap between two ranges.
 func (b *Buffer) PlanPreallocation(ctx context.Context, added meta.BlockRange) (meta.Preallocation, error) {
 	current := b.Record.Preallocation
-	ranges := current.Ranges.Add(added)
+	ranges, reserved := current.Ranges.Add(added), current.Ranges.ListGaps(added)
 	if len(ranges) > meta.MaxPreallocatedRanges {
-		return current, syscall.EOPNOTSUPP
+		gaps := ranges.ListGaps(meta.BlockRange{Start: ranges[0].Start, End: ranges[len(ranges)-1].End})
+		gap := slices.MinFunc(gaps, func(x, y meta.BlockRange) int { return cmp.Compare(x.End-x.Start, y.End-y.Start) })
+		if gap.End-gap.Start > maxJoinedGapBlocks {
+			return current, syscall.EOPNOTSUPP
+		}
+		ranges, reserved = ranges.Add(gap), append(reserved, gap)
 	}
-	blockCount, err := b.countUnwritten(ctx, current.Ranges.ListGaps(added))
+	blockCount, err := b.countUnwritten(ctx, reserved)
 	return meta.Preallocation{Ranges: ranges, UnwrittenBlocks: current.UnwrittenBlocks + blockCount}, err
 }
 

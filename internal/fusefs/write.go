@@ -21,6 +21,9 @@ const earlyReplyBytes = 32 << 10
 func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	ctx, handle := interruption(cancel), o.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		if err := handle.PublishEarlierWrites(); err != nil {
+			return 0, toStatus(err)
+		}
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
 	err := o.writeForCaller(ctx, handle, in, data)
@@ -42,7 +45,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	handle.StartWriteRequest(in.Pid)
 	options := vfs.WriteOptions{
 		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
-		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0,
+		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, Owner: in.LockOwner,
 	}
 	if len(data) >= earlyReplyBytes {
 		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }

@@ -61,6 +61,9 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	advisory.WrapGrant = func(ctx context.Context, commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
 	if advisory.IsHolder = h.inode.open.isLockOwner(request); advisory.IsHolder {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
+		if !request.IsExclusive {
+			s.writeBackLockedStores(h.inode, request)
+		}
 		if err = h.publishWrites(s.Lifetime); err == nil && request.IsFlock {
 			err = advisory.UnlockOtherType(s.Lifetime, request)
 		}
@@ -99,8 +102,13 @@ func (s *session) commitGrant(ctx context.Context, h *Handle, request meta.Advis
 	return nil
 }
 
-// Unlock publishes the file's buffered writes, then releases a range.
+// Unlock publishes the file's buffered writes and the stores under an exclusive lock, then releases a range.
 func (h *Handle) Unlock(request meta.AdvisoryLock) error {
+	h.fs.session.Load().writeBackLockedStores(h.inode, request)
+	return h.unlockRange(request)
+}
+
+func (h *Handle) unlockRange(request meta.AdvisoryLock) error {
 	if !h.inode.open.isLockOwner(request) {
 		return h.getFailure()
 	}
@@ -109,7 +117,7 @@ func (h *Handle) Unlock(request meta.AdvisoryLock) error {
 
 // unlockProcess releases the fcntl locks of owner, whichever handle took them.
 func (h *Handle) unlockProcess(owner uint64) error {
-	return h.Unlock(meta.AdvisoryLock{Owner: owner, End: math.MaxInt64})
+	return h.unlockRange(meta.AdvisoryLock{Owner: owner, End: math.MaxInt64})
 }
 
 // unlockOwnRanges releases the flock and open file description locks of a closing handle. It must not release

@@ -168,6 +168,7 @@ func (h *Handle) Close() {
 	if h.options.IsWritable && n.hasUnpublishedWrites() {
 		_ = s.sync(s.Lifetime, n, keepLock) // Nobody is left to report a failure to, except the log.
 	}
+	s.writeOwners.remove(h)
 	h.unlockOwnRanges()
 	if h.options.IsWritable && n.open.startClosingWriter(h) && n.getMode() == exclusive {
 		_ = s.releaseLock(n)

@@ -54,6 +54,8 @@ type session struct {
 	locks      *lock.Manager
 	advisories *lock.AdvisoryTable
 
+	writeOwners writeOwners
+
 	timeLeases       timeLeaseRenewal
 	leasedReaders    subscriptionTimer
 	prefetchRefusals [kv.LeaseAlways + 1]refusalCounter

@@ -40,6 +40,8 @@ type WriteOptions struct {
 	// IsSynchronous publishes before Write returns.
 	IsSynchronous    bool
 	ClearsPrivileges bool
+	// Owner is the meta.AdvisoryLock.Owner of the fcntl locks of the writing process.
+	Owner uint64
 	// Acknowledge, if set, may be called before data is copied, once the write counts as done: later
 	// calls wait for it, and a failure fails the handle. It must not block.
 	Acknowledge func()
@@ -57,6 +59,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	h.hasChangedFile.Store(true)
+	s.writeOwners.add(h, options.Owner)
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
 	}
@@ -217,6 +220,10 @@ func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error
 	if err := s.publishAppends(ctx, n); err != nil {
 		return err
 	}
+	return s.syncBuffer(ctx, n, release)
+}
+
+func (s *session) syncBuffer(ctx context.Context, n *inode, release lockRelease) error {
 	bufferedSince := n.bufferedSince.Load()
 	if bufferedSince == 0 {
 		return nil

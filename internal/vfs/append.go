@@ -40,6 +40,8 @@ type appendBuffer struct {
 	registeredSession atomic.Pointer[session]
 	// isActive means that an append has come since the last maintenance pass.
 	isActive, isMaintained atomic.Bool
+	// syncCount is the number of running calls of syncAppends.
+	syncCount atomic.Int32
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -189,7 +191,11 @@ func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
 	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
 	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
 	s.allocator.LogAllocated(&operation, chunks)
+	isUnregistered := n.appends.syncCount.Load() > 0 && s.planUnregistration(n, &operation)
 	_, err := s.commitChanges(&operation, inodeChange{inode: n, affectsKernels: true})
+	if isUnregistered && err != nil {
+		n.appends.registeredSession.Store(s)
+	}
 	if n.appends.gateOpenUntil = 0; err == nil {
 		n.appends.gateOpenUntil = s.Now() + sharedAppendTimeout/2
 	}

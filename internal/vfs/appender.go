@@ -13,6 +13,7 @@ import (
 
 // Shared appends hold no lock, so a node buffers them only under a meta.ClassAppender key. Each maintenance pass
 // publishes the appends or stores their loss, and then renews the key, or deletes it if there were none.
+// A sync also deletes it, because the key of a revoked node marks the file.
 
 const (
 	appenderPollInterval = 20 * time.Millisecond
@@ -63,17 +64,47 @@ func (s *session) maintainAppender(ctx context.Context, n *inode) {
 		return
 	}
 	var operation kv.Operation
+	if a.isActive.Swap(false) || !s.planUnregistration(n, &operation) {
+		operation.Put(meta.ClassAppender.Key(n.number, s.ID), nil)
+	}
+	s.commitAppenderKey(n, &operation)
+}
+
+// commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again.
+func (s *session) commitAppenderKey(n *inode, operation *kv.Operation) {
+	if _, err := s.Committer.Commit(operation); err != nil {
+		n.appends.registeredSession.Store(s)
+	}
+}
+
+// planUnregistration deletes the appender key, unless it stands for appends that operation does not publish, or for their
+// loss. It requires publishing, and the caller restores registeredSession if the commit fails.
+func (s *session) planUnregistration(n *inode, operation *kv.Operation) (isPlanned bool) {
+	a := &n.appends
 	a.mutex.Lock()
-	if key := meta.ClassAppender.Key(n.number, s.ID); a.isActive.Swap(false) || a.isPending.Load() {
-		operation.Put(key, nil)
-	} else {
-		operation.Delete(key)
-		a.registeredSession.Store(nil)
+	defer a.mutex.Unlock()
+	if isPlanned = len(a.data) == 0 && n.unstoredOutcome.Load() == nil && a.registeredSession.CompareAndSwap(s, nil); isPlanned {
+		operation.Delete(meta.ClassAppender.Key(n.number, s.ID))
 	}
-	a.mutex.Unlock()
-	if _, err := s.Committer.Commit(&operation); err != nil {
-		a.registeredSession.Store(s)
+	return isPlanned
+}
+
+// syncAppends publishes the appends and deletes the appender key, usually in one commit.
+func (s *session) syncAppends(ctx context.Context, n *inode) error {
+	a := &n.appends
+	a.syncCount.Add(1)
+	defer a.syncCount.Add(-1)
+	if err := s.publishAppends(ctx, n); err != nil || a.registeredSession.Load() != s || a.isPending.Load() {
+		return err
+	} else if err := a.publishing.Lock(ctx); err != nil {
+		return err
 	}
+	defer a.publishing.Unlock()
+	var operation kv.Operation
+	if s.planUnregistration(n, &operation) {
+		s.commitAppenderKey(n, &operation)
+	}
+	return nil
 }
 
 // waitForAppenders returns once the appends that other nodes buffered before the call are published, or the file is

@@ -104,6 +104,34 @@ func TestRenameFailsAfterTheDeathOfASharedAppender(t *testing.T) {
 	}
 }
 
+func TestDeathOfASharedAppenderMarksNoSyncedFile(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		delay        time.Duration
+		appendsAgain bool
+		expected     error
+	}{
+		"published by the sync":   {},
+		"published by its age":    {delay: 600 * time.Millisecond},
+		"appended after the sync": {appendsAgain: true, expected: vfs.ErrIncompleteFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				renamer := startNode(t, v, nil)
+				appender, partition := startPartitionableNode(t, v)
+				handle, _ := bufferSharedAppend(t, v, renamer, appender)
+				time.Sleep(testCase.delay)
+				if require.NoError(t, handle.Sync(t.Context())); testCase.appendsAgain {
+					require.NoError(t, handle.Write(t.Context(), 0, []byte("more"), vfs.WriteOptions{IsAppend: true}))
+				}
+				partition()
+				require.ErrorIs(t, renameLog(t, renamer), testCase.expected)
+			})
+		})
+	}
+}
+
 func TestFailedAllocateDoesNotMarkTheFile(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -217,7 +217,7 @@ func (s *session) markModified(record *meta.Inode, clearsPrivileges bool) {
 
 // sync publishes what this node has buffered for a file.
 func (s *session) sync(ctx context.Context, n *inode, release lockRelease) error {
-	if err := s.publishAppends(ctx, n); err != nil {
+	if err := s.syncAppends(ctx, n); err != nil {
 		return err
 	}
 	return s.syncBuffer(ctx, n, release)
@@ -257,7 +257,7 @@ func (s *session) newSyncTask() *syncTask {
 
 // syncInBackground is sync, except that the publication continues after ctx has ended.
 func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRelease) error {
-	if !n.hasUnpublishedWrites() {
+	if !n.hasUnpublishedWrites() && n.appends.registeredSession.Load() != s {
 		return nil
 	}
 	task, isPooled := s.idleSyncTasks.Get().(*syncTask)

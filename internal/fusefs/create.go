@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -44,14 +45,14 @@ func (s *Server) noteRetry(header *fuse.InHeader, status fuse.Status) {
 // whose attributes have a zero timeout, so it sends a GETATTR that returns only with the outcome.
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
 // create is synchronous. A caller without a thread id is recognized by the name.
-func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, requestGroups []uint32, out *fuse.CreateOut) fuse.Status {
 	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), nodeid.Entry{Parent: o.getInode(in.NodeId), Name: name}
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
 	if o.server.retryingThreads.Get(in.Pid) != nil || (in.Pid == 0 && o.conflictedNames.Get(key) != nil) {
-		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags)
+		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags, requestGroups)
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { markDuringRetry(&o.conflictedNames, key) })
 	}
@@ -63,14 +64,14 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 
 // createOrOpen opens the file that another node created since the kernel's lookup, unless flags has
 // O_EXCL. The kernel checks nothing on a file that it believes it has created, and has no retry left.
-func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, options vfs.OpenOptions, flags uint32) (*vfs.Handle, vfs.Attributes, error) {
+func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, options vfs.OpenOptions, flags uint32, requestGroups []uint32) (*vfs.Handle, vfs.Attributes, error) {
 	for {
 		handle, attributes, err := o.fs.Create(ctx, request, options)
 		if !errors.Is(err, syscall.EEXIST) || flags&syscall.O_EXCL != 0 {
 			return handle, attributes, err
 		}
 		if attributes, err = o.fs.Lookup(ctx, request.Parent, request.Name); err == nil {
-			err = checkAccess(&attributes, request.Caller, flags)
+			err = checkAccess(&attributes, request.Caller, flags, requestGroups)
 		}
 		if err == nil {
 			handle, err = o.fs.Open(ctx, attributes.Inode, options)
@@ -82,8 +83,8 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 }
 
 // checkAccess repeats the kernel's check of an open. For a caller whose groups it cannot read, it allows only what
-// any groups would allow.
-func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32) error {
+// any superset of requestGroups would allow.
+func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32, requestGroups []uint32) error {
 	required := [...]uint32{syscall.O_RDONLY: 4, syscall.O_WRONLY: 2, syscall.O_RDWR: 6, syscall.O_ACCMODE: 6}[flags&syscall.O_ACCMODE]
 	if flags&syscall.O_TRUNC != 0 {
 		required |= 2
@@ -97,7 +98,7 @@ func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32) error {
 	}
 	groups, areGroupsKnown := procinfo.Host.ListGroups(caller.PID)
 	credentials := fuse.Caller{Owner: fuse.Owner{Uid: caller.UID, Gid: caller.GID}, Pid: caller.PID}
-	if file.GrantsAccess(caller.UID, append(groups, caller.GID), !areGroupsKnown, required) ||
+	if file.GrantsAccess(caller.UID, slices.Concat(groups, requestGroups, []uint32{caller.GID}), !areGroupsKnown, required) ||
 		(isPrivileged(credentials, unix.CAP_DAC_OVERRIDE, file.UID) && (caller.UID == 0 || procinfo.Host.MapsGroup(caller.PID, file.GID))) {
 		return nil
 	}

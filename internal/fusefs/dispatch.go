@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"bytes"
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -36,6 +37,20 @@ func (e *exchange) takeName() string {
 	name, rest, _ := bytes.Cut(e.payload, []byte{0})
 	e.payload = rest
 	return string(name)
+}
+
+// decodeGroups decodes the FUSE_EXT_GROUPS extension, which follows the name of a CREATE. The kernel sends only the
+// parent directory's group, and only if that is a supplementary group of the caller.
+func (e *exchange) decodeGroups() []uint32 {
+	const groupsExtensionType = 32
+	if len(e.payload) == 0 {
+		return nil
+	}
+	var extension struct{ Size, Type, GroupCount, Group uint32 }
+	if _, err := binary.Decode(e.payload, binary.NativeEndian, &extension); err != nil || extension.Type != groupsExtensionType || extension.GroupCount == 0 {
+		return nil
+	}
+	return []uint32{extension.Group}
 }
 
 // makeResult makes the reply a zeroed structure.
@@ -96,7 +111,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	case transport.OpLink:
 		return o.Link(cancel, getArguments[fuse.LinkIn](e), e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpCreate:
-		return o.Create(cancel, getArguments[fuse.CreateIn](e), e.takeName(), makeResult[fuse.CreateOut](e))
+		return o.Create(cancel, getArguments[fuse.CreateIn](e), e.takeName(), e.decodeGroups(), makeResult[fuse.CreateOut](e))
 	case transport.OpTemporaryFile:
 		return o.Tmpfile(cancel, getArguments[fuse.CreateIn](e), makeResult[fuse.CreateOut](e))
 	case transport.OpOpen:

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -68,6 +69,25 @@ func TestLoserOfEqualRenamesWithoutReplacementGetsENOENT(t *testing.T) {
 	}
 }
 
+// raceCreates has each user open and remove one file of mode 0660 on its own mount. It returns the first EACCES, and permits no other error.
+func raceCreates(t *testing.T, directories []string, users []user) (denial error) {
+	// A default ACL of user::rwx, group::rwx and other::--- replaces the umask.
+	const defaultACL = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
+	require.NoError(t, unix.Setxattr(directories[0], "system.posix_acl_default", []byte(defaultACL), 0))
+	denials := errorRecorder{errno: unix.EACCES}
+	repeatConcurrently(t, len(users), func(worker int) error {
+		path := directories[worker] + "/lock"
+		return users[worker].runCall(func() error {
+			file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o660)
+			if err != nil {
+				return denials.filter(err)
+			}
+			return errors.Join(ignoreMissing(os.Remove(path)), file.Close())
+		})
+	})
+	return denials.getFirst()
+}
+
 func TestRacingCreatesOpenOneFile(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
@@ -75,19 +95,11 @@ func TestRacingCreatesOpenOneFile(t *testing.T) {
 
 	suite.RunOnAllMounts("for users of a supplementary group", func(t *testing.T, directories []string) {
 		require.NoError(t, errors.Join(os.Chown(directories[0], 0, projectGroup), unix.Chmod(directories[0], 0o2775)))
-		// A default ACL of user::rwx, group::rwx and other::--- replaces the umask.
-		const defaultACL = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
-		require.NoError(t, unix.Setxattr(directories[0], "system.posix_acl_default", []byte(defaultACL), 0))
-		repeatConcurrently(t, len(directories), func(worker int) error {
-			path := directories[worker] + "/lock"
-			return user{uid: 1001 + worker, gid: 1001 + worker, groups: []int{projectGroup}}.runCall(func() error {
-				file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o660)
-				if err != nil {
-					return err
-				}
-				return errors.Join(ignoreMissing(os.Remove(path)), file.Close())
-			})
-		})
+		users := make([]user, len(directories))
+		for index := range users {
+			users[index] = user{uid: 1001 + index, gid: 1001 + index, groups: []int{projectGroup}}
+		}
+		require.NoError(t, raceCreates(t, directories, users))
 	})
 
 	suite.RunOnAllMounts("and write to it without a deadlock", func(t *testing.T, directories []string) {
@@ -108,6 +120,28 @@ func TestRacingCreatesOpenOneFile(t *testing.T) {
 				return ignoreMissing(err)
 			}
 			return os.Remove(path)
+		})
+	})
+}
+
+// The kernel sends one supplementary group with a CREATE: that of the parent directory.
+func TestRacingCreatesUseSupplementaryGroups(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.RunOnAllMounts("the group of the directory", func(t *testing.T, directories []string) {
+			require.NoError(t, errors.Join(os.Chown(directories[0], 0, projectGroup), unix.Chmod(directories[0], 0o2775)))
+			require.NoError(t, raceCreates(t, directories, []user{owner, member}))
+		})
+
+		suite.RunOnAllMounts("another group", func(t *testing.T, directories []string) {
+			require.NoError(t, unix.Chmod(directories[0], 0o777))
+			groups := []int{owner.gid, member.gid}
+			if denial := raceCreates(t, directories, []user{{owner.uid, owner.gid, groups}, {member.uid, member.gid, groups}}); suite.HidesCallers {
+				knownbug.ExpectIntermittentFailure(t, denial)
+			} else {
+				require.NoError(t, denial)
+			}
 		})
 	})
 }

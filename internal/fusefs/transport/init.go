@@ -17,7 +17,7 @@ const (
 	// With ATOMIC_O_TRUNC, the kernel would set its size to 0 at a time after the OPEN that no request or lock reveals.
 	capabilities = fuse.CAP_INIT_EXT | fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_MAX_PAGES |
 		fuse.CAP_FLOCK_LOCKS | fuse.CAP_POSIX_LOCKS | fuse.CAP_POSIX_ACL | fuse.CAP_EXPLICIT_INVAL_DATA |
-		fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP
+		fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CREATE_SUPP_GROUP
 )
 
 // requiredCapabilities are the flags of INIT without which a mount would fail calls or give wrong results.

@@ -88,5 +88,26 @@ func TestRemovalThroughTheParentOfAMovedDirectoryKeepsTheOldFile(t *testing.T) {
 			require.ErrorIs(t, unix.Unlinkat(int(work.Fd()), "../file", 0), unix.ESTALE)
 			require.FileExists(t, b+"/old/file")
 		})
+
+		// A rename across directories holds the mount's rename mutex, without which the kernel moves no dentry.
+		suite.Run("moved beside local renames", func(t *testing.T, a, b string) {
+			source, target := testfs.MakeDirectory(t, a+"/incoming")+"/job", testfs.MakeDirectory(t, a+"/done")+"/job"
+			work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
+			for _, path := range []string{source, a + "/old/file", a + "/file"} {
+				testfs.WriteFile(t, path, "")
+			}
+			var unlinkErr error
+			testfs.RepeatDuring(t, func() error { return errors.Join(unix.Rename(source, target), unix.Rename(target, source)) }, func() error {
+				err := unix.Rename(b+"/old/work", b+"/work")
+				unlinkErr = unix.Unlinkat(int(work.Fd()), "../file", 0)
+				return err
+			})
+			if require.FileExists(t, b+"/old/file"); unlinkErr == nil {
+				require.NoFileExists(t, b+"/file")
+			} else {
+				require.ErrorIs(t, unlinkErr, unix.ESTALE)
+				require.FileExists(t, b+"/file")
+			}
+		})
 	})
 }

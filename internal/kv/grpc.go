@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/rawio"
+	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -53,13 +54,15 @@ type grpcBackend struct {
 
 // DialEndpoint returns a connection, established on first use, to one endpoint of config.
 func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
+	address, err := wire.ParseEndpoint(endpoint, config.TLS != nil)
+	if err != nil {
+		return nil, err
+	}
 	transport := insecure.NewCredentials()
 	if config.TLS != nil {
 		transport = credentials.NewTLS(config.TLS)
-	} else if strings.HasPrefix(endpoint, "https://") {
-		return nil, fmt.Errorf("store endpoint %q needs TLS, but no certificates are configured", endpoint)
 	}
-	return grpc.NewClient(targetScheme+GetAddress(endpoint),
+	return grpc.NewClient(targetScheme+address,
 		grpc.WithTransportCredentials(transport),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return rawio.Dial(ctx, address) }),
 		grpc.WithDisableRetry(),
@@ -72,11 +75,6 @@ func DialEndpoint(config Config, endpoint string) (*grpc.ClientConn, error) {
 			MinConnectTimeout: 2 * time.Second,
 		}),
 	)
-}
-
-// GetAddress returns the host and port of an endpoint.
-func GetAddress(endpoint string) string {
-	return strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://")
 }
 
 func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
@@ -92,7 +90,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 			return nil, err
 		}
 		backend.connections = append(backend.connections, connection)
-		backend.transports[connection] = newTransport(GetAddress(endpoint), config.TLS)
+		backend.transports[connection] = newTransport(getTargetAddress(connection), config.TLS)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()

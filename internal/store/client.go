@@ -62,12 +62,20 @@ type endpointStatus struct {
 	err      error
 }
 
-// FindLeader returns the endpoint that reports itself as the leader. It waits for an election. If the endpoints
+// FindLeader returns the address of the endpoint that reports itself as the leader. It waits for an election. If the endpoints
 // belong to several clusters, it uses only one that has most of them.
 func FindLeader(ctx context.Context, endpoints []string, tlsConfig *tls.Config) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWaitTimeout)
 	defer cancel()
-	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	var addresses []string
+	for _, endpoint := range endpoints {
+		address, err := wire.ParseEndpoint(endpoint, tlsConfig != nil)
+		if err != nil {
+			return "", err
+		}
+		addresses = append(addresses, address)
+	}
+	endpoints = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	answers := make(chan endpointStatus)
 	for _, endpoint := range endpoints {
 		go func() {

@@ -46,11 +46,7 @@ func Download(ctx context.Context, config kv.Config, reportStart func() error) (
 }
 
 func (i *Image) load(ctx context.Context, config kv.Config, reportStart func() error) error {
-	endpoints := make([]string, len(config.Endpoints))
-	for index, endpoint := range config.Endpoints {
-		endpoints[index] = kv.GetAddress(endpoint)
-	}
-	leader, err := store.FindLeader(ctx, endpoints, config.TLS)
+	leader, err := store.FindLeader(ctx, config.Endpoints, config.TLS)
 	if err != nil {
 		return err
 	}

@@ -77,6 +77,9 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if lastID >= meta.MaxIncarnation-skippedCount {
 		return fmt.Errorf("the volume has used %d of its %d incarnation ids, but a recovery skips %d", lastID, meta.MaxIncarnation, skippedCount)
 	}
+	if err := membership.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
+		return err
+	}
 	offline.LastIncarnation = lastID + skippedCount
 	offline.Volume.LastRecoveredIncarnation = offline.LastIncarnation
 	// Older nodes would ignore RecoveryID and the generation.

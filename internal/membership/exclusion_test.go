@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,5 +74,21 @@ func TestJoinSkipsTheDiskSlotOfAMember(t *testing.T) {
 		first := v.Join(v.NewConfig(nil, nil))
 		putKey(t, v, meta.ClassIncarnation.Key(), meta.EncodeCounter(first.ID+meta.MemberSlotCount-1, meta.FormatVersion), 0)
 		require.Equal(t, first.ID+meta.MemberSlotCount+1, v.Join(v.NewConfig(nil, nil)).ID)
+	})
+}
+
+func TestJoinThatWaitsForTheLockOfAKilledCommandKeepsItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		config := v.NewConfig(nil, nil)
+		config.Fence = &memdisk.Port{Disk: v.Disk, OnAttach: func(uint64) {
+			// An election restarts the lock's TTL, so the wait can exceed it.
+			lease, err := v.Client.GrantLease(t.Context(), 2*meta.OfflineLockTTL)
+			require.NoError(t, err)
+			putKey(t, v, meta.ClassOfflineLock.Key(), []byte("test"), lease)
+		}}
+		member := v.Join(config)
+		time.Sleep(meta.OfflineLockTTL)
+		require.NoError(t, member.Lifetime.Err())
 	})
 }

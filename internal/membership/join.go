@@ -187,13 +187,6 @@ func (i *Incarnation) register(ctx context.Context) error {
 	if err := CheckNotRestored(ctx, i.Client, i.Disk, i.volume); err != nil {
 		return err
 	}
-	i.leases.term = i.Client.GetTerm()
-	lease, err := i.Client.GrantLease(ctx, leaseTTL)
-	if err != nil {
-		return err
-	}
-	i.leases.joinLease = lease
-	i.leases.set(lease)
 	for tried := new(meta.VolumeState); ; {
 		state, err := readVolume(ctx, i.Client, i.volume)
 		switch {
@@ -206,7 +199,13 @@ func (i *Incarnation) register(ctx context.Context) error {
 		default:
 			return kv.ErrConflict
 		}
-		if err = markUnrecordedAppends(ctx, i.Client, state); err == nil {
+		err = MarkUnrecordedAppends(ctx, i.Client, state.Volume, func(ctx context.Context, operation *kv.Operation) error {
+			state.RequireUnchanged(operation)
+			operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+			_, err := i.Client.Apply(ctx, operation)
+			return err
+		})
+		if err == nil {
 			err = i.commitJoin(ctx, state)
 		}
 		if !errors.Is(err, kv.ErrConflict) {
@@ -215,9 +214,26 @@ func (i *Incarnation) register(ctx context.Context) error {
 	}
 }
 
+// refreshJoinLease grants or renews the first lease. No heartbeat runs yet, so it follows every wait of the join.
+func (i *Incarnation) refreshJoinLease(ctx context.Context) error {
+	if i.leases.joinLease != 0 {
+		return i.Client.RenewLease(ctx, i.leases.joinLease)
+	}
+	i.leases.term = i.Client.GetTerm()
+	lease, err := i.Client.GrantLease(ctx, leaseTTL)
+	if err == nil {
+		i.leases.joinLease = lease
+		i.leases.set(lease)
+	}
+	return err
+}
+
 // commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a revoked
 // member: the tombstone key stops it until its lease is revoked.
 func (i *Incarnation) commitJoin(ctx context.Context, state *meta.VolumeState) error {
+	if err := i.refreshJoinLease(ctx); err != nil {
+		return err
+	}
 	memberKey := meta.ClassMember.Key(i.ID)
 	var operation kv.Operation
 	state.RequireUnchanged(&operation)

@@ -47,10 +47,10 @@ func planUpgrade(operation *kv.Operation, state *meta.VolumeState) error {
 	return err
 }
 
-// markUnrecordedAppends precedes the upgrade of version 1, whose nodes buffer shared appends without a meta.ClassAppender key.
-// It gives each file whose gate is open such a key for incarnation 0, which is revoked.
-func markUnrecordedAppends(ctx context.Context, client *kv.Client, state *meta.VolumeState) error {
-	if state.Volume.FormatVersion > 1 {
+// MarkUnrecordedAppends precedes the upgrade of version 1, whose nodes buffer shared appends without a meta.ClassAppender key.
+// It gives each file whose gate is open such a key for incarnation 0, which is revoked. commit must fail if the volume has a member.
+func MarkUnrecordedAppends(ctx context.Context, client *kv.Client, volume meta.Volume, commit func(context.Context, *kv.Operation) error) error {
+	if volume.FormatVersion > 1 {
 		return nil
 	}
 	for gate, err := range client.Scan(ctx, meta.ClassAppendGate.GetSpan()) {
@@ -58,10 +58,8 @@ func markUnrecordedAppends(ctx context.Context, client *kv.Client, state *meta.V
 			return err
 		}
 		var operation kv.Operation
-		state.RequireUnchanged(&operation)
-		operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 		operation.Put(meta.ClassAppender.Key(meta.GetKeyNumber(gate.Key, 0), 0), nil)
-		if _, err := client.Apply(ctx, &operation); err != nil {
+		if err := commit(ctx, &operation); err != nil {
 			return err
 		}
 	}

@@ -6,24 +6,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
 func TestUpgradeOfVersion1RecordsAnAppenderForEachOpenGate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const inode = 7
-		v := formatVersion1(t)
-		var operation kv.Operation
-		operation.Put(meta.ClassAppendGate.Key(inode), nil)
-		_, err := v.Client.Apply(t.Context(), &operation)
-		require.NoError(t, err)
-		member, err := membership.Join(t.Context(), v.NewConfig(nil, nil), v.Volume)
+		joined, recovered := formatVersion1(t), formatVersion1(t)
+		volumes := map[string]*memvolume.Volume{"join": joined, "recover": recovered}
+		for _, v := range volumes {
+			putKey(t, v, meta.ClassAppendGate.Key(inode), nil, 0)
+		}
+		member, err := membership.Join(t.Context(), joined.NewConfig(nil, nil), joined.Volume)
 		require.NoError(t, err)
 		require.NoError(t, member.Close(t.Context()))
-		appender, err := v.Client.ReadKey(t.Context(), meta.ClassAppender.Key(inode, 0))
-		require.NoError(t, err)
-		require.True(t, appender.Exists())
+		require.NoError(t, admin.RecoverVolume(t.Context(), recovered.NewConfig(nil, nil)))
+		for name, v := range volumes {
+			appender, err := v.Client.ReadKey(t.Context(), meta.ClassAppender.Key(inode, 0))
+			require.NoError(t, err)
+			require.True(t, appender.Exists(), name)
+		}
 	})
 }

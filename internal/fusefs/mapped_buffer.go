@@ -145,7 +145,7 @@ func storeAndVerify(thread uint32, address uint64, data []byte) error {
 			return nil // The caller then counts as hidden.
 		} else if err != nil {
 			return syscall.EFAULT
-		} else if bytes.Equal(data, procinfo.ReadArray[byte](procinfo.Host, thread, address, uint64(len(data)))) {
+		} else if bytes.Equal(data, procinfo.Host.ReadWritableMemory(thread, address, uint64(len(data)))) {
 			return nil
 		}
 	}

@@ -94,6 +94,7 @@ type FileSystem struct {
 	writablePageFileCount atomic.Int64
 	writableFillCount     atomic.Uint64
 	runningFillCount      atomic.Int32
+	stalledFillCount      atomic.Int32
 	lostBufferCount       atomic.Uint64
 
 	lifetime context.Context

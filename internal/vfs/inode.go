@@ -51,9 +51,10 @@ type inode struct {
 	lockRetryAt    atomic.Int64
 
 	mutex wait.Mutex
-	// These four are written under mutex.
+	// These five are written under mutex. lockGeneration also advances with each transaction that edits the record.
 	mode           atomic.Uint32
 	lockGeneration atomic.Uint64
+	releaseCount   atomic.Uint64
 	lockedAt       atomic.Int64
 	bufferedSince  atomic.Int64
 	// Guarded by mutex, and valid only while a lock is held.

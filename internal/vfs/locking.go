@@ -44,6 +44,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 	case previous != unlocked && mode == unlocked:
 		s.lockCount.Add(-1)
 		n.lockGeneration.Add(1)
+		n.releaseCount.Add(1)
 		n.refilledPages = nil
 		s.dropExtentBlocks(n)
 		n.freshReadCount.Store(0)

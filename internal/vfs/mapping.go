@@ -118,6 +118,7 @@ func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
 		return err
 	}
 	defer n.fillMutex.Unlock()
+	defer s.fs.startFillWait()()
 	if n.open.countWriters() == 0 {
 		if err := s.lockShared(ctx, n); err != nil || (n.getMode() == shared && n.open.countWriters() == 0) {
 			return err

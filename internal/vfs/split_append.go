@@ -15,6 +15,8 @@ const (
 	// splitAppendTimeout is how long a release waits for the end of a call. It is below the deadline for a recall, and
 	// outlasts a page fault of the caller that waits for the fence of a dead node.
 	splitAppendTimeout = 20 * time.Second
+	// fillStallTimeout is how long a page fill waits for its lock before overwrites stop keeping theirs.
+	fillStallTimeout = 250 * time.Millisecond
 	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
 	// maxPieceNotificationDelay is how long the notification for a piece of unknown length may block a release.
@@ -43,9 +45,12 @@ type splitAppend struct {
 	// nextOffset is the kernel's offset of the next piece, and size is the file's size before it.
 	nextOffset, size uint64
 	remainingBytes   uint64
-	lockGeneration   uint64
+	releaseCount     uint64
+	// modifyTimeAtRelease is 0 unless the lock was released before the next piece.
+	modifyTimeAtRelease int64
 	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
+	isAppend      bool
 }
 
 // continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
@@ -74,7 +79,7 @@ func (n *inode) isPieceDue() bool {
 // isAwaitingPiece reports whether the exclusive lock must be kept for the rest of a write.
 func (s *session) isAwaitingPiece(n *inode) bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && pending.lockGeneration == n.lockGeneration.Load()
+	return pending != nil && pending.releaseCount == n.releaseCount.Load()
 }
 
 // GetLockedSize returns the file's size with this node's buffered writes, if the node holds the exclusive lock.
@@ -126,7 +131,8 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	if remainingBytes > length {
 		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, lockGeneration: n.lockGeneration.Load(), mayBeComplete: remainingBytes == UnboundedLength,
+			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
+			mayBeComplete: remainingBytes == UnboundedLength,
 		}
 	}
 	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
@@ -141,7 +147,7 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	if isAppend {
 		return a.size != n.getWorkingRecord().Size
 	}
-	return !a.mayBeComplete && a.lockGeneration != n.lockGeneration.Load()
+	return !a.mayBeComplete && a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
 }
 
 // syncWrite makes a synchronous write durable. A subscriber's refresh can need the lock that is kept for the next piece, so
@@ -170,14 +176,36 @@ func (s *session) syncWrite(h *Handle) error {
 	return h.getFailure()
 }
 
-// lockInodeForRelease is lockInodeWithoutPages at an instant between two write calls.
+// startFillWait counts a page fill as stalled from fillStallTimeout after the call until finish.
+func (fs *FileSystem) startFillWait() (finish func()) {
+	timer := time.AfterFunc(fillStallTimeout, func() { fs.stalledFillCount.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			fs.stalledFillCount.Add(-1)
+		}
+	}
+}
+
+// lockInodeForRelease is lockInodeWithoutPages at an instant between two write calls. It does not wait for an overwrite that
+// makes no progress beside a stalled fill, which can be that of its buffer and wait for the recalling node's own split write.
 func (s *session) lockInodeForRelease(n *inode) error {
+	var previous *splitAppend
+	var progressTime time.Duration
 	for start, isProbing := s.Now(), false; ; {
 		if err := s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
 		pending := n.open.splitAppend.Load()
-		if pending == nil || s.Now() >= start+splitAppendTimeout {
+		if pending == nil {
+			return nil
+		} else if pending != previous {
+			previous, progressTime = pending, s.Now()
+		}
+		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
+		if mayBeDeadlocked || s.Now() >= start+splitAppendTimeout {
+			released := *pending
+			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime
+			n.open.splitAppend.CompareAndSwap(pending, &released)
 			return nil
 		}
 		if n.mutex.Unlock(); !isProbing && (pending.mayBeComplete || s.Now() >= start+pieceDelay) {

@@ -79,3 +79,16 @@ func TestDirectReadIntoAMappingEndsWithinItsSubmission(t *testing.T) {
 		})
 	})
 }
+
+func TestReadIntoAMappingWithoutReadPermission(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("PROT_WRITE", func(t *testing.T, a, b string) {
+		expected := testfs.GenerateBytes(1, 100*kib)
+		testfs.WriteFile(t, a+"/input", expected)
+		testfs.WriteFile(t, a+"/output", make([]byte, len(expected)))
+		mapping := testfs.MapFile(t, testfs.OpenFile(t, a+"/output", unix.O_RDWR), len(expected), unix.MAP_SHARED)
+		require.NoError(t, unix.Mprotect(mapping, unix.PROT_WRITE))
+		requireTransfer(t, transferByPread, transfer{file: testfs.OpenFile(t, a+"/input", unix.O_RDONLY), buffer: mapping})
+		testfs.RequireContent(t, b+"/output", expected)
+	})
+}

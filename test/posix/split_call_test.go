@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -132,4 +133,49 @@ func TestAppendThatWaitsForADeadNodeStaysWhole(t *testing.T) {
 		return err
 	})
 	require.Equal(t, 2*mib+len(mapping), length)
+}
+
+// crossedWriterSource writes zeros and then a mapping of the other writer's file in one call. Threads would share an mmap lock.
+var crossedWriterSource = fmt.Sprintf(`my ($index, $length, $barrier_directory, $directory) = @ARGV; my $other_index = 1 - $index;
+sysopen(my $input, "$directory/$other_index", 0) or die "open: $!";
+sysopen(my $output, "$directory/$index", %d) or die "open: $!";
+my ($zeros, $address) = ("\0" x $length, syscall(%d, 0, 0 + $length, 1, 1, fileno $input, 0));
+my $vector = pack("PQQQ", $zeros, $length, $address, $length);
+mkdir "$barrier_directory/$index";
+select(undef, undef, undef, 0.001) until -e "$barrier_directory/$other_index";
+my $written_bytes = syscall(%d, fileno $output, $vector, 2, 0 + $length, 0);
+$written_bytes == 2 * $length or die "pwritev returned $written_bytes";`, unix.O_WRONLY|unix.O_DSYNC, unix.SYS_MMAP, unix.SYS_PWRITEV)
+
+func TestLargeWritesAreNotCutWithoutAnotherWriter(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	suite.RunWithTimeout("beside the local removal of hard links", func(t *testing.T, a, _ string) {
+		const linkCount, bufferCount = 100, 1024
+		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY)
+		require.NoError(t, repeatCall(linkCount, func(index int) error { return os.Link(a+"/f", fmt.Sprint(a, "/", index)) }))
+		runBesideLoad(t, func() error {
+			return repeatCall(linkCount, func(index int) error { return os.Remove(fmt.Sprint(a, "/", index)) })
+		}, func() error {
+			if length, err := unix.Pwritev(int(file.Fd()), slices.Repeat([][]byte{[]byte("x")}, bufferCount), 0); length != bufferCount {
+				return errors.Join(err, fmt.Errorf("wrote %d of %d bytes", length, bufferCount))
+			}
+			return nil
+		})
+	})
+	suite.RunWithTimeout("from mappings of each other's file", func(t *testing.T, a, b string) {
+		testfs.SkipWithoutPrograms(t, "perl")
+		const length = 4 * mib
+		testfs.WriteFile(t, a+"/0", testfs.GenerateBytes(0, length))
+		testfs.WriteFile(t, a+"/1", testfs.GenerateBytes(1, length))
+		start, barrierDirectory := time.Now(), t.TempDir()
+		testfs.RunConcurrently(t, 2, func(index int) error {
+			command := exec.CommandContext(t.Context(), "perl", "-e", crossedWriterSource, fmt.Sprint(index), fmt.Sprint(length), barrierDirectory, []string{a, b}[index])
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+		require.Less(t, time.Since(start), 19*time.Second, "only the timeout of 20 s ended the deadlock")
+		testfs.RequireContent(t, b+"/0", slices.Concat(testfs.GenerateBytes(0, length), make([]byte, length), testfs.GenerateBytes(1, length)))
+	})
 }

@@ -27,6 +27,23 @@ func WriteMemory(thread uint32, address uint64, data []byte) error {
 	return err
 }
 
+// ReadWritableMemory is ReadArray for bytes whose mapping can lack PROT_READ, which only the mem file ignores.
+func (r *Reader) ReadWritableMemory(thread uint32, address, length uint64) []byte {
+	if data := ReadArray[byte](r, thread, address, length); data != nil {
+		return data
+	}
+	descriptor, err := unix.Open(r.getThreadPath(thread, "mem"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	data := make([]byte, length)
+	if readLength, _ := unix.Pread(descriptor, data, int64(address)); readLength < len(data) {
+		return nil
+	}
+	return data
+}
+
 // ReadArray returns count elements from the memory of thread, or nil if they are not readable. Element must
 // contain no pointer.
 func ReadArray[Element any](r *Reader, thread uint32, address, count uint64) []Element {

@@ -25,7 +25,7 @@ const (
 // commandLineOnlyFlags are never read from the environment or the configuration file, where a forgotten
 // setting could destroy data.
 var commandLineOnlyFlags = []string{
-	"force", "repair", "accept-data-loss", "trust-data", "fence-skip-reset", "user", "group", "bytes", "inodes", "help", "version", configFlagName,
+	"force", "assume-fenced", "repair", "accept-data-loss", "trust-data", "fence-skip-reset", "user", "group", "bytes", "inodes", "help", "version", configFlagName,
 }
 
 // volumeAddressFlags name a volume explicitly; --dir is the alternative. Whichever of the two is on the

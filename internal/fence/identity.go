@@ -30,6 +30,12 @@ func decodeIdentity[Target fmt.Stringer](method string, identity Identity) (Targ
 	return record.Target, nil
 }
 
+// HasFileLock reports whether the Writer holds a lock on the disk file for as long as it can write.
+func (identity Identity) HasFileLock() bool {
+	_, err := decodeIdentity[fileTarget](MethodFile, identity)
+	return err == nil
+}
+
 // IsReusable reports whether later incarnations of the node have the same identity, so that a late
 // fence cuts them off too.
 func (identity Identity) IsReusable() bool {

@@ -51,11 +51,7 @@ func RestoreLostMembers(ctx context.Context, config Config) error {
 		return err
 	}
 	generation, _ := meta.DecodeNumber(pair.Value) // A counter that does not decode counts as 0.
-	slots := volume.DecodeMemberSlots(blocks)
-	for _, slot := range slots {
-		if slot.Generation <= generation || hasSuccessor(slot, slots) {
-			continue
-		}
+	for _, slot := range selectOpenSlots(volume.DecodeMemberSlots(blocks), generation) {
 		var operation kv.Operation
 		operation.RequireRevision(meta.ClassGeneration.Key(), pair.ModRevision)
 		operation.RequireRevision(meta.ClassMember.Key(slot.Incarnation), 0)
@@ -66,6 +62,21 @@ func RestoreLostMembers(ctx context.Context, config Config) error {
 		}
 	}
 	return nil
+}
+
+// ReadOpenSlots returns the slots of the nodes that joined after generation, and whose end the disk does not record.
+func ReadOpenSlots(ctx context.Context, device DiskReader, volume meta.Volume, generation uint64) ([]meta.MemberSlot, error) {
+	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	if err != nil {
+		return nil, err
+	}
+	return selectOpenSlots(volume.DecodeMemberSlots(blocks), generation), nil
+}
+
+func selectOpenSlots(slots []meta.MemberSlot, generation uint64) []meta.MemberSlot {
+	return slices.DeleteFunc(slices.Clone(slots), func(slot meta.MemberSlot) bool {
+		return slot.Generation <= generation || hasSuccessor(slot, slots)
+	})
 }
 
 // hasSuccessor reports whether a later incarnation has reused the fence identity of slot, which requires its end.

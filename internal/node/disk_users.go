@@ -17,8 +17,8 @@ import (
 const stampWatchTime = 3 * membership.GenerationInterval
 
 // checkDiskUnused refuses a disk that is in use under another volume name in this store, or through another
-// store. Without the file fence, nodes of another store show only by their generation stamps.
-func checkDiskUnused(ctx context.Context, store kv.Config, client *kv.Client, device *disk.Device) error {
+// store. Without the file fence, nodes of another store show only by their generation stamps and member slots.
+func checkDiskUnused(ctx context.Context, config FormatConfig, client *kv.Client, device *disk.Device) error {
 	// Each writer under the file fence locks one byte of the disk file.
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	if err := unix.FcntlFlock(uintptr(device.Descriptor()), unix.F_OFD_GETLK, &lock); err != nil {
@@ -34,12 +34,36 @@ func checkDiskUnused(ctx context.Context, store kv.Config, client *kv.Client, de
 	if err != nil {
 		return err
 	}
+	store, generation := config.Store, uint64(0)
 	for _, store.Volume = range names {
-		if err := checkOtherVolume(ctx, store, superblock); err != nil {
+		storedGeneration, err := checkOtherVolume(ctx, store, superblock)
+		if err != nil {
 			return fmt.Errorf("disk %q belongs to volume %q: %w", device.Path(), store.Volume, err)
 		}
+		generation = max(generation, storedGeneration)
 	}
-	return checkStampsIdle(ctx, device, meta.Volume{UUID: superblock.UUID})
+	volume := meta.Volume{UUID: superblock.UUID}
+	if err := checkStampsIdle(ctx, device, volume); err != nil || config.AssumesFenced {
+		return err
+	}
+	return checkNoUnknownMembers(ctx, device, volume, generation)
+}
+
+// checkNoUnknownMembers fails if the disk records a node that joined after generation, the last that the store has.
+// Such a node writes no stamps while it is paused or cannot reach its own store.
+func checkNoUnknownMembers(ctx context.Context, device *disk.Device, volume meta.Volume, generation uint64) error {
+	slots, err := membership.ReadOpenSlots(ctx, device, volume, generation)
+	var nodeNames []string
+	for _, slot := range slots {
+		if !slot.FenceIdentity.HasFileLock() {
+			nodeNames = append(nodeNames, slot.NodeName)
+		}
+	}
+	if len(nodeNames) == 0 {
+		return err
+	}
+	return fmt.Errorf("disk %q records nodes %q, which have not unmounted it and are unknown to this key store; unmount them, or pass --assume-fenced if they are stopped or fenced",
+		device.Path(), nodeNames)
 }
 
 // checkStampsIdle fails if the coordinator of volume stamps the disk within stampWatchTime.
@@ -57,18 +81,23 @@ func checkStampsIdle(ctx context.Context, device *disk.Device, volume meta.Volum
 	return err
 }
 
-func checkOtherVolume(ctx context.Context, store kv.Config, superblock disk.Superblock) error {
+// checkOtherVolume fails if store.Volume is the volume of superblock and has members. generation is 0 for any other volume.
+func checkOtherVolume(ctx context.Context, store kv.Config, superblock disk.Superblock) (generation uint64, err error) {
 	client, err := kv.Connect(ctx, store)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer client.Close()
 	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if volume, err := meta.DecodeVolume(pair); err != nil || volume.UUID != superblock.UUID {
-		return nil
+		return 0, nil
 	}
-	return checkNoMembers(ctx, client)
+	if pair, err = client.ReadKey(ctx, meta.ClassGeneration.Key()); err != nil {
+		return 0, err
+	}
+	generation, _ = meta.DecodeNumber(pair.Value) // A counter that does not decode counts as 0.
+	return generation, checkNoMembers(ctx, client)
 }

@@ -20,6 +20,8 @@ type FormatConfig struct {
 	Disk  string
 	// Force allows the loss of what the disk holds, and of a volume of the same name in the store.
 	Force bool
+	// AssumesFenced ignores the nodes that only the disk records.
+	AssumesFenced bool
 }
 
 // Format creates an empty volume whose root belongs to the calling user. It refuses while the volume
@@ -47,7 +49,7 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 			return err
 		}
 	}
-	if err := checkDiskUnused(ctx, config.Store, client, device); err != nil {
+	if err := checkDiskUnused(ctx, config, client, device); err != nil {
 		return err
 	}
 	if err := eraseVolume(ctx, client); err != nil {

@@ -1,32 +1,65 @@
 package fencing
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 )
 
-func TestFormatThroughAnotherStoreDoesNotShareTheDisk(t *testing.T) {
+// mountBesideAnotherStore starts a node. runFormat runs format --force on its disk through a second store.
+func mountBesideAnotherStore(t *testing.T) (node *harness.Process, mount, diskPath string, runFormat func(flags ...string) harness.Result) {
 	server := startNBDServer(t)
 	startStore := func() string {
 		return "--endpoints=" + harness.StartCluster(t, harness.Options{Replicas: 1, StoreOnly: true}).GetState().Endpoints[0]
 	}
 	endpoints, otherEndpoints, mount := startStore(), startStore(), harness.CreateDirectory(t)
 	harness.Run(t, "format", endpoints, "--disk", server.diskPath).RequireSuccess(t)
-	node := harness.StartProcess(t, nil, append([]string{"mount", mount, endpoints}, server.getFlags("a", "nbd://"+server.exportAddresses["a"])...)...)
+	node = harness.StartProcess(t, nil, append([]string{"mount", mount, endpoints}, server.getFlags("a", "nbd://"+server.exportAddresses["a"])...)...)
 	harness.WaitUntil(t, "the mount serves", func() bool { return strings.Contains(node.ReadLog(), "serving") })
+	return node, mount, server.diskPath, func(flags ...string) harness.Result {
+		return harness.Run(t, append([]string{"format", "--force", otherEndpoints, "--disk", server.diskPath}, flags...)...)
+	}
+}
 
-	harness.Run(t, "format", "--force", otherEndpoints, "--disk", server.diskPath).RequireFailure(t, "mounted through another key store")
+func TestFormatThroughAnotherStoreDoesNotShareTheDisk(t *testing.T) {
+	node, mount, _, runFormat := mountBesideAnotherStore(t)
+	runFormat().RequireFailure(t, "mounted through another key store")
 	require.NoError(t, os.WriteFile(mount+"/file", []byte("data"), 0o600))
 
-	// A paused node writes no stamps, so it must notice the format itself.
+	// A paused node writes no stamps, so only its slot shows it. After a wrong --assume-fenced it must notice the format itself.
 	node.Pause()
-	harness.Run(t, "format", "--force", otherEndpoints, "--disk", server.diskPath).RequireSuccess(t)
+	runFormat().RequireFailure(t, `records nodes ["a"]`)
+	runFormat("--assume-fenced").RequireSuccess(t)
 	node.Resume()
 	harness.WaitUntil(t, "the node notices the format", func() bool { return strings.Contains(node.ReadLog(), "the disk was formatted again") })
 	require.Error(t, os.WriteFile(mount+"/file", []byte("data"), 0o600))
+}
+
+func TestFormatThroughAnotherStoreSucceedsAfterAnUnmount(t *testing.T) {
+	node, _, _, runFormat := mountBesideAnotherStore(t)
+	node.Terminate()
+	runFormat().RequireSuccess(t)
+}
+
+// Nodes of 0.4 and earlier write no member slot.
+func TestKnownBugFormatMissesAPausedNodeWithoutASlot(t *testing.T) {
+	node, _, diskPath, runFormat := mountBesideAnotherStore(t)
+	node.Pause()
+	defer node.Resume()
+	file, err := os.OpenFile(diskPath, os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, meta.MemberSlotsLength), meta.MemberSlotsOffset)
+	require.NoError(t, errors.Join(err, file.Close()))
+	var violation error
+	if runFormat().ExitCode == 0 {
+		violation = errors.New("format --force has erased the disk of a paused node that is not fenced")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

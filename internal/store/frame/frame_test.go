@@ -296,6 +296,7 @@ func TestProtocolViolationsEndOnlyTheirConnection(t *testing.T) {
 	}
 	violations := map[string][]byte{
 		"a frame of call 7 has invalid flags 0x1 for length 0":       {0, 0, 7, 1, flagHasMore, 12: 0},
+		"a frame of call 7 has invalid flags 0x3 for length 0":       {0, 0, 7, 1, 2 | flagHasMore, 12: 0},
 		"a fragment of call 2 arrived before the last one of call 1": append(buildFragment(1), buildFragment(2)...),
 		"call id 3 is still in use":                                  bytes.Repeat(Message{Kind: KindTxn, Argument: sendLargeResponse}.AppendFrames(nil, 3), 2),
 		errPeerNotReading.Error():                                    bytes.Repeat(Message{Kind: KindTxn, Argument: sendFullFrame}.AppendFrames(nil, 0), 4*MaxCalls),

@@ -45,14 +45,14 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 	if err != nil {
 		return fsck.Report{}, err
 	}
-	if err := verifySnapshot(ctx, config.Client, reader); err != nil {
-		return fsck.Report{}, err
-	}
 	offline, err := startRecovery(ctx, config, "snapshot restore")
 	if err != nil {
 		return fsck.Report{}, err
 	}
 	defer offline.Close(ctx)
+	if err := verifySnapshot(ctx, config.Client, reader); err != nil {
+		return fsck.Report{}, err
+	}
 	r := &restorer{client: config.Client, offline: offline, progress: options.Progress}
 	if err := r.prepareVolume(ctx, config, reader); err != nil {
 		return fsck.Report{}, err

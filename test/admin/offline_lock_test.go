@@ -144,3 +144,49 @@ func TestRestoredStoreRefusesChangesUntilRecover(t *testing.T) {
 	cluster.Run("snapshot", "create", "hourly").RequireSuccess(t)
 	cluster.Run("store", "backup", backup).RequireSuccess(t)
 }
+
+func TestMigrateFailsIfANodeJoinsAfterItsLockHasExpired(t *testing.T) {
+	t.Parallel()
+	cluster, targetEndpoint := startSmallCluster(t, ""), testvolume.StartStore(t, "")[0]
+	cluster.GetNode(0).Terminate()
+	// The first offline commit retires the source, after the copy.
+	migration, release := startUntilPut(t, cluster, meta.ClassCommitToken, "migrate", "--to-endpoints", targetEndpoint)
+	migration.Pause()
+	cluster.Up()
+	writeFile(t, cluster.GetMount(0, "late"), heldContent)
+	cluster.GetNode(0).Terminate()
+	release()
+	migration.Resume()
+	migration.WaitForExit()
+	require.Contains(t, migration.ReadLog(), "a node joined the volume")
+	harness.Run(t, "mount", harness.CreateDirectory(t), "--endpoints", targetEndpoint, "--disk", cluster.GetState().Disk).RequireFailure(t, "'leasefs migrate'")
+	cluster.Up()
+	requireContent(t, cluster.GetMount(0, "late"), heldContent)
+}
+
+func TestRestoreLocksTheVolumeBeforeItReadsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, "")
+	cluster.Run("snapshot", "create", "saved").RequireSuccess(t)
+	cluster.GetNode(0).Terminate()
+	storeProxy, flags := startProxy(t, cluster)
+	var hasLock, hasLockedRead, hasUnlockedRead atomic.Bool
+	prefix := kv.GetVolumePrefix("")
+	storeProxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		for _, operation := range request.Success {
+			switch read := operation.GetRequestRange(); {
+			case string(operation.GetRequestPut().GetKey()) == prefix+meta.ClassOfflineLock.Key():
+				hasLock.Store(true)
+			case !bytes.HasPrefix(read.GetKey(), []byte(prefix+meta.ClassSnapshotSegment.Key())) || read.GetKeysOnly() || read.GetCountOnly():
+			case hasLock.Load():
+				hasLockedRead.Store(true)
+			default:
+				hasUnlockedRead.Store(true)
+			}
+		}
+		return send(ctx)
+	})
+	harness.Run(t, append([]string{"snapshot", "restore", "saved"}, flags...)...).RequireSuccess(t)
+	require.True(t, hasLockedRead.Load())
+	require.False(t, hasUnlockedRead.Load())
+}

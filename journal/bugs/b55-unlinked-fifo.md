@@ -6,3 +6,4 @@
 - **Fix:** the GETATTR of a reclaimed inode other than a regular file or directory is answered from the kernel's own copy, with no links.
 - **Tests:** `TestDescriptorWithoutAnOpenSurvivesAnUnlink`.
 - **Open:** an `O_PATH` descriptor of a regular file still gives ESTALE, in the same test. The kernel's size can predate another node's `close`, so that reply could be wrong.
+- **Failed attempt:** the same reply for regular files. `fstat` then returned the size 1 for a file that another node had closed with 5 bytes.

@@ -7,3 +7,5 @@
 - **Tests:** `TestACLOfAFileUnderANewNameIsCurrent`. The script passes.
 - **Open:** a watch belongs to one node id. A directory gets another after a remote rename, and as the victim of a repeated `rmdir`. Without those ids, lookups fail
   with ESTALE or the wrong directory is marked as removed (`TestDirectoryAfterItsUseByAnotherNode`).
+- **Failed attempt:** keeping the node id after a remote rename. The watch got its `IN_CREATE`, but beside local renames 470 of 3,526 `stat` calls
+  of a moving directory failed with ESTALE (0 of 3,088 with new ids).

@@ -174,6 +174,23 @@ func TestRacesThatOutlastTheKernelsRetry(t *testing.T) {
 			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
 		})
 
+		suite.Run("open of a republished file beside lookups of its temporary name", func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/file", "")
+			violations := errorRecorder{errno: unix.ESTALE}
+			repeatConcurrently(t, 6, func(worker int) error {
+				switch worker {
+				case 0:
+					return errors.Join(os.WriteFile(a+"/temporary", []byte("data"), 0o644), unix.Rename(a+"/temporary", a+"/file"))
+				case 1:
+					return errors.Join(unix.Mkdir(b+"/other", 0o755), unix.Rmdir(b+"/other"))
+				case 2, 3:
+					return ignoreMissing(unix.Access(b+"/temporary", unix.F_OK))
+				}
+				return violations.filter(testfs.TryOpen(b+"/file", unix.O_RDONLY))
+			})
+			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+		})
+
 		suite.RunOnAllMounts("equal renames without replacement", func(t *testing.T, directories []string) {
 			violations := errorRecorder{errno: unix.EEXIST}
 			for index := range 100 {

@@ -40,9 +40,9 @@ func (c *condition) waitUntilOver() {
 
 // injector is the state of the faults that do not belong to one node.
 type injector struct {
-	rareLoss, frequentLoss condition
-	pauses                 pauseSchedule
-	hadDisruption          atomic.Bool
+	rareLoss, frequentLoss      condition
+	pauses                      pauseSchedule
+	hadDisruption, hadFullStore atomic.Bool
 }
 
 // fault is injected by a function that returns when the fault is over.
@@ -74,6 +74,7 @@ var faults = []fault{
 	{"statement pauses across a fence", true, func(n *node, duration time.Duration) { n.pauseStatements(duration, true) }},
 	{"statement pauses across a rejoin", true, func(n *node, _ time.Duration) { n.pauseStatements(2*time.Second, true) }},
 	{"store quota", true, func(n *node, duration time.Duration) {
+		n.hadFullStore.Store(true)
 		n.store.SetFull(true)
 		time.Sleep(duration)
 		n.store.SetFull(false)

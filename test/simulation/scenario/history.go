@@ -22,6 +22,7 @@ type history struct {
 	mutex          sync.Mutex
 	nameOperations []*model.NameOperation
 	fileOperations map[uint64][]*model.FileOperation
+	writers        map[uint64]fileWriters
 	// roundEndTasks complete the records of the round's failed calls.
 	roundEndTasks []func()
 }
@@ -120,6 +121,7 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 		return interrupted
 	case errors.Is(err, memdisk.ErrInjected) || (errno == syscall.ENOSPC && o.isVolumeSmall) || errors.Is(err, kv.ErrStoreFull):
 	case errors.Is(err, vfs.ErrIncompleteFile) && o.mayHaveLostWrites():
+		o.addRoundEndTask(func() { o.checkMark(err) })
 	case errno == syscall.EFBIG && slices.Contains(o.offsets, meta.MaxFileSize):
 	default:
 		o.addRoundEndTask(func() {

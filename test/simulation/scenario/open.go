@@ -61,6 +61,9 @@ func (c *client) openPath() *openFile {
 func (c *client) openInode(inode uint64, options vfs.OpenOptions) *openFile {
 	f := &openFile{origin: c.current.getOrigin(), inode: inode, isWritable: options.IsWritable}
 	var interval model.Interval
+	if options.IsWritable {
+		c.addWriter(inode, f.origin, false)
+	}
 	if options.Truncates {
 		defer f.kernel.startLocalChange()()
 	}
@@ -110,6 +113,7 @@ func (c *client) createFile(path model.Path) *openFile {
 		return nil
 	}
 	f.inode, c.files = inode, append(c.files, f)
+	c.addWriter(inode, f.origin, true)
 	if c.random.DrawBool(0.3) && !c.updateChangeTime(f, options.PID) {
 		c.closeFile(f)
 		return nil

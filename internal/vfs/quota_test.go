@@ -241,6 +241,24 @@ func TestBlocksOfSnapshotsDoNotReduceTheReserve(t *testing.T) {
 	}
 }
 
+func TestUnlinkedBlocksOfSnapshotsDoNotReduceTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 100), t.Context()
+		fs := startNode(t, v, nil)
+		handle, _ := createFile(t, fs, "held")
+		require.NoError(t, handle.Write(ctx, 0, make([]byte, 2*areaBytes), synchronousWrite))
+		handle.Close()
+		createSnapshot(t, v)
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "held", false))
+		time.Sleep(time.Minute)
+
+		handle, _ = createUserFile(t, fs, "user")
+		require.EqualValues(t, 97*areaBytes, writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC))
+		handle, _ = createFile(t, fs, "root")
+		require.NoError(t, handle.Write(ctx, 0, make([]byte, areaBytes), synchronousWrite))
+	})
+}
+
 // The kernel locks the directory during a create, so a wait would stall other users.
 func TestCreateAtTheInodeLimitWaitsForNoReclamation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

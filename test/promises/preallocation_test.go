@@ -32,9 +32,13 @@ func createPartlyWrittenPreallocation(t *testing.T) (*harness.Cluster, *os.File)
 }
 
 func fillUnreservedSpace(t *testing.T, cluster *harness.Cluster) {
-	filler := testfs.OpenFile(t, cluster.GetMount(0, "filler"), unix.O_WRONLY|unix.O_CREAT)
+	writeUntilENOSPC(t, testfs.OpenFile(t, cluster.GetMount(0, "filler"), unix.O_WRONLY|unix.O_CREAT))
+}
+
+// writeUntilENOSPC requires that a limit refuses a write, and that the earlier ones are saved.
+func writeUntilENOSPC(t *testing.T, filler *os.File) {
 	var err error
-	for data := make([]byte, 256*testfs.KiB); err == nil; {
+	for data := make([]byte, meta.ChunkSize); err == nil; {
 		_, err = filler.Write(data)
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)

@@ -1,0 +1,82 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestByteLimitBoundsConcurrentStoresToManyMappings(t *testing.T) {
+	t.Parallel()
+	const fileCount, size, maxBytes = 32, 4 * testfs.MiB, 21 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	cluster.Run("quota", "set", "--user", fmt.Sprint(os.Geteuid()), "--bytes", "4MiB").RequireSuccess(t)
+	files, mappings := make([]*os.File, fileCount), make([][]byte, fileCount)
+	for index := range files {
+		files[index] = testfs.OpenFile(t, cluster.GetMount(0, fmt.Sprint(index)), unix.O_RDWR|unix.O_CREAT)
+		require.NoError(t, files[index].Truncate(size))
+		mappings[index] = testfs.MapFile(t, files[index], size, unix.MAP_SHARED)
+	}
+	data := testfs.GenerateBytes(1, 64*testfs.KiB)
+	testfs.RunConcurrently(t, fileCount, func(index int) error {
+		for destination := range slices.Chunk(mappings[index], len(data)) {
+			if err := testfs.CopyInKernel(destination, data); errors.Is(err, unix.EFAULT) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	var storedBytes int64
+	for _, file := range files {
+		require.NoError(t, file.Sync())
+		storedBytes += testfs.GetDescriptorStat(t, file).Blocks * 512
+	}
+	var violation error
+	if storedBytes > maxBytes {
+		violation = fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxBytes)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+func TestAppendsToChunksOfASnapshotLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	const fileCount, userID, diskBytes = 8, 1000, 64 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: diskBytes})
+	files := make([]*os.File, fileCount+1)
+	for index := range files {
+		files[index] = testfs.OpenFile(t, cluster.GetMount(0, fmt.Sprint(index)), unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+		require.NoError(t, files[index].Chown(userID, userID))
+	}
+	filler, files := files[0], files[1:]
+	appendAndSync := func(file *os.File, length int) error {
+		_, err := file.Write(make([]byte, length))
+		return errors.Join(err, file.Sync())
+	}
+	for _, file := range files {
+		require.NoError(t, appendAndSync(file, 63*testfs.KiB))
+	}
+	cluster.Run("snapshot", "create", "held").RequireSuccess(t)
+	writeUntilENOSPC(t, filler)
+	for _, file := range files {
+		if err := appendAndSync(file, 1); err != nil {
+			require.ErrorIs(t, err, unix.ENOSPC)
+		}
+	}
+	err := os.WriteFile(cluster.GetMount(0, "root"), make([]byte, diskBytes/200), 0o600)
+	if err != nil {
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+	knownbug.ExpectFailure(t, err)
+}

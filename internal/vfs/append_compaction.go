@@ -27,6 +27,11 @@ const (
 	sharedAppendTimeout     = 2 * time.Second
 	// compactionReadBlocks bounds the memory of one disk read.
 	compactionReadBlocks = 2048
+	// compactionSpaceShare is the inverse of the share of the free blocks that one compaction takes. Several nodes can
+	// compact a file at once, and the count of free blocks omits the latest allocations.
+	compactionSpaceShare = 4
+	// maxCompactionFailures bounds the consecutive ENOSPC results of compactions for which the volume has free blocks.
+	maxCompactionFailures = 4
 )
 
 // startAppendCompaction compacts a file's appends in the background, and ends shared append mode once they stop.
@@ -74,7 +79,7 @@ func (s *session) closeGate(n *inode) error {
 
 // endSharedAppend returns once all appends to a file are compacted, and its remembered record is recent.
 func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
-	for {
+	for failureCount := 0; ; {
 		v, err := s.fs.readView(ctx, n, 0, 0)
 		if err != nil || !v.record.SharedAppend {
 			return err
@@ -88,7 +93,11 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 		if errors.Is(err, syscall.ENOSPC) {
 			if latest, readErr := s.fs.readView(ctx, n, 0, 0); readErr == nil && latest.record.Revision != v.record.Revision {
 				continue // Another node's compaction has used the free blocks.
+			} else if failureCount++; failureCount < maxCompactionFailures && s.hasSpaceForCompaction(ctx, v) {
+				continue // Another compaction has allocated them, or its node owns their area.
 			}
+		} else {
+			failureCount = 0
 		}
 		if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
@@ -143,8 +152,8 @@ func (s *session) compactAppends(ctx context.Context, n *inode) (*view, error) {
 	return v, s.commitRecord(n, b.Record, &operation)
 }
 
-// selectFittingAppends returns the oldest appends of v whose compaction fits the free blocks, but at least one.
-// Each step frees the space for the next.
+// selectFittingAppends returns the oldest appends of v whose compaction fits its share of the free blocks, but at
+// least one. Each step frees the space for the next.
 func (s *session) selectFittingAppends(ctx context.Context, v *view) ([]meta.Append, error) {
 	if len(v.appends) <= 1 || !s.quotas.HasLimits() { // A nearly full volume has a limit.
 		return v.appends, nil
@@ -155,11 +164,18 @@ func (s *session) selectFittingAppends(ctx context.Context, v *view) ([]meta.App
 		for _, chunk := range appended.Chunks {
 			length += int(chunk.ValidLength)
 		}
-		if index > 0 && usage.UsedBlocks+meta.CountBlocks(length) > usage.TotalBlocks {
+		if index > 0 && usage.UsedBlocks+compactionSpaceShare*meta.CountBlocks(length) > usage.TotalBlocks {
 			return v.appends[:index], err
 		}
 	}
 	return v.appends, err
+}
+
+// hasSpaceForCompaction reports whether the free blocks of the volume suffice for the oldest append of v.
+func (s *session) hasSpaceForCompaction(ctx context.Context, v *view) bool {
+	usage, err := s.fs.GetUsage(ctx)
+	return err == nil && len(v.appends) > 0 &&
+		usage.UsedBlocks+meta.CountBlocks(int(v.record.Size%meta.ChunkSize+v.appends[0].CountBytes())) <= usage.TotalBlocks
 }
 
 // countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.

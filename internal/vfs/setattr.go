@@ -78,6 +78,11 @@ func (s *session) waitForBufferSpace(ctx context.Context, n *inode, change Attri
 		blockCount = n.buffer.CountUnallocatedBlocks()
 	}
 	n.mutex.Unlock()
+	return s.waitForPublicationSpace(ctx, blockCount)
+}
+
+// waitForPublicationSpace fails only if ctx ends before blockCount blocks are free, or known to be unavailable.
+func (s *session) waitForPublicationSpace(ctx context.Context, blockCount uint64) error {
 	if s.allocator.WaitForBlockedAllocations(ctx) != nil || s.allocator.WaitForSpace(ctx, blockCount, s.Now()) != nil {
 		return ctx.Err() // The publication reports any other error to the writers.
 	}

@@ -44,6 +44,21 @@ func TestWriteWaitsForThePinOfAClosedFile(t *testing.T) {
 
 func TestChmodThatWaitsForSpaceCanBeInterrupted(t *testing.T) {
 	t.Parallel()
+	requireInterruptibleSpaceWait(t, func(ctx context.Context, fs *vfs.FileSystem, number uint64, caller vfs.Caller) error {
+		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Caller: caller, Mode: new(uint32(0o604))})
+		return err
+	})
+}
+
+func TestUnlinkThatWaitsForSpaceCanBeInterrupted(t *testing.T) {
+	t.Parallel()
+	requireInterruptibleSpaceWait(t, func(ctx context.Context, fs *vfs.FileSystem, _ uint64, _ vfs.Caller) error {
+		return fs.Remove(ctx, meta.RootInode, "file", false)
+	})
+}
+
+// requireInterruptibleSpaceWait calls changeFile for "file", whose buffered write cannot get a block for 20 s.
+func requireInterruptibleSpaceWait(t *testing.T, changeFile func(context.Context, *vfs.FileSystem, uint64, vfs.Caller) error) {
 	synctest.Test(t, func(t *testing.T) {
 		v, caller := memvolume.Format(t, 16), vfs.Caller{PID: 7}
 		fs := startNode(t, v, nil)
@@ -64,7 +79,7 @@ func TestChmodThatWaitsForSpaceCanBeInterrupted(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		start := time.Now()
-		_, err = fs.SetAttributes(ctx, attributes.Inode, vfs.AttributeChange{Caller: caller, Mode: new(uint32(0o604))})
+		err = changeFile(ctx, fs, attributes.Inode, caller)
 		require.Less(t, time.Since(start), time.Second)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NoError(t, handle.Sync(t.Context()))
@@ -97,4 +112,45 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 		require.Zero(t, v.CountKeys(meta.ClassAppend))
 		require.NoError(t, openFile(t, other, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite))
 	})
+}
+
+// The merged usage omits the latest allocations, so it overstates the space for a compaction. The background
+// compaction can still take the free blocks from a write; see TestWritesUseFreeSpaceBesideACompaction.
+func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
+	t.Parallel()
+	const roundCount, maxFailureCount = 8, 5
+	failureCount := 0
+	for range roundCount {
+		synctest.Test(t, func(t *testing.T) {
+			v, ctx := memvolume.Format(t, 8), t.Context()
+			a, firstDevice := startCountingNode(t, v)
+			b, secondDevice := startCountingNode(t, v)
+			firstDevice.latency, secondDevice.latency = time.Minute, time.Minute // This delays the compaction.
+			spare, _ := createFile(t, a, "spare")
+			require.NoError(t, spare.Write(ctx, 0, make([]byte, 5*meta.ChunkSize), synchronousWrite))
+			spare.Close()
+			first, number := createFile(t, a, "log")
+			appenders := []*vfs.Handle{first, openFile(t, b, number, writable)}
+			var err error
+			for index := 0; err == nil; index++ {
+				err = appenders[index%2].Write(ctx, 0, make([]byte, 30_001), synchronousAppend)
+			}
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			synctest.Wait()
+			firstDevice.latency, secondDevice.latency = 0, 0
+			time.Sleep(2 * time.Minute)
+			require.Greater(t, v.CountKeys(meta.ClassAppend), 20)
+			require.NoError(t, a.Remove(ctx, meta.RootInode, "spare", false))
+			time.Sleep(2 * time.Second)
+			created, _ := createFile(t, a, "new")
+			if err := created.Write(ctx, 0, make([]byte, meta.ChunkSize), synchronousWrite); err != nil {
+				require.ErrorIs(t, err, syscall.ENOSPC)
+			}
+			if err := openFile(t, a, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite); err != nil {
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				failureCount++
+			}
+		})
+	}
+	require.LessOrEqual(t, failureCount, maxFailureCount)
 }

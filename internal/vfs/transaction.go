@@ -210,6 +210,9 @@ func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
 	records := t.editedBuffer[:len(inodes)]
 	for index, n := range inodes {
 		if n.buffer != nil {
+			if err := t.session.waitForPublicationSpace(t.ctx, n.buffer.CountUnallocatedBlocks()); err != nil {
+				return nil, err
+			}
 			_ = t.session.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
 		}
 		record, err := t.requireUnlocked(n)

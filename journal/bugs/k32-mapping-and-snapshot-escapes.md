@@ -6,4 +6,4 @@
 - **Fix.** Fills of holes use a credit. At its end the node drops those pages in the background and reads the exact usage; a fill that waited for the drop could deadlock. Charging fills as writes would refuse mere loads. Held blocks count against the volume.
 - **Test.** `TestByteLimitBoundsMappedStoresAndAllowsSendfile`, `TestBlocksOfSnapshotsDoNotReduceTheReserve`.
 - **Cost.** An owner with a limit faults the pages of sparse files in again after each credit, of at least 8 MiB.
-- **Open.** Fills of other files continue during a drop: 32 threads stored 55 to 73 MiB under a limit of 4 MiB. A write that only extends a held chunk within its reserved or stored blocks is not charged, so each partly filled chunk can take 64 KiB of the reserve for each snapshot. Charging it was built first, and [refused writes inside preallocations](new-write-in-preallocation-refused.md). `TestByteLimitBoundsConcurrentStoresToManyMappings` and `TestAppendsToChunksOfASnapshotLeaveTheReserve` are expected to fail.
+- **Open.** Fills of other files continue during a drop: 32 threads stored 55 to 77 MiB under a limit of 4 MiB. A write that only extends a held chunk within its reserved or stored blocks is not charged, so each partly filled chunk can take 64 KiB of the reserve for each snapshot. Charging it was built first, and [refused writes inside preallocations](new-write-in-preallocation-refused.md). `TestByteLimitBoundsConcurrentStoresToManyMappings` and `TestAppendsToChunksOfASnapshotLeaveTheReserve` are expected to fail.

@@ -3,6 +3,6 @@
 - **Found by** the independent test of known bugs.
 - **Symptom.** On a full volume whose fence failed, the process stayed for over 100 s after SIGKILL.
 - **Cause.** The call publishes the file's buffer, and a publication cannot be interrupted.
-- **Fix.** It first waits for the buffer's blocks, before it has had an effect.
-- **Test.** `TestChmodThatWaitsForSpaceCanBeInterrupted`.
-- **Open.** Another writer can take those blocks between the wait and the publication. The earlier hangs of 100 s and 216 s remain untraced.
+- **Fix.** It first waits for the buffer's blocks, before it has had an effect. So does each transaction that publishes a buffer, such as `unlink` or `setxattr`.
+- **Test.** `TestChmodThatWaitsForSpaceCanBeInterrupted`, `TestUnlinkThatWaitsForSpaceCanBeInterrupted`.
+- **Open.** Another writer can take those blocks between the wait and the publication, which was never observed. The earlier hangs of 100 s and 216 s remain untraced.

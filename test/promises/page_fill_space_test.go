@@ -52,9 +52,31 @@ func compareSendfileWithRead(t *testing.T, path string) error {
 	return nil
 }
 
+func TestWritesUseFreeSpaceBesideACompaction(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 32 * testfs.MiB})
+	testfs.WriteFile(t, cluster.GetMount(0, "spare"), make([]byte, 256*testfs.KiB))
+	testfs.WriteFile(t, cluster.GetMount(0, "padding"), make([]byte, 29*testfs.MiB))
+	fillVolumeWithSharedLog(t, cluster)
+	require.NoError(t, os.Remove(cluster.GetMount(0, "spare")))
+	var violation error
+	for _, name := range []string{"new", "log"} {
+		if _, err := testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC).Write(make([]byte, 64*testfs.KiB)); err != nil {
+			require.ErrorIs(t, err, unix.ENOSPC)
+			violation = err
+		}
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
 func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 16 * testfs.MiB})
+	fillVolumeWithSharedLog(t, cluster)
+	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
+}
+
+func fillVolumeWithSharedLog(t *testing.T, cluster *harness.Cluster) {
 	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
 	testfs.RunConcurrently(t, 2, func(index int) error {
 		file, err := os.OpenFile(cluster.GetMount(index, "log"), unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC, 0)
@@ -70,7 +92,6 @@ func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 		}
 		return err
 	})
-	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
 }
 
 func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -10,7 +11,8 @@ import (
 )
 
 // pageLockTimeout is how long a fill waits for a call that will change the kernel's size, and that may be waiting for the
-// lock of its page. Until the next refresh, a splice can then return the padding of that page. No data is lost.
+// lock of its page. A splice would return the padding of that page, so its fill then fails with EINTR. Any other is
+// answered, because the error would be SIGBUS. No data is lost.
 const pageLockTimeout = 500 * time.Millisecond
 
 // fillSizeCheck makes the kernel's size agree with the file's for one fill; see kernel_size.go.
@@ -20,6 +22,8 @@ type fillSizeCheck struct {
 	// end is that of the fill.
 	end         uint64
 	isReadahead bool
+	// needsPadding means that only the refusal of a splice remains to be ruled out, which sets allowsPadding.
+	needsPadding, allowsPadding bool
 	// kernel is nil until isOpened, and if the file cannot be reached.
 	kernel   KernelSize
 	isOpened bool
@@ -52,13 +56,20 @@ func (c *fillSizeCheck) measureReplyWait(reply *attributeReply) time.Duration {
 	return c.session.Now() - c.replyWaitStart
 }
 
+// tryAllowPadding reports whether the fill may be answered under too large a size after waitTime.
+func (c *fillSizeCheck) tryAllowPadding(waitTime time.Duration) bool {
+	isExpired := waitTime >= pageLockTimeout
+	c.needsPadding = isExpired && !c.allowsPadding
+	return isExpired && c.allowsPadding
+}
+
 // isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
 	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
 	// A write waits for the node's running stats, which may be waiting for this page. It then drops the pages beyond their limit.
 	mayOutgrowPage := c.end > size && n.getPendingWriteEnd() > size
-	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && c.measureWait() < pageLockTimeout; c.isAwaitingWrite {
+	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && !c.tryAllowPadding(c.measureWait()); c.isAwaitingWrite {
 		return false
 	} else if !mayOutgrowPage && n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
 		return true
@@ -67,9 +78,10 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	}
 	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
 	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
-	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected &&
-		(c.measureReplyWait(reply) < pageLockTimeout || !reply.mayBeDroppingPages(kernelSize)) {
-		return false
+	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected {
+		if waitTime := c.measureReplyWait(reply); !reply.mayBeDroppingPages(kernelSize) || !c.tryAllowPadding(waitTime) {
+			return false
+		}
 	}
 	if mayOutgrowPage || limit < min(size, c.end) {
 		pages.sizeLimit.Store(min(limit, size, pages.sizeLimit.Load()))
@@ -83,6 +95,11 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 	s, n := c.session, c.inode
 	switch {
+	case c.needsPadding && isSpliceFill(ctx):
+		return syscall.EINTR
+	case c.needsPadding:
+		c.needsPadding, c.allowsPadding = false, true
+		return ctx.Err()
 	case !c.isAwaitingWrite && !c.isOpened:
 		c.kernel, c.isOpened = s.openKernelSize(ctx, n), true
 		return ctx.Err()

@@ -187,7 +187,7 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 		return err
 	}
 	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number})
-	if isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool); isSet && isLimitError(err) && isSplice() {
+	if isLimitError(err) && isSpliceFill(ctx) {
 		return nil
 	}
 	return err
@@ -198,6 +198,11 @@ type spliceCheckKey struct{}
 // WithSpliceCheck returns a context for ReadPages, under which no limit refuses a fill if isSplice reports true.
 func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context {
 	return context.WithValue(ctx, spliceCheckKey{}, isSplice)
+}
+
+func isSpliceFill(ctx context.Context) bool {
+	isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool)
+	return isSet && isSplice()
 }
 
 func isLimitError(err error) bool {

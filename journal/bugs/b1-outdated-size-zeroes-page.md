@@ -25,8 +25,9 @@
 
 A splice can still return padding. None of these cases saves it.
 
-- The kernel ignores a smaller size during a `fallocate` without `FALLOC_FL_KEEP_SIZE`, which waits for the fill of a page that it zeroes. After 500 ms the node answers that
-  fill under the size from before another node's truncation. `TestSendfileBesideZeroRangeAndRemoteTruncation` shows it. The same timeout applies to an append
+- The kernel ignores a smaller size during a `fallocate` without `FALLOC_FL_KEEP_SIZE`, which waits for the fill of a page that it zeroes. After 500 ms the node fails that
+  fill with `EINTR` if it comes from a splice. A page fault would get `SIGBUS`, so its fill and that of a hidden caller are answered under the size from before another
+  node's truncation. `TestSendfileBesideZeroRangeAndRemoteTruncation` requires the first, and expects the failure for hidden callers. The same timeout applies to an append
   whose offset predates a truncation.
 - `filemap_splice_read` reads the size after it has taken a page. If the thread is preempted in between, an append can drop the page and raise the size.
   This comes from reading Linux 6.12.124. `TestMixedPageCacheLoad` would record it, and never has.

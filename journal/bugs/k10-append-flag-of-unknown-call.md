@@ -10,3 +10,5 @@
 - **Cost:** a hidden caller's or io_uring's ordinary write at exactly the old size fails once after another node has changed the size. Those io_uring appends no longer use shared append mode.
 - **Open:** `RWF_NOAPPEND` of an unknown call is ignored (expected failure in the first test). From reading, a refresh that the kernel applies between the start of a write and the node's read of its size
   still hides the append. Refusing every recently replaced size was rejected, because it fails ordinary overwrites of a database's newest page.
+- **Failed attempt:** refusing an unknown call on an `O_APPEND` descriptor whose offset is not the kernel's size catches `RWF_NOAPPEND`. It also refuses ordinary appends,
+  because a refresh changes that size while they run: `TestAsynchronousAppendsStayWhole` failed in 3 of 4 cases.

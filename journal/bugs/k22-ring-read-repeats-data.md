@@ -7,3 +7,5 @@
 - **Test:** `TestRingReadsIntoManyBuffersEndWithTheFile`.
 - **Cost:** on kernels with the defect, each short read reads `/proc` once.
 - **Open:** a hidden caller's entries are not readable, so its read still repeats data. The test expects that failure.
+- **Rejected attempt:** taking any read that follows a short read and a POLL for the continuation passes that test. From reading, another read of the same batch
+  would then get `EINTR`, and the real continuation would repeat data also for small reads, which work today.

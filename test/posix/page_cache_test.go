@@ -96,9 +96,13 @@ func TestWritebackKeepsOtherChangesToItsPage(t *testing.T) {
 }
 
 // The kernel ignores every smaller size during a fallocate without FALLOC_FL_KEEP_SIZE, and ends that call only after the
-// fill of the zeroed page (fuse_file_fallocate). So the node has to answer that fill under the size from before the truncation.
+// fill of the zeroed page (fuse_file_fallocate). The node refuses that fill only if it sees that the caller is a splice.
 func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
-	testfs.NewSuite(t, 2).RunWithTimeout("the last page", func(t *testing.T, a, b string) {
+	testfs.RunWithVisibleAndHiddenCallers(t, addZeroRangeCase)
+}
+
+func addZeroRangeCase(suite *testfs.Suite) {
+	suite.RunWithTimeout("the last page", func(t *testing.T, a, b string) {
 		const headerBytes = 64
 		content := bytes.Repeat([]byte("x"), 2000)
 		testfs.WriteFile(t, a+"/f", content)
@@ -106,11 +110,22 @@ func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
 		var padding paddingCheck
 		runBesideLoad(t, func() error {
 			return repeatCall(15, func(int) error {
+				if padding.getViolation() != nil {
+					return nil
+				}
 				return errors.Join(writer.Truncate(1000), ignoreLength(writer.WriteAt(content[1000:], 1000)), writer.Sync())
 			})
 		}, func() error {
 			return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, headerBytes)
-		}, func() error { return padding.checkSplice(file, headerBytes) })
+		}, func() error {
+			if err := padding.checkSplice(file, headerBytes); !errors.Is(err, unix.EINTR) {
+				return err
+			}
+			return nil
+		})
+		if !suite.HidesCallers {
+			require.NoError(t, padding.getViolation())
+		}
 		knownbug.ExpectIntermittentFailure(t, padding.getViolation())
 		testfs.RequireContent(t, b+"/f", append(make([]byte, headerBytes), content[headerBytes:]...))
 	})

@@ -30,6 +30,8 @@ type kernelAttributes struct {
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
+	// truncationAnswered is closed when the reply to the latest truncating SETATTR is ready. It is nil before the first.
+	truncationAnswered atomic.Pointer[chan struct{}]
 	// shrinkCount advances before each reply that can lower the size.
 	shrinkCount atomic.Uint32
 	size        sizeTracking

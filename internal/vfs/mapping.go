@@ -177,6 +177,9 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 		})
 		if err == nil && n.getMode() == exclusive {
 			err = s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
+			if isRelease := n.released.Load() != nil && dropped == pageset.RangeFrom(0); err == nil && isRelease && n.kernel.truncationAnswered.Load() != nil {
+				err = s.waitForSuspendedWriteback(ctx, n)
+			}
 		}
 		if err == nil {
 			err = s.lockInode(ctx, n)

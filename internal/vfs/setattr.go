@@ -32,6 +32,11 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
+	if change.Size != nil {
+		answered := make(chan struct{})
+		n.kernel.truncationAnswered.Store(&answered)
+		defer close(answered)
+	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}

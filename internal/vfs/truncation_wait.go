@@ -43,3 +43,25 @@ func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
 	}
 	return nil
 }
+
+// suspendedWritebackTimeout ends a release's wait for a truncation that may be waiting for that release.
+const suspendedWritebackTimeout = time.Second
+
+// waitForSuspendedWriteback is Kernel.WaitForWriteback for the pages that a running truncation keeps in the kernel's queue. On
+// Linux 6.12 those are already clean, so no invalidation waits for them. One that misses the release fails with errStalePage.
+func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error {
+	k := &n.kernel
+	if answered := k.truncationAnswered.Load(); answered != nil {
+		select {
+		case <-*answered:
+		case <-time.After(suspendedWritebackTimeout):
+		}
+	}
+	if reply := k.lastReply.Load(); reply != nil && reply.kind == truncationReply {
+		// After it has resumed writeback, the call can wait for the page of a suspended fill.
+		limited, cancel := context.WithTimeout(ctx, maxTruncationDelay)
+		defer cancel()
+		_ = s.waitForAttributeReply(limited, n, k.subscription.getOpener())
+	}
+	return s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
+}

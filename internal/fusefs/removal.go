@@ -45,7 +45,8 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 				options.Victim = o.server.directories.FindInode(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})
 			}
 		default:
-			if victim, refusal := pending.GetRefusal(c.Scope); refusal != nil {
+			kernelVictims := o.server.directories.ListInodes(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})
+			if victim, refusal := pending.GetRefusal(c, kernelVictims); refusal != nil {
 				// The victim has its usual node id. If it has moved since, the call takes place at the dry run.
 				options.Victim = victim
 				if err := r.apply(ctx, c.Scope, options); !errors.Is(err, vfs.ErrRebound) {

@@ -2,6 +2,7 @@ package retry
 
 import (
 	"context"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -42,10 +43,15 @@ func (p *Pending) CanRemove(ctx context.Context, entry vfs.Name, inode uint64) b
 	return check.err == nil
 }
 
-// GetRefusal returns the victim and the error of the last CanRemove, if that was for scope and reported false.
-func (p *Pending) GetRefusal(scope vfs.Scope) (victim uint64, err error) {
-	if check := p.lastDryRun.Load(); check != nil && check.scope == scope {
-		return check.inode, check.err
+// GetRefusal returns the victim and the error of the last CanRemove, if that was for c and reported false. A caller without a
+// thread id can find the dry run of an earlier call, whose inode is not in kernelVictims, or that of another kind of removal.
+func (p *Pending) GetRefusal(c Change, kernelVictims []uint64) (victim uint64, err error) {
+	check := p.lastDryRun.Load()
+	switch {
+	case check == nil || check.err == nil || check.scope != c.Scope || (c.Header.Pid == 0 && !slices.Contains(kernelVictims, check.inode)):
+		return 0, nil
+	case p.opcode != c.Header.Opcode:
+		return check.inode, vfs.ErrRebound // The call has not used its own retry.
 	}
-	return 0, nil
+	return check.inode, check.err
 }

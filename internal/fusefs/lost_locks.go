@@ -134,9 +134,6 @@ func isChange(r transport.Request) bool {
 	switch r.GetHeader().Opcode {
 	case transport.OpWrite:
 		return !isWriteback(r)
-	case transport.OpRead: // A store to a mapping begins with a fill.
-		in := transport.CastPrefix[fuse.ReadIn](r)
-		return in.ReadFlags&fuse.READ_LOCKOWNER == 0 && in.Flags&syscall.O_ACCMODE != syscall.O_RDONLY
 	case transport.OpOpen:
 		return transport.CastPrefix[fuse.OpenIn](r).Flags&syscall.O_TRUNC != 0
 	case transport.OpSetAttributes, transport.OpSetXattr, transport.OpRemoveXattr, transport.OpFallocate,
@@ -145,6 +142,14 @@ func isChange(r transport.Request) bool {
 		return true
 	}
 	return false
+}
+
+// withFillAdmission treats a fill through a writable descriptor as a change, because a store to a mapping begins with one.
+func (o *operations) withFillAdmission(ctx context.Context, in *fuse.ReadIn) context.Context {
+	if in.Flags&syscall.O_ACCMODE == syscall.O_RDONLY {
+		return ctx
+	}
+	return vfs.WithFillAdmission(ctx, func(ctx context.Context) (vfs.Admission, error) { return o.admitChange(ctx, &in.InHeader) })
 }
 
 // admitChange fails if the caller may rely on a lost lock. The admission must be ended in any case.

@@ -1,11 +1,16 @@
 package applications
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -46,4 +51,28 @@ func TestSQLiteCommitSurvivesACrashBesideAnotherConnection(t *testing.T) {
 	require.Empty(t, writer.Execute("UPDATE results SET version = 'new';"))
 	cluster.GetNode(0).Kill()
 	require.Equal(t, "new", reader.Execute("SELECT version FROM results;"))
+}
+
+// SQLite ignores the error of the unlock that publishes its index, and then reports the commit.
+func TestSQLiteReportsNoCommitThatACrashHasLost(t *testing.T) {
+	t.Parallel()
+	cluster, _, reader := connectInWALMode(t)
+	const insertRows = `yes "INSERT INTO other VALUES (1); SELECT 'committed';" | head -n 5000 | sqlite3 -bail test.db 2>/dev/null || true`
+	var output string
+	testfs.RunConcurrently(t, 2, func(index int) (err error) {
+		if index == 0 {
+			output, err = testfs.TryScript(t.Context(), t.TempDir(), `cd "$1" || exit 0; `+insertRows, cluster.GetMount(0))
+			return err
+		}
+		time.Sleep(time.Second)
+		cluster.GetNode(0).Kill()
+		return nil
+	})
+	rowCount, err := strconv.Atoi(reader.Execute("SELECT count(*) FROM other;"))
+	require.NoError(t, err)
+	var violation error
+	if commitCount := strings.Count(output, "committed"); rowCount < commitCount {
+		violation = fmt.Errorf("%d rows remain of %d reported commits", rowCount, commitCount)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -60,6 +61,23 @@ func TestHolderOfALostLockCannotMapAFileForWriting(t *testing.T) {
 	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_RDWR})
 	require.False(t, holder.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")}), "the store")
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved")
+}
+
+func TestNodeThatLosesALockRejoinsDuringAPageFault(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
+	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	mapper := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	writer := testfs.OpenInProcess(t, cluster.GetMount(2, "data"), unix.O_WRONLY)
+	writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("other")})
+	cluster.GetNode(2).Kill()
+	mapper.Start(testfs.Call{Operation: testfs.Store, Data: []byte("store")})
+	mapper.RequireBlocked(500 * time.Millisecond)
+	fenceLockHolder(t, cluster, "lock")
+	mapper.WaitResult()
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "store")
 }
 
 func TestHolderOfALockOfAKilledNodeChangesNothing(t *testing.T) {

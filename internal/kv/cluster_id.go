@@ -29,11 +29,16 @@ func countClusters(probes map[*grpc.ClientConn]probe) wire.EndpointClusters {
 }
 
 // selectOwnProbe is selectProbe for the endpoints of the client's cluster. Before the first route, that is the one
-// that the endpoints agree on.
+// that the endpoints agree on. A failed probe does not erase an endpoint's cluster ID, which would resolve a conflict at random.
 func (b *grpcBackend) selectOwnProbe(probes map[*grpc.ClientConn]probe) (best probe, isConfirmed bool, err error) {
 	clusterID := b.clusterID
 	if clusterID == 0 {
-		if clusterID, err = countClusters(probes).SelectCluster(len(b.connections)); err != nil {
+		for connection, answer := range probes {
+			if answer.getClusterID() != 0 {
+				b.initialProbes[connection] = answer
+			}
+		}
+		if clusterID, err = countClusters(b.initialProbes).SelectCluster(len(b.connections)); err != nil {
 			return probe{}, false, err
 		}
 	}

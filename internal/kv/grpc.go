@@ -45,6 +45,8 @@ type grpcBackend struct {
 	// clusterID is set with the first route. isReplaced means that another cluster has taken its endpoints.
 	clusterID  uint64
 	isReplaced atomic.Bool
+	// initialProbes has each endpoint's last probe with a cluster ID from before the first route.
+	initialProbes map[*grpc.ClientConn]probe
 
 	// searchMutex is a leaf.
 	searchMutex sync.Mutex
@@ -81,7 +83,7 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no store endpoints are configured")
 	}
-	backend := &grpcBackend{transports: map[*grpc.ClientConn]*transport{}}
+	backend := &grpcBackend{transports: map[*grpc.ClientConn]*transport{}, initialProbes: map[*grpc.ClientConn]probe{}}
 	backend.lifetime, backend.stop = context.WithCancel(context.Background())
 	for _, endpoint := range config.Endpoints {
 		connection, err := DialEndpoint(config, endpoint)
@@ -94,14 +96,19 @@ func dialStore(ctx context.Context, config Config) (*grpcBackend, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
+	var failure error
 	for {
 		err := backend.chooseRoute(ctx, connectTimeout/4)
 		if err == nil {
 			return backend, nil
 		}
+		if failure == nil || time.Now().Before(deadline) { // Probes that the deadline interrupts do not name the cause.
+			failure = err
+		}
 		if errors.Is(err, errUnsupportedVersion) || wait.Sleep(ctx, electionPoll) != nil {
 			backend.Close()
-			return nil, fmt.Errorf("cannot reach the key store at %s: %w", strings.Join(config.Endpoints, ","), err)
+			return nil, fmt.Errorf("cannot reach the key store at %s: %w", strings.Join(config.Endpoints, ","), failure)
 		}
 	}
 }

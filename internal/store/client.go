@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -60,6 +61,8 @@ type endpointStatus struct {
 	endpoint string
 	response *pb.StatusResponse
 	err      error
+	// clusterID is the last one that the endpoint has reported, also in an earlier call.
+	clusterID uint64
 }
 
 // FindLeader returns the address of the endpoint that reports itself as the leader. It waits for an election. If the endpoints
@@ -82,21 +85,24 @@ func FindLeader(ctx context.Context, endpoints []string, tlsConfig *tls.Config) 
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				response, err := getStatus(ctx, endpoint, tlsConfig)
 				select {
-				case answers <- endpointStatus{endpoint, response, err}:
+				case answers <- endpointStatus{endpoint, response, err, response.GetHeader().GetClusterId()}:
 				case <-ctx.Done():
 				}
 			}
 		}()
 	}
+	deadline, _ := ctx.Deadline()
 	latest, failure := map[string]endpointStatus{}, error(nil)
 	for {
 		select {
 		case <-ctx.Done():
 			return "", errors.Join(errors.New("no endpoint is the store's leader"), failure)
 		case answer := <-answers:
-			if latest[answer.endpoint] = answer; ctx.Err() != nil {
+			if ctx.Err() != nil || !time.Now().Before(deadline) { // A call can fail at the deadline before ctx has ended.
 				continue
 			}
+			answer.clusterID = cmp.Or(answer.clusterID, latest[answer.endpoint].clusterID)
+			latest[answer.endpoint] = answer
 			var leader string
 			if leader, failure = selectLeader(latest, len(endpoints)); leader != "" {
 				return leader, nil
@@ -109,7 +115,7 @@ func FindLeader(ctx context.Context, endpoints []string, tlsConfig *tls.Config) 
 func selectLeader(latest map[string]endpointStatus, endpointCount int) (string, error) {
 	clusters := wire.EndpointClusters{}
 	for endpoint, answer := range latest {
-		clusters.AddEndpoint(endpoint, answer.response.GetHeader().GetClusterId())
+		clusters.AddEndpoint(endpoint, answer.clusterID)
 	}
 	clusterID, err := clusters.SelectCluster(endpointCount)
 	if err != nil || len(latest) < endpointCount && !clusters.HasMajority(clusterID, endpointCount) {
@@ -119,7 +125,7 @@ func selectLeader(latest map[string]endpointStatus, endpointCount int) (string, 
 		switch answer := latest[endpoint]; {
 		case answer.err != nil:
 			err = errors.Join(err, fmt.Errorf("%s: %w", endpoint, answer.err))
-		case answer.response.GetHeader().GetClusterId() != clusterID:
+		case answer.clusterID != clusterID:
 			err = errors.Join(err, fmt.Errorf("%s: it belongs to another cluster than most endpoints", endpoint))
 		case answer.response.Leader != answer.response.GetHeader().GetMemberId():
 			err = errors.Join(err, fmt.Errorf("%s: it reports leader %x and errors %q", endpoint, answer.response.Leader, answer.response.Errors))

@@ -2,14 +2,23 @@ package store_test
 
 import (
 	"context"
+	"math"
+	"net"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/store"
 	"github.com/leasefs/leasefs/test/harness"
 )
 
@@ -66,6 +75,53 @@ func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 	_, err := kv.Connect(t.Context(), kv.Config{Endpoints: endpoints})
 	require.ErrorContains(t, err, "belong to different clusters")
 	harness.Run(t, "store", "member", "list", "--endpoints", strings.Join(endpoints, ",")).RequireFailure(t, "belong to different clusters")
+}
+
+// statusServer answers replyCount Status calls with response, and blocks all later ones.
+type statusServer struct {
+	pb.UnimplementedMaintenanceServer
+	response   *pb.StatusResponse
+	replyCount atomic.Int64
+}
+
+func (server *statusServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if server.replyCount.Add(-1) >= 0 {
+		return server.response, nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// startStatusServer returns the address of the leader of clusterID.
+func startStatusServer(t *testing.T, clusterID uint64, replyCount int64) string {
+	service := &statusServer{response: &pb.StatusResponse{Header: &pb.ResponseHeader{ClusterId: clusterID, MemberId: 1}, Leader: 1, Version: version.Version}}
+	service.replyCount.Store(replyCount)
+	listener, err := net.Listen("tcp", allocateAddress())
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterMaintenanceServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+// A timeout of a later probe changes neither the choice of the cluster nor the error.
+func TestProbeTimeoutKeepsEarlierAnswers(t *testing.T) {
+	t.Parallel()
+	const replyCount = 20 // More than one round of probes.
+	startConflictingServers := func(secondReplyCount int64) []string {
+		return []string{startStatusServer(t, 1, replyCount), startStatusServer(t, 2, secondReplyCount)}
+	}
+	var calls sync.WaitGroup
+	for _, endpoints := range [][]string{startConflictingServers(replyCount), startConflictingServers(math.MaxInt64)} {
+		calls.Go(func() {
+			_, err := kv.Connect(t.Context(), kv.Config{Endpoints: endpoints})
+			assert.ErrorContains(t, err, "belong to different clusters")
+		})
+	}
+	_, err := store.FindLeader(t.Context(), startConflictingServers(math.MaxInt64), nil)
+	calls.Wait()
+	require.ErrorContains(t, err, "belong to different clusters")
 }
 
 func TestClientFailsAfterItsClusterWasReplaced(t *testing.T) {

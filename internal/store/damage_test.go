@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -51,12 +51,23 @@ func TestReplicaRefusesLogThatDoesNotContinueItsState(t *testing.T) {
 	}
 }
 
-// writeColdKeys writes incompressible keys, and returns the largest table of replica once one has them.
-func (replica *testReplica) writeColdKeys(t *testing.T) (path string) {
-	const keyCount, valueBytes = 8, 64 << 10
+const coldKeyCount, coldValueBytes = 8, 64 << 10
+
+// findColdTable returns the path of a table that is large enough for the keys of writeColdKeys, or "".
+func (replica *testReplica) findColdTable(t *testing.T) string {
+	for _, path := range slices.Backward(replica.listFiles(t, "state-*/*.sst")) {
+		if getFileSize(path) >= coldKeyCount*coldValueBytes {
+			return path
+		}
+	}
+	return ""
+}
+
+// writeColdKeys writes incompressible keys, and waits until a table of replica has them.
+func (replica *testReplica) writeColdKeys(t *testing.T) {
 	random, txn := rand.NewChaCha8([32]byte{1}), &pb.TxnRequest{}
-	for index := range keyCount {
-		put := &pb.PutRequest{Key: fmt.Append(nil, "cold", index), Value: make([]byte, valueBytes)}
+	for index := range coldKeyCount {
+		put := &pb.PutRequest{Key: fmt.Append(nil, "cold", index), Value: make([]byte, coldValueBytes)}
 		_, _ = random.Read(put.Value)
 		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	}
@@ -64,11 +75,7 @@ func (replica *testReplica) writeColdKeys(t *testing.T) (path string) {
 		_, err := pb.NewKVClient(replica.connection).Txn(t.Context(), txn)
 		return err == nil
 	})
-	harness.WaitUntil(t, "a table has the keys", func() bool {
-		path = slices.MaxFunc(replica.listFiles(t, "state-*/*.sst"), func(left, right string) int { return cmp.Compare(getFileSize(left), getFileSize(right)) })
-		return getFileSize(path) >= keyCount*valueBytes
-	})
-	return path
+	harness.WaitUntil(t, "a table has the keys", func() bool { return replica.findColdTable(t) != "" })
 }
 
 // getFileSize returns 0 for a deleted file.
@@ -80,14 +87,20 @@ func getFileSize(path string) int64 {
 	return info.Size()
 }
 
-// flipBit changes a data block of a table.
-func flipBit(t *testing.T, path string) {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	require.NoError(t, err)
+// damageColdTable flips a bit in a data block. It waits for a table that lasts, because a compaction soon replaces most new ones.
+func (replica *testReplica) damageColdTable(t *testing.T) {
+	var file *os.File
+	harness.WaitUntil(t, "the table with the keys is stable", func() bool {
+		path := replica.findColdTable(t)
+		if time.Sleep(200 * time.Millisecond); path == replica.findColdTable(t) {
+			file, _ = os.OpenFile(path, os.O_RDWR, 0)
+		}
+		return file != nil
+	})
 	defer file.Close()
 	var content [1]byte
-	offset := getFileSize(path) / 2
-	_, err = file.ReadAt(content[:], offset)
+	const offset = coldKeyCount * coldValueBytes / 2
+	_, err := file.ReadAt(content[:], offset)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{content[0] ^ 1}, offset)
 	require.NoError(t, err)
@@ -95,25 +108,37 @@ func flipBit(t *testing.T, path string) {
 
 func TestLeaderWithDamagedTableCopiesNothing(t *testing.T) {
 	t.Parallel()
-	for _, copyKind := range []string{"backup", "snapshot"} {
+	for _, copyKind := range []string{"backup", "snapshot for an emptied replica", "snapshot for a lagging replica"} {
 		t.Run(copyKind, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, 3, "LEASEFS_CHECKPOINT_INTERVAL=100ms", "LEASEFS_RETAINED_LOG=0")
 			leader, followers := cluster.findRoles()
-			flipBit(t, leader.writeColdKeys(t))
 			if copyKind == "backup" {
+				leader.writeColdKeys(t)
+				leader.damageColdTable(t)
 				backup, restored := filepath.Join(t.TempDir(), "backup"), newCluster(t, 1)
 				cluster.runCommand("backup", backup).RequireSuccess(t)
 				harness.Run(t, "store", "restore", backup, "--data-dir", restored.replicas[0].directory, "--initial-cluster", restored.formatInitialCluster()).RequireSuccess(t)
 				return
 			}
-			followers[0].process.Kill()
-			require.NoError(t, os.RemoveAll(followers[0].directory))
-			cluster.startReplica(followers[0])
+			receiver := followers[0]
+			receiver.process.Kill()
+			time.Sleep(1100 * time.Millisecond) // The leader keeps its log for a replica that has answered within 1 s.
+			leader.writeColdKeys(t)
+			// An emptied replica needs an answer of every voter, and a compaction can stop the leader as soon as it is damaged.
+			receiver.proxy.configure(func() { receiver.proxy.blockedName = "*" })
+			if copyKind == "snapshot for an emptied replica" {
+				require.NoError(t, os.RemoveAll(receiver.directory))
+			}
+			cluster.startReplica(receiver)
+			receiver.waitForLogText(t, "replica started")
+			leader.damageColdTable(t)
+			cluster.isolateReplica(nil)
 			cluster.waitUntilHealthy(followers...)
+			cluster.selectReplicas(followers...).requireEqualStates()
 			leader.process.Kill()
-			followers[0].process.Kill() // The restart empties its caches.
-			cluster.startReplica(followers[0])
+			receiver.process.Kill() // The restart empties its caches.
+			cluster.startReplica(receiver)
 			cluster.selectReplicas(followers...).requireEqualStates()
 		})
 	}

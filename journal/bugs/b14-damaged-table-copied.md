@@ -8,3 +8,5 @@
   receiver verifies both before Raft sees the snapshot. `store backup` verifies all tables before its rename, which also covers older replicas.
 - **Test:** `TestLeaderWithDamagedTableCopiesNothing`, `TestBackupWithDamagedTableKeepsThePreviousFile`.
 - **Cost:** Each side reads and decompresses every block of a snapshot or backup once more. That time was not measured.
+- **A race in the test.** It emptied a follower after it had damaged the leader. A compaction could stop the leader before that follower had probed it, and the
+  follower then rightly waited: the third replica alone may lack committed writes. The follower now finishes its probes first. A new case has a follower that only lags.

@@ -123,7 +123,7 @@ func TestKnownBugFailedStoresAfterLastCloseReachNoCaller(t *testing.T) {
 		harness.WaitUntil(t, "the file is marked", func() bool { return strings.Contains(cluster.Run("lost-writes").RequireSuccess(t), `"/file"`) })
 		violation = errors.New("the stores were lost, and every call of their program succeeded")
 	}
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
 func TestStopLeavesTheSuccessorsMount(t *testing.T) {

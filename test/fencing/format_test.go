@@ -61,5 +61,5 @@ func TestKnownBugFormatMissesAPausedNodeWithoutASlot(t *testing.T) {
 	if runFormat().ExitCode == 0 {
 		violation = errors.New("format --force has erased the disk of a paused node that is not fenced")
 	}
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

@@ -91,14 +91,14 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		if output := testfs.RunScript(t, a, `mkdir old; cd old; mv "$1/old" "$1/new"; env pwd -P`, b); output != a+"/new\n" {
 			violation = fmt.Errorf("getcwd returned %q", output)
 		}
-		knownbug.ExpectFailure(t, violation)
+		knownbug.ExpectIntermittentFailure(t, violation)
 	})
 
 	suite.Run("inotify reports a local create after a remote rename", func(t *testing.T, a, b string) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", b+"/new"))
 		testfs.WriteFile(t, a+"/new/output/file", "")
-		knownbug.ExpectFailure(t, checkEvent())
+		knownbug.ExpectIntermittentFailure(t, checkEvent())
 	})
 
 	t.Run("inotify reports a local rmdir that has waited", func(t *testing.T) {

@@ -57,6 +57,6 @@ func TestKernelOfADeadNodeServesNoOldState(t *testing.T) {
 	cluster, file, mapping := mapOldContent(t)
 	cluster.GetNode(1).Kill()
 	testfs.WriteFile(t, cluster.GetMount(0, "f"), "newer")
-	knownbug.ExpectFailure(t, checkPage(mapping, "new"))
+	knownbug.ExpectIntermittentFailure(t, checkPage(mapping, "new")) // The kernel can evict the page.
 	knownbug.ExpectFailure(t, checkKernelSize(file, len("newer")))
 }

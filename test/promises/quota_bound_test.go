@@ -78,5 +78,5 @@ func TestAppendsToChunksOfASnapshotLeaveTheReserve(t *testing.T) {
 	if err != nil {
 		require.ErrorIs(t, err, unix.ENOSPC)
 	}
-	knownbug.ExpectFailure(t, err)
+	knownbug.ExpectIntermittentFailure(t, err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -280,7 +281,9 @@ func TestReaderSubscribesBeforeItAcknowledgesANotification(t *testing.T) {
 func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
 	t.Parallel()
 	const leaseTTL = 5 * time.Second
-	for deathDelay, expected := range map[time.Duration]time.Duration{0: leaseTTL, 4 * alloc.HorizonInterval: 0} {
+	// The writer reads the holder's alive key once in each heartbeat interval.
+	firstReadAfterExpiry := leaseTTL.Truncate(membership.HeartbeatInterval) + membership.HeartbeatInterval
+	for deathDelay, expected := range map[time.Duration]time.Duration{0: firstReadAfterExpiry, 4 * alloc.HorizonInterval: 0} {
 		runWithSubscriptionFixture(t, fmt.Sprint("cut off after ", deathDelay), func(f *subscriptionFixture) {
 			f.lookUpFile()
 			time.Sleep(deathDelay)
@@ -290,7 +293,7 @@ func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
 			duration := time.Since(start)
 			f.isReaderCutOff.Store(false)
 			time.Sleep(time.Minute)
-			require.InDelta(f.t, expected.Seconds(), duration.Seconds(), 0.1+expected.Seconds()/10)
+			require.InDelta(f.t, expected.Seconds(), duration.Seconds(), 0.1)
 		})
 	}
 }

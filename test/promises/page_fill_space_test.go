@@ -57,7 +57,7 @@ func TestWritesUseFreeSpaceBesideACompaction(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 32 * testfs.MiB})
 	testfs.WriteFile(t, cluster.GetMount(0, "spare"), make([]byte, 256*testfs.KiB))
 	testfs.WriteFile(t, cluster.GetMount(0, "padding"), make([]byte, 29*testfs.MiB))
-	fillVolumeWithSharedLog(t, cluster)
+	fillVolumeWithSharedLog(t, cluster, 20_000)
 	require.NoError(t, os.Remove(cluster.GetMount(0, "spare")))
 	var violation error
 	for _, name := range []string{"new", "log"} {
@@ -71,12 +71,17 @@ func TestWritesUseFreeSpaceBesideACompaction(t *testing.T) {
 
 func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 16 * testfs.MiB})
-	fillVolumeWithSharedLog(t, cluster)
-	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
+	for _, recordBytes := range []int{20_000, 60_000} {
+		t.Run(fmt.Sprint("records of ", recordBytes, " bytes"), func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 16 * testfs.MiB})
+			fillVolumeWithSharedLog(t, cluster, recordBytes)
+			knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
+		})
+	}
 }
 
-func fillVolumeWithSharedLog(t *testing.T, cluster *harness.Cluster) {
+func fillVolumeWithSharedLog(t *testing.T, cluster *harness.Cluster, recordBytes int) {
 	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
 	testfs.RunConcurrently(t, 2, func(index int) error {
 		file, err := os.OpenFile(cluster.GetMount(index, "log"), unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC, 0)
@@ -84,7 +89,7 @@ func fillVolumeWithSharedLog(t *testing.T, cluster *harness.Cluster) {
 			return err
 		}
 		defer file.Close()
-		for record := testfs.GenerateBytes(index, 20_000); err == nil; {
+		for record := testfs.GenerateBytes(index, recordBytes); err == nil; {
 			_, err = file.Write(record)
 		}
 		if errors.Is(err, unix.ENOSPC) {

@@ -2,7 +2,9 @@ package promises
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"testing"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -75,6 +78,7 @@ func TestLostWritesOnAFullVolume(t *testing.T) {
 	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename whose recall loses the buffer")
 	requireUnpublishable(t, cluster, "/source")
 	writer.RequireErrno(unix.ENOSPC, closeCall)
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
 	testfs.RunScript(t, a, "rm filler*")
 	requireUnpublishable(t, cluster, "/source")
 	require.Equal(t, map[string]string{"/source": "writes-lost"}, listLossCauses(t, cluster))
@@ -91,19 +95,26 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	savedWriter := startBufferedWriter(t, a+"/saved")
 	savedWriter.Require(fsyncCall)
 	testfs.OpenInProcess(t, a+"/unwritten", unix.O_CREAT|unix.O_WRONLY)
+	continuedWriter := startBufferedWriter(t, a+"/continued")
+	continuedWriter.Require(fsyncCall)
+	continuedWriter.Require(newWriteCall([]byte("after the fsync")))
 	startBufferedWriter(t, a+"/source")
 	reader := testfs.OpenInProcess(t, a+"/source", unix.O_RDONLY)
 	cluster.GetNode(0).Pause()
 	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
 	require.NoError(t, os.Chmod(b+"/saved", 0o600))
-	require.Equal(t, map[string]string{"/unwritten": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
+	require.Equal(t, map[string]string{"/unwritten": "writer-died", "/continued": "writer-died", "/source": "writer-died"}, listLossCauses(t, cluster))
+	testfs.RequireContent(t, b+"/saved", "buffered") // Only a file that has lost nothing may be unmarked.
+	testfs.RequireContent(t, b+"/continued", "buffered")
 
 	cluster.GetNode(0).Resume()
-	harness.WaitUntil(t, "the rejoined node's report on both files", func() bool {
-		causes := listLossCauses(t, cluster)
-		return len(causes) == 1 && causes["/source"] == "writes-lost"
+	harness.WaitUntil(t, "the rejoined node's report on all files", func() bool {
+		return maps.Equal(listLossCauses(t, cluster), map[string]string{"/continued": "writes-lost", "/source": "writes-lost"})
 	})
 	reader.RequireErrno(unix.EIO, fsyncCall)
+	continuedWriter.RequireErrno(unix.EIO, fsyncCall)
+	requireUnpublishable(t, cluster, "/continued")
+	require.NoError(t, os.Remove(b+"/continued"))
 	require.NoError(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")
 	testfs.Append(t, b+"/source", "suffix")
 	requireUnpublishable(t, cluster, "/source")
@@ -112,6 +123,24 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	testfs.RequireContent(t, a+"/source", "buffered")
 	require.Empty(t, listLossCauses(t, cluster))
 	cluster.Fsck()
+}
+
+// The node cannot tell this fsync from the one with which a database begins its recovery, which must succeed.
+func TestWritableDescriptorReportsALossInAFence(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	startBufferedWriter(t, a+"/source")
+	cluster.GetNode(0).Pause()
+	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
+	cluster.GetNode(0).Resume()
+	harness.WaitUntil(t, "the rejoined node's report", func() bool { return listLossCauses(t, cluster)["/source"] == "writes-lost" })
+	var violation error
+	if err := testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(); err == nil {
+		violation = errors.New("fsync through a descriptor that has not changed the file succeeded after a confirmed loss")
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestLostWritesAfterACrash(t *testing.T) {

@@ -27,6 +27,7 @@ import (
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/history"
 )
 
 const replicaCount = 3
@@ -39,8 +40,8 @@ type clusterOptions struct {
 	dataDirectory string
 	// namespaceOwner, if set, is the result of testfs.StartInNamespaces. The nodes run in its namespaces.
 	namespaceOwner int
-	// isMixed makes rounds run history.Mixed in place of the other workloads.
-	isMixed bool
+	// workloads selects the clients of each round.
+	workloads history.WorkloadSet
 }
 
 // node is one mount, which reaches the store only through its proxy.
@@ -58,7 +59,7 @@ type cluster struct {
 	directory     string
 	diskPath      string
 	hookDirectory string
-	isMixed       bool
+	workloads     history.WorkloadSet
 	// endpoints and connections reach the replicas directly.
 	endpoints   []string
 	connections []*grpc.ClientConn
@@ -75,7 +76,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, options clusterOptions) *cluster {
 	// The harness checks the logs in this directory for panics and data races.
-	c := &cluster{t: t, directory: harness.NewCluster(t).Directory, isMixed: options.isMixed}
+	c := &cluster{t: t, directory: harness.NewCluster(t).Directory, workloads: options.workloads}
 	dataDirectory := cmp.Or(options.dataDirectory, c.directory)
 	c.diskPath, c.hookDirectory = filepath.Join(dataDirectory, "disk"), filepath.Join(c.directory, "hooks")
 	for _, name := range []string{"log", "hooks", "records"} {

@@ -19,7 +19,7 @@ import (
 // Each fork of this process sends a FLUSH for every open file, so one on a node that is stopped or
 // has no quorum would block the restart of a replica.
 
-// runDD runs dd, and returns its output. The error wraps EIO or ENOSPC if dd reports one.
+// runDD runs dd, and returns its output. The error wraps EIO, ENOSPC or EDQUOT if dd reports one.
 func runDD(ctx context.Context, input []byte, operands ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, "dd", append(operands, "status=none")...)
 	var message strings.Builder
@@ -28,7 +28,7 @@ func runDD(ctx context.Context, input []byte, operands ...string) ([]byte, error
 	if err == nil {
 		return output, nil
 	}
-	for _, errno := range []unix.Errno{unix.EIO, unix.ENOSPC} {
+	for _, errno := range []unix.Errno{unix.EIO, unix.ENOSPC, unix.EDQUOT} {
 		if strings.Contains(strings.ToLower(message.String()), errno.Error()) {
 			err = errno
 		}

@@ -20,6 +20,8 @@ type faultKind struct {
 	affectsAllNodes bool
 	// causesNoError is set if no call may fail because of the fault, not even on the target.
 	causesNoError bool
+	// needsNoRecovery is set for a kind without a target that leaves the replicas running.
+	needsNoRecovery bool
 }
 
 // errNotInjected marks a fault that did not happen, and so is not counted.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
@@ -190,7 +191,7 @@ func delayCommits(in *injector) error {
 
 // slowCommitReplies widens the interval in which other nodes see a change that its node has not yet applied
 // to its caches. It hits a quarter of the nodes from a lane of its own, beside their other faults.
-var slowCommitReplies = faultKind{name: "slow_commit_replies", causesNoError: true, inject: func(in *injector) error {
+var slowCommitReplies = faultKind{name: "slow_commit_replies", causesNoError: true, needsNoRecovery: true, inject: func(in *injector) error {
 	var gates []*proxy.Gate
 	for _, index := range in.random.Perm(len(in.nodes))[:(len(in.nodes)+3)/4] {
 		gates = append(gates, &in.nodes[index].proxy.CommitReplies)
@@ -263,14 +264,21 @@ func (in *injector) tolerateOverlap(err error, nodes ...*node) error {
 	if err == nil || errors.Is(err, errViolation) || errors.Is(err, errNoReturn) || errors.Is(err, errNotInjected) {
 		return err
 	}
-	faults, readErr := history.MergeRecords([]string{in.round.getRecordPath("faults")}, 0)
-	if !slices.ContainsFunc(faults, func(fault history.Operation) bool {
-		return fault.Workload == history.Faults && fault.ID != in.fault.ID &&
-			slices.ContainsFunc(nodes, func(n *node) bool { return check.MayFailCalls(fault, n.index, in.fault.Call) })
+	if !in.hasOverlappingFault(func(fault history.Operation) bool {
+		return errors.Is(err, unix.EDQUOT) == (fault.Action == check.QuotaLimit) && slices.ContainsFunc(nodes, func(n *node) bool { return check.MayFailCalls(fault, n.index, in.fault.Call) })
 	}) {
-		return errors.Join(fmt.Errorf("no other fault explains: %w", err), readErr)
+		return fmt.Errorf("no other fault explains: %w", err)
 	}
 	return fmt.Errorf("%w: %w", errNotInjected, err)
+}
+
+// hasOverlappingFault reports whether isOverlapping accepts another fault of the round.
+func (in *injector) hasOverlappingFault(isOverlapping func(fault history.Operation) bool) bool {
+	faults, err := history.MergeRecords([]string{in.round.getRecordPath("faults")}, 0)
+	assert.NoError(in.t, err)
+	return slices.ContainsFunc(faults, func(fault history.Operation) bool {
+		return fault.Workload == history.Faults && fault.ID != in.fault.ID && isOverlapping(fault)
+	})
 }
 
 func fillAndFreeVolume(in *injector) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/history"
+	"github.com/leasefs/leasefs/test/history/check"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -54,7 +55,7 @@ func TestHiddenCallersUnderRandomFaults(t *testing.T) {
 func TestMixedCallsUnderRandomFaults(t *testing.T) {
 	if !runInOwnProcess(t) {
 		*rateFlag *= float64(len(history.Workloads)) // The mounts get the same load from one workload.
-		runRandomFaults(t, clusterOptions{isMixed: true}, *seedFlag)
+		runRandomFaults(t, clusterOptions{workloads: history.MixedSet}, *seedFlag)
 	}
 }
 
@@ -65,7 +66,11 @@ func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	options.nodeCount, options.diskSize = *mountsFlag, *diskSizeFlag<<20
 	c := startCluster(t, options)
 	t.Logf("-faults.stores %s -faults.seed %d", c.store, seed)
-	runRounds(c, newSchedule(c, seed, func(kind faultKind) bool { return kindPattern.MatchString(string(kind.name)) }), seed)
+	runRounds(c, newSchedule(c, seed, func(kind faultKind) bool {
+		// A snapshot would keep the file that fills the volume, or the damaged one.
+		isKeptBySnapshot := kind.name == check.FullVolume || kind.name == "corrupt_blocks"
+		return kindPattern.MatchString(string(kind.name)) && (c.workloads != history.ExtendedSet || !isKeptBySnapshot)
+	}), seed)
 }
 
 func runRounds(c *cluster, s *schedule, seed uint64) {

@@ -14,6 +14,8 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // round is one recorded run of the workloads, in a directory of its own. The recorders are separate
@@ -24,9 +26,13 @@ type round struct {
 	// command runs the history program, as the user of the round.
 	command      []string
 	lastInstance atomic.Uint64
+	// userID owns the files of the round.
+	userID int
 	// injector records the faults of the round.
 	injector  injector
 	recorders []*daemon
+	// snapshots holds the record of each successful snapshot create, with its name as Name. Only one lane appends to it.
+	snapshots []history.Operation
 	// operationCount is the number of calls in the checked history.
 	operationCount int
 }
@@ -51,7 +57,8 @@ func (c *cluster) startRound(command []string, name string, seed uint64) *round 
 	now, _ := history.ReadMonotonicClock()
 	c.t.Logf("%s starts at %s, which is %.3f in the records", name, time.Now().Format("15:04:05.000"), time.Duration(now).Seconds())
 	require.NoError(c.t, os.Mkdir(c.nodes[0].getPath(r.injector.scratchDirectory), 0o755))
-	harness.RunProgram(c.t, nil, command[0], slices.Concat(command[1:], []string{"prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes)), fmt.Sprint("--mixed=", c.isMixed)})...).RequireSuccess(c.t)
+	harness.RunProgram(c.t, nil, command[0], slices.Concat(command[1:], []string{"prepare", c.nodes[0].getPath(name), "--nodes", fmt.Sprint(len(c.nodes)), "--workloads", string(c.workloads)})...).RequireSuccess(c.t)
+	r.userID = int(testfs.GetStat(c.t, c.nodes[0].getPath(name)).Uid)
 	for _, n := range c.nodes {
 		arguments := append(r.listArguments("record", n), "--seed", fmt.Sprint(seed), "--rate", fmt.Sprint(*rateFlag), "--duration", "24h")
 		d := c.newDaemon("recorder"+fmt.Sprint(n.index), arguments...)
@@ -73,7 +80,7 @@ func (r *round) waitForEveryWorkload() {
 	require.NoError(r.t, waitUntil("a successful operation of every workload", waitTimeout, func() bool {
 		operations, err := history.MergeRecords(r.listRecords(), 0)
 		require.NoError(r.t, err)
-		return !slices.ContainsFunc(history.SelectWorkloads(r.isMixed), func(workload history.Workload) bool {
+		return !slices.ContainsFunc(history.SelectWorkloads(r.workloads), func(workload history.Workload) bool {
 			return !slices.ContainsFunc(operations, func(o history.Operation) bool { return o.Workload == workload && !o.HasFailed() })
 		})
 	}))
@@ -86,7 +93,7 @@ func (r *round) getRecordPath(source string) string {
 func (r *round) listArguments(subcommand string, n *node) []string {
 	return slices.Concat(r.command, []string{
 		subcommand, n.getPath(r.name), "--nodes", fmt.Sprint(len(r.nodes)), "--node", fmt.Sprint(n.index),
-		"--clock", "monotonic", "--output", r.getRecordPath(subcommand + "-" + n.name), fmt.Sprint("--mixed=", r.isMixed),
+		"--clock", "monotonic", "--output", r.getRecordPath(subcommand + "-" + n.name), "--workloads", string(r.workloads),
 	})
 }
 
@@ -108,6 +115,7 @@ func (r *round) finish(auditor *node) []check.Violation {
 
 	operations, err := history.MergeRecords(r.listRecords(), 0)
 	require.NoError(r.t, err)
+	operations = r.addSnapshotAudits(operations)
 	r.operationCount = len(operations)
 	r.t.Logf("%s: %s", r.name, check.FormatSummary(operations))
 	return check.CheckHistory(operations, check.Options{})
@@ -123,7 +131,11 @@ func (r *round) listRecords() []string {
 // It then removes the files and the records of the round.
 func (r *round) requireCleanEnd(auditor *node) {
 	for _, violation := range r.finish(auditor) {
-		r.t.Errorf("%s: %v", r.name, violation)
+		if violation.IsKnownBug {
+			knownbug.ExpectIntermittentFailure(r.t, fmt.Errorf("%s: %v", r.name, violation))
+		} else {
+			r.t.Errorf("%s: %v", r.name, violation)
+		}
 	}
 	require.NoError(r.t, r.checkDiskTrace())
 	if r.t.Failed() {
@@ -135,6 +147,7 @@ func (r *round) requireCleanEnd(auditor *node) {
 	removeTree(r.injector.scratchDirectory) // It holds the files that were corrupted on purpose.
 	r.waitForReclamation()
 	r.runFsck()
+	r.deleteSnapshots()
 	removeTree(r.name)
 	for _, path := range r.listRecords() {
 		require.NoError(r.t, os.Remove(path))

@@ -21,7 +21,7 @@ type lane struct {
 	kinds  []faultKind
 	// queue is the rest of a permutation of kinds, so each kind occurs before any repeats.
 	queue []faultKind
-	// targets is empty in the lanes of the store and of slowCommitReplies.
+	// targets is empty in the lanes of the store and of the kinds with needsNoRecovery.
 	targets []*node
 	// meanGap is the mean time between the end of a fault and the next one, in seconds.
 	meanGap float64
@@ -60,9 +60,15 @@ func newSchedule(c *cluster, seed uint64, isEnabled func(faultKind) bool) *sched
 	if isEnabled(slowCommitReplies) {
 		s.lanes = append(s.lanes, &lane{random: newRandom(random.Uint64()), kinds: []faultKind{slowCommitReplies}, meanGap: 1})
 	}
-	if c.isMixed { // All its clients use the same files, so that any fault of a node blocks them all.
+	// The clients of these sets use the same files, so that any fault of a node blocks them all.
+	if meanGap, isSet := map[history.WorkloadSet]float64{history.MixedSet: 10, history.ExtendedSet: 6}[c.workloads]; isSet {
 		for _, l := range s.lanes {
-			l.meanGap = 10
+			l.meanGap = meanGap
+		}
+	}
+	for _, kind := range []faultKind{snapshotCreation, quotaLimit} {
+		if c.workloads == history.ExtendedSet && isEnabled(kind) {
+			s.lanes = append(s.lanes, &lane{random: newRandom(random.Uint64()), kinds: []faultKind{kind}, meanGap: 8})
 		}
 	}
 	return s
@@ -108,7 +114,7 @@ func (s *schedule) injectFault(in *injector, kind faultKind) {
 	nodeIndex, recoverTarget := history.NoNode, in.recoverStore
 	if in.target != nil {
 		nodeIndex, recoverTarget = in.target.index, in.target.recoverMount
-	} else if kind.name == slowCommitReplies.name {
+	} else if kind.needsNoRecovery {
 		recoverTarget = func() error { return nil } // A recovery would end the faults of other lanes.
 	}
 	if kind.affectsAllNodes {

@@ -1,6 +1,6 @@
 // Package history defines the record of what clients sent to a file system and what they got
 // back, and reads and writes that record. Package workload produces histories, and package check
-// compares them with the promises. None of the three imports the file system.
+// compares them with the promises. None of the three imports the file system, apart from its io_uring client.
 package history
 
 import (
@@ -26,8 +26,10 @@ const (
 	Quiet     Workload = "quiet"
 	Archives  Workload = "archives"
 	Owned     Workload = "owned"
-	// Mixed runs only where it is selected.
-	Mixed Workload = "mixed"
+	// These run only where a WorkloadSet selects them.
+	Mixed        Workload = "mixed"
+	Ranges       Workload = "ranges"
+	SplitAppends Workload = "split_appends"
 	// Roots holds the clients' opens of the run's directory.
 	Roots Workload = "roots"
 	// Faults holds the injected faults: Action is the kind, and Node the target or AllNodes.
@@ -37,12 +39,20 @@ const (
 // Workloads lists the workloads that clients run by default.
 var Workloads = []Workload{Names, Tree, Registers, Versions, Publish, Durable, Appends, Locks, Quiet, Archives, Owned}
 
-// SelectWorkloads returns only Mixed if isMixed, and otherwise Workloads.
-func SelectWorkloads(isMixed bool) []Workload {
-	if isMixed {
-		return []Workload{Mixed}
-	}
-	return Workloads
+// WorkloadSet names the workloads of a run.
+type WorkloadSet string
+
+// The workload sets.
+const (
+	DefaultSet WorkloadSet = ""
+	MixedSet   WorkloadSet = "mixed"
+	// ExtendedSet has fallocate, io_uring and split appends. Its audit also works on a snapshot.
+	ExtendedSet WorkloadSet = "extended"
+)
+
+// SelectWorkloads returns the workloads of set, or nil if set is unknown. The first is in no other set.
+func SelectWorkloads(set WorkloadSet) []Workload {
+	return map[WorkloadSet][]Workload{DefaultSet: Workloads, MixedSet: {Mixed}, ExtendedSet: {Ranges, SplitAppends, Publish, Durable}}[set]
 }
 
 // Action names one system call, or a short fixed sequence of them.
@@ -71,6 +81,8 @@ const (
 	Write           Action = "write"
 	WriteTemporary  Action = "write_temporary"
 	Truncate        Action = "truncate"
+	Allocate        Action = "allocate"
+	Zero            Action = "zero"
 	Chmod           Action = "chmod"
 	Commit          Action = "commit"
 	LockShared      Action = "lock_shared"

@@ -44,10 +44,11 @@ func (l *appendLog) checkRecords(acknowledged []operation) *Violation {
 	var latest operation // The record with the latest call so far.
 	for _, run := range l.runs {
 		write, isKnown := l.writes[run.Stamp]
+		isFailedPart := write.Workload == history.SplitAppends && write.HasFailed() && run.Length < write.Length
 		switch {
 		case !isKnown:
 			return newViolation(fmt.Sprintf("the log has %d bytes with the unknown stamp %#x at offset %d", run.Length, run.Stamp, offset))
-		case isPresent[run.Stamp] || run.Length != write.Length:
+		case isPresent[run.Stamp] || run.Length != write.Length && !isFailedPart:
 			return newViolation(fmt.Sprintf("the record at offset %d, of %d bytes, is repeated or not whole", offset, run.Length), write)
 		case !write.HasFailed() && write.Return < latest.Call:
 			return newViolation("a record follows one that was appended after it had been acknowledged", write, latest)
@@ -85,7 +86,7 @@ func (l *appendLog) checkRead(read operation) *Violation {
 	next, isBoundary := slices.BinarySearch(l.ends, end)
 	if isBoundary {
 		next++
-	} else if end > read.Offset && !l.isBoundaryWithUnpublished(read, end) {
+	} else if end > read.Offset && !l.overlapsSplitAppend(read) && !l.isBoundaryWithUnpublished(read, end) {
 		return newViolation(fmt.Sprintf("the log appeared to end at offset %d, which is not the end of a record", end), read)
 	}
 	for _, run := range l.runs[next:] {
@@ -96,6 +97,16 @@ func (l *appendLog) checkRead(read operation) *Violation {
 		}
 	}
 	return nil
+}
+
+// overlapsSplitAppend reports whether read may have seen only the first requests of an append.
+func (l *appendLog) overlapsSplitAppend(read operation) bool {
+	for _, write := range l.writes {
+		if write.Workload == history.SplitAppends && write.Call <= read.Return && read.Call <= write.Return {
+			return true
+		}
+	}
+	return false
 }
 
 // isBoundaryWithUnpublished reports whether end is the end of a record of the final log, plus the lengths of

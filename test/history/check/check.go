@@ -23,6 +23,8 @@ type Violation struct {
 	Message string
 	// Evidence is the few operations that show the violation.
 	Evidence []operation
+	// IsKnownBug marks the exact symptom of a known issue of the README.
+	IsKnownBug bool
 }
 
 func (v Violation) String() string {
@@ -57,6 +59,9 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 	history.Archives:  checkArchives,
 	history.Owned:     checkUnbufferedRegister,
 	history.Mixed:     checkMixed,
+
+	history.Ranges:       checkRanges,
+	history.SplitAppends: checkAppends,
 }
 
 // CheckHistory returns the violations in operations, which must be in call order.
@@ -65,7 +70,8 @@ func CheckHistory(operations []operation, options Options) []Violation {
 	for _, o := range operations {
 		// Callers repeat an interrupted call, so a change of names must not have taken effect.
 		isRename := o.Workload == history.Publish && o.Action == history.Write
-		hadNoEffect := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename)
+		hadNoEffect := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename) ||
+			o.Error == quotaExceeded && o.Workload != history.Durable // Its write includes a create.
 		if objectCheckers[o.Workload] != nil && o.Object != "" && !hadNoEffect {
 			objects[o.Object] = append(objects[o.Object], o)
 		}
@@ -97,9 +103,15 @@ func CheckHistory(operations []operation, options Options) []Violation {
 
 // checkCoverage rejects a history that would pass because it holds nothing to check.
 func checkCoverage(operations []operation) []Violation {
-	isMixed := slices.ContainsFunc(operations, func(o operation) bool { return o.Workload == history.Mixed })
+	set := history.DefaultSet
+	for _, candidate := range []history.WorkloadSet{history.MixedSet, history.ExtendedSet} {
+		firstWorkload := history.SelectWorkloads(candidate)[0]
+		if slices.ContainsFunc(operations, func(o operation) bool { return o.Workload == firstWorkload }) {
+			set = candidate
+		}
+	}
 	var violations []Violation
-	for _, workload := range history.SelectWorkloads(isMixed) {
+	for _, workload := range history.SelectWorkloads(set) {
 		for phase, isAudit := range map[string]bool{"run": false, "audit": true} {
 			if !slices.ContainsFunc(operations, func(o operation) bool {
 				return o.Workload == workload && o.IsAudit == isAudit && !o.HasFailed()

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -215,6 +216,20 @@ func TestCheckAppends(t *testing.T) {
 	})
 }
 
+func TestCheckSplitAppends(t *testing.T) {
+	first, other := newWrite(2, 0, 16), newWrite(3, 0, 8)
+	first.Workload, other.Workload = history.SplitAppends, history.SplitAppends
+	audit := withAudit(newRead(0, 2, 16, 3, 8))
+	runScenarios(t, checkAppends, map[string]scenario{
+		"part of a running append":      {[]operation{withLateReturn(first), newRead(0, 2, 8), audit, other}, ""},
+		"part of a failed append":       {[]operation{withFailure(first), other, withAudit(newRead(0, 2, 8, 3, 8))}, ""},
+		"part of a successful append":   {[]operation{first, other, withAudit(newRead(0, 2, 8, 3, 8))}, "not whole"},
+		"append inside a failed one":    {[]operation{withFailure(first), other, withAudit(newRead(0, 2, 8, 3, 8, 2, 8))}, "repeated"},
+		"size inside a finished one":    {[]operation{first, newSize(8), other, audit}, "not the end"},
+		"stale size beside another one": {[]operation{first, withLateReturn(other), newSize(8), audit}, "stale"},
+	})
+}
+
 func TestCheckLocks(t *testing.T) {
 	newLock := func(action history.Action, section uint64) operation {
 		return operation{Action: action, Section: section}
@@ -255,6 +270,8 @@ func TestCheckErrors(t *testing.T) {
 	failedSync := func(object string) operation {
 		return operation{Node: 1, Workload: history.Registers, Object: object, Action: history.Write, IsSynced: true, Error: "EIO"}
 	}
+	limit := operation{Workload: history.Faults, Action: QuotaLimit, Return: 199 * second}
+	shortAppend := operation{Workload: history.SplitAppends, Error: io.ErrShortWrite.Error()}
 	retained := failure
 	retained.OpenedAt = 50 * second
 	runScenarios(t, func(operations []operation) *Violation {
@@ -268,6 +285,11 @@ func TestCheckErrors(t *testing.T) {
 		"long after a fault":               {[]operation{fault, {}, failure}, "no such fault"},
 		"fault of another node":            {[]operation{fault, withNode(failure, 1)}, "no such fault"},
 		"ENOSPC with free space":           {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},
+		"EDQUOT at a limit":                {[]operation{limit, {Error: quotaExceeded}}, ""},
+		"EDQUOT without a limit":           {[]operation{fault, {Error: quotaExceeded}}, "no such fault"},
+		"EIO at a limit":                   {[]operation{limit, failure}, "no such fault"},
+		"short append after a fault":       {[]operation{fault, shortAppend}, ""},
+		"short append without a fault":     {[]operation{shortAppend}, "no such fault"},
 		"ESTALE":                           {[]operation{fault, {Error: "ESTALE"}}, "no fault may cause"},
 		"EINTR without a wait":             {[]operation{fault, {Error: interrupted, Return: 200*second + 1}}, "no fault may cause"},
 		"EINTR of a blocked call":          {[]operation{fault, {Error: interrupted}}, ""},

@@ -7,7 +7,7 @@ import (
 )
 
 // checkDurable checks P1: the audit finds each closed file whole. A file whose writer failed is
-// absent or a prefix of its data.
+// absent or a prefix of its data, as is one in a snapshot that began before its close.
 func checkDurable(operations []operation) *Violation {
 	writes := map[string]operation{}
 	for _, write := range selectOperations(operations, history.Write) {
@@ -31,7 +31,7 @@ func checkDurable(operations []operation) *Violation {
 		write := writes[read.Name]
 		prefix := history.SliceRuns([]history.Run{{Stamp: write.Stamp, Length: write.Length}}, 0, read.Size)
 		isPrefix := read.Size <= write.Length && slices.Equal(read.Runs, prefix)
-		if !isPrefix || !write.HasFailed() && !isWholeFile(read, write.Stamp) {
+		if !isPrefix || !write.HasFailed() && write.Return < read.Call && !isWholeFile(read, write.Stamp) {
 			return newViolation("a file does not hold the data that was written to it", write, read)
 		}
 	}

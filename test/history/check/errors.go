@@ -3,8 +3,10 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasefs/leasefs/test/history"
@@ -13,12 +15,20 @@ import (
 // FullVolume is the Action of the only fault that may cause ENOSPC. It may cause no other error.
 const FullVolume history.Action = "full_volume"
 
+// QuotaLimit is the Action of the only fault that may cause EDQUOT. It may cause no other error.
+const QuotaLimit history.Action = "quota_limit"
+
+const quotaExceeded = "EDQUOT"
+
 // MachineFailure is the Action of a fault that also ends the recorder, so that its calls never return.
 const MachineFailure history.Action = "machine_failure"
 
 // recoveryTimeout is the time after the end of a fault in which calls may still fail: the lease
 // can expire that late, and the node then has to be fenced and to join again.
 const recoveryTimeout = 15 * time.Second
+
+// maxSplitWriteDuration is the time after which docs/limits.md permits a short write.
+const maxSplitWriteDuration = 20 * time.Second
 
 // The Go runtime sends signals to the recorder.
 const interrupted = "EINTR"
@@ -44,7 +54,12 @@ func isFaultError(failure operation) bool {
 		isRemovable := failure.Workload == history.Publish || failure.Workload == history.Archives
 		return isRemovable && isRead || failure.Workload == history.Names && usesDescriptor
 	}
-	return slices.Contains([]string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC"}, failure.Error)
+	return slices.Contains([]string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC", quotaExceeded}, failure.Error) || isShortSplitAppend(failure)
+}
+
+// isShortSplitAppend reports whether a later request of a split append has failed. The kernel discards its errno.
+func isShortSplitAppend(failure operation) bool {
+	return failure.Workload == history.SplitAppends && failure.Error == io.ErrShortWrite.Error()
 }
 
 // checkErrors reports each kind of failure that no fault explains, with its first occurrences.
@@ -60,6 +75,9 @@ func checkErrors(operations []operation, options Options) []Violation {
 		if reason == "" && o.Error == "ESTALE" && !mayFollowRemoval(o, operations) {
 			reason = "although no call removed a file"
 		}
+		if reason != "" && isSendfileBlockedByAppend(o, operations) {
+			reason = besideOwnAppend
+		}
 		if reason != "" && !mayReportMark(o, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
@@ -68,9 +86,25 @@ func checkErrors(operations []operation, options Options) []Violation {
 	var violations []Violation
 	for _, message := range slices.Sorted(maps.Keys(failures)) {
 		evidence := failures[message]
-		violations = append(violations, Violation{fmt.Sprintf("%s (count %d)", message, len(evidence)), evidence[:min(len(evidence), evidenceLimit)]})
+		violations = append(violations, Violation{
+			Message: fmt.Sprintf("%s (count %d)", message, len(evidence)), Evidence: evidence[:min(len(evidence), evidenceLimit)],
+			IsKnownBug: strings.HasSuffix(message, besideOwnAppend),
+		})
 	}
 	return violations
+}
+
+const besideOwnAppend = "in a sendfile beside an append of its node"
+
+// isSendfileBlockedByAppend reports whether failure is a page fill that the node ended because the invalidation
+// after a local append waited for that page.
+func isSendfileBlockedByAppend(failure operation, operations []operation) bool {
+	const fillTimeout = 500 * time.Millisecond
+	return failure.Workload == history.Mixed && failure.Name == "sendfile" && failure.Error == interrupted &&
+		failure.Return-failure.Call >= int64(fillTimeout) && slices.ContainsFunc(operations, func(o operation) bool {
+		return o.Action == history.Write && o.Object == getFileName(failure) && o.Node == failure.Node &&
+			o.Call <= failure.Return && failure.Call <= o.Return
+	})
 }
 
 // mayFollowRemoval reports whether a name of the object of failure may have been removed while failure used its file.
@@ -105,6 +139,7 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 			return MayFailCalls(fault, failure.Node, start) &&
 				(!fault.HasNoExit || failure.Error != "ENOTCONN" && failure.Error != "ECONNABORTED") &&
 				(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
+				(failure.Error == quotaExceeded) == (fault.Action == QuotaLimit) &&
 				fault.Call <= failure.Return
 		})
 	}
@@ -112,6 +147,8 @@ func explainFailure(failure operation, faults []operation, options Options) stri
 	case failure.IsAudit:
 		return "in the audit"
 	case failure.Error == history.Killed, failure.Error == interrupted && mayBeInterrupted(failure, followsFault(failure.Call)):
+		return ""
+	case isShortSplitAppend(failure) && failure.Return-failure.Call >= int64(maxSplitWriteDuration):
 		return ""
 	case options.HasUnrecordedFaults && failure.Error == history.NoReturn:
 		return ""

@@ -32,7 +32,7 @@ func listPossibleLosses(operations, faults []operation, options Options) (losses
 		}
 	}
 	for _, o := range operations {
-		if !o.HasFailed() || (o.Action != history.Write && o.Action != history.Commit) {
+		if !o.HasFailed() || o.Error == quotaExceeded || (o.Action != history.Write && o.Action != history.Commit) {
 			continue
 		}
 		var recoveredAt int64
@@ -40,7 +40,7 @@ func listPossibleLosses(operations, faults []operation, options Options) (losses
 			recoveredAt = history.Never
 		}
 		for _, fault := range faults {
-			if end := fault.Return + int64(recoveryTimeout); affectsNode(fault, o.Node) && fault.Call <= o.Return && o.GetStart() <= end {
+			if end := fault.Return + int64(recoveryTimeout); affectsNode(fault, o.Node) && fault.Action != QuotaLimit && fault.Call <= o.Return && o.GetStart() <= end {
 				recoveredAt = max(recoveredAt, end, o.Return)
 			}
 		}

@@ -23,11 +23,17 @@ func newAppendsStep(c *client) func() {
 		if c.chooseOneIn(2) {
 			request := operation{Object: path, Action: history.Write, Stamp: c.newStamp(), Length: c.chooseLength(maxRecordLength)}
 			c.recordDurableWrite(request, path, unix.O_WRONLY|unix.O_APPEND, appendRecord)
-		} else if c.chooseOneIn(4) {
-			c.recordKernelSize(path)
-		} else if stat := c.recordSize(path); !stat.HasFailed() {
-			c.recordTail(path, max(0, stat.Size-tailLength))
+		} else {
+			c.recordSizeOrTail(path)
 		}
+	}
+}
+
+func (c *client) recordSizeOrTail(path string) {
+	if c.chooseOneIn(4) {
+		c.recordKernelSize(path)
+	} else if stat := c.recordSize(path); !stat.HasFailed() {
+		c.recordTail(path, max(0, stat.Size-tailLength))
 	}
 }
 

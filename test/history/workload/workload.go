@@ -27,8 +27,8 @@ type Config struct {
 	Instance uint64
 	// Rate is the mean number of steps per second of each client.
 	Rate float64
-	// IsMixed selects history.Mixed in place of all other workloads.
-	IsMixed bool
+	// Set selects the workloads.
+	Set history.WorkloadSet
 	// LocalMutex is set when several nodes run in one process on a local file system, where a read
 	// is not atomic against a write. It serializes data transfers, and it disables the fcntl
 	// locks that belong to a process.
@@ -70,6 +70,9 @@ var drivers = map[history.Workload]driver{
 	history.Archives:  {prepareArchives, newArchivesStep, auditArchives},
 	history.Owned:     {prepareOwned, newOwnedStep, auditOwned},
 	history.Mixed:     {prepareMixed, newMixedStep, auditMixed},
+
+	history.Ranges:       {prepareRanges, newRangesStep, auditRanges},
+	history.SplitAppends: {prepareSplitAppends, newSplitAppendsStep, auditAppends},
 }
 
 // Prepare creates config.Directory, which must not exist, with the initial state of a run.
@@ -77,7 +80,7 @@ func Prepare(config Config) error {
 	if err := os.Mkdir(config.Directory, 0o755); err != nil {
 		return err
 	}
-	for _, workload := range history.SelectWorkloads(config.IsMixed) {
+	for _, workload := range history.SelectWorkloads(config.Set) {
 		for group := range config.getGroupCount() {
 			if err := drivers[workload].prepare(config.Directory, group); err != nil {
 				return fmt.Errorf("prepare workload %s: %w", workload, err)
@@ -90,7 +93,7 @@ func Prepare(config Config) error {
 // Run runs the clients of one node until ctx ends and their calls in flight have returned.
 func Run(ctx context.Context, config Config, recorder *history.Recorder) {
 	var clients sync.WaitGroup
-	for workloadIndex, workload := range history.SelectWorkloads(config.IsMixed) {
+	for workloadIndex, workload := range history.SelectWorkloads(config.Set) {
 		for index := int(min(config.Instance, 1)); index < clientsPerWorkload; index++ {
 			number := uint64(config.Node+1)<<8 | uint64(workloadIndex)<<4 | uint64(index)
 			c := &client{
@@ -125,7 +128,7 @@ func runClient(ctx context.Context, c *client) {
 
 // Audit records the final state of every object.
 func Audit(config Config, recorder *history.Recorder) error {
-	for _, workload := range history.SelectWorkloads(config.IsMixed) {
+	for _, workload := range history.SelectWorkloads(config.Set) {
 		c := &client{
 			Config: config, workload: workload, recorder: recorder, isAudit: true,
 			random: rand.New(rand.NewPCG(config.Seed, 0)), lastStamp: uint64(config.Node+1)<<40 | 0xff<<32,

@@ -20,10 +20,10 @@ import (
 const nodeCount = 4
 
 // recordRun runs each node in the directory that getDirectory returns for it.
-func recordRun(t *testing.T, duration time.Duration, getDirectory func(node int) string) []history.Operation {
+func recordRun(t *testing.T, set history.WorkloadSet, duration time.Duration, getDirectory func(node int) string) []history.Operation {
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
-	config := workload.Config{NodeCount: nodeCount, Seed: 1, Rate: 100, LocalMutex: &sync.Mutex{}}
+	config := workload.Config{NodeCount: nodeCount, Seed: 1, Rate: 100, Set: set, LocalMutex: &sync.Mutex{}}
 	recordPath := filepath.Join(t.TempDir(), "record")
 	recorder, err := history.NewRecorder(recordPath, history.ReadMonotonicClock)
 	require.NoError(t, err)
@@ -43,27 +43,37 @@ func recordRun(t *testing.T, duration time.Duration, getDirectory func(node int)
 	return operations
 }
 
-func prepareDirectory(t *testing.T) string {
+func prepareDirectory(t *testing.T, set history.WorkloadSet) string {
 	directory := filepath.Join(t.TempDir(), "run")
-	require.NoError(t, workload.Prepare(workload.Config{Directory: directory, NodeCount: nodeCount}))
+	require.NoError(t, workload.Prepare(workload.Config{Directory: directory, NodeCount: nodeCount, Set: set}))
 	return directory
 }
 
+var testedSets = []history.WorkloadSet{history.DefaultSet, history.ExtendedSet}
+
 func TestLocalFileSystemPasses(t *testing.T) {
-	directory := prepareDirectory(t)
-	operations := recordRun(t, 2*time.Second, func(int) string { return directory })
-	for _, violation := range check.CheckHistory(operations, check.Options{}) {
-		t.Error(violation)
+	for _, set := range testedSets {
+		directory := prepareDirectory(t, set)
+		operations := recordRun(t, set, 2*time.Second, func(int) string { return directory })
+		for _, violation := range check.CheckHistory(operations, check.Options{}) {
+			t.Error(violation)
+		}
+	}
+}
+
+func TestDivergentMountsFailEveryWorkload(t *testing.T) {
+	for _, set := range testedSets {
+		requireViolationOfEveryWorkload(t, set)
 	}
 }
 
 // A longer run follows one in which a stalled machine or disk left a workload too few operations to diverge.
-func TestDivergentMountsFailEveryWorkload(t *testing.T) {
+func requireViolationOfEveryWorkload(t *testing.T, set history.WorkloadSet) {
 	for duration := 2 * time.Second; ; duration *= 2 {
-		directories := []string{prepareDirectory(t), prepareDirectory(t)}
-		operations := recordRun(t, duration, func(node int) string { return directories[node%2] })
+		directories := []string{prepareDirectory(t, set), prepareDirectory(t, set)}
+		operations := recordRun(t, set, duration, func(node int) string { return directories[node%2] })
 		report := fmt.Sprint(check.CheckHistory(operations, check.Options{}))
-		passedWorkloads := slices.DeleteFunc(slices.Clone(history.Workloads), func(name history.Workload) bool {
+		passedWorkloads := slices.DeleteFunc(slices.Clone(history.SelectWorkloads(set)), func(name history.Workload) bool {
 			return strings.Contains(report, fmt.Sprintf(`object "%s-`, name))
 		})
 		if len(passedWorkloads) == 0 {

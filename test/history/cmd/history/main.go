@@ -34,13 +34,15 @@ func newNodeCommand(name, summary string, config *workload.Config, run func() er
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			if config.Node < 0 || config.Node >= config.NodeCount {
 				return fmt.Errorf("--node %d must be at least 0 and less than --nodes %d", config.Node, config.NodeCount)
+			} else if history.SelectWorkloads(config.Set) == nil {
+				return fmt.Errorf("--workloads %q must be %s or %s", config.Set, history.MixedSet, history.ExtendedSet)
 			}
 			config.Directory = arguments[0]
 			return run()
 		},
 	}
 	command.Flags().IntVar(&config.NodeCount, "nodes", 0, "number of mounts in the run; the same for every command")
-	command.Flags().BoolVar(&config.IsMixed, "mixed", false, "run only the workload that mixes all kinds of calls on one file; the same for every command")
+	command.Flags().StringVar((*string)(&config.Set), "workloads", "", "mixed or extended in place of the default workloads; the same for every command")
 	return command
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -79,13 +78,9 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	out.Attr = convertAttributes(&attributes)
-	mayCache, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
-	var ancestors []dcache.Ancestor
-	if mayCache && out.IsDir() && (mayBeRename || attributes.Lease.IsOffered()) {
-		ancestors, err = o.followAncestors(interruption(cancel), &in.InHeader)
-	}
-	if mayCache && err == nil {
-		out.SetTimeout(o.server.GrantTimeout(&in.InHeader, &attributes, in.NodeId, nodeid.Entry{}, ancestors...))
+	isCurrent, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
+	if isCurrent && out.IsDir() && mayBeRename {
+		err = o.followAncestors(interruption(cancel), &in.InHeader)
 	}
 	return toStatus(err)
 }
@@ -167,7 +162,6 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	if index < 0 {
 		return 0, fuse.ENODATA
 	}
-	o.server.NoteServedXattr(o.getInode(header.NodeId), name)
 	return copyXattrReply(destination, xattrs[index].Value)
 }
 

@@ -14,6 +14,8 @@ import (
 
 // The kernel drops a file's cached ACL at each GETATTR and revalidation, but not if a LOOKUP finds it under a new name.
 
+const accessACLXattr = "system.posix_acl_access"
+
 var aclHashSeed = maphash.MakeSeed()
 
 // cachedACLs has an odd hash of the last access ACL that the kernel has read for each inode. Its mutex is a leaf.
@@ -26,7 +28,7 @@ func hashACL(acl string) uint64 { return maphash.String(aclHashSeed, acl) | 1 }
 
 // noteRead precedes the reply to a GETXATTR of name.
 func (c *cachedACLs) noteRead(inode uint64, name string, xattrs []meta.Xattr) {
-	if name != dcache.AccessACLXattr {
+	if name != accessACLXattr {
 		return
 	}
 	acl, _ := (&meta.Inode{Xattrs: xattrs}).GetXattr(name)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
@@ -13,13 +12,10 @@ import (
 // does not pass through those ancestors, so only the permission check of its directory can correct them.
 
 // followAncestors runs before the reply to a GETATTR of a directory. For a call that can be a rename, it moves the dentry of an
-// ancestor that another node has moved. It returns the leases without which the kernel must repeat the GETATTR.
-func (o *operations) followAncestors(ctx context.Context, header *fuse.InHeader) (ancestors []dcache.Ancestor, _ error) {
-	for _, entry := range o.server.directories.ListAncestors(header.NodeId) {
-		ancestors = append(ancestors, dcache.Ancestor{Ancestor: entry, Lease: o.fs.FindParentLease(ctx, entry.Inode, entry.Parent)})
-	}
-	for _, ancestor := range ancestors {
-		if ancestor.Lease.IsOffered() {
+// ancestor that another node has moved.
+func (o *operations) followAncestors(ctx context.Context, header *fuse.InHeader) error {
+	for _, ancestor := range o.server.directories.ListAncestors(header.NodeId) {
+		if o.fs.FindParentLease(ctx, ancestor.Inode, ancestor.Parent).IsOffered() {
 			continue
 		} else if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && !call.IsRename() {
 			break
@@ -27,8 +23,8 @@ func (o *operations) followAncestors(ctx context.Context, header *fuse.InHeader)
 		attributes, err := o.fs.GetNeededAttributes(ctx, ancestor.Inode, func() bool { return false })
 		if err == nil && o.hasOldParent(ancestor.Node, &attributes) {
 			_, err = o.moveDentry(ctx, header.Pid, ancestor.Node, ancestor.Inode, true)
-			return ancestors, err // The lookups of the move have confirmed the new ancestors.
+			return err // The lookups of the move have confirmed the new ancestors.
 		}
 	}
-	return ancestors, ctx.Err()
+	return ctx.Err()
 }

@@ -53,7 +53,6 @@ const (
 	SkipFinalSpill             Name = "skip-final-spill"
 	SkipWatchResync            Name = "skip-watch-resync"
 	SkipOutcomeResolution      Name = "skip-outcome-resolution"
-	SkipReplyDeadline          Name = "skip-reply-deadline"
 	SkipReadLeaseExpiry        Name = "skip-read-lease-expiry"
 	SkipPrefetchLease          Name = "skip-prefetch-lease"
 	SkipLostWritesCheck        Name = "skip-lost-writes-check"

@@ -16,7 +16,6 @@ type Attributes struct {
 	Mode, UID, GID, Links, Device      uint32
 	Size, Blocks                       uint64
 	AccessTime, ModifyTime, ChangeTime int64
-	HasACL                             bool
 	// ACL is the value of the access ACL's extended attribute.
 	ACL string
 	// Parent and Name are meaningful only for a directory.
@@ -34,9 +33,9 @@ type Attributes struct {
 }
 
 func getAttributesOf(record *meta.Inode) Attributes {
-	acl, hasACL := record.GetXattr(accessACLXattr)
+	acl, _ := record.GetXattr(accessACLXattr)
 	return Attributes{
-		HasACL: hasACL, ACL: acl, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
+		ACL: acl, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
 		Device: record.Device, Size: record.Size, Blocks: record.CountChargedBlocks(), Parent: record.Parent, Name: record.Name,
 		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime, mappedWriter: record.GetMappedWriter(),
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,7 +105,7 @@ func TestStopBeforeReplyUnderAChildrenLock(t *testing.T) {
 	c.requireContent(w.name, []byte{1})
 }
 
-// Under a children lock, only the replies about a subdirectory carry a timeout. If one is late, the kernel must not
+// If a reply about a subdirectory under a children lock is late, the kernel must not
 // cache attributes that have since changed, whether the whole node or only that reply was delayed.
 func TestLateCachingReplyUnderAChildrenLock(t *testing.T) {
 	t.Parallel()
@@ -123,26 +122,14 @@ func TestLateCachingReplyUnderAChildrenLock(t *testing.T) {
 
 func changeModeBeforeCachingReply(c *cluster, a, b *node, action string) error {
 	const newMode = unix.S_IFDIR | 0o700
-	var directory *os.File
-	var unset func()
-	require.NoError(c.t, waitUntil("a reply with a timeout", waitTimeout, func() bool {
-		name := c.createCoveredChild(b, a, func(path string) error { return os.Mkdir(path, 0o755) })
-		directory = testfs.OpenFile(c.t, a.getPath(name), unix.O_PATH)
-		time.Sleep(hookDelay) // The refresh of the root ends.
-		var err error
-		unset, err = c.setHook(a, hook.BeforeCachingReply, action)
-		require.NoError(c.t, err)
-		for range 8 { // No call may follow the one that starts the refresh, because its reply would end the timeout.
-			descriptor := int(directory.Fd())
-			startCall(func() error { return unix.Fstat(descriptor, &unix.Stat_t{}) })
-			if c.waitForPause(hook.BeforeCachingReply, 30*time.Millisecond, a) != nil {
-				return true
-			}
-		}
-		unset()
-		return c.waitForPause(hook.BeforeCachingReply, 0, a) != nil
-	}))
-	change := startCall(func() error { return unix.Chmod(b.getPath(filepath.Base(directory.Name())), newMode) })
+	name := c.createCoveredChild(b, a, func(path string) error { return os.Mkdir(path, 0o755) })
+	directory := testfs.OpenFile(c.t, a.getPath(name), unix.O_PATH)
+	descriptor := int(directory.Fd())
+	unset, err := c.setHook(a, hook.BeforeReply, action)
+	require.NoError(c.t, err)
+	startCall(func() error { return unix.Fstat(descriptor, &unix.Stat_t{}) })
+	require.NotNil(c.t, c.waitForPause(hook.BeforeReply, waitTimeout, a))
+	change := startCall(func() error { return unix.Chmod(b.getPath(name), newMode) })
 	if action == stopProcess {
 		require.NoError(c.t, errors.Join(change.wait(), a.resume()))
 	} else {

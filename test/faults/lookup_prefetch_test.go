@@ -19,12 +19,16 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 )
 
-func (c *cluster) countPrefetchedNames(n *node) float64 {
+func (c *cluster) readMetric(n *node, series string) float64 {
 	body, err := monitoring.Fetch(c.t.Context(), n.metricsAddress, "/metrics")
 	require.NoError(c.t, err)
-	count, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^leasefs_prefetched_names_total (.*)$`).FindSubmatch(body)[1]), 64)
+	value, err := strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)$`).FindSubmatch(body)[1]), 64)
 	require.NoError(c.t, err)
-	return count
+	return value
+}
+
+func (c *cluster) countPrefetchedNames(n *node) float64 {
+	return c.readMetric(n, "leasefs_prefetched_names_total")
 }
 
 // b has prefetched a name, and is paused past its lease while a changes the name.

@@ -10,8 +10,8 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 )
 
-// The reply that grants a name to the node's walker arrives after the loss of the lease. The walker then asks for the
-// directory's attributes, while the rejoin waits for the end of its walk.
+// The reply that grants a name to the node's walker arrives after the loss of the lease.
+// The rejoin waits for the end of that walk.
 func TestRejoinDuringTheRefreshOfAName(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
@@ -25,7 +25,7 @@ func TestRejoinDuringTheRefreshOfAName(t *testing.T) {
 		}
 		return nil
 	})
-	for range 6 { // The delayed reply can also be one that ends its walk.
+	for range 6 {
 		unblock, err := c.setHook(n, hook.BeforeCachingReply, blockCaller)
 		require.NoError(t, err)
 		require.NotNil(t, c.waitForPause(hook.BeforeCachingReply, waitTimeout, n))

@@ -80,7 +80,6 @@ func TestSeedsWithRaceDetector(t *testing.T) {
 	reportResults(t, worker{binary: binary, threadCount: 2}.runSeeds(1, 4*uint64(*coreCount), *maxFailureCount))
 }
 
-// hook.SkipReplyDeadline acts in fusefs, which the simulation does not include.
 func TestRemovedMechanismIsDetected(t *testing.T) {
 	const maxSeedCount = 20_000
 	for _, name := range []hook.Name{

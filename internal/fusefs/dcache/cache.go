@@ -1,13 +1,13 @@
-// Package dcache controls the kernel's cache of directory names and attributes.
+// Package dcache controls the kernel's cache of directory names.
 //
 // A timeout in a reply starts when the thread that sent the request next runs, which the node can neither
 // see nor bound for another program's thread. So only the requests of a thread of the node, the walker, get timeouts.
+// A stopped node cannot bound the walker's delay either. So attributes get no timeout, and each use of a name needs a GETATTR of its parent.
 //
 // Lock order: refreshTable.mutex, then the mutexes of nodeid.Directories and the walker. All others are leaves.
 package dcache
 
 import (
-	"fmt"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
@@ -28,9 +28,6 @@ type Cache struct {
 
 // Attach connects the cache to a mount. mountPoint is absolute and has no symbolic link.
 func (c *Cache) Attach(device *transport.Device, directories *nodeid.Directories, mountPoint string) (err error) {
-	if err := installDeadlineHandler(); err != nil {
-		return fmt.Errorf("install the reply deadline handler: %w", err)
-	}
 	c.device, c.directories, c.mountPoint = device, directories, mountPoint
 	c.grants.all, c.refreshes.states = map[*grant]struct{}{}, map[uint64]*refreshState{}
 	c.grants.walker, err = newWalker()
@@ -57,14 +54,19 @@ func (c *Cache) StopWalker() { c.grants.walker.close() }
 // InvalidateDirectory implements vfs.Kernel.
 func (c *Cache) InvalidateDirectory(inode uint64) {
 	c.withdrawNames(func(g *grant) bool { return g.inode == inode })
-	c.withdrawGrants(func(g *grant) bool { return g.isBelow(inode) })
 	c.InvalidateAttributes(inode)
 }
 
-// InvalidateAttributes implements vfs.Kernel. It drops the attributes of a directory under all its node ids.
+// InvalidateAttributes implements vfs.Kernel. It drops the cached ACL of a directory under all its node ids.
 func (c *Cache) InvalidateAttributes(inode uint64) {
 	// The kernel also discards the attributes in replies to requests from before this notification.
 	for _, id := range append(c.directories.ListAliases(inode), inode) {
 		c.device.InvalidateInode(id)
 	}
 }
+
+// InvalidateChildren implements vfs.Kernel. GrantTimeout grants nothing under a children lock, so there is nothing to withdraw.
+func (*Cache) InvalidateChildren(uint64) {}
+
+// InvalidateChild implements vfs.Kernel, as InvalidateChildren does.
+func (*Cache) InvalidateChild(uint64) {}

@@ -9,7 +9,7 @@ import (
 )
 
 // The timeout of a name can outlast the node's validity, because every use of the name follows a permission check of its
-// parent. That needs attributes whose timeout ends within the validity, or a GETATTR, which waits for a valid incarnation.
+// parent. Attributes have no timeout, so that is a GETATTR, which waits for a valid incarnation.
 // A name is withdrawn before its lock is released, and before the next incarnation starts.
 //
 // The notification needs the kernel's lock of the parent, whose holder can be waiting for the withdrawal. The timeout ends that.
@@ -30,7 +30,7 @@ func getNameTimeout(lockAge time.Duration) time.Duration {
 
 // withdrawNames returns once the kernel cannot use any matching grant of a name so far.
 func (c *Cache) withdrawNames(matches func(*grant) bool) {
-	grants := c.grants.listGrants(func(g *grant) bool { return g.entry != nodeid.Entry{} && matches(g) })
+	grants := c.grants.listGrants(matches)
 	for interval := withdrawalPollInterval; !c.tryWithdrawNames(grants); interval = min(2*interval, minTimeout) {
 		_ = wait.Sleep(context.Background(), interval)
 	}

@@ -13,11 +13,10 @@ import (
 // Other nodes see a change through this mount at its commit, but the kernel updates its cache only when the
 // caller runs after the reply. In between, no other thread may use what the kernel has cached of the old state.
 //
-// Attributes are withdrawn before the commit. A name cannot be, because that needs the lock which the
-// caller holds. But every walk through the name first checks the permissions of its parent, so the
-// parent's attributes are withdrawn, and the resulting GETATTR waits at a barrier.
+// A name cannot be withdrawn before the commit, because that needs the lock which the caller holds. But every walk
+// through the name first checks the permissions of its parent, and that GETATTR waits at a barrier.
 
-// UncacheAttributes keeps a directory's attributes out of the kernel's cache until the result is called.
+// UncacheAttributes drops a directory's cached ACL, and refuses timeouts for its name until the result is called.
 func (c *Cache) UncacheAttributes(directory uint64) (finish func()) {
 	defer c.InvalidateAttributes(directory)
 	return c.grants.forbid(nodeid.Entry{Parent: directory})

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -17,18 +15,15 @@ import (
 const (
 	minRefreshInterval = time.Millisecond
 	// A refresh costs about three requests, so it needs a miss within 1/minHitCount of its timeout after the last one or the expiry.
-	// A tree walk visits each covered directory once, so that needs several.
-	minHitCount                = 6
-	coveredMissesBeforeRefresh = 4
+	minHitCount = 6
 	// The requests of a serial caller are several times cheaper than the walker's, which also delay them.
 	serialMissesBeforeRefresh = 64
-	// A walk makes the mount busy, and umount(8) examines the root just before it unmounts.
-	rootRefreshDelay = 10 * time.Millisecond
 
 	// A concurrent reply to a program undoes a refresh. After failuresBeforeDrain in a row, the walks of programs
-	// wait at the directory during the next attempts, and after maxRefreshFailures the attempts pause for maxTimeout.
+	// wait at the directory during the next attempts, and after maxRefreshFailures the attempts pause for refreshBackoff.
 	failuresBeforeDrain = 2
 	maxRefreshFailures  = 5
+	refreshBackoff      = 950 * time.Millisecond
 )
 
 // refreshTable has the directories with a recent miss, by node id.
@@ -43,26 +38,24 @@ type refreshState struct {
 	// usedUntil is the time of the last miss, or the latest expiry of the last refresh.
 	nextAttemptAt, usedUntil time.Duration
 	missCount, failureCount  int
-	// wasQuiet means that the attributes have been cacheable since the last refresh began.
-	wasQuiet bool
 }
 
 // planRefresh counts a miss. It reports whether to refresh, and how long to hold other walks back before that.
-func (r *refreshState) planRefresh(now, timeout time.Duration, isCovered, isSerial bool) (isDue bool, drainTime time.Duration) {
+func (r *refreshState) planRefresh(now, timeout time.Duration, isSerial bool) (isDue bool, drainTime time.Duration) {
 	if now < r.nextAttemptAt {
 		return false, 0
 	}
 	isRare := now > r.usedUntil+timeout/minHitCount
-	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isCovered && r.missCount < coveredMissesBeforeRefresh) || (isSerial && r.missCount < serialMissesBeforeRefresh) {
+	if r.usedUntil, r.missCount = now, r.missCount+1; isRare || (isSerial && r.missCount < serialMissesBeforeRefresh) {
 		return false, 0
 	}
 	r.usedUntil += timeout
-	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 || (isCovered && isSerial) {
+	if r.failureCount++; now > r.nextAttemptAt+minTimeout/2 {
 		r.failureCount = 0
 	}
 	switch r.missCount = 0; {
 	case r.failureCount > maxRefreshFailures:
-		r.failureCount, r.nextAttemptAt = 0, now+maxTimeout
+		r.failureCount, r.nextAttemptAt = 0, now+refreshBackoff
 		return false, 0
 	case r.failureCount >= failuresBeforeDrain:
 		drainTime = minRefreshInterval << (r.failureCount - failuresBeforeDrain)
@@ -73,9 +66,9 @@ func (r *refreshState) planRefresh(now, timeout time.Duration, isCovered, isSeri
 
 // getState requires the mutex.
 func (t *refreshTable) getState(node uint64, now time.Duration) *refreshState {
-	if now-t.prunedAt > maxTimeout {
+	if now-t.prunedAt > pruneInterval {
 		t.prunedAt = now
-		maps.DeleteFunc(t.states, func(_ uint64, state *refreshState) bool { return now > state.usedUntil+maxTimeout })
+		maps.DeleteFunc(t.states, func(_ uint64, state *refreshState) bool { return now > state.usedUntil+pruneInterval })
 	}
 	state := t.states[node]
 	if state == nil {
@@ -85,14 +78,7 @@ func (t *refreshTable) getState(node uint64, now time.Duration) *refreshState {
 	return state
 }
 
-// noteQuiet makes the next refresh of a directory include its attributes.
-func (t *refreshTable) noteQuiet(node uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.getState(node, wait.GetBootTime()).wasQuiet = true
-}
-
-func (c *Cache) noteMiss(node, inode uint64, timeout time.Duration, isCovered bool) {
+func (c *Cache) noteMiss(node, inode uint64, timeout time.Duration) {
 	c.refreshes.mutex.Lock()
 	defer c.refreshes.mutex.Unlock()
 	now := wait.GetBootTime()
@@ -100,28 +86,21 @@ func (c *Cache) noteMiss(node, inode uint64, timeout time.Duration, isCovered bo
 	if !c.grants.walker.hasFinished(state.sequence) {
 		return
 	}
-	isDue, drainTime := state.planRefresh(now, timeout, isCovered, c.device.HasSerialCaller())
-	delay := drainTime
-	if isDue && delay == 0 && node == fuse.FUSE_ROOT_ID {
-		delay, state.nextAttemptAt = rootRefreshDelay, state.nextAttemptAt+rootRefreshDelay
-	}
-	switch {
-	case delay > 0:
-		go c.refreshAfterDelay(node, inode, state, delay, drainTime > 0)
+	switch isDue, drainTime := state.planRefresh(now, timeout, c.device.HasSerialCaller()); {
+	case drainTime > 0:
+		go c.refreshAfterDelay(node, inode, state, drainTime)
 	case isDue:
 		c.enqueueRefresh(node, state)
 	}
 }
 
-func (c *Cache) refreshAfterDelay(node, inode uint64, state *refreshState, delay time.Duration, blocksWalks bool) {
-	if blocksWalks {
-		defer c.WalkBarriers.Add(inode, 0, func() {}).Remove()
-	}
+func (c *Cache) refreshAfterDelay(node, inode uint64, state *refreshState, delay time.Duration) {
+	defer c.WalkBarriers.Add(inode, 0, func() {}).Remove()
 	_ = wait.Sleep(context.Background(), delay)
 	c.refreshes.mutex.Lock()
 	sequence := c.enqueueRefresh(node, state)
 	c.refreshes.mutex.Unlock()
-	for ; blocksWalks && delay > 0 && !c.grants.walker.hasFinished(sequence); delay -= minRefreshInterval {
+	for ; delay > 0 && !c.grants.walker.hasFinished(sequence); delay -= minRefreshInterval {
 		_ = wait.Sleep(context.Background(), minRefreshInterval)
 	}
 }
@@ -132,6 +111,6 @@ func (c *Cache) enqueueRefresh(node uint64, state *refreshState) uint64 {
 	if !isKnown {
 		return 0
 	}
-	state.sequence, state.wasQuiet = c.grants.walker.enqueue(node, append(reversedPath, c.mountPoint), state.wasQuiet), false
+	state.sequence = c.grants.walker.enqueue(node, append(reversedPath, c.mountPoint))
 	return state.sequence
 }

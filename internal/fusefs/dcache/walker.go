@@ -17,8 +17,7 @@ import (
 const maxMessageBytes = 4096
 
 type walkHeader struct {
-	sequence, node  uint64
-	readsAttributes bool
+	sequence, node uint64
 }
 
 type walkMessage struct {
@@ -39,9 +38,7 @@ type walker struct {
 	finishedSequence   uint64
 	finishedAt         int64
 	openOptions        unix.OpenHow
-	attributes         unix.Statx_t
 	clock              unix.Timespec
-	emptyPath          byte
 	workingDirectoryFD int
 
 	// mutex guards next and output, and is a leaf.
@@ -71,7 +68,7 @@ func (w *walker) close() {
 
 // enqueue asks for a walk to the directory node, whose absolute path is given in components from last to first. It
 // returns the sequence number of the walk, or 0 if the path is too long or the queue is full.
-func (w *walker) enqueue(node uint64, reversedPath []string, readsAttributes bool) uint64 {
+func (w *walker) enqueue(node uint64, reversedPath []string) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	length := 0
@@ -81,7 +78,7 @@ func (w *walker) enqueue(node uint64, reversedPath []string, readsAttributes boo
 		}
 		w.next.path[length-1] = '/'
 	}
-	w.next.path[length-1], w.next.walkHeader = 0, walkHeader{w.next.sequence + 1, node, readsAttributes}
+	w.next.path[length-1], w.next.walkHeader = 0, walkHeader{w.next.sequence + 1, node}
 	message := unsafe.Slice((*byte)(unsafe.Pointer(&w.next)), int(unsafe.Sizeof(walkHeader{}))+length)
 	if _, errno := rawio.Transfer(unix.SYS_WRITE, uintptr(w.output), message); errno != 0 {
 		return 0
@@ -135,10 +132,6 @@ func (w *walker) walkUntilClosed() {
 		}
 		descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT2, uintptr(w.workingDirectoryFD), uintptr(unsafe.Pointer(&w.current.path)),
 			uintptr(unsafe.Pointer(&w.openOptions)), unix.SizeofOpenHow, 0, 0)
-		if errno == 0 && w.current.readsAttributes {
-			_, _, _ = syscall.RawSyscall6(unix.SYS_STATX, descriptor, uintptr(unsafe.Pointer(&w.emptyPath)), unix.AT_EMPTY_PATH,
-				unix.STATX_BASIC_STATS, uintptr(unsafe.Pointer(&w.attributes)), 0)
-		}
 		_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&w.clock)), 0, 0, 0, 0)
 		if w.finishedAt, w.finishedSequence = w.clock.Sec*int64(time.Second)+w.clock.Nsec, w.current.sequence; errno == 0 {
 			_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE, descriptor, 0, 0, 0, 0, 0)

@@ -57,26 +57,45 @@ func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
 	for _, file := range s.operations.files.list() {
 		files[file.Handle] = file
 	}
-	findOpeners := sync.OnceValue(func() map[uint64][]uint32 { return s.findProcessesByOpenInode(procinfo.Host.ListProcesses()) })
 	var added []lostLock
+	sharedFiles := map[*openFile]bool{}
 	for _, lock := range locks {
 		inode, _ := lock.Handle.Identify()
 		lost := lostLock{file: files[lock.Handle], inode: inode}
 		if slices.ContainsFunc(lock.Ranges, func(r meta.AdvisoryLock) bool { return !r.IsProcessOwned }) {
-			lost.holders = findOpeners()[inode]
+			sharedFiles[lost.file] = true
 		} else {
 			for _, lockedRange := range lock.Ranges {
 				lost.holders = append(lost.holders, lockedRange.PID)
 			}
 		}
 		if lost.file != nil {
-			slog.Warn("an advisory lock was lost; its holders cannot change the volume until they close the file", "inode", inode, "pids", lost.holders)
 			added = append(added, lost)
 		}
 	}
+	// The list precedes the search, so that noteFlush finds the child of a process that forks and exits meanwhile.
 	s.operations.lostLocks.update(func(list []lostLock) []lostLock {
 		return append(list, slices.DeleteFunc(added, func(lost lostLock) bool { return lost.file.isReleased.Load() })...)
 	})
+	var openers map[uint64][]uint32
+	if len(sharedFiles) > 0 {
+		openers = s.findProcessesByOpenInode(procinfo.Host.ListProcesses())
+	}
+	s.operations.lostLocks.update(func(list []lostLock) []lostLock {
+		for index, lost := range list {
+			if sharedFiles[lost.file] {
+				list[index].holders = mergeHolders(lost.holders, openers[lost.inode])
+			}
+		}
+		return list
+	})
+	for _, lost := range s.operations.lostLocks.listLocks() {
+		slog.Warn("an advisory lock was lost; its holders cannot change the volume until they close the file", "inode", lost.inode, "pids", lost.holders)
+	}
+}
+
+func mergeHolders(first, second []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 func (s *Server) findProcessesByOpenInode(processes []uint32) map[uint64][]uint32 {
@@ -88,30 +107,34 @@ func (s *Server) findProcessesByOpenInode(processes []uint32) map[uint64][]uint3
 }
 
 // noteFlush ends the refusals of a holder that has closed its last descriptor of a locked file. Its descendants with such
-// a descriptor may have inherited the lock, and replace it.
-func (o *operations) noteFlush(header *fuse.InHeader) {
+// a descriptor may have inherited the lock, and become holders. So do those of any other process that closes file, because
+// an exit closes the descriptors before it reparents the children.
+func (o *operations) noteFlush(header *fuse.InHeader, file *openFile) {
 	if !slices.ContainsFunc(o.lostLocks.listLocks(), func(lost lostLock) bool { return lost.inode == header.NodeId }) {
 		return
 	}
 	lineage := procinfo.Host.ListLineage(header.Pid)
-	isAffected := func(lost lostLock) bool {
-		return lost.inode == header.NodeId && slices.Contains(lost.holders, lineage[0])
-	}
-	if lineage == nil || !slices.ContainsFunc(o.lostLocks.listLocks(), isAffected) {
+	if lineage == nil {
 		return
 	}
+	closer := lineage[0]
+	isHeld := func(lost lostLock) bool { return lost.inode == header.NodeId && slices.Contains(lost.holders, closer) }
+	isAffected := func(lost lostLock) bool { return lost.file == file || isHeld(lost) }
+	if !slices.ContainsFunc(o.lostLocks.listLocks(), isAffected) {
+		return
+	}
+	isHolder := slices.ContainsFunc(o.lostLocks.listLocks(), isHeld)
 	descendants := slices.DeleteFunc(procinfo.Host.ListProcesses(), func(process uint32) bool {
-		return !slices.Contains(procinfo.Host.ListLineage(process), lineage[0])
+		return (process == closer && !isHolder) || !slices.Contains(procinfo.Host.ListLineage(process), closer)
 	})
 	successors := o.server.findProcessesByOpenInode(descendants)[header.NodeId]
-	if slices.Contains(successors, lineage[0]) {
+	if slices.Contains(successors, closer) {
 		return
 	}
 	o.lostLocks.update(func(list []lostLock) []lostLock {
 		for index, lost := range list {
 			if isAffected(lost) {
-				others := slices.DeleteFunc(slices.Clone(lost.holders), func(holder uint32) bool { return holder == lineage[0] })
-				list[index].holders = append(others, successors...)
+				list[index].holders = slices.DeleteFunc(mergeHolders(lost.holders, successors), func(holder uint32) bool { return holder == closer })
 			}
 		}
 		return list
@@ -122,7 +145,6 @@ func (o *operations) noteFlush(header *fuse.InHeader) {
 func (o *operations) noteRelease(file *openFile) {
 	if file.hasRequestedLock.Load() {
 		file.lockRecord.remove()
-		file.isReleased.Store(true)
 		o.lostLocks.update(func(list []lostLock) []lostLock {
 			return slices.DeleteFunc(list, func(lost lostLock) bool { return lost.file == file })
 		})
@@ -173,7 +195,7 @@ func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) 
 	}
 	lineage, isHidden := procinfo.Host.ListLineage(header.Pid), !procinfo.Host.CanListDescriptors(header.Pid)
 	descendsFrom := func(holders []uint32) bool {
-		return slices.ContainsFunc(lineage, func(process uint32) bool { return slices.Contains(holders, process) })
+		return slices.ContainsFunc(holders, func(holder uint32) bool { return procinfo.Host.MayDescend(lineage, holder) })
 	}
 	if descendsFrom(formerHolders) {
 		return syscall.EIO
@@ -182,7 +204,7 @@ func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) 
 		if !descendsFrom(lost.holders) && (!isHidden || header.Uid != lost.file.lockingUID.Load()) {
 			continue
 		}
-		if err := o.server.WaitForCloses(ctx, lost.inode); err != nil {
+		if err := o.server.waitForReleaseArrivals(ctx, lost.inode); err != nil {
 			return err
 		} else if !lost.file.isReleased.Load() {
 			return syscall.EIO

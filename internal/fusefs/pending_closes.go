@@ -80,6 +80,9 @@ func (p *pendingCloses) noteRequest(r transport.Request, files *handleTable[open
 	}
 	// READ and WRITE have the handle at the same offset.
 	if file := files.get(transport.CastPrefix[fuse.ReleaseIn](r).Fh); file != nil && file.hasRequestedLock.Load() {
+		if header.Opcode == transport.OpRelease {
+			file.isReleased.Store(true)
+		}
 		inode, _ := file.Identify()
 		p.lockingRequests.Store(header.Unique, &lockingRequest{inode, make(chan struct{})})
 	}
@@ -93,7 +96,16 @@ func (p *pendingCloses) noteReply(unique uint64) {
 	}
 }
 
+// waitForReleaseArrivals returns once isReleased is set for each RELEASE of inode in the device's queue. It misses one that
+// the kernel still holds back. Unlike WaitForCloses it waits for no reply, so the handler of any request may call it.
+func (s *Server) waitForReleaseArrivals(ctx context.Context, inode uint64) error {
+	defer s.device.SuspendMemoryLimit()()
+	_, err := s.waitForMarker(ctx, inode)
+	return err
+}
+
 // WaitForCloses implements vfs.Kernel. The second pass is for the RELEASE requests that the first one has let through.
+// The handler of a background request must not call it, because it would wait for its own reply.
 func (s *Server) WaitForCloses(ctx context.Context, inode uint64) error {
 	for range 2 {
 		if err := s.waitForQueuedRequests(ctx, inode); err != nil {

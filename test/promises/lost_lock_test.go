@@ -63,6 +63,23 @@ func TestHolderOfALostLockCannotMapAFileForWriting(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved")
 }
 
+// The kernel delays a file's RELEASE until the reply to these requests, so their check must not wait for that.
+func TestFaultAndDirectWriteThroughALostLockFail(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
+	mapper := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR|unix.O_DIRECT)
+	mapper.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_SH})
+	writer.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_SH})
+	mapper.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
+	mapper.Require(fsyncCall)
+	fenceLockHolder(t, cluster, "data")
+	require.Equal(t, unix.EIO, writer.Run(testfs.Call{Operation: testfs.Write, Data: []byte("stale")}).Errno)
+	require.False(t, mapper.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")}), "the store")
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "first")
+}
+
 func TestNodeThatLosesALockRejoinsDuringAPageFault(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})

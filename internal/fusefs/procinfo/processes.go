@@ -18,7 +18,18 @@ func (r *Reader) ListProcesses() (processes []uint32) {
 }
 
 // ListLineage returns the process of thread, followed by its ancestors. It returns nil if that process is unknown.
-func (r *Reader) ListLineage(thread uint32) (lineage []uint32) {
+func (r *Reader) ListLineage(thread uint32) []uint32 {
+	var previous []uint32
+	for { // An ancestor that exits during a walk ends it early.
+		lineage := r.walkLineage(thread)
+		if slices.Contains(lineage, 1) || slices.Equal(lineage, previous) {
+			return lineage
+		}
+		previous = lineage
+	}
+}
+
+func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {
 	process, isKnown := r.readField(thread, "status", "Tgid", "%d")
 	for isKnown && process != 0 && !slices.Contains(lineage, uint32(process)) { // An id can be reused during the walk.
 		lineage = append(lineage, uint32(process))

@@ -39,10 +39,15 @@ func (m *runTimeMeter) measure() time.Duration {
 // ReadCPU returns the CPU on which thread ran last. It can block until a FLUSH of the thread is answered.
 func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 	const indexAfterName = 36
+	cpu, err := strconv.Atoi(r.readStatField(thread, indexAfterName))
+	return cpu, err == nil
+}
+
+// readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
+func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
 	content, _ := r.readThreadFile(thread, "stat")
 	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > indexAfterName {
-		cpu, err := strconv.Atoi(fields[indexAfterName])
-		return cpu, err == nil
+		return fields[indexAfterName]
 	}
-	return 0, false
+	return ""
 }

@@ -10,7 +10,7 @@
   `TestKernelCachesABusyDirectory` required the opposite, so `TestKernelCachesTheNameOfABusyDirectory` checks only the names.
   Two tests that stopped a node before a reply with an attribute timeout now stop it before the reply to their `fstat`.
 - **Cost:** each path component costs a GETATTR. At depth 5, one thread made 2,087, 1,976 and 2,014 `stat` calls a second in place of 6,833, 7,799 and 15,245,
-  in alternating runs of a first version of the fix on three cores.
+  in alternating runs of a first version of the fix on three cores. The saturated publish rate fell by 12%, from 11,117 to 9,797 files/s (medians of 3 runs).
 
 ## Options
 

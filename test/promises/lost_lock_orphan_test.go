@@ -37,7 +37,9 @@ func startOrphan(t *testing.T, shell *testfs.Interpreter, launchFormat, path str
 	}
 	command := fmt.Sprintf(`sh -c '%s' '%s' '%s' </dev/null >/dev/null 2>&1`, orphanScript, fifoDirectory, path)
 	shell.Execute(fmt.Sprintf(launchFormat+`; read <'%s/started'`, command, fifoDirectory)) // The close of a lost lock prints an error.
-	return func() string { return shell.Execute(fmt.Sprintf(`echo >'%[1]s/input'; cat '%[1]s/output'`, fifoDirectory)) }
+	return func() string {
+		return shell.Execute(fmt.Sprintf(`echo >'%[1]s/input'; cat '%[1]s/output'`, fifoDirectory))
+	}
 }
 
 func TestOrphanOfALockHolderChangesNothing(t *testing.T) {

@@ -32,7 +32,7 @@ func mountLoopDisk(t *testing.T) (mount string, mountImage func()) {
 	}
 	image, mount := filepath.Join(t.TempDir(), "image"), t.TempDir()
 	harness.RunProgram(t, nil, "mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "512M").RequireSuccess(t)
-	mountImage = func() { harness.MountImage(t, image, mount) }
+	mountImage = func() { harness.MountImageCopy(t, image, mount) }
 	mountImage()
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH)) })
 	return mount, mountImage

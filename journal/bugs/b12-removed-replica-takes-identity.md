@@ -10,6 +10,4 @@
   (see [K12](k12-rollback-across-runtime-directories.md)).
 - **Test:** `TestRemovedReplicaCannotActAsItsReplacement`, `TestSecondReplicaWithTheSameNameWaits`.
 - **Cost:** An empty replica at a new address now needs `member add`.
-- **Unexplained:** one run of `TestHistoryIsLinearizableAcrossPowerLoss` found zeros in an `identity` that was synced, renamed and synced again 5 s
-  before the simulated power loss. The replica refused to start. 992 power losses after those system calls alone did not repeat it. Each start had
-  rewritten the file; it is now written only when it changes.
+- **Zeros in `identity`** after one simulated power loss: see [the stale loop device](test-image-damaged-by-stale-loop-device.md).

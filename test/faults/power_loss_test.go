@@ -31,7 +31,7 @@ func TestPowerLoss(t *testing.T) {
 	directory := harness.CreateDirectory(t)
 	image, mount := filepath.Join(directory, "image"), filepath.Join(directory, "ext4")
 	// The long commit interval keeps ext4 from syncing what the product did not ask it to.
-	mountImage := func() { harness.MountImage(t, image, mount, "-o", "commit=600") }
+	mountImage := func() { harness.MountImageCopy(t, image, mount, "-o", "commit=600") }
 	require.NoError(t, os.Mkdir(mount, 0o755))
 	harness.RunProgram(t, nil, "mkfs.ext4", "-q", "-E", "lazy_journal_init=1", image, "2G").RequireSuccess(t)
 	mountImage()

@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,12 +147,12 @@ func TestReplicasMoveToNewAddresses(t *testing.T) {
 	}
 }
 
-// The original directory is complete according to its runtime directory, but a copy has since acknowledged a write.
-func TestDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 3)
+// outdateFollowerByACopy kills all replicas. The directory of outdated is complete according to its runtime directory,
+// but a copy of it has since acknowledged a write.
+func (cluster *testCluster) outdateFollowerByACopy() (leader, outdated, lagging *testReplica) {
+	t := cluster.t
 	leader, followers := cluster.findRoles()
-	outdated, lagging := followers[0], followers[1]
+	outdated, lagging = followers[0], followers[1]
 	outdated.process.Kill()
 	copied := *outdated
 	copied.directory, copied.runtimeDirectory = filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "run")
@@ -161,7 +163,13 @@ func TestDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
 	leader.putKey(t, "key", "value")
 	leader.process.Kill()
 	copied.process.Kill()
+	return leader, outdated, lagging
+}
 
+func TestDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, outdated, lagging := cluster.outdateFollowerByACopy()
 	cluster.startReplica(outdated)
 	cluster.startReplica(lagging)
 	outdated.waitForRecoveryReason(t, "waiting for ["+leader.proxy.address+"]")
@@ -169,6 +177,52 @@ func TestDirectoryIsRejectedAfterItsCopyHasRun(t *testing.T) {
 	cluster.startReplica(leader)
 	outdated.requireValue(t, "key", "value")
 	cluster.requireEqualStates()
+}
+
+// eraseEpoch flips one bit of the identity file, which leaves valid JSON without the epoch of other.
+func (replica *testReplica) eraseEpoch(t *testing.T, other *testReplica) {
+	content, err := os.ReadFile(filepath.Join(other.directory, "identity"))
+	require.NoError(t, err)
+	var identity struct{ MemberID json.Number }
+	require.NoError(t, json.Unmarshal(content, &identity))
+	path := filepath.Join(replica.directory, "identity")
+	content, err = os.ReadFile(path)
+	require.NoError(t, err)
+	content[bytes.Index(content, []byte(identity.MemberID))+len(identity.MemberID)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestReplicaWithDamagedIdentityAdmitsNoOutdatedDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	leader, outdated, lagging := cluster.outdateFollowerByACopy()
+	lagging.eraseEpoch(t, outdated)
+	cluster.startReplica(outdated)
+	cluster.startReplica(lagging)
+	harness.WaitUntil(t, "the damaged replica waits, or the outdated one answers", func() bool {
+		response, err := pb.NewKVClient(outdated.connection).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+		require.Error(t, err, "response: %v", response)
+		return strings.Contains(lagging.process.ReadLog(), "waiting for ["+leader.proxy.address+"]")
+	})
+	outdated.process.Kill() // Only one of three directories is now intact.
+	cluster.startReplica(leader)
+	cluster.startReplica(outdated, "--accept-data-loss")
+	outdated.requireValue(t, "key", "value")
+	cluster.requireEqualStates()
+}
+
+func TestReplicaRecoversFromADamagedIdentity(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{1, 3} {
+		cluster := startCluster(t, replicaCount)
+		replica := cluster.replicas[0]
+		replica.putKey(t, "key", "value")
+		replica.process.Kill()
+		require.NoError(t, os.WriteFile(filepath.Join(replica.directory, "identity"), make([]byte, 100), 0o600))
+		cluster.startReplica(replica)
+		cluster.waitUntilHealthy()
+		replica.requireValue(t, "key", "value")
+	}
 }
 
 func TestEmptiedFirstReplicaOfGrownStoreRejoins(t *testing.T) {

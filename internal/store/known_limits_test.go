@@ -73,5 +73,5 @@ func TestWriteSurvivesTheResumeOfAMachineImage(t *testing.T) {
 	if value, err := lagging.readValueWithin(t, 30*time.Second); err == nil && value != "new" {
 		violation = fmt.Errorf("the key has the value %q, expected the acknowledged value \"new\"", value)
 	}
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -33,6 +34,18 @@ type identity struct {
 	Epochs map[uint64]uint64
 }
 
+// identityRecord is the content of the file.
+type identityRecord struct {
+	identity
+	// Checksum is the hash of the JSON encoding of identity.
+	Checksum uint64 `json:",omitempty"`
+}
+
+func computeChecksum(stored identity) uint64 {
+	content, _ := json.Marshal(stored) // never fails
+	return hashText(string(content))
+}
+
 // identityFile is the durable identity of a data directory. Its mutex is a leaf.
 type identityFile struct {
 	path  string
@@ -41,19 +54,24 @@ type identityFile struct {
 	current atomic.Pointer[identity]
 }
 
-func openIdentityFile(directory string) (*identityFile, error) {
-	file, stored := &identityFile{path: filepath.Join(directory, identityName)}, &identity{}
-	file.current.Store(stored)
+// openIdentityFile treats a damaged file as an absent one. The data directory must then recover as a copy does, which
+// restores the epochs from the other voters.
+func openIdentityFile(directory string) (file *identityFile, isDamaged bool, err error) {
+	file = &identityFile{path: filepath.Join(directory, identityName)}
+	file.current.Store(&identity{})
 	content, err := os.ReadFile(file.path)
 	if errors.Is(err, os.ErrNotExist) {
-		return file, nil
+		return file, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if err := json.Unmarshal(content, stored); err != nil {
-		return nil, fmt.Errorf("%q is corrupt; empty the data directory to copy the state from the other replicas: %w", file.path, err)
+	var record identityRecord
+	if isDamaged = json.Unmarshal(content, &record) != nil || record.Checksum != 0 && record.Checksum != computeChecksum(record.identity); isDamaged {
+		slog.Warn("the identity file is damaged, so the data directory counts as outdated", "path", file.path)
+	} else {
+		file.current.Store(&record.identity)
 	}
-	return file, nil
+	return file, isDamaged, nil
 }
 
 func (file *identityFile) getEpoch(id uint64) uint64 { return file.current.Load().Epochs[id] }
@@ -67,7 +85,7 @@ func (file *identityFile) updateIdentity(epochs map[uint64]uint64, change func(*
 	if change(&next); reflect.DeepEqual(&next, file.current.Load()) {
 		return nil
 	}
-	content, err := json.Marshal(next)
+	content, err := json.Marshal(identityRecord{next, computeChecksum(next)})
 	if err != nil {
 		return err
 	}

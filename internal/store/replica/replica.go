@@ -164,18 +164,18 @@ func (id entryID) isBefore(other entryID) bool {
 
 // Open loads the data directory, which must exist. The caller must call Run, which closes it.
 func Open(ctx context.Context, config Config) (*Replica, error) {
+	identityFile, isDamaged, err := openIdentityFile(config.State.Directory)
+	if err != nil {
+		return nil, err
+	}
 	stampHash := readStampHash(config.State.Directory)
-	if stampHash == 0 || config.DistrustData {
+	if stampHash == 0 || config.DistrustData || isDamaged {
 		stampHash = 0
 		if err := removeStamp(config.State.Directory); err != nil {
 			return nil, err
 		}
 	}
 	if err := os.RemoveAll(filepath.Join(config.State.Directory, transferDirectory)); err != nil {
-		return nil, err
-	}
-	identityFile, err := openIdentityFile(config.State.Directory)
-	if err != nil {
 		return nil, err
 	}
 	engine, err := state.Open(config.State)

@@ -32,14 +32,19 @@ type localRename struct {
 	node, inode uint64
 	// coveredUntil is the monotonic time before which a lookup overlaps the request, and has passed no barrier.
 	coveredUntil atomic.Int64
-	// These are set before finished is closed. moveCount is that of node after the rename.
-	moveCount                          uint64
+	// isSuperseded means that a later rename through this mount has used the name. The kernel can move a dentry that nodeid takes for unhashed.
+	isSuperseded atomic.Bool
+	// These are set before finished is closed. version is that of node after the rename.
+	version                            uint64
 	hasMovedInode, hasOutlastedBarrier bool
 	finished                           chan struct{}
 }
 
 // startLocalRename is UncacheName for the source or target of a rename. finish also takes the inode that dentry had at the commit.
 func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry nodeid.Entry) (finish func(status fuse.Status, inode uint64)) {
+	if previous := o.server.localRenames.Get(dentry); previous != nil {
+		previous.isSuperseded.Store(true)
+	}
 	node, inode := o.server.directories.FindNode(dentry)
 	if node == 0 {
 		finishName := o.server.UncacheName(ctx, thread, dentry.Parent, dentry.Name, 0)
@@ -56,17 +61,17 @@ func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry
 			r.coveredUntil.Store(now)
 		}
 		r.hasMovedInode = status.Ok() && committedInode == inode
-		r.moveCount = o.server.directories.CountMoves(node)
+		r.version = o.server.directories.GetVersion(node)
 		close(r.finished)
 		time.AfterFunc(localRenameLifetime, func() { o.server.localRenames.Remove(dentry, r) })
 	}
 }
 
 // isLateRevalidation reports whether the LOOKUP of thread can only have found the dentry of r under its old name before the
-// kernel applied r. After another move, the dentry can have that name again.
+// kernel applied r. After another move, or a FORGET and a lookup, a dentry with its node id can have that name again.
 func (o *operations) isLateRevalidation(ctx context.Context, thread uint32, r *localRename) bool {
-	return wait.IsClosed(r.finished) && !r.hasOutlastedBarrier && o.server.directories.CountMoves(r.node) == r.moveCount &&
-		procinfo.Host.IsRevalidating(ctx, thread)
+	return wait.IsClosed(r.finished) && !r.hasOutlastedBarrier && !r.isSuperseded.Load() &&
+		o.server.directories.GetVersion(r.node) == r.version && procinfo.Host.IsRevalidating(ctx, thread)
 }
 
 // tryKeepRenamedDentry answers a LOOKUP that began at startTime, if its result could invalidate a renamed dentry.

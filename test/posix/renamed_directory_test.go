@@ -43,6 +43,18 @@ func TestRenamesBesideAnOpenDirectory(t *testing.T) {
 		testfs.RequireMissing(t, a+"/first")
 	})
 
+	// The directory gets the same node id after each FORGET.
+	suite.Run("a name that it has had again is absent after the kernel has forgotten it", func(t *testing.T, a, b string) {
+		for round := range 10 {
+			work := fmt.Sprint("/work", round)
+			require.NoError(t, errors.Join(os.Rename(testfs.MakeDirectory(t, a+work), a+"/queued"), os.Rename(b+"/queued", b+"/checked")))
+			require.NoDirExists(t, a+"/queued")
+			time.Sleep(20 * time.Millisecond) // The FORGET arrives.
+			require.NoError(t, errors.Join(os.Rename(a+"/checked", a+work), os.Rename(b+work, b+work+".done")))
+			require.ErrorIs(t, unix.Access(a+work, unix.F_OK), unix.ENOENT)
+		}
+	})
+
 	suite.Run("its parent is right after a rename of a file with its former name", func(t *testing.T, a, b string) {
 		job := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/incoming/job"), unix.O_PATH)
 		require.NoError(t, os.Rename(b+"/incoming/job", testfs.MakeDirectory(t, b+"/done")+"/moved"))

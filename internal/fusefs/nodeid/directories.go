@@ -46,8 +46,8 @@ type directoryNode struct {
 	isUnhashed bool
 	// boundAt is the monotonic time of the last lookup or rename that has led to entry.
 	boundAt time.Duration
-	// moveCount counts the renames and lookups that may have moved the dentry.
-	moveCount   uint64
+	// version changes with each rename or lookup that may move the dentry. No other node has had it, not even one with the same id.
+	version     uint64
 	permissions permissionHistory
 }
 
@@ -59,9 +59,10 @@ type directoryNode struct {
 // that are inside the directory. The new id also keeps rename(2) from taking its source and target
 // for the same directory.
 type Directories struct {
-	mutex      sync.Mutex
-	aliasCount uint64
-	byID       map[uint64]*directoryNode
+	mutex       sync.Mutex
+	aliasCount  uint64
+	lastVersion uint64
+	byID        map[uint64]*directoryNode
 	// byEntry has the nodes of each entry in the order of their last lookups.
 	byEntry         map[Entry][]*directoryNode
 	byInode         map[uint64][]*directoryNode
@@ -116,8 +117,15 @@ func removeNode[Key Entry | uint64](index map[Key][]*directoryNode, key Key, nod
 	}
 }
 
+// advanceVersion requires the mutex.
+func (d *Directories) advanceVersion(node *directoryNode) {
+	d.lastVersion++
+	node.version = d.lastVersion
+}
+
 // setEntry requires the mutex. The zero entry only removes the node from byEntry.
 func (d *Directories) setEntry(node *directoryNode, entry Entry) {
+	d.advanceVersion(node)
 	removeNode(d.byEntry, node.entry, node)
 	if node.entry, node.isUnhashed, node.boundAt = entry, false, wait.GetMonotonicTime(); entry != (Entry{}) {
 		d.byEntry[entry] = append(d.byEntry[entry], node)
@@ -142,12 +150,12 @@ func (d *Directories) FindNode(entry Entry) (id, inode uint64) {
 	return 0, 0
 }
 
-// CountMoves returns a number that grows before each move of the dentry of a node id, or 0 for an unknown id.
-func (d *Directories) CountMoves(id uint64) uint64 {
+// GetVersion returns a number that grows before each move or new creation of the dentry of a node id, or 0 for an unknown id.
+func (d *Directories) GetVersion(id uint64) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.byID[id]; node != nil {
-		return node.moveCount
+		return node.version
 	}
 	return 0
 }
@@ -179,11 +187,9 @@ func (d *Directories) NoteRename(source, target Entry, isExchange bool) (hasMove
 	moved, replaced := d.findLatest(source), d.findLatest(target)
 	if moved != nil {
 		d.setEntry(moved, target)
-		moved.moveCount++
 	}
 	if replaced != nil && isExchange {
 		d.setEntry(replaced, source)
-		replaced.moveCount++
 	}
 	return moved != nil || replaced != nil
 }
@@ -228,7 +234,7 @@ func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 		return false
 	}
 	node.lookupCount++
-	node.moveCount++
+	d.advanceVersion(node)
 	return true
 }
 

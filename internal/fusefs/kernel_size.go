@@ -37,10 +37,12 @@ func (s *Server) RefreshAttributes(ctx context.Context, opener uint32, file *vfs
 	go func() { result <- s.refreshThroughThread(attempt, opener, file) }()
 	select {
 	case isApplied = <-result:
-		return isApplied
+		if isApplied || attempt.Err() == nil {
+			return isApplied
+		}
 	case <-attempt.Done():
-		return s.refreshThroughThread(ctx, 0, file)
 	}
+	return s.refreshThroughThread(ctx, 0, file)
 }
 
 func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *vfs.Attributes) (isApplied bool) {

@@ -42,6 +42,8 @@ type appendBuffer struct {
 	isActive, isMaintained atomic.Bool
 	// syncCount is the number of running calls of syncAppends.
 	syncCount atomic.Int32
+	// lockWait is written under publishing.
+	lockWait atomic.Pointer[appendLockWait]
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -208,7 +210,9 @@ func hasPrivileges(record *meta.Inode) bool {
 }
 
 func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, mayShare bool) error {
-	if err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true}); err != nil {
+	n.appends.lockWait.Store(&appendLockWait{len(data)})
+	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
+	if n.appends.lockWait.Store(nil); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()

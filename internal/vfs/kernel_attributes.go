@@ -112,7 +112,7 @@ func (s *session) refreshKernelCopy(ctx context.Context, n *inode) error {
 func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uint32, delaysWrites bool) (isApplied bool, err error) {
 	k := &n.kernel
 	finishedTruncations := k.finishedTruncations.Load()
-	attributes, err := s.getAttributes(ctx, n)
+	attributes, err := s.getAttributesForRefresh(ctx, n)
 	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || reply.size.Load()-1 > attributes.Size) {
 		err = s.waitForAttributeReply(ctx, n, opener)
 	}
@@ -139,15 +139,16 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 // raiseSizeAfterAppend follows a publication. An append can have landed beyond the offset that the kernel sent, or before
 // it after another node's truncation.
 func (s *session) raiseSizeAfterAppend(ctx context.Context, n *inode) error {
-	appendEnd, record := n.kernel.appendEnd.Load(), n.record.Load()
-	if appendEnd == 0 || (record.Size == appendEnd && !record.SharedAppend) {
+	// appendEnd can be that of a later append, which is still buffered.
+	appendEnd, isBuffered, record := n.kernel.appendEnd.Load(), n.hasUnpublishedWrites(), n.record.Load()
+	if appendEnd == 0 || (record.Size == appendEnd && !record.SharedAppend && !isBuffered) {
 		return nil
 	} else if hasReader, _ := n.kernel.subscription.getState(s); !hasReader {
 		return nil
 	}
 	if record.Size < appendEnd && !record.SharedAppend {
 		err := s.refreshKernelCopy(ctx, n)
-		if err == nil {
+		if err == nil && !isBuffered {
 			n.kernel.appendEnd.CompareAndSwap(appendEnd, 0)
 		}
 		return err

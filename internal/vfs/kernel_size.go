@@ -155,9 +155,12 @@ func (s *session) lockWithLatestSize(ctx context.Context, n *inode, file *Attrib
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
 	}
-	if latest := n.getWorkingRecord(); latest != nil && !latest.SharedAppend && latest.Size != file.Size {
-		*file = getAttributesOf(latest)
-		n.addWritablePages(file)
+	if latest := n.getWorkingRecord(); latest != nil && !latest.SharedAppend {
+		if size := latest.Size + n.appends.countBlockedBytes(); size != file.Size {
+			*file = getAttributesOf(latest)
+			file.Size = size
+			n.addWritablePages(file)
+		}
 	}
 	n.kernel.size.noteReport(file.Size)
 	return nil

@@ -210,7 +210,15 @@ func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inod
 }
 
 func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, error) {
-	if isCached, err := s.lockIfCached(ctx, n); err != nil {
+	if err := s.waitForAppends(ctx, n); err != nil {
+		return Attributes{}, err
+	}
+	return s.getAttributesWithoutAppends(ctx, n)
+}
+
+// getAttributesWithoutAppends omits the shared appends that this node has buffered.
+func (s *session) getAttributesWithoutAppends(ctx context.Context, n *inode) (Attributes, error) {
+	if isCached, err := s.lockIfCachedWithoutAppends(ctx, n); err != nil {
 		return Attributes{}, err
 	} else if isCached {
 		return s.getCachedAttributesAndUnlock(n), nil

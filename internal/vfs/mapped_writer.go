@@ -51,7 +51,7 @@ func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64
 		return Attributes{}, err
 	}
 	defer fs.table.release(n)
-	return s.getAttributes(ctx, n)
+	return s.getAttributesForRefresh(ctx, n)
 }
 
 // getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need

@@ -19,8 +19,6 @@ const (
 	fillStallTimeout = 250 * time.Millisecond
 	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
-	// maxPieceNotificationDelay is how long the notification for a piece of unknown length may block a release.
-	maxPieceNotificationDelay = 200 * time.Millisecond
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
@@ -150,30 +148,12 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	return !a.mayBeComplete && a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
 }
 
-// syncWrite makes a synchronous write durable. A subscriber's refresh can need the lock that is kept for the next piece, so
-// the last piece waits for the notification. If the length is unknown, each piece does, unless that blocks a release.
+// syncWrite makes a synchronous write durable. Each piece that can be the last waits for the subscribers.
 func (s *session) syncWrite(h *Handle) error {
-	n := h.inode
-	if !s.isAwaitingPiece(n) {
-		return h.Sync(s.Lifetime)
-	} else if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || n.isPieceDue() {
-		return err
+	if n := h.inode; s.isAwaitingPiece(n) && n.isPieceDue() {
+		return cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure())
 	}
-	limited, cancel := context.WithCancel(s.Lifetime)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for blocked := time.Duration(0); blocked < maxPieceNotificationDelay && wait.Sleep(limited, pieceDelay) == nil; {
-			if n.released.Load() != nil {
-				blocked += pieceDelay
-			}
-		}
-	}()
-	if err := h.Sync(limited); limited.Err() == nil || s.Lifetime.Err() != nil {
-		return err
-	}
-	s.notifyInBackground(n)
-	return h.getFailure()
+	return h.Sync(s.Lifetime)
 }
 
 // startFillWait counts a page fill as stalled from fillStallTimeout after the call until finish.

@@ -135,6 +135,11 @@ func (s *session) lockIfCached(ctx context.Context, n *inode) (bool, error) {
 	if err := s.waitForAppends(ctx, n); err != nil {
 		return false, err
 	}
+	return s.lockIfCachedWithoutAppends(ctx, n)
+}
+
+// lockIfCachedWithoutAppends is lockIfCached without the publication.
+func (s *session) lockIfCachedWithoutAppends(ctx context.Context, n *inode) (bool, error) {
 	if n.getMode() == unlocked {
 		return false, nil
 	}

@@ -6,5 +6,5 @@
 - **Fix:** every split write keeps the lock. A release waits until the kernel's lock of the file shows the end of the call, for up to 20 s. Only the last piece waits for the subscribers.
   The `O_DIRECT` writes of one node stopped mixing with the removal of `FOPEN_PARALLEL_DIRECT_WRITES`.
 - **Tests:** `TestSynchronousLargeAppendBesideSharedAppends`, `TestOverlappingLargeWritesDoNotInterleave`, `TestAppendThatWaitsForADeadNodeStaysWhole`.
-- **Cost:** a write of 256 bytes or more reads `/proc` once. A recall waits for a whole call. If the call's length is unknown, a synchronous piece stops waiting for subscribers after it has blocked a release for 200 ms.
+- **Cost:** a write of 256 bytes or more reads `/proc` once. A recall waits for a whole call. If the call's length is unknown, each synchronous piece [waits for the subscribers](new-synchronous-append-skips-readers.md).
 - **Limits:** after 20 s the call is a short write, because its page fault can be waiting for the node that waits for the lock. An overwrite from over 256 small buffers by io_uring, `io_submit` or a hidden caller can still interleave, which the second test expects.

@@ -16,7 +16,10 @@ func (s *Server) ProbeInodeLock(ctx context.Context, thread uint32, inode uint64
 	defer s.device.SuspendMemoryLimit()()
 	done := make(chan struct{}, 2)
 	probe := func(thread uint32) {
-		s.tryTakeInodeLock(ctx, thread, inode)
+		// A descriptor of thread can be closed during the call, or be on a read-only mount.
+		if !s.tryTakeInodeLock(ctx, thread, inode) && thread != 0 && ctx.Err() == nil {
+			s.tryTakeInodeLock(ctx, 0, inode)
+		}
 		done <- struct{}{}
 	}
 	go probe(thread)

@@ -46,8 +46,8 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd 
 		}
 		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
 		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
-		if in.Size >= minCutRequestBytes && (options.IsAppend || err != nil) {
-			length = vfs.UnboundedLength
+		if options.IsAppend || err != nil {
+			length = getUnknownCallLength(in)
 		}
 	case call.Number == unix.SYS_IO_SUBMIT:
 		var appendBytes uint64
@@ -59,6 +59,14 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd 
 	}
 	options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length}
 	return err
+}
+
+// getUnknownCallLength returns the vfs.AppendCall.Length for a piece of an append whose total length is unknown.
+func getUnknownCallLength(in *fuse.WriteIn) uint64 {
+	if in.Size < minCutRequestBytes {
+		return 0
+	}
+	return vfs.UnboundedLength
 }
 
 // mayHaveAppendFlags is for a write whose call is unknown. The kernel sends RWF_APPEND as a write at its own size, and a
@@ -98,15 +106,18 @@ func isAppend(isAppendDescriptor bool, callFlags uint32) bool {
 	return callFlags&unix.RWF_APPEND != 0 || (isAppendDescriptor && callFlags&unix.RWF_NOAPPEND == 0)
 }
 
-// classifyWrite reports whether a WRITE that belongs to one of submissions is an append, and the total length
-// of the appends among them.
+// classifyWrite reports whether a WRITE that belongs to one of submissions is an append, and the length of its call
+// for a vfs.AppendCall. With several appends that is unknown, because no request names its submission.
 func classifyWrite(in *fuse.WriteIn, submissions iter.Seq[submission], isAppendDescriptor bool) (_ bool, appendBytes uint64) {
 	hasAppend := false
 	for write := range submissions {
 		switch {
 		case write.kind != writeSubmission:
 		case isAppend(isAppendDescriptor, write.flags):
-			hasAppend, appendBytes = true, appendBytes+write.certainBytes
+			if appendBytes = write.certainBytes; hasAppend {
+				appendBytes = getUnknownCallLength(in)
+			}
+			hasAppend = true
 		case in.Offset == write.offset || (in.Offset > write.offset && in.Offset < write.offset+write.certainBytes):
 			return false, 0
 		}

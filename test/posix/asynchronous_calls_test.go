@@ -44,9 +44,9 @@ func convertCompletion(result int64, errno unix.Errno) (int, error) {
 	return int(result), nil
 }
 
-func transferByAIO(r transfer) (int, error) {
-	// The layouts are struct iocb and struct io_event of linux/aio_abi.h.
-	type controlBlock struct {
+// aioControlBlock and aioEvent are struct iocb and struct io_event of linux/aio_abi.h.
+type (
+	aioControlBlock struct {
 		_                      [3]uint32
 		flags                  uint32
 		opcode, _              uint16
@@ -54,32 +54,57 @@ func transferByAIO(r transfer) (int, error) {
 		buffer, length, offset uint64
 		_                      [2]uint64
 	}
-	var event struct {
+	aioEvent struct {
 		_         [2]uint64
 		result, _ int64
 	}
+)
+
+// runWithAIOContext calls task on a locked thread, with a context for eventCount events.
+func runWithAIOContext(eventCount int, task func(aioContext uintptr) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var aioContext uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
-		return 0, os.NewSyscallError("io_setup", errno)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, uintptr(eventCount), uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
+		return os.NewSyscallError("io_setup", errno)
 	}
 	defer unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) //nolint:errcheck // It fails only for an invalid context.
-	block := &controlBlock{flags: r.flags, descriptor: uint32(r.file.Fd()), buffer: r.getAddress(), length: uint64(len(r.buffer)), offset: uint64(r.offset)}
+	return task(aioContext)
+}
+
+// submitControlBlocks passes blocks to one io_submit, and returns the sum of their results.
+func submitControlBlocks(aioContext uintptr, blocks []*aioControlBlock, afterSubmit func()) (byteCount int, err error) {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0]))); errno != 0 {
+		return 0, os.NewSyscallError("io_submit", errno)
+	}
+	if afterSubmit != nil {
+		afterSubmit()
+	}
+	for range blocks {
+		var event aioEvent
+		errno := unix.EINTR
+		for errno == unix.EINTR { // io_getevents is never restarted after a signal.
+			_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+		}
+		length, err := convertCompletion(event.result, errno)
+		if err != nil {
+			return 0, err
+		}
+		byteCount += length
+	}
+	return byteCount, nil
+}
+
+func transferByAIO(r transfer) (length int, err error) {
+	block := &aioControlBlock{flags: r.flags, descriptor: uint32(r.file.Fd()), buffer: r.getAddress(), length: uint64(len(r.buffer)), offset: uint64(r.offset)}
 	if r.isWrite {
 		block.opcode = 1 // IOCB_CMD_PWRITE
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
-		return 0, os.NewSyscallError("io_submit", errno)
-	}
-	if r.afterSubmit != nil {
-		r.afterSubmit()
-	}
-	errno := unix.EINTR
-	for errno == unix.EINTR { // io_getevents is never restarted after a signal.
-		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, aioContext, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
-	}
-	return convertCompletion(event.result, errno)
+	err = runWithAIOContext(1, func(aioContext uintptr) (err error) {
+		length, err = submitControlBlocks(aioContext, []*aioControlBlock{block}, r.afterSubmit)
+		return err
+	})
+	return length, err
 }
 
 func transferByRing(r transfer) (int, error) {

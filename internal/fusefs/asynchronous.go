@@ -32,6 +32,8 @@ type transferHistory struct {
 	// lastOffset is 1 plus the offset of the last request, or 0. lastSeriesStart is the same for its series.
 	lastOffset, lastSeriesStart    atomic.Uint64
 	hasFailedWrite, isPolledByRing atomic.Bool
+	// descriptorWriter is 1 plus a thread that has written through a descriptor since the last FLUSH, or 0.
+	descriptorWriter atomic.Uint32
 
 	mutex      sync.Mutex
 	shortReads []shortRead

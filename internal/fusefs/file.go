@@ -92,6 +92,7 @@ const closeInterruptDelay = 27 * time.Second
 
 func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	handle := o.files.get(in.Fh)
+	handle.history.descriptorWriter.Store(0)
 	o.noteFlush(&in.InHeader, handle)
 	err := handle.Flush(interruption(cancel), in.LockOwner)
 	if errors.Is(err, errInterrupted) {

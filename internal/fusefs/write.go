@@ -44,7 +44,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	}
 	handle.StartWriteRequest(in.Pid)
 	options := vfs.WriteOptions{
-		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0,
+		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0 || o.server.mayCloseWithoutFlush(ctx, &handle.history, in),
 		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, Owner: in.LockOwner,
 	}
 	if len(data) >= earlyReplyBytes {

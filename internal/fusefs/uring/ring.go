@@ -34,7 +34,10 @@ type Entry struct {
 	Descriptor         uint32
 	Offset, Buffer     uint64
 	Length, Flags      uint32
-	_                  [4]uint64
+	_                  [3]uint32
+	// FileIndex is 1 plus an index of the ring's own table, for an open or a close.
+	FileIndex uint32
+	_         [2]uint64
 }
 
 // Ring must be used from one locked thread, because the kernel completes an entry on the thread that submitted it.

@@ -94,14 +94,12 @@ func copyAndCheck(ctx context.Context, source, target *kv.Client, offline *recor
 	if err := errors.Join(err, expected.Err()); err != nil {
 		return 0, fmt.Errorf("check the source: %w", err)
 	}
+	if err := clearTarget(ctx, target, offline, copied, progress); err != nil {
+		return 0, err
+	}
 	targetRevision, err := claimTarget(ctx, target, offline, copied)
 	if err != nil {
 		return 0, err
-	}
-	for _, span := range []kv.Span{{Start: allKeys.Start, End: meta.ClassVolume.Key()}, allKeys.After(meta.ClassVolume.Key())} {
-		if err := deleteKeys(ctx, target, span, targetRevision, func(keyCount int) { progress("delete: keys", keyCount) }); err != nil {
-			return 0, fmt.Errorf("delete the unfinished copy: %w", err)
-		}
 	}
 	scanSource := func(span kv.Span, visit func([]kv.Pair) error) error {
 		return records.Scan(ctx, source, kv.Query{Span: span}, visit)
@@ -118,7 +116,22 @@ func copyAndCheck(ctx context.Context, source, target *kv.Client, offline *recor
 	return targetRevision, nil
 }
 
-// claimTarget writes the volume record, which no disk matches, and returns its revision. That stops the writes of an earlier run.
+// clearTarget deletes an unfinished copy under a claim of its own, so that a delayed deletion has no effect after the next claim.
+func clearTarget(ctx context.Context, target *kv.Client, source *records.Offline, volume meta.Volume, progress func(string, int)) error {
+	volume.UUID = uuid.New()
+	revision, err := claimTarget(ctx, target, source, volume)
+	if err != nil {
+		return err
+	}
+	for _, span := range []kv.Span{{Start: allKeys.Start, End: meta.ClassVolume.Key()}, allKeys.After(meta.ClassVolume.Key())} {
+		if err := deleteKeys(ctx, target, span, revision, func(keyCount int) { progress("delete: keys", keyCount) }); err != nil {
+			return fmt.Errorf("delete the unfinished copy: %w", err)
+		}
+	}
+	return nil
+}
+
+// claimTarget writes the volume record, which no disk matches, and returns its revision. That stops the writes under an earlier claim.
 func claimTarget(ctx context.Context, target *kv.Client, source *records.Offline, volume meta.Volume) (int64, error) {
 	previous, previousRevision, err := meta.ReadVolume(ctx, target)
 	var operation kv.Operation

@@ -2,20 +2,28 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/admin/headless"
 	"github.com/leasefs/leasefs/internal/admin/populate"
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
+	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
 
 func runMigrate(t *testing.T, source, target *testvolume.Volume) harness.Result {
@@ -27,6 +35,28 @@ func runMigrate(t *testing.T, source, target *testvolume.Volume) harness.Result 
 func requireUnmountable(t *testing.T, v *testvolume.Volume) {
 	_, err := headless.Join(t.Context(), v.Config, v.Device, fence.Config{NodeName: "test"})
 	require.ErrorContains(t, err, "'leasefs migrate'")
+}
+
+// duplicatingBackend applies all earlier writes again before each new one.
+type duplicatingBackend struct {
+	kv.Backend
+	mutex    sync.Mutex
+	requests [][]byte
+}
+
+func (b *duplicatingBackend) Txn(ctx context.Context, request []byte, _ time.Duration) ([]byte, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, earlier := range b.requests {
+		if _, err := b.Backend.Txn(ctx, earlier, time.Minute); err != nil {
+			return nil, err
+		}
+	}
+	var decoded pb.TxnRequest
+	if proto.Unmarshal(request, &decoded) == nil && proxy.HasWrite(&decoded) {
+		b.requests = append(b.requests, slices.Clone(request))
+	}
+	return b.Backend.Txn(ctx, request, time.Minute)
 }
 
 func TestMigrate(t *testing.T) {
@@ -96,6 +126,25 @@ func TestMigrate(t *testing.T) {
 		target.Put(meta.EntryKey(meta.RootInode, "outdated"), []byte("left by the first run"))
 		runMigrate(t, source, target).RequireSuccess(t)
 		require.Equal(t, expectedTree, target.ReadTree())
+	})
+	runWithVolumes("delayed duplicates in a second run", func(t *testing.T, source, _ *testvolume.Volume) {
+		target := *source
+		target.Client = kv.NewClient(&duplicatingBackend{Backend: &memstore.Connection{
+			Store: memstore.New(), PlanDelivery: func() memstore.Delivery { return memstore.Delivery{} },
+		}}, "")
+		defer target.Client.Close()
+		expected := source.Check()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		require.Error(t, admin.Migrate(ctx, source.Client, target.Client, source.Device, func(phase string, _ int) {
+			if !strings.HasPrefix(phase, "copy") && len(target.List(meta.ClassInode.Key())) > 0 {
+				cancel()
+			}
+		}))
+		require.NoError(t, admin.Migrate(t.Context(), source.Client, target.Client, source.Device, func(string, int) {}))
+		actual := target.Check()
+		require.Empty(t, actual.Violations)
+		require.Equal(t, expected.Totals, actual.Totals)
 	})
 	runWithVolumes("an interruption before the last step", func(t *testing.T, source, target *testvolume.Volume) {
 		runMigrate(t, source, target).RequireSuccess(t)

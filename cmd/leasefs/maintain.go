@@ -114,6 +114,7 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 	volume, fenceSettings, isJSON := addVolumeFlags(command), addFenceFlags(command), addJSONFlag(command)
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
+	assumesFenced := command.Flags().Bool("assume-fenced", false, "the nodes of 0.4 or earlier that mounted after the backup are stopped or fenced")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
@@ -130,7 +131,8 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 			if err != nil {
 				return err
 			}
-			report, err := recoverVolume(ctx, membership.Config{Client: client, Fence: method, Disk: device, Now: wait.GetBootTime}, device, *options)
+			config := membership.Config{Client: client, Fence: method, Disk: device, AssumesFenced: *assumesFenced, Now: wait.GetBootTime}
+			report, err := recoverVolume(ctx, config, device, *options)
 			progress.finish()
 			if err := errors.Join(err, method.Close()); err != nil {
 				return err

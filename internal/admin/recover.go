@@ -48,6 +48,9 @@ func startRecovery(ctx context.Context, config membership.Config, command string
 			return nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
 		}
 	}
+	if err := membership.CheckNoUnrecordedNodes(ctx, config, members); err != nil {
+		return nil, err
+	}
 	var fences errgroup.Group
 	for _, member := range members {
 		fences.Go(func() error { return membership.FenceMember(ctx, config, member.Member) })

@@ -39,6 +39,8 @@ type Config struct {
 	Version  string
 	// DiskBytes is meta.Member.DiskBytes.
 	DiskBytes int64
+	// AssumesFenced lets a recovery ignore nodes that neither the store nor the disk records.
+	AssumesFenced bool
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 }

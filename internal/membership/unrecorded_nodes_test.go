@@ -1,0 +1,58 @@
+package membership_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+type detectingFence struct {
+	fence.Method
+	hasOtherWriter bool
+}
+
+func (f detectingFence) HasOtherWriter([]fence.Identity) (bool, error) { return f.hasOtherWriter, nil }
+
+func TestRecoveryRefusesOlderNodesThatJoinedAfterTheBackup(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasJoined, hasSlot, assumesFenced, hasDetector, isRunning bool
+		expectedErr                                               error
+	}{
+		"no join":                 {},
+		"join":                    {hasJoined: true, expectedErr: membership.ErrUnrecordedNodes},
+		"--assume-fenced":         {hasJoined: true, assumesFenced: true},
+		"later conversion":        {hasJoined: true, hasSlot: true},
+		"file fence, node exited": {hasJoined: true, hasDetector: true},
+		"file fence, node runs":   {hasJoined: true, hasDetector: true, isRunning: true, expectedErr: membership.ErrUnrecordedNodes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 4)
+				v.FormatVersion = 2
+				putKey(t, v, meta.ClassVolume.Key(), v.Encode(), 0)
+				config := v.NewConfig(nil, nil)
+				writer, err := config.Fence.Attach(t.Context(), olderIncarnation)
+				require.NoError(t, err)
+				if stamp := (meta.GenerationStamp{Generation: 1, LastIncarnation: olderIncarnation}); test.hasJoined {
+					require.NoError(t, writer.Write(stamp.GetOffset(), [][]byte{v.EncodeStamp(stamp)}))
+				}
+				if slot := (meta.MemberSlot{Member: meta.Member{Incarnation: olderIncarnation + 1, HasMarker: true}}); test.hasSlot {
+					value, err := v.EncodeMemberSlot(slot)
+					require.NoError(t, err)
+					require.NoError(t, writer.Write(slot.GetOffset(), [][]byte{value}))
+				}
+				if config.AssumesFenced = test.assumesFenced; test.hasDetector {
+					config.Fence = detectingFence{config.Fence, test.isRunning}
+				}
+				require.ErrorIs(t, admin.RecoverVolume(t.Context(), config), test.expectedErr)
+			})
+		})
+	}
+}

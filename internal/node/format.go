@@ -41,18 +41,22 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	if err != nil {
 		return err
 	}
+	previous, err := client.ReadKey(ctx, meta.ClassVolume.Key())
+	if err != nil {
+		return err
+	}
 	if err := checkNoMembers(ctx, client); err != nil {
 		return err
 	}
 	if !config.Force {
-		if err := checkBlank(ctx, client, device); err != nil {
+		if err := checkBlank(previous, device); err != nil {
 			return err
 		}
 	}
 	if err := checkDiskUnused(ctx, config, client, device); err != nil {
 		return err
 	}
-	if err := eraseVolume(ctx, client); err != nil {
+	if err := eraseVolume(ctx, client, previous); err != nil {
 		return err
 	}
 	if err := device.LabelStripes(volume.UUID, volume.GetDiskBytes()); err != nil {
@@ -79,29 +83,40 @@ func checkNoMembers(ctx context.Context, client *kv.Client) error {
 		len(members), members[0].NodeName)
 }
 
-func checkBlank(ctx context.Context, client *kv.Client, device *disk.Device) error {
+func checkBlank(volumeRecord kv.Pair, device *disk.Device) error {
 	if content, err := device.DescribeContent(); err != nil {
 		return err
 	} else if content != "" {
 		return fmt.Errorf("disk %q holds %s; use --force to erase it", device.Path(), content)
 	}
-	pair, err := client.ReadKey(ctx, meta.ClassVolume.Key())
-	if err == nil && pair.Exists() {
+	if volumeRecord.Exists() {
 		return errors.New("the key store already holds a volume of this name; use another --volume, or --force to erase it")
 	}
-	return err
+	return nil
+}
+
+// deleteVolumeRecord deletes only the version in record, so a delayed duplicate of its request cannot delete a later volume.
+func deleteVolumeRecord(ctx context.Context, client *kv.Client, record kv.Pair) error {
+	key := meta.ClassVolume.Key()
+	var operation kv.Operation
+	operation.RequireRevision(key, record.ModRevision)
+	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
+	operation.RequireRevision(meta.ClassOfflineLock.Key(), 0)
+	operation.Delete(key)
+	if _, err := client.Apply(ctx, &operation); !errors.Is(err, kv.ErrConflict) {
+		return err
+	}
+	current, err := client.ReadKey(ctx, key)
+	if err != nil || record.Exists() && !current.Exists() { // A retry conflicts with its own first attempt.
+		return err
+	}
+	return errors.New("a node joined the volume during the format, or an offline command has locked the volume or changed it")
 }
 
 // eraseVolume deletes every key of the volume, after which no node can join it. It keeps the
 // incarnation counter, so that ids stay unique for the fence.
-func eraseVolume(ctx context.Context, client *kv.Client) error {
-	var operation kv.Operation
-	operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
-	operation.RequireRevision(meta.ClassOfflineLock.Key(), 0)
-	operation.Delete(meta.ClassVolume.Key())
-	if _, err := client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
-		return errors.New("a node joined the volume during the format, or an offline command has locked the volume")
-	} else if err != nil {
+func eraseVolume(ctx context.Context, client *kv.Client, record kv.Pair) error {
+	if err := deleteVolumeRecord(ctx, client, record); err != nil {
 		return err
 	}
 	counterKey := meta.ClassIncarnation.Key()

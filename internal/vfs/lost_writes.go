@@ -147,15 +147,21 @@ func newIncompleteFileError(record *meta.Inode) error {
 // syncChanges is the Sync of a handle that has changed the file. It fails if its own changes are lost, and once for a
 // loss that has failed no Sync or Write yet, as on a local file system. If it always failed, no database could recover.
 func (h *Handle) syncChanges(ctx context.Context) error {
+	if err := h.syncOwnChanges(ctx); err != nil {
+		return err
+	}
+	return h.fs.session.Load().takeUnreportedLoss(ctx, h.inode)
+}
+
+func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	h.reportsFailure.Store(true)
 	err := h.publishWrites(ctx)
 	h.reportsFailure.Store(err != nil && ctx.Err() == nil)
 	if err != nil {
 		return err
 	}
-	s := h.fs.session.Load()
-	_ = s.markWriterClean(ctx, h.inode) // The changes are saved. After a failure, a crash marks the file.
-	return s.takeUnreportedLoss(ctx, h.inode)
+	_ = h.fs.session.Load().markWriterClean(ctx, h.inode) // The changes are saved. After a failure, a crash marks the file.
+	return nil
 }
 
 // takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.

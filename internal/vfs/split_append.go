@@ -62,6 +62,13 @@ func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *split
 	return nil
 }
 
+// continuesAdmittedAppend reports whether a write belongs to an append whose first piece was admitted with the whole length.
+// No limit may refuse it, because that would cut the append.
+func (n *inode) continuesAdmittedAppend(offset uint64, call AppendCall) bool {
+	pending := n.open.splitAppend.Load()
+	return pending != nil && pending.isAppend && !pending.mayBeComplete && pending.callID == call.ID && pending.nextOffset == offset
+}
+
 func (h *Handle) endOwnAppend() {
 	if pending := h.inode.open.splitAppend.Load(); pending != nil && pending.handle == h {
 		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
@@ -149,9 +156,12 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 }
 
 // syncWrite makes a synchronous write durable. Each piece that can be the last waits for the subscribers.
-func (s *session) syncWrite(h *Handle) error {
+// A later piece does not report the loss of another writer, because the kernel would replace that error with a short count.
+func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 	if n := h.inode; s.isAwaitingPiece(n) && n.isPieceDue() {
 		return cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure())
+	} else if isLaterPiece {
+		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
 }

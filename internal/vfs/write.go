@@ -63,7 +63,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
 	}
-	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil {
+	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil && (!isLimitError(err) || !h.inode.continuesAdmittedAppend(offset, options.Call)) {
 		return err
 	}
 	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
@@ -82,7 +82,8 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 			acknowledge()
 		}
 	}
-	if previous := h.inode.continueOrEndAppend(offset, &options); previous != nil || options.Call.Length > uint64(len(data)) {
+	previous := h.inode.continueOrEndAppend(offset, &options)
+	if previous != nil || options.Call.Length > uint64(len(data)) {
 		err = s.appendPiece(ctx, h, previous, offset, data, options)
 	} else {
 		err = s.writeWhole(ctx, h, offset, data, options)
@@ -91,7 +92,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		if runningEnd.Store(end); options.IsAppend {
 			h.inode.kernel.appendEnd.Store(end)
 		}
-		err = s.syncWrite(h)
+		err = s.syncWrite(h, previous != nil)
 	}
 	if err == nil && !isAcknowledged {
 		s.finishWrite(h.inode, end, options)

@@ -70,8 +70,8 @@ func startBufferedWriter(path string, data []byte) (closeInput func(), exit *pen
 			info, err := os.Stat(path)
 			return err == nil && info.Size() == int64(len(data))
 		})
-		if err != nil { // The create can wait for any dead node.
-			err = fmt.Errorf("%w: %w", errNotInjected, err)
+		if err != nil {
+			err = fmt.Errorf("%w: %w", errSetupTimeout, err)
 		}
 	}
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
@@ -257,28 +256,6 @@ func newProbeFault(probe func(c *cluster, target, other *node, name string) erro
 		other := in.chooseOtherNode()
 		return in.tolerateOverlap(probe(in.cluster, in.target, other, in.chooseScratchName()), in.target, other)
 	}
-}
-
-// tolerateOverlap turns the error of a probe into errNotInjected if another fault may fail calls on one of nodes.
-func (in *injector) tolerateOverlap(err error, nodes ...*node) error {
-	if err == nil || errors.Is(err, errViolation) || errors.Is(err, errNoReturn) || errors.Is(err, errNotInjected) {
-		return err
-	}
-	if !in.hasOverlappingFault(func(fault history.Operation) bool {
-		return errors.Is(err, unix.EDQUOT) == (fault.Action == check.QuotaLimit) && slices.ContainsFunc(nodes, func(n *node) bool { return check.MayFailCalls(fault, n.index, in.fault.Call) })
-	}) {
-		return fmt.Errorf("no other fault explains: %w", err)
-	}
-	return fmt.Errorf("%w: %w", errNotInjected, err)
-}
-
-// hasOverlappingFault reports whether isOverlapping accepts another fault of the round.
-func (in *injector) hasOverlappingFault(isOverlapping func(fault history.Operation) bool) bool {
-	faults, err := history.MergeRecords([]string{in.round.getRecordPath("faults")}, 0)
-	assert.NoError(in.t, err)
-	return slices.ContainsFunc(faults, func(fault history.Operation) bool {
-		return fault.Workload == history.Faults && fault.ID != in.fault.ID && isOverlapping(fault)
-	})
 }
 
 func fillAndFreeVolume(in *injector) error {

@@ -31,7 +31,7 @@ func (in *injector) runAdminCommand(arguments ...string) error {
 	}
 	err := fmt.Errorf("leasefs %q: %s", arguments, result.Stderr)
 	if in.hasOverlappingFault(func(fault history.Operation) bool {
-		return fault.Return >= in.fault.Call && slices.ContainsFunc(storeFaults, func(kind faultKind) bool { return kind.name == fault.Action })
+		return fault.Return >= in.fault.Call && isStoreFault(fault)
 	}) {
 		return fmt.Errorf("%w: %w", errNotInjected, err)
 	}

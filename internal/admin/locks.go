@@ -13,8 +13,8 @@ import (
 // Lock is something that a member holds or waits for on an inode.
 type Lock struct {
 	// Kind is inode for the locks that keep caches coherent, children for such a lock on all inodes in
-	// the parent directory, pin for a file that is open, flock, fcntl, or delegation for a member that
-	// keeps its flock and fcntl locks in memory.
+	// the parent directory, pin for a file that is open, flock, fcntl, execution for a running program, or
+	// delegation for a member that keeps its flock and fcntl locks in memory.
 	Kind string `json:"kind"`
 	// Mode is shared or exclusive. It is empty for a pin, a delegation, and for a wait for the inode lock.
 	Mode      string `json:"mode,omitempty"`
@@ -131,7 +131,9 @@ func decodeLocks(inode *meta.Inode, results []kv.Result) ([]Lock, error) {
 
 func describeAdvisoryLock(advisory meta.AdvisoryLock, incarnation uint64) Lock {
 	lock := Lock{Kind: "fcntl", Mode: "shared", Holder: Member{Incarnation: incarnation}, PID: advisory.PID, Start: advisory.Start, End: advisory.End}
-	if advisory.IsFlock {
+	if advisory.IsExecution() {
+		return Lock{Kind: "execution", Mode: lock.Mode, Holder: lock.Holder}
+	} else if advisory.IsFlock {
 		lock.Kind = "flock"
 	}
 	if advisory.IsExclusive {

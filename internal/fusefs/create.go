@@ -74,7 +74,7 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 			err = checkAccess(&attributes, request.Caller, flags, requestGroups)
 		}
 		if err == nil {
-			handle, err = o.fs.Open(ctx, attributes.Inode, options)
+			handle, err = o.openInode(ctx, attributes.Inode, options)
 		}
 		if !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) {
 			return handle, attributes, err

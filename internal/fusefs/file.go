@@ -27,6 +27,8 @@ type openFile struct {
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped     atomic.Bool
 	splicedPages splicedPages
+	// isExecuting is set before the reply to the OPEN.
+	isExecuting atomic.Bool
 }
 
 func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {
@@ -51,15 +53,19 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 		// A second node would have its own page cache. The kernel walks the path again.
 		return fuse.Status(syscall.ESTALE)
 	}
-	handle, err := o.fs.Open(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
+	handle, err := o.openInode(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
 	if err != nil {
 		return toStatus(err)
 	} else if err := handle.RefreshAfterOpen(interruption(cancel)); err != nil {
 		handle.Close()
 		return toStatus(err)
 	}
-	*out = o.registerFile(handle, in.Flags)
-	return fuse.OK
+	if *out = o.registerFile(handle, in.Flags); in.Flags&executeFlag != 0 {
+		if err = o.files.get(out.Fh).startExecution(interruption(cancel)); err != nil {
+			o.files.remove(out.Fh).Close()
+		}
+	}
+	return toStatus(err)
 }
 
 func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (int, fuse.Status) {

@@ -53,7 +53,7 @@ type advisoryState struct {
 
 // covers reports whether the state has every lock that can conflict with request.
 func (s *advisoryState) covers(request meta.AdvisoryLock) bool {
-	return !s.isSharedOnly || !request.IsExclusive
+	return (!s.isSharedOnly || !request.IsExclusive) && (!s.isInMemory || !request.IsExecution())
 }
 
 // lockChange describes a replacement of this node's locks on an inode.

@@ -147,7 +147,7 @@ func (a Advisory) replaceOwnLocks(state *advisoryState, change lockChange) error
 		current.delegated = next
 	case state.isInMemory || current.delegated != nil:
 		return kv.ErrConflict
-	case (mayDelegate || change.startsTimeSlice) && a.shouldDelegate(current, state, change.startsTimeSlice):
+	case (mayDelegate || change.startsTimeSlice) && !slices.ContainsFunc(locks, meta.AdvisoryLock.IsExecution) && a.shouldDelegate(current, state, change.startsTimeSlice):
 		next.isSharedOnly, change.locks = !current.hadExclusiveLock, meta.NewDelegation(current.hadExclusiveLock)
 		if next.ownRevision, err = a.storeOwnLocks(state, change, &kv.Operation{}); err == nil {
 			if current.delegated = next; change.startsTimeSlice {

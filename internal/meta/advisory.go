@@ -22,6 +22,17 @@ type AdvisoryLock struct {
 	HasDescriptor bool
 }
 
+// executionOffset is beyond every range that a program can lock or a delegation covers.
+const executionOffset = 1 << 63
+
+// NewExecutionLock returns the shared lock of a node that runs a file, or the exclusive one that conflicts with it.
+func NewExecutionLock(isExclusive bool) AdvisoryLock {
+	return AdvisoryLock{Start: executionOffset, End: executionOffset, IsExclusive: isExclusive}
+}
+
+// IsExecution reports whether the lock came from NewExecutionLock.
+func (l AdvisoryLock) IsExecution() bool { return l.Start == executionOffset }
+
 // The stored kinds of an AdvisoryLock.
 const (
 	kindFcntl uint64 = iota

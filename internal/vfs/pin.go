@@ -26,6 +26,7 @@ type openState struct {
 	isLinkable atomic.Bool
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
+	executions  executions
 
 	mutex   sync.Mutex
 	handles handleSet

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,7 +26,7 @@ func checkRefusal(t *testing.T, expected unix.Errno, err error) (violation error
 	return nil
 }
 
-// The kernel decides these calls without a request.
+// The kernel decides locks and leases without a request, and the store has no record of a writable descriptor.
 func TestExclusionAcrossNodes(t *testing.T) {
 	t.Parallel()
 	suite := testfs.NewSuite(t, 2)
@@ -53,17 +51,16 @@ func TestExclusionAcrossNodes(t *testing.T) {
 		knownbug.ExpectFailure(t, checkRefusal(t, unix.EAGAIN, testfs.TryOpen(b+"/file", unix.O_WRONLY|unix.O_NONBLOCK)))
 	})
 
-	suite.Run("a running program", func(t *testing.T, a, b string) {
-		testfs.RunScript(t, b, `cp "$(type -P sleep)" sleep`)
-		program := exec.Command("sh", "-c", `exec "$0" 600`, a+"/sleep")
-		require.NoError(t, program.Start())
-		defer program.Wait()         //nolint:errcheck // It ends by SIGKILL.
-		defer program.Process.Kill() //nolint:errcheck // It fails only after the exit.
-		harness.WaitUntil(t, "the program runs", func() bool {
-			path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", program.Process.Pid))
-			return filepath.Base(path) == "sleep"
-		})
-		knownbug.ExpectFailure(t, checkRefusal(t, unix.ETXTBSY, testfs.TryOpen(b+"/sleep", unix.O_WRONLY)))
+	suite.Run("execve of a file that is open for writing", func(t *testing.T, a, b string) {
+		copySleepProgram(t, b)
+		testfs.OpenFile(t, b+"/sleep", unix.O_WRONLY)
+		var violation error
+		if output := testfs.RunScript(t, a, `LC_ALL=C env ./sleep 0 2>&1 || true`); output == "" {
+			violation = errors.New("the program ran, expected ETXTBSY")
+		} else {
+			require.Contains(t, output, "Text file busy")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

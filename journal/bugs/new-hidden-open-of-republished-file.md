@@ -1,6 +1,6 @@
 # A hidden caller's `open` of a republished file gives ESTALE (open)
 
-- **Found by:** a load test of a fix for B51. Version 0.4.0 has it too.
+- **Found by:** a load test of a fix for B51. Version 0.4.0 has it too. On overloaded cores, its test showed it in 4 of 12 runs on 0.4.0, and in 1 of 12 on this version.
 - **How it showed:** in 3 of about 36,000 opens on overloaded cores. Another node kept renaming new files to that name, while local threads looked up their temporary name and changed the directory.
 - **Cause (from reading):** a lookup that may be the target of a rename gets a second node id, whose OPEN fails with ESTALE. The kernel's only retry can find the next file in the same state.
 - **Tests:** `TestRacesThatOutlastTheKernelsRetry` expects the failure.

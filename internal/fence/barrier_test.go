@@ -22,6 +22,9 @@ import (
 // stallDuration is how long a test keeps a write in flight while a fence is running.
 const stallDuration = 500 * time.Millisecond
 
+// controlTimeout limits an operation that must not wait for that write. It is below the timeout in stallWrites.
+const controlTimeout = 10 * time.Second
+
 // stallableDeviceSize is just over the minimum for XFS.
 const stallableDeviceSize = 320 << 20
 
@@ -106,9 +109,17 @@ func (d stallableDevice) waitForStalledWrites(t *testing.T, minimumCount int) {
 // had returned by then.
 func returnsDuringStall(t *testing.T, resume func(), operation func() error) bool {
 	t.Helper()
+	return returnsWithin(t, stallDuration, resume, operation)
+}
+
+// returnsWithin is returnsDuringStall with a timeout in place of stallDuration. It calls resume as soon as operation has returned.
+func returnsWithin(t *testing.T, timeout time.Duration, resume func(), operation func() error) bool {
+	t.Helper()
 	result := make(chan error, 1)
 	go func() { result <- operation() }()
-	time.Sleep(stallDuration)
+	for start := time.Now(); len(result) == 0 && time.Since(start) < timeout; {
+		time.Sleep(time.Millisecond)
+	}
 	hasReturned := len(result) > 0
 	resume()
 	require.NoError(t, <-result)
@@ -150,18 +161,18 @@ func TestBarrierDrainsStalledWrite(t *testing.T) {
 				return method.applyToLiveWriter(t.Context(), victim, func(_ fileTarget, path string) error { return os.Truncate(path, 0) })
 			}
 			fenceVictim := func(victim Identity) error { return method.Fence(t.Context(), victim) }
-			require.False(t, landsAfterCutOff(t, loop, device, fenceVictim), "a write into a hole")
+			require.False(t, landsAfterCutOff(t, loop, device, stallDuration, fenceVictim), "a write into a hole")
 			clearLateWrite := func() { require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), lateWriteOffset)) }
 			clearLateWrite()
-			require.True(t, landsAfterCutOff(t, loop, device, truncateOnly), "negative control: truncation without the barrier")
+			require.True(t, landsAfterCutOff(t, loop, device, controlTimeout, truncateOnly), "negative control: truncation without the barrier")
 			clearLateWrite()
-			require.False(t, landsAfterCutOff(t, loop, device, fenceVictim), "an overwrite")
+			require.False(t, landsAfterCutOff(t, loop, device, stallDuration, fenceVictim), "an overwrite")
 		})
 	}
 }
 
-// landsAfterCutOff reports whether cutOff returns before a write that is in flight reaches the disk.
-func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, cutOff func(victim Identity) error) bool {
+// landsAfterCutOff reports whether cutOff returns within timeout, before a write that is in flight reaches the disk.
+func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, timeout time.Duration, cutOff func(victim Identity) error) bool {
 	t.Helper()
 	require.NoError(t, device.WriteAt(disk.AllocateAligned(disk.BlockSize), 0))
 	runCommand(t, "sync", "--file-system", device.Path())
@@ -171,7 +182,7 @@ func landsAfterCutOff(t *testing.T, loop stallableDevice, device *disk.Device, c
 	loop.waitForStalledWrites(t, 1)
 	// The loop device may have been busy with the file system's own writes instead.
 	time.Sleep(stallDuration)
-	hasReturned := returnsDuringStall(t, resume, func() error { return cutOff(victim.identity) })
+	hasReturned := returnsWithin(t, timeout, resume, func() error { return cutOff(victim.identity) })
 	victim.resumeAndWait(t)
 	require.True(t, bytes.HasPrefix(readDisk(t, device, lateWriteOffset, disk.BlockSize), []byte("late")), "the write was not in flight")
 	return hasReturned

@@ -222,6 +222,7 @@ func TestResponsesAndEventsEqualEtcd(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			for attempt := 1; compareWithEtcd(t, seed, environment); attempt++ {
+				t.Logf("an election interrupted attempt %d", attempt)
 				require.Less(t, attempt, 4, "an election interrupted every attempt")
 			}
 		})

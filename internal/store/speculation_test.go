@@ -70,9 +70,9 @@ func TestWriteThatAnIsolatedLeaderHasExecutedIsNeverVisible(t *testing.T) {
 func TestFollowersApplyTheOutcomesOfTheLeader(t *testing.T) {
 	t.Parallel()
 	cluster, addresses := startMonitoredCluster(t)
-	leader, others := cluster.findRoles()
 	key, sequence := []byte("toggled"), 0
 	harness.WaitUntil(t, "a follower has used outcomes", func() bool {
+		leader, others := cluster.findRoles()
 		for range 20 {
 			sequence++
 			_, _ = pb.NewKVClient(leader.connection).Txn(t.Context(), &pb.TxnRequest{ // The states must be equal after an error too.

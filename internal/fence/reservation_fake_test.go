@@ -24,6 +24,8 @@ type fakeTarget struct {
 	mutex      sync.Mutex
 	keys       map[string]reservationKey
 	isReserved bool
+	// drainWrites, if set, runs in the next preemption after the victim's key is gone, while other requests proceed.
+	drainWrites func()
 }
 
 // fakeInitiator is one host's path to a fakeTarget.
@@ -69,6 +71,12 @@ func (i fakeInitiator) executeRequest(request uintptr, argument unsafe.Pointer) 
 		i.isReserved = true
 	case request == ioctlPreemptAbort:
 		maps.DeleteFunc(i.keys, func(_ string, key reservationKey) bool { return key == (*preemptArgument)(argument).victimKey })
+		if drainWrites := i.drainWrites; drainWrites != nil {
+			i.drainWrites = nil
+			i.mutex.Unlock()
+			drainWrites()
+			i.mutex.Lock()
+		}
 	}
 	return 0
 }

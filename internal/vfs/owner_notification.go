@@ -136,9 +136,9 @@ func (s *session) applyOwnerChangeInBackground(n *inode) {
 func (s *session) serveOwnerNotification(n *inode) error {
 	if known := n.record.Load(); known != nil && !opensWithoutRequest(known) && n.open.countHandles() == 0 {
 		return nil
-	} else if record, err := s.getRecord(s.Lifetime, n); err != nil && !isGone(err) {
+	} else if _, err := s.getAttributesWithoutAppends(s.Lifetime, n); err != nil && !isGone(err) { // Appends can need the sender's lock.
 		return err
-	} else if err == nil && opensWithoutRequest(record) {
+	} else if err == nil && opensWithoutRequest(n.record.Load()) {
 		return s.refreshKernelCopy(s.Lifetime, n)
 	}
 	return s.applyOwnerChange(s.Lifetime, n)

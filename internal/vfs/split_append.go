@@ -19,6 +19,10 @@ const (
 	fillStallTimeout = 250 * time.Millisecond
 	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
+	// A piece below smallPieceBytes ends its call, unless that has over 256 buffers. smallPieceTimeout is how long its wait for
+	// the subscribers keeps the lock from other nodes. A subscriber's refresh can wait for a page whose fill needs that lock.
+	smallPieceBytes   = 512 << 10
+	smallPieceTimeout = time.Second
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
@@ -49,6 +53,8 @@ type splitAppend struct {
 	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
 	isAppend      bool
+	// hasShortTimeout means that smallPieceTimeout applies.
+	hasShortTimeout bool
 }
 
 // continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
@@ -137,7 +143,8 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
 			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
-			mayBeComplete: remainingBytes == UnboundedLength,
+			mayBeComplete:   remainingBytes == UnboundedLength,
+			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && length < smallPieceBytes,
 		}
 	}
 	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
@@ -192,7 +199,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 			previous, progressTime = pending, s.Now()
 		}
 		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
-		if mayBeDeadlocked || s.Now() >= start+splitAppendTimeout {
+		if mayBeDeadlocked || (pending.hasShortTimeout && s.Now() >= progressTime+smallPieceTimeout) || s.Now() >= start+splitAppendTimeout {
 			released := *pending
 			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime
 			n.open.splitAppend.CompareAndSwap(pending, &released)

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,11 +18,10 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/scenario"
 )
 
-const (
-	seedsPerBatch = 20
-	// batchTimeout is real time. It ends a worker that spins without advancing the simulated clock.
-	batchTimeout = 2 * time.Minute
-)
+const seedsPerBatch = 20
+
+// seedLimits end a worker that spins without advancing the simulated clock, or that is blocked.
+var seedLimits = progressLimits{cpuTime: 5 * time.Minute, realTime: 15 * time.Minute}
 
 var buildDirectory string
 
@@ -104,16 +101,13 @@ func (w worker) runSeeds(first, count uint64, maxFailureCount int) *seedResults 
 
 // runBatch returns the seed that follows the first failure, or end.
 func (w worker) runBatch(next, end uint64, results *seedResults) uint64 {
-	ctx, cancel := context.WithTimeout(context.Background(), batchTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, w.binary, append([]string{fmt.Sprint("-first-seed=", next), fmt.Sprint("-seeds=", end-next)}, w.arguments...)...)
+	command := exec.Command(w.binary, append([]string{fmt.Sprint("-first-seed=", next), fmt.Sprint("-seeds=", end-next)}, w.arguments...)...)
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", w.threadCount), "GORACE=halt_on_error=1")
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
-	output, err := command.CombinedOutput()
+	output, err := seedLimits.runCommand(command)
 	results.mutex.Lock()
 	defer results.mutex.Unlock()
 	var otherOutput strings.Builder
-	for line := range strings.Lines(string(output)) {
+	for line := range strings.Lines(output) {
 		var seed uint64
 		var result scenario.Result
 		if _, err := fmt.Sscanf(line, "finished %d %x %d %d %t",

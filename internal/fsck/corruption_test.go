@@ -160,6 +160,12 @@ var corruptions = []corruption{
 	{name: "unwritten block count", kind: fsck.KindBlockCount, path: "/medium", apply: editInode("/medium", func(i *meta.Inode) {
 		i.Preallocation = meta.Preallocation{Ranges: meta.BlockRanges{{Start: 0, End: 1}}, UnwrittenBlocks: 1}
 	})},
+	{name: "spilled range without its flag", apply: corruptKeyOf(meta.ClassSpilledRange, "/medium", 100), kind: fsck.KindBlockCount, path: "/medium"},
+	{name: "spilled range bytes", kind: fsck.KindBlockCount, path: "/medium", apply: func(v *volume) {
+		editInode("/medium", func(i *meta.Inode) { i.Preallocation.HasSpilledRanges = true })(v)
+		corruptKeyOf(meta.ClassSpilledRange, "/medium", 100)(v)
+	}},
+	{name: "spilled range without an inode", apply: putKey(meta.ClassSpilledRange.Key(absentInode, 2), meta.EncodeNumber(1)), kind: fsck.KindStrayKey},
 	{name: "block count", apply: editInode("/medium", func(i *meta.Inode) { i.Blocks++ }), kind: fsck.KindBlockCount, path: "/medium"},
 	{name: "missing extent block", apply: deleteKeyOf(meta.ClassExtentBlock, "/sparse", 3), kind: fsck.KindBlockCount, path: "/sparse", changed: []string{"/sparse"}},
 	{name: "appends outside shared mode", apply: editInode("/appended", func(i *meta.Inode) { i.SharedAppend = false }), kind: fsck.KindAppendState, path: "/appended"},

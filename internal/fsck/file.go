@@ -47,7 +47,7 @@ func (f *fileChecker) checkInodes(ctx context.Context, inodes []*meta.Inode, rev
 		if problem := describeInvalidFields(inode); problem != "" {
 			f.addForInode(KindInvalidInode, inode, problem)
 		}
-		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.ExtentBlockLimit > 1 || inode.Preallocation.UnwrittenBlocks > 0 {
+		if inode.IsDirectory() || inode.Links == 0 || inode.SharedAppend || inode.ExtentBlockLimit > 1 || !inode.Preallocation.IsEmpty() {
 			if err := f.checkFile(ctx, inode.Number); err != nil {
 				return err
 			}
@@ -131,7 +131,7 @@ func (f *fileChecker) reportStrayKeys(ctx context.Context, file *records.File) e
 		}
 		return nil
 	}
-	for _, pair := range append(file.Appends, file.DirectoryTime, file.LateChange, file.Orphan, file.AppendGate, file.CompactionOwner) {
+	for _, pair := range append(file.Appends, file.DirectoryTime, file.LateChange, file.Orphan, file.AppendGate, file.CompactionOwner, file.FirstSpilledRange) {
 		_ = report(pair)
 	}
 	return file.VisitExtentBlocks(ctx, report)
@@ -164,9 +164,12 @@ func (f *fileChecker) checkMarkers(inode *meta.Inode, file *records.File) {
 
 func (f *fileChecker) checkExtentBlocks(ctx context.Context, inode *meta.Inode, file *records.File) error {
 	blockCount := f.checkExtentBlock(inode, 0, inode.FirstExtentBlock)
-	preallocated := inode.Preallocation.Ranges
+	preallocated, err := f.readPreallocatedRanges(ctx, inode, file)
+	if err != nil {
+		return err
+	}
 	unwrittenCount := preallocated.CountOverlap(meta.BlockRange{End: meta.MaxFileSize}) - preallocated.CountStored(0, inode.FirstExtentBlock...)
-	err := file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
+	err = file.VisitExtentBlocks(ctx, func(pair kv.Pair) error {
 		index := meta.GetKeyNumber(pair.Key, 1)
 		if index == 0 || index >= inode.ExtentBlockLimit {
 			f.addForInode(KindExtentMap, inode, fmt.Sprintf("extent block %d is stored, but the extent block limit is %d", index, inode.ExtentBlockLimit))
@@ -183,6 +186,21 @@ func (f *fileChecker) checkExtentBlocks(ctx context.Context, inode *meta.Inode, 
 		f.addForInode(KindBlockCount, inode, fmt.Sprintf("the inode counts %d unwritten blocks, but its preallocation has %d", inode.Preallocation.UnwrittenBlocks, unwrittenCount))
 	}
 	return err
+}
+
+// readPreallocatedRanges reports spilled ranges that are corrupt, or that the inode does not record.
+func (f *fileChecker) readPreallocatedRanges(ctx context.Context, inode *meta.Inode, file *records.File) (meta.BlockRanges, error) {
+	spilled, err := meta.ReadSpilledRanges(ctx, f.client, inode, meta.BlockRange{End: meta.MaxFileSize})
+	switch {
+	case errors.Is(err, kv.ErrConflict):
+		err = records.ErrChanged
+	case errors.Is(err, meta.ErrCorrupt):
+		f.addForInode(KindBlockCount, inode, err.Error())
+		err = nil
+	case !inode.Preallocation.HasSpilledRanges && file.FirstSpilledRange.Exists():
+		f.addForInode(KindBlockCount, inode, fmt.Sprintf("the inode has no spilled ranges, but key %q exists", file.FirstSpilledRange.Key))
+	}
+	return inode.Preallocation.Ranges.Merge(spilled), err
 }
 
 // checkExtentBlock returns the number of blocks in the extent block.

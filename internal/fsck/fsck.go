@@ -143,7 +143,7 @@ func (p *pass) run(ctx context.Context) error {
 		startScan(meta.ClassEntry, p.visitEntries)
 	}
 	if p.number == 1 {
-		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassLateChange, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassCompactionOwner} {
+		for _, class := range []meta.Class{meta.ClassDirectoryTime, meta.ClassLateChange, meta.ClassOrphan, meta.ClassAppendGate, meta.ClassCompactionOwner, meta.ClassSpilledRange} {
 			startScan(class, p.files.checkOwners)
 		}
 	}

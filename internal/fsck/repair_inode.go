@@ -53,7 +53,9 @@ func (r *repairer) repairStrayKeys(ctx context.Context, violations []Violation) 
 	isCreated := map[uint64]bool{}
 	for _, violation := range violations {
 		var operation kv.Operation
-		if class := records.GetClass(violation.Key); class != meta.ClassExtentBlock && class != meta.ClassAppend {
+		if class := records.GetClass(violation.Key); class == meta.ClassSpilledRange {
+			operation.DeleteSpan(class.GetSpan(meta.GetKeyNumber(violation.Key, 0)))
+		} else if class != meta.ClassExtentBlock && class != meta.ClassAppend {
 			operation.Delete(violation.Key)
 		} else if !isCreated[violation.Inode] {
 			isCreated[violation.Inode] = true
@@ -119,6 +121,9 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 		inode.Mode = syscall.S_IFREG | inode.Mode&0o777
 	}
 	var operation kv.Operation
+	if inode.Preallocation = (meta.Preallocation{}); file.FirstSpilledRange.Exists() {
+		operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
+	}
 	if inode.GetType() == syscall.S_IFREG || inode.IsReclaimed() {
 		var lacksExtentBlock bool
 		lacksExtentBlock, err = r.repairExtents(ctx, &operation, inode, file)
@@ -149,7 +154,7 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 	recordedBlocks, absentCount := inode.Blocks, max(min(inode.ExtentBlockLimit, meta.CountExtentBlocks(inode.Size)), 1)-1
 	recordedLimit := absentCount + 1
 	isTruncated, firstExcessExtentBlock := file.Orphan.Exists() || inode.IsReclaimed(), inode.GetFirstExcessExtentBlock()
-	inode.Blocks, inode.ExtentBlockLimit, inode.Preallocation = 0, 0, meta.Preallocation{}
+	inode.Blocks, inode.ExtentBlockLimit = 0, 0
 	addExtentBlock := func(index uint64, extentBlock meta.ExtentBlock) {
 		for position, chunk := range extentBlock {
 			if inode.Blocks += chunk.CountBlocks(); !inode.IsReclaimed() && (!isTruncated || index < firstExcessExtentBlock) {

@@ -14,6 +14,8 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = d.readEntry(pair)
 	case ClassExtentBlock:
 		_, err = d.readExtentBlock(pair.Key)
+	case ClassSpilledRange:
+		_, err = DecodeSpilledRange(pair)
 	case ClassAppend:
 		_, err = DecodeAppend(pair)
 	case ClassOrphanLog:

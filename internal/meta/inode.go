@@ -131,6 +131,7 @@ const (
 	flagCount         = iota
 	flagPreallocation = 1 << (32 + flagCount)
 	flagWriterIsClean = 2 * flagPreallocation
+	flagSpilledRanges = 2 * flagWriterIsClean
 )
 
 func (i *Inode) getFlags() (flags uint64) {
@@ -143,8 +144,11 @@ func (i *Inode) getFlags() (flags uint64) {
 	if i.WriterIsClean {
 		flags |= flagWriterIsClean
 	}
-	if i.Preallocation.UnwrittenBlocks > 0 {
+	if !i.Preallocation.IsEmpty() {
 		flags |= flagPreallocation
+	}
+	if i.Preallocation.HasSpilledRanges {
+		flags |= flagSpilledRanges
 	}
 	return flags | uint64(i.AttributeVersion)<<flagCount
 }
@@ -164,7 +168,7 @@ func (i *Inode) appendTo(e encoder) []byte {
 	e.writeInt(i.ChangeTime)
 	e.writeInt(i.ChangeTime - i.ModifyTime)
 	e.writeInt(i.ChangeTime - i.AccessTime)
-	if e.writeUint(i.getFlags()); i.Preallocation.UnwrittenBlocks > 0 {
+	if e.writeUint(i.getFlags()); !i.Preallocation.IsEmpty() {
 		e.writePreallocation(i.Preallocation)
 	}
 	e.writeString(i.Name)
@@ -223,10 +227,10 @@ func (d *decoder) readInode(i *Inode) error {
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
-	flags := d.readBounded(2*flagWriterIsClean - 1)
+	flags := d.readBounded(2*flagSpilledRanges - 1)
 	i.SharedAppend, i.WriterHasPages, i.AttributeVersion = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0, uint32(flags>>flagCount)
 	if i.WriterIsClean = flags&flagWriterIsClean != 0; flags&flagPreallocation != 0 {
-		i.Preallocation = d.readPreallocation()
+		i.Preallocation = d.readPreallocation(flags&flagSpilledRanges != 0)
 	}
 	i.Name = d.readString()
 	i.Target = d.readString()

@@ -33,6 +33,7 @@ const (
 	ClassDirectoryTime   Class = "t" // inode: DirectoryTime.
 	ClassLateChange      Class = "u" // inode: empty. A change of entries rewrites it if it cannot raise the DirectoryTime.
 	ClassExtentBlock     Class = "p" // inode, extent block index: ExtentBlock.
+	ClassSpilledRange    Class = "k" // inode, end block: the first block of a preallocated range that is not in the inode's record.
 	ClassAppend          Class = "a" // inode, incarnation, sequence: Append.
 	ClassAppendGate      Class = "G" // inode: empty. Appends commit while it exists.
 	ClassCompactionOwner Class = "f" // inode: the incarnation that compacts its appends, while Inode.SharedAppend.

@@ -1,13 +1,15 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/leasefs/leasefs/internal/disk"
 )
 
 const (
-	// MaxPreallocatedRanges bounds the size of an inode's record.
+	// MaxPreallocatedRanges bounds the size of an inode's record. Further ranges have ClassSpilledRange keys.
 	MaxPreallocatedRanges = 1024
 	// BlocksPerChunk is the number of blocks in a full chunk.
 	BlocksPerChunk = ChunkSize / disk.BlockSize
@@ -23,8 +25,32 @@ type BlockRanges []BlockRange
 // no location: UnwrittenBlocks count as used, which keeps other writes from taking them.
 type Preallocation struct {
 	Ranges BlockRanges
-	// UnwrittenBlocks is the number of blocks in Ranges that no chunk stores.
-	UnwrittenBlocks uint64
+	// UnwrittenBlocks is the number of blocks in Ranges or in spilled ranges that no chunk stores.
+	UnwrittenBlocks  uint64
+	HasSpilledRanges bool
+}
+
+// IsEmpty reports whether the inode has no preallocated range.
+func (p Preallocation) IsEmpty() bool { return len(p.Ranges) == 0 && !p.HasSpilledRanges }
+
+// Merge returns the union with other.
+func (r BlockRanges) Merge(other BlockRanges) (union BlockRanges) {
+	if len(other) == 0 {
+		return r
+	}
+	for _, next := range slices.SortedFunc(slices.Values(slices.Concat(r, other)), func(x, y BlockRange) int { return cmp.Compare(x.Start, y.Start) }) {
+		if last := len(union) - 1; last >= 0 && next.Start <= union[last].End {
+			union[last].End = max(union[last].End, next.End)
+		} else {
+			union = append(union, next)
+		}
+	}
+	return union
+}
+
+// skipBefore returns the ranges that end after block.
+func (r BlockRanges) skipBefore(block uint64) BlockRanges {
+	return r[sort.Search(len(r), func(index int) bool { return r[index].End > block }):]
 }
 
 // Subtract returns the blocks that are not in removed.
@@ -37,7 +63,10 @@ func (r BlockRanges) Subtract(removed BlockRange) (remaining BlockRanges) {
 
 // Intersect returns the blocks that are also in other.
 func (r BlockRanges) Intersect(other BlockRange) (common BlockRanges) {
-	for _, current := range r {
+	for _, current := range r.skipBefore(other.Start) {
+		if current.Start >= other.End {
+			break
+		}
 		if overlap := (BlockRange{max(current.Start, other.Start), min(current.End, other.End)}); overlap.Start < overlap.End {
 			common = append(common, overlap)
 		}
@@ -46,17 +75,7 @@ func (r BlockRanges) Intersect(other BlockRange) (common BlockRanges) {
 }
 
 // Add returns the union with added, which is not empty.
-func (r BlockRanges) Add(added BlockRange) BlockRanges {
-	first := 0
-	for first < len(r) && r[first].End < added.Start {
-		first++
-	}
-	end := first
-	for ; end < len(r) && r[end].Start <= added.End; end++ {
-		added = BlockRange{min(added.Start, r[end].Start), max(added.End, r[end].End)}
-	}
-	return slices.Concat(r[:first], BlockRanges{added}, r[end:])
-}
+func (r BlockRanges) Add(added BlockRange) BlockRanges { return r.Merge(BlockRanges{added}) }
 
 // ListGaps returns the blocks of bounds that are not in the set.
 func (r BlockRanges) ListGaps(bounds BlockRange) (gaps BlockRanges) {
@@ -71,7 +90,10 @@ func (r BlockRanges) ListGaps(bounds BlockRange) (gaps BlockRanges) {
 
 // CountOverlap returns the number of blocks that are also in other.
 func (r BlockRanges) CountOverlap(other BlockRange) (blockCount uint64) {
-	for _, current := range r {
+	for _, current := range r.skipBefore(other.Start) {
+		if current.Start >= other.End {
+			break
+		}
 		end := min(current.End, other.End)
 		blockCount += end - min(max(current.Start, other.Start), end)
 	}
@@ -101,14 +123,14 @@ func (e *encoder) writePreallocation(preallocation Preallocation) {
 	}
 }
 
-func (d *decoder) readPreallocation() Preallocation {
-	preallocation := Preallocation{UnwrittenBlocks: d.readBounded(maxBlock)}
+func (d *decoder) readPreallocation(hasSpilledRanges bool) Preallocation {
+	preallocation := Preallocation{UnwrittenBlocks: d.readBounded(maxBlock), HasSpilledRanges: hasSpilledRanges}
 	var end uint64
 	for remaining := d.readBounded(MaxPreallocatedRanges); remaining > 0 && !d.failed; remaining-- {
 		start := end + d.readBounded(maxBlock-end)
 		end = start + d.readBounded(maxBlock-start)
 		preallocation.Ranges = append(preallocation.Ranges, BlockRange{start, end})
 	}
-	d.require(preallocation.UnwrittenBlocks > 0 && len(preallocation.Ranges) > 0)
+	d.require(!preallocation.IsEmpty())
 	return preallocation
 }

@@ -36,7 +36,9 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 	h.hasChangedFile.Store(true)
 	admitted := quota.Preallocation{Request: quota.Request{Resource: quota.Blocks}}
 	changeFile := func() (err error) {
-		if options.Releases {
+		if err = s.spillPreallocatedRange(ctx, n); err != nil {
+			return err
+		} else if options.Releases {
 			err = s.punchHole(ctx, n, offset, end, &admitted)
 		} else if length > 0 {
 			err = s.preallocate(ctx, n, offset, end, options.Zeroes, &admitted)
@@ -67,6 +69,19 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 			return err
 		}
 	}
+}
+
+// spillPreallocatedRange makes room for another range in the record. It has the requirements of preallocate.
+func (s *session) spillPreallocatedRange(ctx context.Context, n *inode) error {
+	if len(n.record.Load().Preallocation.Ranges) < meta.MaxPreallocatedRanges {
+		return nil
+	}
+	record := n.record.Load().Clone()
+	var operation kv.Operation
+	if err := meta.PlanRangeSpill(ctx, s.Client, &operation, record); err != nil {
+		return err
+	}
+	return s.commitRecord(n, record, &operation)
 }
 
 // requireAdmitted raises admitted and returns errNotAdmitted if the other counts exceed it.

@@ -199,16 +199,88 @@ func TestRewrittenChunksLeaveThePreallocatedSpace(t *testing.T) {
 	}
 }
 
-func TestPreallocationJoinsCloseRangesAtTheirLimit(t *testing.T) {
+// spilledRangeCount ranges of createSpilledPreallocation do not fit the record.
+const spilledRangeCount = 150
+
+// createSpilledPreallocation reserves the first block of every second chunk, and returns the number of these ranges.
+func createSpilledPreallocation(t *testing.T, fs *vfs.FileSystem) (handle *vfs.Handle, number, rangeCount uint64) {
+	handle, number = createUserFile(t, fs, "image")
+	rangeCount = meta.MaxPreallocatedRanges + spilledRangeCount
+	for index := range rangeCount {
+		require.NoError(t, handle.Allocate(t.Context(), 2*index*meta.ChunkSize, disk.BlockSize, vfs.AllocateOptions{}), "range %d", index)
+	}
+	return handle, number, rangeCount
+}
+
+func TestSpilledRangesAreReservedAtALimit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const excessCount = 10
-		v := memvolume.FormatWithAreaBlocks(t, 16, 1024)
-		handle, _ := createFile(t, startNode(t, v, nil), "image")
-		for index := range uint64(meta.MaxPreallocatedRanges + excessCount) {
-			require.NoError(t, handle.Allocate(t.Context(), index*meta.ChunkSize, disk.BlockSize, vfs.AllocateOptions{Zeroes: true}), "range %d", index)
+		v, ctx := memvolume.FormatWithAreaBlocks(t, 16, 1024), t.Context()
+		fs := startNode(t, v, nil)
+		setLimits(t, v, testUser, meta.Limits{Bytes: 8 << 20})
+		handle, _, rangeCount := createSpilledPreallocation(t, fs)
+		require.Equal(t, spilledRangeCount, v.CountKeys(meta.ClassSpilledRange))
+		require.EqualValues(t, rangeCount, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+		fillUserSpace(t, fs, syscall.EDQUOT)
+		require.Equal(t, syscall.EDQUOT, handle.Write(ctx, meta.ChunkSize, []byte("x"), vfs.WriteOptions{}))
+		for index := range rangeCount {
+			require.NoError(t, handle.Write(ctx, 2*index*meta.ChunkSize, make([]byte, disk.BlockSize), vfs.WriteOptions{}), "range %d", index)
 		}
-		require.EqualValues(t, meta.MaxPreallocatedRanges+excessCount*meta.BlocksPerChunk, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+		require.NoError(t, handle.Sync(ctx))
+		require.Zero(t, v.CountKeys(meta.ClassSpilledRange))
+		checkVolume(t, v)
+	})
+}
+
+func TestSpilledRangesFollowRandomChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, random := memvolume.FormatWithAreaBlocks(t, 64, 1024), t.Context(), rand.New(rand.NewPCG(1, 1))
+		fs := startNode(t, v, nil)
+		handle, number, rangeCount := createSpilledPreallocation(t, fs)
+		chargedBlocks := make([]uint64, 4*rangeCount) // By chunk index.
+		for index := range rangeCount {
+			chargedBlocks[2*index] = 1
+		}
+		requireChargedBlocks := func() {
+			var expected uint64
+			for _, blockCount := range chargedBlocks {
+				expected += blockCount
+			}
+			require.EqualValues(t, expected, readUsage(t, v).Counters[meta.Account{}].Blocks)
+		}
+		for step := range uint64(300) {
+			first, chunkCount := random.Uint64N(2*spilledRangeCount), 1+random.Uint64N(5)
+			offset, length, blockCount := first*meta.ChunkSize, chunkCount*meta.ChunkSize, uint64(meta.BlocksPerChunk)
+			switch random.IntN(5) {
+			case 0, 1:
+				require.NoError(t, handle.Allocate(ctx, offset, length, vfs.AllocateOptions{Zeroes: random.IntN(2) == 0}))
+			case 2:
+				blockCount = 0
+				require.NoError(t, handle.Allocate(ctx, offset, length, holePunch))
+			case 3:
+				require.NoError(t, handle.Write(ctx, offset, make([]byte, length), synchronousWrite))
+			default: // This spills an earlier range.
+				first, chunkCount = 2*(rangeCount+step), 1
+				require.NoError(t, handle.Allocate(ctx, first*meta.ChunkSize, meta.ChunkSize, vfs.AllocateOptions{KeepsSize: true}))
+			}
+			for index := range chunkCount {
+				chargedBlocks[first+index] = blockCount
+			}
+			requireChargedBlocks()
+		}
+		checkVolume(t, v)
+		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(spilledRangeCount * meta.ChunkSize))})
+		require.NoError(t, err)
+		clear(chargedBlocks[spilledRangeCount:])
+		requireChargedBlocks()
+		checkVolume(t, v)
+
+		require.NotZero(t, v.CountKeys(meta.ClassSpilledRange))
+		handle.Close()
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "image", false))
+		time.Sleep(10 * time.Second)
+		require.Zero(t, v.CountKeys(meta.ClassSpilledRange))
 		checkVolume(t, v)
 	})
 }

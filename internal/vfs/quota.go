@@ -219,8 +219,11 @@ type writtenBlocks struct {
 
 // countWrittenBlocks requires the inode's mutex and a lock.
 func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint64, length int) (written writtenBlocks, _ error) {
-	preallocated := n.record.Load().Preallocation.Ranges
 	first, end := meta.GetChunkRange(offset, length)
+	preallocated, err := s.storage.ReadPreallocatedRanges(ctx, n.record.Load(), meta.BlockRange{Start: first * meta.BlocksPerChunk, End: end * meta.BlocksPerChunk})
+	if err != nil {
+		return writtenBlocks{}, err
+	}
 	for index := first; index < end; index++ {
 		var published meta.Chunk
 		var oldLength int

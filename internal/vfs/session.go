@@ -94,7 +94,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.storage = writeback.Storage{
-		Lifetime: s.Lifetime, Writer: chunkio.NewWriter(incarnation, s.allocator), Allocator: s.allocator,
+		Lifetime: s.Lifetime, Client: s.Client, Writer: chunkio.NewWriter(incarnation, s.allocator), Allocator: s.allocator,
 		Cache: &fs.cache, DirtyBytes: &fs.dirtyBytes, ReadChunks: s.readChunks, VisitExtentBlocks: s.visitExtentBlocks,
 	}
 	s.locks = lock.NewManager(incarnation)

@@ -75,17 +75,24 @@ func TestFirstWritesUseAPreallocationAfterASnapshot(t *testing.T) {
 
 func TestFallocateAcceptsManyDistantRanges(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	const rangeCount, distance, length = meta.MaxPreallocatedRanges + 50, 8 * testfs.MiB, 4 * testfs.KiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 64 * testfs.MiB})
 	file := testfs.OpenFile(t, cluster.GetMount(0, "image"), unix.O_RDWR|unix.O_CREAT)
-	zeroBlock := func(index int64) error {
-		return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, index*8*testfs.MiB, 4*testfs.KiB)
+	for index := range int64(rangeCount) {
+		require.NoError(t, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, index*distance, length), "range %d", index)
 	}
-	for index := range int64(meta.MaxPreallocatedRanges) {
-		require.NoError(t, zeroBlock(index))
+	require.NoError(t, file.Close())
+	cluster.Run("snapshot", "create", "reserved").RequireSuccess(t)
+	cluster.GetNode(0).Terminate()
+	cluster.Run("snapshot", "restore", "reserved").RequireSuccess(t)
+	cluster.Up()
+
+	file = testfs.OpenFile(t, file.Name(), unix.O_RDWR)
+	require.EqualValues(t, rangeCount*length, testfs.GetDescriptorStat(t, file).Blocks*512)
+	for index := range int64(rangeCount) {
+		testfs.WriteAt(t, file, index*distance, "x")
 	}
-	err := zeroBlock(meta.MaxPreallocatedRanges)
-	if err != nil {
-		require.ErrorIs(t, err, unix.EOPNOTSUPP)
-	}
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, file.Sync())
+	require.EqualValues(t, rangeCount*length, testfs.GetDescriptorStat(t, file).Blocks*512)
+	cluster.Fsck()
 }

@@ -21,6 +21,8 @@ type File struct {
 	Inode, DirectoryTime, LateChange, Orphan, AppendGate, CompactionOwner kv.Pair
 	// Appends are in file order.
 	Appends []kv.Pair
+	// FirstSpilledRange is the first pair of meta.ClassSpilledRange.
+	FirstSpilledRange kv.Pair
 
 	client       *kv.Client
 	extentBlocks kv.Result
@@ -31,7 +33,8 @@ func ReadFile(ctx context.Context, client *kv.Client, number uint64) (*File, err
 	snapshot, err := client.ReadAlone(ctx,
 		kv.Get(meta.ClassInode.Key(number)), kv.Get(meta.ClassDirectoryTime.Key(number)), kv.Get(meta.ClassOrphan.Key(number)),
 		kv.Get(meta.ClassAppendGate.Key(number)), kv.Get(meta.ClassCompactionOwner.Key(number)), kv.List(meta.ClassAppend.Key(number)),
-		kv.Query{Span: kv.Prefix(meta.ClassExtentBlock.Key(number)), Limit: extentBlocksPerRead}, kv.Get(meta.ClassLateChange.Key(number)))
+		kv.Query{Span: kv.Prefix(meta.ClassExtentBlock.Key(number)), Limit: extentBlocksPerRead}, kv.Get(meta.ClassLateChange.Key(number)),
+		kv.Query{Span: meta.ClassSpilledRange.GetSpan(number), Limit: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +43,7 @@ func ReadFile(ctx context.Context, client *kv.Client, number uint64) (*File, err
 	return &File{
 		Number: number, Inode: results[0].GetFirst(), DirectoryTime: results[1].GetFirst(), Orphan: results[2].GetFirst(),
 		AppendGate: results[3].GetFirst(), CompactionOwner: results[4].GetFirst(), Appends: results[5].Pairs,
-		LateChange: results[7].GetFirst(), client: client, extentBlocks: results[6],
+		LateChange: results[7].GetFirst(), FirstSpilledRange: results[8].GetFirst(), client: client, extentBlocks: results[6],
 	}, nil
 }
 

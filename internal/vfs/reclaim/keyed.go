@@ -67,6 +67,9 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 		operation.Delete(meta.ClassInode.Key(number))
 		operation.Delete(orphanKey.Key)
 		operation.Delete(meta.ClassCompactionOwner.Key(number))
+		if record.Preallocation.HasSpilledRanges {
+			operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
+		}
 		r.allocator.LogFreed(&operation, record.FirstExtentBlock)
 	}
 	if isDone {

@@ -68,7 +68,7 @@ func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, quot
 
 // isLoggable reports whether one write deletes the orphan, and no writer is about to change or link it.
 func isLoggable(record *meta.Inode) bool {
-	return record.ExtentBlockLimit <= 1 && !record.SharedAppend && record.Writer == 0
+	return record.ExtentBlockLimit <= 1 && !record.SharedAppend && record.Writer == 0 && !record.Preallocation.HasSpilledRanges
 }
 
 // PlanUnlink lists an orphan in the operation that writes record without links. The caller must hold the read

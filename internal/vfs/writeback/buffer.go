@@ -48,6 +48,7 @@ type dirtyChunk struct {
 type Storage struct {
 	// Lifetime bounds background writes.
 	Lifetime  context.Context
+	Client    *kv.Client
 	Writer    *chunkio.Writer
 	Allocator *alloc.Allocator
 	Cache     *chunkcache.Cache
@@ -89,6 +90,7 @@ type Buffer struct {
 	// compactCount is the number of chunks with isCompact.
 	compactCount int
 	writeErr     error
+	release      rangeRelease
 
 	// These save the allocations for a file of one chunk.
 	firstChunk   dirtyChunk
@@ -323,6 +325,10 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 		if err != nil {
 			return nil, err
 		}
+		reserved, err := b.readReservedBlocks(ctx, extentBlockIndex)
+		if err != nil {
+			return nil, err
+		}
 		end = b.findPosition((extentBlockIndex + 1) * meta.ChunksPerExtentBlock)
 		extentBlock := make(meta.ExtentBlock, max(len(published), int(b.chunks[end-1].index%meta.ChunksPerExtentBlock)+1))
 		copy(extentBlock, published)
@@ -333,7 +339,7 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 					freed = append(freed, *replaced)
 				}
 				b.Record.Blocks += chunk.stored.CountBlocks() - replaced.CountBlocks()
-				preallocation.UnwrittenBlocks += preallocation.Ranges.CountStored(chunk.index, *replaced) - preallocation.Ranges.CountStored(chunk.index, chunk.stored)
+				preallocation.UnwrittenBlocks += reserved.CountStored(chunk.index, *replaced) - reserved.CountStored(chunk.index, chunk.stored)
 			}
 			*replaced = chunk.stored
 		}
@@ -344,9 +350,7 @@ func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed
 			extentBlocks[extentBlockIndex] = extentBlock
 		}
 	}
-	if preallocation.UnwrittenBlocks == 0 {
-		preallocation.Ranges = nil
-	}
+	b.planPreallocationChange(operation)
 	b.storage.Allocator.LogAllocated(operation, allocated)
 	b.storage.Allocator.LogFreed(operation, freed)
 	return extentBlocks, nil

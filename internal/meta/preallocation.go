@@ -109,6 +109,13 @@ func (r BlockRanges) CountStored(firstIndex uint64, chunks ...Chunk) (blockCount
 	return blockCount
 }
 
+// IsPartialChunk reports whether chunk, which has index in its file, ends before a byte of its own range that is in the set.
+// The first write of that byte replaces the chunk's blocks.
+func (r BlockRanges) IsPartialChunk(index uint64, chunk Chunk) bool {
+	nextBlock := index*BlocksPerChunk + uint64(chunk.ValidLength)/disk.BlockSize
+	return !chunk.IsHole() && r.CountOverlap(BlockRange{nextBlock, (index + 1) * BlocksPerChunk}) > 0
+}
+
 // CountChargedBlocks returns the stored and the preallocated blocks.
 func (i *Inode) CountChargedBlocks() uint64 { return i.Blocks + i.Preallocation.UnwrittenBlocks }
 

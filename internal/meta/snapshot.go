@@ -40,6 +40,8 @@ type Snapshot struct {
 	ReferencedBytes uint64 `json:"referenced_bytes"`
 	MetadataBytes   uint64 `json:"metadata_bytes"`
 	SegmentCount    int    `json:"segment_count"`
+	// PartialChunkBlocks are in the chunks for which BlockRanges.IsPartialChunk holds. Other writes leave as many blocks free.
+	PartialChunkBlocks uint64 `json:"partial_chunk_blocks,omitempty"`
 }
 
 // Encode returns the stored form of the record.

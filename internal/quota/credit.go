@@ -44,8 +44,8 @@ func (r Resource) getUsed(usage meta.AccountUsage) int64 {
 type creditKey struct {
 	account  meta.Account
 	resource Resource
-	// isRoot is set only with the account of the volume.
-	isRoot bool
+	// These are set only with the account of the volume.
+	isRoot, isPartialChunkCopy bool
 }
 
 // getLimit returns 0 for no limit. It requires mutex.
@@ -54,7 +54,7 @@ func (t *Tracker) getLimit(key creditKey, usage meta.AccountUsage) int64 {
 	case key.resource == Inodes:
 		return limits.Inodes
 	case key.account.Kind == meta.AccountVolume:
-		return t.volume.getBlockLimit(key.isRoot, usage.UnwrittenBlocks > 0)
+		return t.volume.getBlockLimit(key, usage)
 	case limits.Bytes > 0 && limits.Bytes < disk.BlockSize:
 		return -1 // No block fits.
 	default:
@@ -100,6 +100,8 @@ type Request struct {
 	Amount   int64
 	// ReplacedBlocks are rewritten elsewhere. If a snapshot holds them, they stay in the volume.
 	ReplacedBlocks int64
+	// IsPartialChunkCopy means that Amount is 0, and that meta.BlockRanges.IsPartialChunk holds for the replaced chunks.
+	IsPartialChunkCopy bool
 	// Inode is the file that will buffer the blocks, or 0.
 	Inode uint64
 	// PreviousOwner is set for a change of owner. Its accounts already include Amount.
@@ -107,7 +109,8 @@ type Request struct {
 }
 
 func (r Request) getCreditKey(account meta.Account) creditKey {
-	return creditKey{account, r.Resource, account.Kind == meta.AccountVolume && r.Owner.UID == 0}
+	isVolume := account.Kind == meta.AccountVolume
+	return creditKey{account, r.Resource, isVolume && r.Owner.UID == 0, isVolume && r.IsPartialChunkCopy}
 }
 
 // charge is the part of a Request that one credit pays.

@@ -39,9 +39,6 @@ func (t *Tracker) WaitForRewriteCredit(ctx context.Context, inode uint64, blockC
 
 func (v volumeLimit) limitsRewrites() bool { return v.isEnforced && v.hasPreallocations }
 
-// getKeptBlocks returns the blocks that every write leaves free beside preallocations.
-func (v volumeLimit) getKeptBlocks() int64 { return int64(v.totalBlocks) - v.getBlockLimit(true, true) }
-
 // ExceedsRewriteLimit reports whether a buffer that may rewrite blockCount blocks must be published. It applies
 // to the writeback of mapped pages, which takes no credit because a recall may wait for it.
 func (t *Tracker) ExceedsRewriteLimit(blockCount int64) bool {

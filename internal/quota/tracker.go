@@ -94,6 +94,11 @@ func (t *Tracker) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	space, _ := meta.DecodeMergeState(snapshot.Results[4].GetFirst())
+	usage := decodeCounters(snapshot.Results[3])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)})
+	if err := t.updateSnapshotState(ctx, snapshot.Revision, space, usage); err != nil {
+		return err
+	}
 	var changedLimits map[meta.Account]meta.Limits
 	if revision := snapshot.Results[1].GetFirst().ModRevision; revision != t.limitsRevision {
 		if changedLimits, err = readLimits(ctx, client); err != nil {
@@ -101,14 +106,13 @@ func (t *Tracker) poll(ctx context.Context) error {
 		}
 		t.limitsRevision = revision
 	}
-	space, _ := meta.DecodeMergeState(snapshot.Results[4].GetFirst())
 	announcement := snapshot.Results[5].GetFirst()
 	isAnnounced := announcement.ModRevision != t.announcementRevision
 	if isAnnounced {
 		t.announcementRevision, t.announcedUntil = announcement.ModRevision, t.incarnation.Now()+2*mergeDelay
 	}
-	usage := decodeCounters(snapshot.Results[3])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)})
-	limit := volumeLimit{totalBlocks: volume.CountBlocks(), hasPreallocations: announcement.Exists() || usage.UnwrittenBlocks > 0, hasSnapshots: space.HoldCount > 0}
+	limit := t.getVolumeLimit()
+	limit.totalBlocks, limit.hasPreallocations = volume.CountBlocks(), announcement.Exists() || usage.UnwrittenBlocks > 0
 	limit.isEnforced = limit.isNearlyFull(usage) || t.incarnation.Now() < t.announcedUntil
 	if t.updateLimits(changedLimits, limit); changedLimits != nil || isAnnounced {
 		t.expireCredits(t.incarnation.Now())
@@ -124,7 +128,8 @@ func (t *Tracker) poll(ctx context.Context) error {
 func (t *Tracker) updateLimits(changedLimits map[meta.Account]meta.Limits, volume volumeLimit) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	volume.totalBlocks = max(volume.totalBlocks, t.volume.totalBlocks) // A renewal may have read a later size.
+	// A renewal may have read later values.
+	volume.totalBlocks, volume.snapshotState = max(volume.totalBlocks, t.volume.totalBlocks), t.volume.snapshotState
 	if t.volume = volume; changedLimits != nil {
 		t.limits = changedLimits
 	}

@@ -39,9 +39,10 @@ func decodeCountState(result kv.Result) countState {
 
 // logSnapshot is all unmerged changes, and the results of further queries at the same revision.
 type logSnapshot struct {
-	state   countState
-	changes []loggedChange
-	results []kv.Result
+	state    countState
+	changes  []loggedChange
+	results  []kv.Result
+	revision int64
 }
 
 func readLogs(ctx context.Context, client *kv.Client, queries ...kv.Query) (logSnapshot, error) {
@@ -50,7 +51,7 @@ func readLogs(ctx context.Context, client *kv.Client, queries ...kv.Query) (logS
 	if err != nil {
 		return logSnapshot{}, err
 	}
-	logs := logSnapshot{state: decodeCountState(snapshot.Results[0]), results: snapshot.Results[len(logQueries):]}
+	logs := logSnapshot{state: decodeCountState(snapshot.Results[0]), results: snapshot.Results[len(logQueries):], revision: snapshot.Revision}
 	addChanges := func(changes []meta.UsageChange, revision int64) {
 		for _, change := range changes {
 			logs.changes = append(logs.changes, loggedChange{change, revision})

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -28,12 +29,46 @@ type volumeLimit struct {
 	totalBlocks uint64
 	// isEnforced applies to root only with hasPreallocations.
 	isEnforced, hasPreallocations bool
+	snapshotState
+}
+
+// snapshotState is the effect of the snapshots at one revision.
+type snapshotState struct {
+	revision int64
 	// hasSnapshots means that an overwrite or a deletion may free nothing.
 	hasSnapshots bool
+	// partialChunkBlocks is the largest meta.Snapshot.PartialChunkBlocks, or 0 without unwritten blocks.
+	partialChunkBlocks int64
+}
+
+// updateSnapshotState takes the merge state and the usage of the volume at revision.
+func (t *Tracker) updateSnapshotState(ctx context.Context, revision int64, space meta.MergeState, usage meta.AccountUsage) error {
+	state := snapshotState{revision: revision, hasSnapshots: space.HoldCount > 0}
+	if state.hasSnapshots && usage.UnwrittenBlocks > 0 {
+		catalog, err := t.incarnation.Client.Read(ctx, kv.List(meta.ClassSnapshot.Key()))
+		if err != nil {
+			return err
+		}
+		complete, _ := meta.PartitionSnapshots(catalog.Results[0].Pairs, nil)
+		for _, record := range complete {
+			state.partialChunkBlocks = max(state.partialChunkBlocks, int64(record.PartialChunkBlocks))
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if revision >= t.volume.revision {
+		t.volume.snapshotState = state
+	}
+	return nil
+}
+
+// getCopyBlocks returns the blocks that are kept for the copies of partial chunks that a snapshot holds.
+func (v volumeLimit) getCopyBlocks(usage meta.AccountUsage) int64 {
+	return min(v.partialChunkBlocks, max(usage.UnwrittenBlocks, 0)*meta.BlocksPerChunk)
 }
 
 func (v volumeLimit) isNearlyFull(usage meta.AccountUsage) bool {
-	return int64(v.totalBlocks)-usage.Blocks < max(int64(v.totalBlocks)/marginShare, minMarginBlocks)
+	return int64(v.totalBlocks)-usage.Blocks-v.getCopyBlocks(usage) < max(int64(v.totalBlocks)/marginShare, minMarginBlocks)
 }
 
 // getChargedAmount returns the part of request that counts against account.
@@ -44,16 +79,26 @@ func (v volumeLimit) getChargedAmount(request Request, account meta.Account) int
 	return request.Amount
 }
 
-// getBlockLimit also leaves room for overwrites and for the overshoot if hasUnwrittenBlocks.
-func (v volumeLimit) getBlockLimit(isRoot, hasUnwrittenBlocks bool) int64 {
-	var keptBlocks uint64
-	if !isRoot {
-		keptBlocks = GetReservedBlocks(v.totalBlocks)
+func (v volumeLimit) getSlackBlocks() int64 { return int64(min(slackBlocks, v.totalBlocks/slackShare)) }
+
+// getKeptBlocks returns the blocks that ordinary writes leave free beside preallocations, for overwrites and for the overshoot.
+func (v volumeLimit) getKeptBlocks() int64 {
+	return max(int64(v.totalBlocks/creditShare), v.getSlackBlocks())
+}
+
+// getBlockLimit returns the limit of the volume for key. Copies of partial chunks have at least half of the slack to
+// themselves, because a snapshot can be taken when the other writes have reached their limit.
+func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64 {
+	var keptBlocks int64
+	if !key.isRoot {
+		keptBlocks = int64(GetReservedBlocks(v.totalBlocks))
 	}
-	if hasUnwrittenBlocks {
-		keptBlocks = max(keptBlocks, v.totalBlocks/creditShare, min(slackBlocks, v.totalBlocks/slackShare))
+	if usage.UnwrittenBlocks > 0 && key.isPartialChunkCopy {
+		keptBlocks = max(keptBlocks, v.getKeptBlocks()/2)
+	} else if usage.UnwrittenBlocks > 0 {
+		keptBlocks = max(keptBlocks+v.getSlackBlocks()/2, v.getKeptBlocks()) + v.getCopyBlocks(usage)
 	}
-	return int64(v.totalBlocks - keptBlocks)
+	return max(int64(v.totalBlocks)-keptBlocks, 1)
 }
 
 // exactUsage is the usage of accounts at one revision. That of the volume includes the blocks of snapshots.
@@ -89,6 +134,11 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	volume, err := meta.DecodeVolume(results[2].GetFirst())
 	if err != nil {
 		return exactUsage{}, err
+	}
+	if slices.Contains(accounts, meta.Account{}) {
+		if err := t.updateSnapshotState(ctx, logs.revision, space, counters[meta.Account{}].AccountUsage); err != nil {
+			return exactUsage{}, err
+		}
 	}
 	t.mutex.Lock()
 	t.volume.totalBlocks = max(t.volume.totalBlocks, volume.CountBlocks())

@@ -149,7 +149,7 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 	} else if err := c.storeHolds(ctx, references.Bitmaps); err != nil {
 		return err
 	}
-	c.record.InodeCount = references.inodeCount
+	c.record.InodeCount, c.record.PartialChunkBlocks = references.inodeCount, references.partialChunks.finishCount()
 	hook.Pause(hook.BeforeSnapshotCompletion)
 	return c.markComplete(ctx)
 }

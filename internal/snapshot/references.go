@@ -32,9 +32,10 @@ type References struct {
 	// Bitmaps has the blocks by area.
 	Bitmaps map[uint64]meta.Bitmap
 
-	volume     meta.Volume
-	isUnlinked map[uint64]bool
-	inodeCount uint64
+	volume        meta.Volume
+	isUnlinked    map[uint64]bool
+	inodeCount    uint64
+	partialChunks partialChunkCounter
 }
 
 // FindReferences decodes every inode, extent block and append of source.
@@ -45,6 +46,7 @@ func FindReferences(ctx context.Context, source Source, volume meta.Volume) (*Re
 // visitLinkedFiles visits the records of linked inodes: first the inodes themselves, then those of the other classes.
 func visitLinkedFiles(ctx context.Context, source Source, volume meta.Volume, classes []meta.Class, visit func(meta.Class, kv.Pair) error) (*References, error) {
 	r := &References{Bitmaps: map[uint64]meta.Bitmap{}, volume: volume, isUnlinked: map[uint64]bool{}}
+	r.partialChunks.files = map[uint64]*preallocatedFile{}
 	classes = slices.DeleteFunc(slices.Clone(classes), func(class meta.Class) bool { return class == meta.ClassInode })
 	for _, class := range slices.Insert(classes, 0, meta.ClassInode) {
 		for pair, err := range source.Scan(ctx, class.GetSpan()) {
@@ -69,8 +71,12 @@ func (r *References) addPair(class meta.Class, number uint64, pair kv.Pair) erro
 		chunks, err := records.DecodeChunks(pair)
 		if err != nil || r.isUnlinked[number] {
 			return err
+		} else if class == meta.ClassExtentBlock {
+			r.partialChunks.addExtentBlock(number, meta.GetKeyNumber(pair.Key, 1), chunks)
 		}
 		return r.addChunks(chunks)
+	} else if class == meta.ClassSpilledRange {
+		return r.partialChunks.addSpilledRange(number, pair)
 	} else if class != meta.ClassInode {
 		return nil
 	}
@@ -82,6 +88,7 @@ func (r *References) addPair(class meta.Class, number uint64, pair kv.Pair) erro
 		return nil
 	}
 	r.inodeCount++
+	r.partialChunks.addInode(number, inode.Preallocation, inode.FirstExtentBlock)
 	return r.addChunks(inode.FirstExtentBlock)
 }
 

@@ -284,3 +284,55 @@ func TestSpilledRangesFollowRandomChanges(t *testing.T) {
 		checkVolume(t, v)
 	})
 }
+
+func TestPartialChunksOfASnapshotAreCompletedOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	const length, halfChunk = 30 * areaBytes, meta.ChunkSize / 2
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 200), t.Context()
+		a, b := startNode(t, v, nil), startNode(t, v, nil)
+		handle, _ := createUserFile(t, a, "preallocated")
+		writeHalfChunks := func(firstOffset uint64) {
+			for offset := firstOffset; offset < length; offset += meta.ChunkSize {
+				require.NoError(t, handle.Write(ctx, offset, make([]byte, halfChunk), synchronousWrite), "offset %d", offset)
+			}
+		}
+		require.NoError(t, handle.Allocate(ctx, 0, length, vfs.AllocateOptions{}))
+		writeHalfChunks(0)
+		createSnapshot(t, v)
+		fillUserSpace(t, b, syscall.ENOSPC)
+		start := time.Now()
+		writeHalfChunks(halfChunk)
+		require.Less(t, time.Since(start), length/meta.ChunkSize*250*time.Millisecond)
+		checkVolume(t, v)
+	})
+}
+
+func TestPartialChunksOfALateSnapshotLeaveOtherPreallocations(t *testing.T) {
+	t.Parallel()
+	const length, halfChunk = 30 * areaBytes, meta.ChunkSize / 2
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 200), t.Context()
+		fs := startNode(t, v, nil)
+		partial, _ := createUserFile(t, fs, "partial")
+		unwritten, _ := createUserFile(t, fs, "unwritten")
+		require.NoError(t, partial.Allocate(ctx, 0, length, vfs.AllocateOptions{}))
+		require.NoError(t, unwritten.Allocate(ctx, 0, length, vfs.AllocateOptions{}))
+		for offset := uint64(0); offset < length; offset += meta.ChunkSize {
+			require.NoError(t, partial.Write(ctx, offset, make([]byte, halfChunk), synchronousWrite))
+		}
+		fillUserSpace(t, fs, syscall.ENOSPC)
+		createSnapshot(t, v)
+		time.Sleep(time.Second)
+		for offset := uint64(halfChunk); offset < length; offset += meta.ChunkSize {
+			if err := partial.Write(ctx, offset, make([]byte, halfChunk), vfs.WriteOptions{}); err != nil {
+				require.Equal(t, syscall.ENOSPC, err)
+				require.Greater(t, offset, uint64(4*meta.ChunkSize), "the slack covers the first copies")
+				break
+			}
+		}
+		require.NoError(t, partial.Sync(ctx))
+		require.NoError(t, unwritten.Write(ctx, 0, make([]byte, length), synchronousWrite))
+		checkVolume(t, v)
+	})
+}

@@ -144,14 +144,25 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 	} else if err := s.quotas.WaitForRewriteCredit(ctx, n.number, written.rewrittenCount); err != nil {
 		return err
 	}
+	if len(written.partial) > 0 {
+		copies := quota.Request{Owner: request.Owner, Resource: quota.Blocks, Inode: n.number, IsPartialChunkCopy: true}
+		if err := s.admitReplacement(ctx, copies, written.partial); err != nil {
+			return err
+		}
+	}
 	request.Amount = written.addedCount
-	for _, run := range written.replaced {
+	return s.admitReplacement(ctx, request, written.replaced)
+}
+
+// admitReplacement admits request together with those blocks of replaced that a snapshot holds.
+func (s *session) admitReplacement(ctx context.Context, request quota.Request, replaced []meta.Run) error {
+	for _, run := range replaced {
 		request.ReplacedBlocks += int64(run.Count)
 	}
 	if s.quotas.TryAdmit(request) {
 		return nil
 	}
-	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, written.replaced)
+	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, replaced)
 	if err != nil {
 		return err
 	}
@@ -213,8 +224,9 @@ func isLimitError(err error) bool {
 type writtenBlocks struct {
 	// addedCount excludes preallocated blocks. rewrittenCount blocks, published or not, get a second copy.
 	addedCount, rewrittenCount int64
-	// replaced are the published blocks that count against the volume if a snapshot holds them.
-	replaced []meta.Run
+	// replaced and partial are the published blocks, which count against the volume if a snapshot holds them. The
+	// latter are those of the chunks for which meta.BlockRanges.IsPartialChunk holds.
+	replaced, partial []meta.Run
 }
 
 // countWrittenBlocks requires the inode's mutex and a lock.
@@ -237,13 +249,13 @@ func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint6
 			oldLength = int(published.Length)
 			written.rewrittenCount += int64(published.CountBlocks())
 		}
-		from, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
+		_, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
 		start := index * meta.BlocksPerChunk
 		added := meta.BlockRange{Start: start + meta.CountBlocks(oldLength), End: start + meta.CountBlocks(max(to, oldLength))}
-		unreservedCount := added.End - added.Start - preallocated.CountOverlap(added)
-		written.addedCount += int64(unreservedCount)
-		// A chunk can be filled up to the end of its reserved or stored blocks, also if a snapshot holds it.
-		if unreservedCount > 0 || from < int(published.ValidLength) {
+		written.addedCount += int64(added.End - added.Start - preallocated.CountOverlap(added))
+		if preallocated.IsPartialChunk(index, published) {
+			written.partial = append(written.partial, published.Runs...)
+		} else {
 			written.replaced = append(written.replaced, published.Runs...)
 		}
 	}

@@ -63,14 +63,24 @@ func TestFirstWritesUseAPreallocationAfterASnapshot(t *testing.T) {
 	cluster, file := createPartlyWrittenPreallocation(t)
 	cluster.Run("snapshot", "create", "partial").RequireSuccess(t)
 	fillUnreservedSpace(t, cluster)
+	for offset := int64(0); offset < preallocatedBytes; offset += meta.ChunkSize {
+		testfs.WriteAt(t, file, offset, "y")
+	}
+	require.NoError(t, file.Sync())
+}
+
+func TestFirstWritesUseAPreallocationAfterASnapshotOfAFullVolume(t *testing.T) {
+	t.Parallel()
+	cluster, file := createPartlyWrittenPreallocation(t)
+	fillUnreservedSpace(t, cluster)
+	cluster.Run("snapshot", "create", "partial").RequireSuccess(t)
 	var err error
 	for offset := int64(0); offset < preallocatedBytes && err == nil; offset += meta.ChunkSize {
 		_, err = file.WriteAt([]byte("y"), offset)
 	}
-	if err = errors.Join(err, file.Sync()); err != nil {
-		require.ErrorIs(t, err, unix.ENOSPC)
-	}
-	knownbug.ExpectFailure(t, err)
+	require.NoError(t, file.Sync())
+	require.Contains(t, []error{nil, unix.ENOSPC}, errors.Unwrap(err))
+	knownbug.ExpectIntermittentFailure(t, err)
 }
 
 func TestFallocateAcceptsManyDistantRanges(t *testing.T) {

@@ -6,11 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
+
+// rescanReportTimeout is how long Grow waits for the members to report a rescan of their block devices.
+const rescanReportTimeout = 5 * time.Second
+
+var errSmallDisk = errors.New("rescan its block device or restart it, and repeat the command")
 
 // Growth is the capacity of a volume before and after Grow.
 type Growth struct {
@@ -36,7 +44,7 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 		return Growth{}, err
 	}
 	var growth Growth
-	for {
+	for deadline := time.Now().Add(rescanReportTimeout); ; {
 		state, _, err := meta.ReadVolumeState(ctx, client)
 		if err != nil {
 			return Growth{}, err
@@ -54,7 +62,10 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 		volume.AreaCount = volume.CountAreas(diskSize)
 		var operation kv.Operation
 		if err := requireMemberDiskSizes(ctx, client, &operation, volume.GetDiskBytes()); err != nil {
-			return Growth{}, err
+			if !errors.Is(err, errSmallDisk) || device.IsRemote() || time.Now().After(deadline) || wait.Sleep(ctx, membership.HeartbeatInterval) != nil {
+				return Growth{}, err
+			}
+			continue
 		}
 		operation.RequireRevision(meta.ClassVolume.Key(), revision)
 		operation.Put(meta.ClassVolume.Key(), volume.Encode())
@@ -74,7 +85,7 @@ func requireMemberDiskSizes(ctx context.Context, client *kv.Client, operation *k
 	for _, pair := range snapshot.Results[0].Pairs {
 		member, decodeErr := meta.DecodeMember(pair)
 		if err = errors.Join(err, decodeErr); member.DiskBytes != 0 && member.DiskBytes < diskBytes {
-			err = errors.Join(err, fmt.Errorf("node %q sees a disk of %d bytes, fewer than the required %d; restart it, and repeat the command", member.NodeName, member.DiskBytes, diskBytes))
+			err = errors.Join(err, fmt.Errorf("node %q sees a disk of %d bytes, fewer than the required %d; %w", member.NodeName, member.DiskBytes, diskBytes, errSmallDisk))
 		}
 	}
 	return err

@@ -46,14 +46,6 @@ func (d *Device) reopenRemote() (*Device, error) {
 // IsRemote reports whether this process itself connects to the disk's NBD servers.
 func (d *Device) IsRemote() bool { return d.remote != nil }
 
-// GetFixedSize returns the size of a disk whose growth this process cannot see, or 0.
-func (d *Device) GetFixedSize() int64 {
-	if !d.IsRemote() {
-		return 0
-	}
-	return d.remote.Size()
-}
-
 // CheckConnections returns an error if the connection to an NBD server is lost.
 func (d *Device) CheckConnections() error {
 	if !d.IsRemote() {

@@ -37,8 +37,9 @@ type Config struct {
 	Disk     DiskReader
 	NodeName string
 	Version  string
-	// DiskBytes is meta.Member.DiskBytes.
-	DiskBytes int64
+	// DiskBytes is the first meta.Member.DiskBytes. ReadDiskBytes, if not nil, returns the later ones.
+	DiskBytes     int64
+	ReadDiskBytes func() (int64, error)
 	// AssumesFenced lets a recovery ignore nodes that neither the store nor the disk records.
 	AssumesFenced bool
 	// Now reads CLOCK_BOOTTIME.

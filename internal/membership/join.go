@@ -83,7 +83,9 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := incarnation.register(ctx); err != nil {
 		return nil, errors.Join(err, incarnation.Writer.Close())
 	}
-	incarnation.start()
+	if incarnation.start(); config.ReadDiskBytes != nil {
+		incarnation.Repeat("report the disk size", HeartbeatInterval, incarnation.reportDiskSize)
+	}
 	// Of two nodes that join concurrently, at least one sees the other here, before its first write.
 	if err := incarnation.checkNewPeers(ctx, peers); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
@@ -231,7 +233,9 @@ func (i *Incarnation) refreshJoinLease(ctx context.Context) error {
 // commitJoin writes the member's keys. A late duplicate of its transaction cannot revive a revoked
 // member: the tombstone key stops it until its lease is revoked.
 func (i *Incarnation) commitJoin(ctx context.Context, state *meta.VolumeState) error {
-	if err := i.refreshJoinLease(ctx); err != nil {
+	if err := i.checkDiskSize(state.Volume); err != nil {
+		return err
+	} else if err := i.refreshJoinLease(ctx); err != nil {
 		return err
 	}
 	memberKey := meta.ClassMember.Key(i.ID)

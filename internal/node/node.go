@@ -113,10 +113,19 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, method.Close()) }()
 
+	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime}
+	if device.IsBlockDevice() {
+		member.ReadDiskBytes = device.Size
+	}
+	if device.IsBlockDevice() || device.IsRemote() {
+		if member.DiskBytes, err = device.Size(); err != nil {
+			return err
+		}
+	}
+
 	server := fusefs.NewServer()
 	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, DiskBytes: device.GetFixedSize(), Now: wait.GetBootTime},
-		Volume:     volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
+		Membership: member, Volume: volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})
 	if err != nil {
 		return err

@@ -1,17 +1,11 @@
 package fencing
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
-
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -32,11 +26,11 @@ func TestGrowNoticesABlockDeviceThatWasNotRescanned(t *testing.T) {
 	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "serving") })
 	defer node.Terminate()
 
-	var err error
-	if result := harness.Run(t, addEndpoints("grow", "--new-size", "128MiB", "--disk", directory+"/disk")...); result.ExitCode != 0 {
-		result.RequireFailure(t, `node "a" sees a disk of`)
-	} else if err = os.WriteFile(mount+"/file", make([]byte, 40*testfs.MiB), 0o600); err != nil {
-		require.Contains(t, []error{unix.EIO, unix.ENOSPC}, errors.Unwrap(err))
-	}
-	knownbug.ExpectFailure(t, err)
+	grow := addEndpoints("grow", "--new-size", "128MiB", "--disk", directory+"/disk")
+	harness.Run(t, grow...).RequireFailure(t, `node "a" sees a disk of 33554432 bytes`)
+	harness.RunProgram(t, nil, "losetup", "--set-capacity", loopPath).RequireSuccess(t)
+	harness.WaitUntil(t, "grow accepts the rescanned device", func() bool { return harness.Run(t, grow...).ExitCode == 0 })
+	content := testfs.GenerateBytes(1, 40*testfs.MiB)
+	testfs.WriteFile(t, mount+"/file", content)
+	testfs.RequireContent(t, mount+"/file", content)
 }

@@ -1,0 +1,34 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// checkDiskSize fails if the volume has grown beyond a block device that this host has not rescanned.
+func (i *Incarnation) checkDiskSize(volume meta.Volume) error {
+	if i.ReadDiskBytes == nil {
+		return nil
+	}
+	diskBytes, err := i.ReadDiskBytes()
+	if err == nil && diskBytes < volume.GetDiskBytes() {
+		return fmt.Errorf("the disk has %d bytes, but the volume has grown to %d; rescan it", diskBytes, volume.GetDiskBytes())
+	}
+	return err
+}
+
+// reportDiskSize stores the size of a rescanned block device. It compares the record in each pass, because a new lease
+// rewrites that with Config.DiskBytes.
+func (i *Incarnation) reportDiskSize(ctx context.Context) error {
+	diskBytes, err := i.ReadDiskBytes()
+	if err != nil || diskBytes == i.DiskBytes {
+		return err
+	}
+	return ignoreConflict(updateMember(ctx, i.Client, i.ID, func(member *meta.Member) bool {
+		isOutdated := member.DiskBytes != diskBytes
+		member.DiskBytes = diskBytes
+		return isOutdated
+	}))
+}

@@ -83,6 +83,9 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if err := membership.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
 		return err
 	}
+	if err := markOpenWriters(ctx, config.Client, offline); err != nil {
+		return err
+	}
 	offline.LastIncarnation = lastID + skippedCount
 	offline.Volume.LastRecoveredIncarnation = offline.LastIncarnation
 	// Older nodes would ignore RecoveryID and the generation.
@@ -90,6 +93,22 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	var operation kv.Operation
 	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(max(stamp.Generation, generation)))
 	return offline.CommitVolume(ctx, &operation)
+}
+
+// markOpenWriters replaces each meta.ClassOpenWriter key with the appender key of its revoked incarnation, which counts as a mark.
+func markOpenWriters(ctx context.Context, client *kv.Client, offline *records.Offline) error {
+	for pair, err := range client.Scan(ctx, meta.ClassOpenWriter.GetSpan()) {
+		if err != nil {
+			return err
+		}
+		var operation kv.Operation
+		operation.Delete(pair.Key)
+		operation.Put(meta.ClassAppender.Key(meta.GetKeyNumber(pair.Key, 0), meta.GetKeyNumber(pair.Key, 1)), nil)
+		if err := offline.Commit(ctx, &operation); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CheckNotRestored fails if the volume on device needs RecoverVolume. It precedes each other change by a

@@ -60,6 +60,8 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 		return fsck.Report{}, fmt.Errorf("delete the current files: %w", err)
 	} else if err := r.copyFiles(ctx, reader); err != nil {
 		return fsck.Report{}, fmt.Errorf("copy the files of the snapshot: %w", err)
+	} else if err := markOpenWriters(ctx, r.client, offline); err != nil {
+		return fsck.Report{}, err
 	}
 	hook.Pause(hook.AfterRestoreCopy)
 	// The repair can fail, as on a full volume, so it follows the completion.

@@ -14,7 +14,7 @@ var ownerIndexes = []struct {
 	index int
 }{
 	{meta.ClassLock, 2}, {meta.ClassPin, 1}, {meta.ClassAdvisory, 1}, {meta.ClassAdvisoryWait, 1},
-	{meta.ClassSubscription, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0},
+	{meta.ClassSubscription, 1}, {meta.ClassRecall, 0}, {meta.ClassSequence, 0}, {meta.ClassOpenWriter, 1},
 }
 
 // SweepTombstones deletes the keys of revoked incarnations, and calls adopt to take over

@@ -29,6 +29,8 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// hasChangedFile is set by the first write, ftruncate or fallocate.
 	hasChangedFile atomic.Bool
+	// isUnflushed is set from each change until the next Flush.
+	isUnflushed atomic.Bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool
 	// These three drive readahead.
@@ -92,6 +94,11 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 // Identify returns the file's inode number and the thread that opened it.
 func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
 
+func (h *Handle) noteChange() {
+	h.hasChangedFile.Store(true)
+	h.isUnflushed.Store(true)
+}
+
 func (h *Handle) getFailure() error {
 	if failure := h.failure.Load(); failure != nil {
 		return *failure
@@ -137,7 +144,7 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
 // handle is writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
-	if h.options.IsWritable {
+	if h.isUnflushed.Store(false); h.options.IsWritable {
 		err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1))
 	}
 	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())
@@ -172,6 +179,9 @@ func (h *Handle) Close() {
 	h.unlockOwnRanges()
 	if h.options.IsWritable && n.open.startClosingWriter(h) && n.getMode() == exclusive {
 		_ = s.releaseLock(n)
+	}
+	if h.options.IsWritable {
+		n.removeOpenWriterKey()
 	}
 	h.setStreaming(false)
 	if !h.options.IsWriteOnly {

@@ -27,6 +27,9 @@ type openState struct {
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 	executions  executions
+	// writerKeySession has a meta.ClassOpenWriter key for the inode. Both are written under the inode's mutex.
+	writerKeySession  atomic.Pointer[session]
+	writerKeyRevision int64
 
 	mutex   sync.Mutex
 	handles handleSet

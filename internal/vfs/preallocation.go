@@ -33,7 +33,7 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 	if end > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
-	h.hasChangedFile.Store(true)
+	h.noteChange()
 	admitted := quota.Preallocation{Request: quota.Request{Resource: quota.Blocks}}
 	changeFile := func() (err error) {
 		if err = s.spillPreallocatedRange(ctx, n); err != nil {

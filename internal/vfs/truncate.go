@@ -61,7 +61,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		return syscall.EFBIG
 	}
 	if change.Handle != nil {
-		change.Handle.hasChangedFile.Store(true)
+		change.Handle.noteChange()
 	}
 	if err := s.waitForEarlierAppends(ctx, n); err != nil {
 		return err

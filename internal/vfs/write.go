@@ -58,7 +58,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if err != nil {
 		return err
 	}
-	h.hasChangedFile.Store(true)
+	h.noteChange()
 	s.writeOwners.add(h, options.Owner)
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
@@ -323,8 +323,13 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}
 		s.markExcessExtentBlocks(operation, record)
+		addsWriterKey := release == dropLock && s.planOpenWriterKey(n, operation)
 		if err = s.commitRecord(n, record, operation); err == nil {
-			n.unstoredOutcome.CompareAndSwap(outcome, nil)
+			if n.unstoredOutcome.CompareAndSwap(outcome, nil); addsWriterKey {
+				n.open.writerKeyRevision = record.Revision
+			}
+		} else if addsWriterKey {
+			n.open.writerKeySession.Store(nil)
 		}
 	}
 	if err != nil && b != nil {

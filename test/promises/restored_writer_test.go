@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,28 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
+
+func TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	startRecalledWriter := func(name string) *testfs.Process {
+		writer := startBufferedWriter(t, cluster.GetMount(0, name))
+		require.NoError(t, unix.Chmod(cluster.GetMount(1, name), 0o640))
+		return writer
+	}
+	writer := startRecalledWriter("partial")
+	startRecalledWriter("closed").Require(closeCall)
+	harness.WaitUntil(t, "the node has released the closed file", func() bool { return !strings.Contains(cluster.Run("locks", "/closed").RequireSuccess(t), "node0") })
+	cluster.Run("snapshot", "create", "recalled").RequireSuccess(t)
+	writer.Require(closeCall)
+	cluster.GetNode(0).Terminate()
+	cluster.GetNode(1).Terminate()
+	cluster.Run("snapshot", "restore", "recalled").RequireSuccess(t)
+	cluster.Up()
+	require.Equal(t, map[string]string{"/partial": "writer-died"}, listLossCauses(t, cluster))
+	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(0, "partial"), cluster.GetMount(0, "published")))
+	require.NoError(t, unix.Rename(cluster.GetMount(0, "closed"), cluster.GetMount(0, "published")))
+}
 
 func TestRestoreMarksAFileWhoseWriterWasIdle(t *testing.T) {
 	t.Parallel()

@@ -70,7 +70,7 @@ func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, er
 			w.allocator.FinishAllocation(chunks)
 			return nil, err
 		}
-		chunks = append(chunks, meta.Chunk{Length: uint32(len(data)), ValidLength: uint32(len(data)), Checksum: computeChecksum(data), Runs: runs})
+		chunks = append(chunks, meta.Chunk{Length: uint32(len(data)), ValidLength: uint32(len(data)), Checksum: ComputeChecksum(data), Runs: runs})
 		byteCount += len(data)
 		for _, run := range runs {
 			length := min(len(data), int(run.Count)*disk.BlockSize)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -245,7 +246,7 @@ func (r *repairer) saveBlocks(ctx context.Context, runs []meta.Run) error {
 			return err
 		}
 		chunk.Length = uint32(countRunBlocks(chunk.Runs) * disk.BlockSize)
-		chunk.ValidLength, chunk.Checksum = chunk.Length, disk.Checksum(buffer[:chunk.Length])
+		chunk.ValidLength, chunk.Checksum = chunk.Length, chunkio.ComputeChecksum(buffer[:chunk.Length])
 		chunks, inode.Size, inode.Blocks = append(chunks, chunk), inode.Size+uint64(chunk.Length), inode.Blocks+chunk.CountBlocks()
 	}
 	var operation kv.Operation

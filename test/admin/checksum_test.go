@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -10,7 +11,11 @@ import (
 
 	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -29,4 +34,36 @@ func TestReusedBlockIsDetectedForPagesThatEndInTheirCRC(t *testing.T) {
 	_, err := os.ReadFile(cluster.GetMount(1, "database"))
 	require.ErrorIs(t, err, syscall.EIO)
 	cluster.Run("scrub").RequireFailure(t, "/database")
+}
+
+func TestReusedBlockOfAnOlderReleaseIsDetectedForPagesThatEndInTheirCRC(t *testing.T) {
+	t.Parallel()
+	cluster, page := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), buildSelfCheckedPage(1)
+	writeFile(t, cluster.GetMount(0, "database"), page)
+	number := testfs.GetStat(t, cluster.GetMount(0, "database")).Ino
+	extent := runJSON[admin.FileInfo](t, cluster, "info", "/database").Extents[0]
+	cluster.GetNode(0).Terminate()
+
+	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: cluster.GetState().Endpoints, Volume: localcluster.VolumeName})
+	require.NoError(t, err)
+	defer client.Close()
+	pair, err := client.ReadKey(t.Context(), meta.ClassInode.Key(number))
+	require.NoError(t, err)
+	record, err := meta.DecodeInode(pair)
+	require.NoError(t, err)
+	record.FirstExtentBlock[0].Checksum = disk.Checksum(page) // This is the record that 0.4.0 stores.
+	var operation kv.Operation
+	meta.PutInode(&operation, record)
+	_, err = client.Apply(t.Context(), &operation)
+	require.NoError(t, err)
+	cluster.Run("scrub").RequireSuccess(t)
+
+	testfs.Overwrite(t, cluster.GetState().Disk, int64(extent.DiskOffset), buildSelfCheckedPage(2))
+	cluster.Up()
+	var violation error
+	if content, err := os.ReadFile(cluster.GetMount(0, "database")); !errors.Is(err, syscall.EIO) {
+		require.Equal(t, buildSelfCheckedPage(2), content, "error: %v", err)
+		violation = errors.New("the read returned the page that has reused the block, expected EIO")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

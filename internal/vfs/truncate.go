@@ -157,6 +157,13 @@ func (s *session) zeroRange(n *inode, offset, end uint64) error {
 			case end >= validEnd:
 				err = b.CutChunk(ctx, index, uint32(from-start))
 			default:
+				if b.CountReplacingChunks() > 0 && errors.Is(s.allocator.WaitForSpace(ctx, chunk.CountBlocks(), s.Now()), syscall.ENOSPC) {
+					// The copy of this chunk needs the blocks of the earlier ones.
+					if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
+						return err
+					}
+					b = s.getBuffer(n)
+				}
 				err = b.Write(ctx, from, make([]byte, end-from))
 			}
 			if err != nil {

@@ -22,8 +22,8 @@ const (
 	// releaseRounds are shorter: each ends when the owners have rewritten their horizons, which shows that their
 	// background tasks run. They outlast idleTimeout. An owner that keeps an area for longer has unpublished data in it.
 	releaseRounds = 7
-	// ownerWaitLifetime is how long after a wait for the owners of areas a new write still shares its rounds.
-	ownerWaitLifetime = time.Second
+	// OwnerWaitLifetime is how long after a wait for the owners of areas a new write still shares its rounds.
+	OwnerWaitLifetime = time.Second
 	// unpinTimeout outlasts the pin of a closed file, whose deletion is deferred until the next commit.
 	unpinTimeout = HorizonInterval + 2*shortagePoll
 	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
@@ -115,7 +115,7 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 			return err
 		}
 	}
-	if writeStart > a.search.ownerWait.lastPendingAt+ownerWaitLifetime {
+	if writeStart > a.search.ownerWait.lastPendingAt+OwnerWaitLifetime {
 		a.search.ownerWait = stageProgress{}
 	}
 	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds}, &a.search.ownerWait)

@@ -94,7 +94,11 @@ func (s *session) endSharedAppend(ctx context.Context, n *inode) error {
 			if latest, readErr := s.fs.readView(ctx, n, 0, 0); readErr == nil && latest.record.Revision != v.record.Revision {
 				continue // Another node's compaction has used the free blocks.
 			} else if failureCount++; failureCount < maxCompactionFailures && s.hasSpaceForCompaction(ctx, v) {
-				continue // Another compaction has allocated them, or its node owns their area.
+				// Another compaction has allocated them, or its node owns their area. An immediate attempt would share the failed wait.
+				if err := wait.Sleep(ctx, alloc.OwnerWaitLifetime+compactionInterval); err != nil {
+					return err
+				}
+				continue
 			}
 		} else {
 			failureCount = 0

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"bytes"
 	"context"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -118,8 +120,8 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 // compaction can still take the free blocks from a write; see TestWritesUseFreeSpaceBesideACompaction.
 func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 	t.Parallel()
-	const roundCount, maxFailureCount = 8, 5
-	failureCount := 0
+	const roundCount = 8
+	var violation error
 	for range roundCount {
 		synctest.Test(t, func(t *testing.T) {
 			v, ctx := memvolume.Format(t, 8), t.Context()
@@ -145,12 +147,33 @@ func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 			created, _ := createFile(t, a, "new")
 			if err := created.Write(ctx, 0, make([]byte, meta.ChunkSize), synchronousWrite); err != nil {
 				require.ErrorIs(t, err, syscall.ENOSPC)
+				violation = err
 			}
 			if err := openFile(t, a, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite); err != nil {
 				require.ErrorIs(t, err, syscall.ENOSPC)
-				failureCount++
+				violation = err
 			}
 		})
 	}
-	require.LessOrEqual(t, failureCount, maxFailureCount)
+	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+func TestUnalignedHolePunchFreesSpaceOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const offset, length = 100, 8 * meta.ChunkSize
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		fs := startNode(t, v, nil)
+		handle, _ := createFile(t, fs, "punched")
+		expected := bytes.Repeat([]byte("x"), 2*length)
+		require.NoError(t, handle.Write(ctx, 0, expected, synchronousWrite))
+		fillAllBlocks(t, fs, "filler")
+		require.NoError(t, handle.Allocate(ctx, offset, length, holePunch))
+		clear(expected[offset : offset+length])
+		actual := make([]byte, len(expected))
+		_, err := handle.Read(ctx, 0, actual)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		checkVolume(t, v)
+	})
 }

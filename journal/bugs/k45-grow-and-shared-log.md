@@ -6,4 +6,7 @@
 - **Fix.** The member record has that size, and `grow` refuses to pass it. A compaction takes a quarter of the free blocks, and a call that waits for it makes up to four attempts while blocks are free. A smaller step only after ENOSPC failed in half of the runs, because the large attempts of other nodes took the blocks.
 - **Test.** `TestGrowRefusesASizeThatAnNBDNodeCannotReach`, `TestSharedLogIsCompactedInStepsThatFit`, `TestSharedLogIsOverwrittenRightAfterAnotherAllocation`.
 - **Cost.** One more read for each compaction while a limit applies.
-- **Open.** A block device that was not rescanned goes unnoticed, because its size at the join would refuse each growth of a mounted volume. A record that follows rescans was not built. A write can get ENOSPC while a compaction reuses the last free blocks: in a directed test, steps of a quarter alone failed 16 of 20 runs, and with the repeated attempts 9 of 40 on a smaller volume. `TestGrowNoticesABlockDeviceThatWasNotRescanned` and `TestWritesUseFreeSpaceBesideACompaction` are expected to fail.
+- **Block devices.** One that was not rescanned went unnoticed. Each member now checks its size every 400 ms and reports a change, `grow` waits up to 5 s for the reports, and a join
+  compares the size with the volume. Test: `TestGrowNoticesABlockDeviceThatWasNotRescanned`.
+- **Open.** A write can get ENOSPC while a compaction reuses the last free blocks. The repeated attempts shared one failed wait for the owners of areas, so they now pause for 1 s. In the simulated case that
+  reduced the failures from 9 of 80 to 0 of 120, but 3 of 30 runs on real processes still failed. `TestWritesUseFreeSpaceBesideACompaction` and `TestSharedLogIsOverwrittenRightAfterAnotherAllocation` are expected to fail.

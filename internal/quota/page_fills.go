@@ -2,8 +2,10 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -11,21 +13,33 @@ import (
 // minFillCredit lets every faulting thread use its pages before the next release.
 const minFillCredit = 2048
 
+// maxFillPause covers a release that needs a kernel lock which a faulting thread holds.
+const maxFillPause = 10 * time.Second
+
+// ErrFillsPaused tells a fill to try again soon. It must not just wait, because the release may need its locked pages,
+// and only a further attempt tells the release that these are not valid.
+var ErrFillsPaused = errors.New("the credit for mapped holes is being renewed")
+
 // fillCredit bounds the pages of holes that the kernel can dirty for one owner. Stores are invisible, so when it is
-// used up, the node drops those pages, which publishes the dirty ones, and then reads the exact usage. No fill waits for
-// that release, because the release may wait for the fill's pages. Tracker.mutex guards it.
+// used up, the node drops those pages, which publishes the dirty ones, and then reads the exact usage. Meanwhile fills
+// get ErrFillsPaused. Tracker.mutex guards it.
 type fillCredit struct {
 	balance int64
 	// inodes have had fills since the last release began.
 	inodes      map[uint64]struct{}
 	isReleasing bool
+	// pausedUntil is a boot time, and applies only if isReleasing.
+	pausedUntil time.Duration
 	// isRenewed means that the usage was read after the last release.
 	isRenewed bool
 }
 
-// AdmitPageFill fails like Admit if the linked files of the owner are beyond a limit on blocks. It waits only for the store.
+// AdmitPageFill fails like Admit if the linked files of the owner are beyond a limit on blocks, or with ErrFillsPaused.
+// It waits only for the store.
 func (t *Tracker) AdmitPageFill(ctx context.Context, request Request) error {
-	if err := t.CheckNotExceeded(ctx, request.Owner); err != nil || t.tryDebitFill(request) {
+	if err := t.CheckNotExceeded(ctx, request.Owner); err != nil {
+		return err
+	} else if isDebited, err := t.tryDebitFill(request); isDebited || err != nil {
 		return err
 	}
 	accounts := request.Owner.ListAccounts()
@@ -47,11 +61,10 @@ func (t *Tracker) AdmitPageFill(ctx context.Context, request Request) error {
 	if !c.isRenewed && len(credits) > 0 {
 		c.balance, c.isRenewed = max(slices.Min(credits), minFillCredit), true
 	}
-	t.debitFill(c, request)
-	return nil
+	return t.debitFill(c, request)
 }
 
-func (t *Tracker) tryDebitFill(request Request) bool {
+func (t *Tracker) tryDebitFill(request Request) (isDebited bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c := t.fillCredits[request.Owner]
@@ -59,27 +72,31 @@ func (t *Tracker) tryDebitFill(request Request) bool {
 		c = &fillCredit{inodes: map[uint64]struct{}{}}
 		t.fillCredits[request.Owner] = c
 	}
-	if c.isRenewed {
-		t.debitFill(c, request)
+	if !c.isRenewed {
+		return false, nil
 	}
-	return c.isRenewed
+	return true, t.debitFill(c, request)
 }
 
 // debitFill requires mutex.
-func (t *Tracker) debitFill(c *fillCredit, request Request) {
+func (t *Tracker) debitFill(c *fillCredit, request Request) error {
+	if c.isReleasing && t.incarnation.Now() < c.pausedUntil {
+		return ErrFillsPaused
+	}
 	c.inodes[request.Inode] = struct{}{}
 	if c.balance -= request.Amount; c.balance > 0 || c.isReleasing {
-		return
+		return nil
 	}
 	numbers := slices.Sorted(maps.Keys(c.inodes))
 	clear(c.inodes)
-	c.isReleasing = true
+	c.isReleasing, c.pausedUntil = true, t.incarnation.Now()+maxFillPause
 	go func() {
 		t.publisher.ReleasePages(numbers)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		c.isReleasing, c.isRenewed = false, false
 	}()
+	return nil
 }
 
 // isExceeded requires mutex.

@@ -7,7 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // Readahead shares the kernel's background slots with writeback and RELEASE, so fills that wait for a dead node could block
@@ -18,6 +20,8 @@ const (
 	// maxWaitingFills is below any kernel's number of slots. Further readahead is refused after excessFillTimeout.
 	maxWaitingFills   = 192
 	excessFillTimeout = 100 * time.Millisecond
+
+	pausedFillRetryDelay = 20 * time.Millisecond
 
 	errRefusedReadahead = syscall.EAGAIN
 )
@@ -48,7 +52,12 @@ func (h *Handle) readPagesInAnySession(ctx context.Context, offset uint64, desti
 	for {
 		s := h.fs.session.Load()
 		length, err := h.tryAdmittedFill(ctx, offset, destination, isReadahead)
-		if err == nil || s.Lifetime.Err() == nil || h.getFailure() != nil {
+		if errors.Is(err, quota.ErrFillsPaused) {
+			if err := wait.Sleep(ctx, pausedFillRetryDelay); err != nil {
+				return 0, err
+			}
+			continue
+		} else if err == nil || s.Lifetime.Err() == nil || h.getFailure() != nil {
 			return length, err
 		}
 		select {

@@ -21,10 +21,13 @@ func (fs *FileSystem) ReadCounters(ctx context.Context) (meta.AccountUsage, erro
 }
 
 func (s *session) startPublishingAll() {
-	var numbers []uint64
+	var numbers, mapped []uint64
 	for _, n := range s.fs.table.listAll() {
-		numbers = append(numbers, n.number)
+		if numbers = append(numbers, n.number); n.getMode() == exclusive && n.hasKernelPages() {
+			mapped = append(mapped, n.number)
+		}
 	}
+	s.tasks.Go(func() { s.releasePages(mapped) }) // This publishes the stores to their holes.
 	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
 }
 

@@ -10,7 +10,10 @@
 
 - **Cost:** other nodes read a file without leases for as long as its writer keeps it open. A log that 0.3 nodes shared until just before a clean stop is marked too.
 
-## What remains
+## After a recall
 
-Another node's recall, as for a `chmod`, also ends the lock. A snapshot from then until the next write does not mark the file, which lacks no write that
-had returned. A pin key that says "written" would cover that, but snapshots store no pins.
+Another node's recall, as for a `chmod`, also ends the lock, so a snapshot or backup from then until the next write had no evidence. That release now writes
+an open-writer key, which the last close deletes. A recovery turns it into the appender key of a revoked node, and an ordinary crash only sweeps it.
+
+- **Test:** `TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall`.
+- **Cost:** one more commit at the close of a file whose lock was recalled between a write and that close.

@@ -5,4 +5,5 @@
 - **Cause.** The call only compared its length with the free space.
 - **Fix.** The inode records the ranges, whose unwritten blocks count as used; see [space.md](../space.md#fallocate).
 - **Test.** `TestOtherWritesLeaveThePreallocatedSpace`.
-- **Open.** A write before the end of the data in a chunk that a snapshot holds is an overwrite, and can get ENOSPC. `TestFirstWritesUseAPreallocationAfterASnapshot` is expected to fail. The first version admitted overwrites of held blocks, which then took root's reserve. A chunk does not record which of its bytes are padding, so a reservation would have to cover every partly written file twice at each snapshot.
+- **Same mistake.** A large call made other nodes publish their buffers, but not their stores to mapped holes. They now drop those pages (`TestLargeFallocatePublishesTheMappedStoresOfOtherNodes`).
+- **Open.** [Writes after a snapshot](new-preallocated-writes-after-snapshot.md) can get ENOSPC in two cases.

@@ -6,4 +6,7 @@
 - **Fix.** Fills of holes use a credit. At its end the node drops those pages in the background and reads the exact usage; a fill that waited for the drop could deadlock. Charging fills as writes would refuse mere loads. Held blocks count against the volume.
 - **Test.** `TestByteLimitBoundsMappedStoresAndAllowsSendfile`, `TestBlocksOfSnapshotsDoNotReduceTheReserve`.
 - **Cost.** An owner with a limit faults the pages of sparse files in again after each credit, of at least 8 MiB.
-- **Open.** Fills of other files continue during a drop: 32 threads stored 55 to 77 MiB under a limit of 4 MiB. A write that only extends a held chunk within its reserved or stored blocks is not charged, so each partly filled chunk can take 64 KiB of the reserve for each snapshot. Charging it was built first, and [refused writes inside preallocations](new-write-in-preallocation-refused.md). `TestByteLimitBoundsConcurrentStoresToManyMappings` and `TestAppendsToChunksOfASnapshotLeaveTheReserve` are expected to fail.
+- **Fills during a drop.** Fills of other files continued, so 32 threads stored 55 to 77 MiB under a limit of 4 MiB. They now retry every 20 ms until the drop has ended, which
+  lets it pass their locked pages. Pausing only the files that were already dropped still gave 21.25 MiB in 1 of 10 runs. Test: `TestByteLimitBoundsConcurrentStoresToManyMappings`.
+- **Appends to held chunks.** They were not charged, so each could take 64 KiB of the reserve. Now they are, and those in a preallocation have [their own limit](new-preallocated-writes-after-snapshot.md).
+  At the limit, such an append gets ENOSPC even if it adds no block. Test: `TestAppendsToChunksOfASnapshotLeaveTheReserve`.

@@ -6,12 +6,15 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -42,11 +45,25 @@ func TestByteLimitBoundsConcurrentStoresToManyMappings(t *testing.T) {
 		require.NoError(t, file.Sync())
 		storedBytes += testfs.GetDescriptorStat(t, file).Blocks * 512
 	}
-	var violation error
-	if storedBytes > maxBytes {
-		violation = fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxBytes)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.LessOrEqual(t, storedBytes, int64(maxBytes))
+}
+
+func TestLargeFallocatePublishesTheMappedStoresOfOtherNodes(t *testing.T) {
+	t.Parallel()
+	const mappedBytes, preallocatedBytes = 2 * testfs.MiB, 32 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 64 * testfs.MiB})
+	mapped := testfs.OpenFile(t, cluster.GetMount(1, "mapped"), unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, mapped.Truncate(mappedBytes))
+	require.NoError(t, testfs.CopyInKernel(testfs.MapFile(t, mapped, mappedBytes, unix.MAP_SHARED), testfs.GenerateBytes(1, mappedBytes)))
+	preallocated := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Fallocate(int(preallocated.Fd()), 0, 0, preallocatedBytes))
+	client := connectToStore(t, cluster)
+	// The kernel itself writes the pages back after 30 s.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		usage, err := quota.ReadVolumeCounters(t.Context(), client)
+		require.NoError(c, err)
+		require.EqualValues(c, mappedBytes+preallocatedBytes, usage.Blocks*disk.BlockSize)
+	}, 20*time.Second, 50*time.Millisecond)
 }
 
 func TestAppendsToChunksOfASnapshotLeaveTheReserve(t *testing.T) {
@@ -74,9 +91,5 @@ func TestAppendsToChunksOfASnapshotLeaveTheReserve(t *testing.T) {
 			require.ErrorIs(t, err, unix.ENOSPC)
 		}
 	}
-	err := os.WriteFile(cluster.GetMount(0, "root"), make([]byte, diskBytes/200), 0o600)
-	if err != nil {
-		require.ErrorIs(t, err, unix.ENOSPC)
-	}
-	knownbug.ExpectIntermittentFailure(t, err)
+	require.NoError(t, os.WriteFile(cluster.GetMount(0, "root"), make([]byte, diskBytes/200), 0o600))
 }

@@ -1,16 +1,25 @@
 package promises
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
+
+func connectToStore(t *testing.T, cluster *harness.Cluster) *kv.Client {
+	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: cluster.GetState().Endpoints, Volume: localcluster.VolumeName})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
 
 func TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall(t *testing.T) {
 	t.Parallel()
@@ -22,7 +31,11 @@ func TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall(t *testing.T) {
 	}
 	writer := startRecalledWriter("partial")
 	startRecalledWriter("closed").Require(closeCall)
-	harness.WaitUntil(t, "the node has released the closed file", func() bool { return !strings.Contains(cluster.Run("locks", "/closed").RequireSuccess(t), "node0") })
+	client := connectToStore(t, cluster)
+	harness.WaitUntil(t, "the kernel has reported the last close", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
+		return err == nil && len(keys.Results[0].Pairs) <= 1
+	})
 	cluster.Run("snapshot", "create", "recalled").RequireSuccess(t)
 	writer.Require(closeCall)
 	cluster.GetNode(0).Terminate()

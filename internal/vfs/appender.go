@@ -204,6 +204,7 @@ func (s *session) markIfAppenderRevoked(ctx context.Context, key string) error {
 		records, err := t.edit(n)
 		if err == nil {
 			records[0].LostWrites.Add(meta.PossibleLoss, appender)
+			t.edits[0].outcome.applyTo(records[0], s.ID)
 		} else if isGone(err) || errors.Is(err, meta.ErrCorrupt) {
 			return nil
 		}

@@ -32,12 +32,15 @@ type bufferOutcome struct {
 	state meta.LossState
 	// heldLock means that writer had the exclusive lock, so that the record shows whether the outcome still applies.
 	heldLock bool
+	// heldAppenderKey means that the revocation of writer marks the file, unless the outcome is stored before it.
+	heldAppenderKey bool
 }
 
-// applyTo accepts a nil receiver.
-func (o *bufferOutcome) applyTo(record *meta.Inode) {
+// applyTo accepts a nil receiver. Once writer is not currentIncarnation, the mark of its appender key may have been cleared.
+func (o *bufferOutcome) applyTo(record *meta.Inode, currentIncarnation uint64) {
 	switch mark := &record.LostWrites; {
 	case o == nil:
+	case o.heldAppenderKey && !o.heldLock && o.writer != currentIncarnation && mark.State == meta.NoLoss:
 	case o.state == meta.NoLoss && *mark == meta.LostWrites{State: meta.PossibleLoss, Writer: o.writer}:
 		*mark = meta.LostWrites{}
 	case o.state != meta.NoLoss && (!o.heldLock || record.Writer == o.writer || mark.State != meta.NoLoss):
@@ -52,7 +55,7 @@ func (s *session) updateLostWrites(n *inode, record *meta.Inode) *bufferOutcome 
 		record.RemoveRevokedWriter(&s.fs.config.Volume)
 	}
 	outcome := n.unstoredOutcome.Load()
-	outcome.applyTo(record)
+	outcome.applyTo(record, s.ID)
 	return outcome
 }
 
@@ -64,7 +67,7 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 	} else if n.open.hasFailingSync() {
 		state = meta.ConfirmedLoss
 	}
-	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive})
+	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive, heldAppenderKey: n.appends.registeredSession.Load() == s})
 	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
 }
@@ -117,7 +120,10 @@ func (s *session) markWriterClean(ctx context.Context, n *inode) error {
 
 // storeOutcome commits n.unstoredOutcome. After a failure, maintainInodes calls it again.
 func (s *session) storeOutcome(ctx context.Context, n *inode) {
-	if n.unstoredOutcome.Load() == nil {
+	outcome := n.unstoredOutcome.Load()
+	if outcome == nil {
+		return
+	} else if outcome.heldAppenderKey && outcome.writer != s.ID && s.markIfAppenderRevoked(ctx, meta.ClassAppender.Key(n.number, outcome.writer)) != nil {
 		return
 	}
 	err := s.transact(ctx, func(t *transaction) error {
@@ -206,7 +212,7 @@ func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.
 		return nil, err
 	} else if record.Writer == 0 {
 		record = record.Clone()
-		cmp.Or(n.unstoredOutcome.Load(), outcome).applyTo(record)
+		cmp.Or(n.unstoredOutcome.Load(), outcome).applyTo(record, s.ID)
 		return record, nil
 	}
 	if err := s.lockShared(ctx, n); err != nil {

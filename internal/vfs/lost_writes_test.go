@@ -16,6 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -100,6 +101,27 @@ func TestRenameFailsAfterTheDeathOfASharedAppender(t *testing.T) {
 				require.ErrorIs(t, renameLog(t, renamer), vfs.ErrIncompleteFile)
 				require.Zero(t, v.CountKeys(meta.ClassAppender))
 			})
+		})
+	}
+}
+
+func TestRejoinedAppenderDoesNotMarkRewrittenContent(t *testing.T) {
+	t.Parallel()
+	for isTruncated, expected := range map[bool]error{true: nil, false: vfs.ErrIncompleteFile} {
+		synctest.Test(t, func(t *testing.T) {
+			var isPartitioned atomic.Bool
+			v := memvolume.Format(t, 8)
+			renamer := startNode(t, v, nil)
+			appender := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
+			_, inode := bufferSharedAppend(t, v, renamer, appender)
+			isPartitioned.Store(true)
+			writer := openFile(t, renamer, inode, vfs.OpenOptions{IsWritable: true, Truncates: isTruncated})
+			require.NoError(t, writer.Write(t.Context(), 0, []byte("new"), synchronousWrite))
+			time.Sleep(20 * time.Second)
+			isPartitioned.Store(false)
+			time.Sleep(time.Minute)
+			require.Equal(t, 2, v.CountKeys(meta.ClassMember))
+			require.ErrorIs(t, renameLog(t, renamer), expected)
 		})
 	}
 }

@@ -27,3 +27,16 @@ func TestImportScriptCopiesATreeFromTwoNodes(t *testing.T) {
 		harness.GetModuleRoot(t)+"/packaging/examples/import-tree", cluster.GetMount(0), cluster.GetMount(1))
 	require.Empty(t, differences)
 }
+
+func TestImportRefusesTheListsOfAFailedListing(t *testing.T) {
+	t.Parallel()
+	statuses := testfs.RunScript(t, t.TempDir(), `
+		mkdir source bin && echo data > source/file
+		printf '#!/bin/sh\n%s "$@"\nexit 130\n' "$(command -v find)" > bin/find && chmod +x bin/find
+		PATH="$PWD/bin:$PATH" "$1" list source lists || echo list failed
+		for step in copy finish; do
+			if ! "$1" $step source lists data 2> error; then grep -o "list has not finished" error; fi
+		done`,
+		harness.GetModuleRoot(t)+"/packaging/examples/import-tree")
+	require.Equal(t, "list failed\nlist has not finished\nlist has not finished\n", statuses)
+}

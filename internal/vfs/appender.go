@@ -164,8 +164,11 @@ func (t *transaction) requireNoBufferedAppends(n *inode) error {
 // waitForEarlierAppends precedes a truncation, which must remove the appends that other nodes have buffered. It gives up
 // if a release waits for the writeback that the truncation suspends, because their publication may need that release.
 func (s *session) waitForEarlierAppends(ctx context.Context, n *inode) error {
-	if n.hasCreationLock.Load() {
-		return nil // The file has never been in shared append mode.
+	if n.mutex.TryLock() { // Otherwise the lock's release may have committed, although its reply has not arrived.
+		hasCreationLock := n.hasCreationLock.Load()
+		if n.mutex.Unlock(); hasCreationLock {
+			return nil // The file has never been in shared append mode.
+		}
 	}
 	err := s.waitForAppenders(ctx, n.number, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
 	if errors.Is(err, ErrStalled) {

@@ -120,17 +120,23 @@ func transferByRing(r transfer) (int, error) {
 
 // openRing returns a ring whose only registered file is file.
 func openRing(file *os.File) (*uring.Ring, error) {
-	const registerFiles = 2
 	ring, err := uring.Open()
 	if err != nil {
 		return nil, err
-	}
-	descriptor := int32(file.Fd())
-	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring.Descriptor, registerFiles, uintptr(unsafe.Pointer(&descriptor)), 1, 0, 0); errno != 0 {
+	} else if err := registerFile(ring, file); err != nil {
 		ring.Close()
-		return nil, os.NewSyscallError("io_uring_register", errno)
+		return nil, err
 	}
 	return ring, nil
+}
+
+func registerFile(ring *uring.Ring, file *os.File) error {
+	const registerFiles = 2
+	descriptor := int32(file.Fd())
+	if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, ring.Descriptor, registerFiles, uintptr(unsafe.Pointer(&descriptor)), 1, 0, 0); errno != 0 {
+		return os.NewSyscallError("io_uring_register", errno)
+	}
+	return nil
 }
 
 func (r transfer) runOn(ring *uring.Ring) (int, error) {

@@ -35,7 +35,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
-	if stat := ownStats.Get(in.Pid); stat != nil { // It must need no kernel lock, as followMove would.
+	if stat := ownStats.Get(in.Pid); stat != nil && stat.ignoredReply != nil {
+		o.server.device.InvalidateInode(in.NodeId)
+		out.Attr = convertAttributes(stat.ignoredReply)
+		return fuse.OK
+	} else if stat != nil { // It must need no kernel lock, as followMove would.
 		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
 		if err == nil && inode == in.NodeId {
 			err = o.fs.PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {

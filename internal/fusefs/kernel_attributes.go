@@ -89,19 +89,19 @@ func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, 
 		}
 		return vfs.UseUnknown
 	}
-	o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, includesSize bool) bool {
+	o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) bool {
 		// The writer can exit or close its descriptor meanwhile.
-		return o.applyAttributes(ctx, writer, file, includesSize) || o.applyAttributes(ctx, 0, file, includesSize)
+		return o.applyAttributes(ctx, writer, file, needsSize) || o.applyAttributes(ctx, 0, file, needsSize)
 	})
 }
 
-// applyAttributes reports whether the kernel's mode and owner, and its size if includesSize, are those of file, or newer.
-func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, includesSize bool) bool {
+// applyAttributes reports whether the kernel's mode and owner, and its size if needsSize, are those of file, or newer.
+func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, needsSize func(uint64) bool) bool {
 	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
 	for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
 		current := readKernelCopy(path)
-		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!includesSize || o.isRecentSize(ctx, file, current.size))) {
+		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!needsSize(0) || o.isRecentSize(ctx, file, current.size, needsSize))) {
 			return current.inode == file.Inode
 		}
 	}
@@ -109,13 +109,14 @@ func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *v
 }
 
 // isRecentSize reports whether size is between that of file and the present one. Otherwise it waits for a running truncation,
-// during which the kernel would ignore a refresh. After an error it reports true.
-func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64) bool {
+// during which the kernel would ignore a refresh. After an error, or unless needsSize, it reports true.
+func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64, needsSize func(uint64) bool) bool {
 	if size == file.Size {
 		return true
 	}
 	present, err := o.fs.GetAttributes(ctx, file.Inode)
-	return err != nil || (min(file.Size, present.Size) <= size && size <= max(file.Size, present.Size)) || o.waitForStableSize(ctx, 0, file.Inode) != nil
+	return err != nil || (min(file.Size, present.Size) <= size && size <= max(file.Size, present.Size)) ||
+		!needsSize(present.Size) || o.waitForStableSize(ctx, 0, file.Inode) != nil
 }
 
 func statPath(path string, flags int) (kernelCopy, error) {
@@ -130,10 +131,12 @@ func readKernelCopy(path string) kernelCopy {
 	return current
 }
 
-// ownStat is a running call of refreshKernelCopy.
+// ownStat is a running call of runOwnStat.
 type ownStat struct {
 	path     string
 	returned chan struct{}
+	// ignoredReply, if set, is the reply, which the kernel must not apply.
+	ignoredReply *vfs.Attributes
 }
 
 // ownStats is keyed by thread.
@@ -141,9 +144,13 @@ var ownStats sparse.Map[uint32, *ownStat]
 
 // refreshKernelCopy has the kernel send a GETATTR for path, and returns the reply.
 func refreshKernelCopy(ctx context.Context, path string) (kernelCopy, error) {
+	return runOwnStat(ctx, path, nil)
+}
+
+func runOwnStat(ctx context.Context, path string, ignoredReply *vfs.Attributes) (kernelCopy, error) {
 	var reply kernelCopy
 	exit, err := runOnIsolatedThread(ctx, func() (err error) {
-		thread, stat := uint32(unix.Gettid()), &ownStat{path, make(chan struct{})}
+		thread, stat := uint32(unix.Gettid()), &ownStat{path, make(chan struct{}), ignoredReply}
 		defer close(stat.returned)
 		ownStats.Set(thread, stat)
 		defer ownStats.Remove(thread, stat)

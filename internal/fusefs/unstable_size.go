@@ -58,7 +58,8 @@ func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node 
 	return nil
 }
 
-// reportsCurrentSize reports whether a stat by this process returns the size that a file has now.
+// reportsCurrentSize reports whether a stat by this process returns the size that a file has now. The kernel does not apply
+// that size, because a size limit can forbid it until thread has released the kernel's lock.
 func (o *operations) reportsCurrentSize(ctx context.Context, thread uint32, inode uint64) bool {
 	path, release := o.server.findInodePath(ctx, thread, inode)
 	defer release()
@@ -66,6 +67,6 @@ func (o *operations) reportsCurrentSize(ctx context.Context, thread uint32, inod
 	if err != nil || path == "" {
 		return false
 	}
-	reported, err := refreshKernelCopy(ctx, path)
+	reported, err := runOwnStat(ctx, path, &current)
 	return err == nil && reported.inode == inode && reported.size == current.Size
 }

@@ -231,7 +231,10 @@ const (
 // UpdateKernelCopy calls update if the kernel may have ignored a change of a file's mode, owner or size, and
 // starts no invalidating call meanwhile. thread made the last such call. update reports whether the
 // kernel is now current. classify describes the request that the caller serves.
-func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, includesSize bool) bool) {
+//
+// update may leave the size once needsSize reports false for the present one. A size limit below that can last until
+// the request's caller has released the kernel's lock of the file.
+func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, needsSize func(presentSize uint64) bool) bool) {
 	n := fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
 	k := &n.kernel
@@ -248,7 +251,11 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 	}
 	k.updating.Lock()
 	defer k.updating.Unlock()
-	if !update(invalidator-1, includesSize) || !isOpen {
+	needsSize := func(presentSize uint64) bool {
+		includesSize = includesSize && n.getSizeLimit() >= presentSize
+		return includesSize
+	}
+	if !update(invalidator-1, needsSize) || !isOpen {
 		k.invalidator.CompareAndSwap(invalidator, 0)
 		return
 	}

@@ -103,6 +103,17 @@ func (n *inode) noteInodeLockHolder() {
 	n.open.splitAppend.Store(nil)
 }
 
+// noteProbableInodeLockHolder is for a request that holds the kernel's lock of the file, unless another node has just rebound
+// its name. No probe returns before it does, so an append of unknown length stops delaying a release if no piece arrives within
+// fillStallTimeout. As after splitAppendTimeout, a later piece fails if it would follow another node's data.
+func (n *inode) noteProbableInodeLockHolder() {
+	if pending := n.open.splitAppend.Load(); pending != nil && pending.mayBeComplete {
+		released := *pending
+		released.releaseCount--
+		time.AfterFunc(fillStallTimeout, func() { n.open.splitAppend.CompareAndSwap(pending, &released) })
+	}
+}
+
 // startInodeLockProbe returns a channel that is closed after the probe.
 func (s *session) startInodeLockProbe(ctx context.Context, n *inode, thread uint32) <-chan struct{} {
 	done, number := make(chan struct{}), n.number

@@ -48,6 +48,17 @@ func (s *session) transactRemoval(ctx context.Context, plan func(*transaction) e
 	return err
 }
 
+// resolveRemoval is resolve for an unlink or rename, for which the kernel holds its locks of the files that it has found under keys.
+func (t *transaction) resolveRemoval(keys ...nameKey) ([]binding, error) {
+	bindings, err := t.resolve(keys...)
+	for _, b := range bindings {
+		if t.isFresh && b.inode != nil {
+			b.inode.noteProbableInodeLockHolder()
+		}
+	}
+	return bindings, err
+}
+
 // RenameMode selects what Rename does if the new name exists.
 type RenameMode int
 
@@ -70,7 +81,7 @@ func (fs *FileSystem) RemoveWithOptions(ctx context.Context, parent uint64, name
 		return err
 	}
 	return s.transactRemoval(ctx, func(t *transaction) error {
-		bindings, err := t.resolve(nameKey{parent, name})
+		bindings, err := t.resolveRemoval(nameKey{parent, name})
 		if err != nil {
 			return err
 		} else if bindings[0].inode == nil {
@@ -212,7 +223,7 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		return err
 	}
 	return s.transactRemoval(ctx, func(t *transaction) error {
-		bindings, err := t.resolve(nameKey{oldParent, oldName}, nameKey{newParent, newName})
+		bindings, err := t.resolveRemoval(nameKey{oldParent, oldName}, nameKey{newParent, newName})
 		if err != nil {
 			return err
 		}

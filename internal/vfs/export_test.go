@@ -26,3 +26,6 @@ func (h *Handle) BlockCloses() (unblock func()) {
 	h.inode.kernel.subscription.mutex.Lock()
 	return h.inode.kernel.subscription.mutex.Unlock
 }
+
+// StartTruncationWait acts as a release of the file's lock that waits for writeback.
+func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.startTruncationWait() }

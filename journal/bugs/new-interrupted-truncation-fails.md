@@ -4,4 +4,4 @@
 - **Symptom.** A truncation failed on a node that had never lost its lease.
 - **Cause.** If it was interrupted just as it stopped waiting for other nodes' appends, it returned `ErrStalled` instead of the interruption.
 - **Fix.** It returns the context's error.
-- **Test.** Only `TestSeeds`, which rejects any unexplained error. The seed that shows it changes with the code.
+- **Test.** `TestTruncationThatIsInterruptedAsItStopsWaitingForAppenders`, on a simulated store. On a mount, the interruption would have to fall between a reply of the store and the next statement.

@@ -5,4 +5,4 @@
 - **Cause:** hidden callers share the pending retry of a name for a minute. The `rmdir` returned the error of a dry run of the `unlink`, which is the only source of that errno in
   its path. No other node changed the name meanwhile, so the dry run was presumably from the exchange's lookup.
 - **Fix:** a dry run counts only for the inode that the kernel has at the name, and its error only for the same kind of request.
-- **Test:** `TestHiddenRemovalGetsNoRefusalOfAnotherCall`. Two attempts to reproduce it on mounts passed without the fix, one with remote exchanges and one with the recorded sequence.
+- **Tests:** `TestHiddenRemovalGetsNoRefusalOfAnotherCall`. `TestRmdirGetsNoErrorOfAnEarlierUnlink` shows the EISDIR on mounts without the fix, when another node replaces the directory between the lookup and the request.

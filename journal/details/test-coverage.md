@@ -52,6 +52,8 @@ Each mount runs two clients of each workload.
 | `quiet` | A file's data, an mtime, an extended attribute and a symlink's target, each changed every few seconds and reread in bursts, the data also by `sendfile` and through a new mapping. One client of each node repeats a single call for about 15 s, so it keeps getting whatever the kernel has cached while its node is stopped | The register check |
 | `archives` | One writer makes the calls of `tar -x`, `chmod -R` and `rm -r`; all nodes list, stat and read those files, also before they exist | No name, size, mtime, mode or content is older than one that any finished call has shown |
 | `owned` | Each node changes files and directories of its own, which it keeps cached: rename, exchange, replacement, removal, chmod, utimes, xattr, ACL, truncate and link. Two more of its threads, and another node, read during each change | The register check, without the exemption for a node's own buffered writes |
+| `ranges` | Only in the extended set, with `split_appends`, `publish` and `durable`. `registers` by io_uring too, with `PUNCH_HOLE`, `ZERO_RANGE` and preallocation | The register check. Zeros need a zeroing that no data has followed |
+| `split_appends` | `appends` by io_uring, by `RWF_APPEND`, from up to 1,024 buffers, and of over 1 MiB | As `appends`, except that a failed or running call may show a prefix |
 
 ## Faults
 
@@ -70,6 +72,7 @@ directory that they use. If the test runs as root, the clients of every other ro
 | A node's callers | `starve_callers` runs further clients at nice 19 on a CPU with busy loops, `kill_callers` kills such clients during their calls, and `signal_callers` signals every thread. They may cause no error |
 | The disk | `fail_disk_writes`, `slow_disk`, `full_volume`, `corrupt_blocks`, `late_disk_write` |
 | The store | `kill_`, `stop_`, `partition_`, `block_output_of_` and `block_input_of_`, each with `leader`, `follower` and `quorum` |
+| The operator, in the extended set | `create_snapshot`, whose content is audited as a read during the command; `quota_limit`, the only fault that permits EDQUOT, which must then have had no effect |
 | Everything | `kill_everything`, under load, at the end of every other round |
 
 Directed tests in the same package:

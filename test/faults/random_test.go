@@ -59,6 +59,15 @@ func TestMixedCallsUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// The clients use fallocate, io_uring and split appends, while snapshots are taken and a quota is set and removed.
+func TestExtendedCallsUnderRandomFaults(t *testing.T) {
+	if !runInOwnProcess(t) {
+		*rateFlag *= float64(len(history.Workloads)) / float64(len(history.SelectWorkloads(history.ExtendedSet)))
+		*diskSizeFlag *= 4 // The snapshots hold overwritten data.
+		runRandomFaults(t, clusterOptions{workloads: history.ExtendedSet}, *seedFlag+1)
+	}
+}
+
 func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	require.GreaterOrEqual(t, *mountsFlag, 3, "-faults.mounts")
 	kindPattern, err := regexp.Compile(*kindsFlag)

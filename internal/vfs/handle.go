@@ -33,6 +33,8 @@ type Handle struct {
 	isUnflushed atomic.Bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool
+	// sqliteCommitOffset is the offset of the write that will complete a transaction in a SQLite log, or 0.
+	sqliteCommitOffset atomic.Uint64
 	// These three drive readahead.
 	nextOffset, sequentialBytes, readaheadLimit atomic.Uint64
 	// isStreaming means that the handle counts in FileSystem.streamCount.

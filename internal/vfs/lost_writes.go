@@ -68,6 +68,9 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 		state = meta.ConfirmedLoss
 	}
 	n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: state, heldLock: n.getMode() == exclusive, heldAppenderKey: n.appends.registeredSession.Load() == s})
+	if pages := n.kernelPages.Load(); pages != nil {
+		pages.isRecoveringSQLite.Store(false)
+	}
 	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
 }

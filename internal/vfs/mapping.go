@@ -30,6 +30,8 @@ type kernelPages struct {
 	usedUntil        atomic.Int64
 	runningCallCount atomic.Int32
 	hasExpiredPages  atomic.Bool
+	// isRecoveringSQLite means that startSQLiteRecovery has seen the file's latest loss of writes.
+	isRecoveringSQLite atomic.Bool
 	// sizeLimit is the offset from which the kernel may zero pages, or noSizeLimit. It is written under the inode's mutex.
 	sizeLimit atomic.Uint64
 }
@@ -70,7 +72,12 @@ func (h *Handle) tryReadPages(ctx context.Context, offset uint64, destination []
 	defer s.horizon.Release(hold)
 	n.noteRefill(offset, len(destination))
 	s.fs.markMapped(&n.open, n.getMode() == exclusive)
-	return s.readCachedAndUnlock(ctx, h, offset, destination, nil)
+	needsRecovery := s.startSQLiteRecovery(n, pages, offset)
+	length, err := s.readCachedAndUnlock(ctx, h, offset, destination, nil)
+	if needsRecovery {
+		invalidateSQLiteIndex(destination[:length])
+	}
+	return length, err
 }
 
 // addKernelPages returns with the inode's mutex held, and with a lock whose release drops the pages of fill.
@@ -252,6 +259,7 @@ func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) err
 			return err
 		}
 	}
+	s.finishSQLiteRecovery(n, pages, offset, data)
 	return nil
 }
 

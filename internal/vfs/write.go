@@ -50,10 +50,13 @@ type WriteOptions struct {
 // Write buffers all of data, atomically with respect to other writers.
 func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options WriteOptions) (err error) {
 	defer func() {
-		if err != nil && h.getFailure() != nil {
+		if err == nil {
+			h.noteSQLiteWrite(offset, data)
+		} else if h.getFailure() != nil {
 			h.reportsFailure.Store(true)
 		}
 	}()
+	options.IsSynchronous = options.IsSynchronous || h.completesSQLiteCommit(offset)
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package applications
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -70,9 +68,6 @@ func TestSQLiteReportsNoCommitThatACrashHasLost(t *testing.T) {
 	})
 	rowCount, err := strconv.Atoi(reader.Execute("SELECT count(*) FROM other;"))
 	require.NoError(t, err)
-	var violation error
-	if commitCount := strings.Count(output, "committed"); rowCount < commitCount {
-		violation = fmt.Errorf("%d rows remain of %d reported commits", rowCount, commitCount)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	// After a SIGBUS, the shell prints the command, which also has that word.
+	require.GreaterOrEqual(t, rowCount, strings.Count(output, "committed\n"), "rows of the reported commits")
 }

@@ -10,3 +10,13 @@
   A wait for a ticket ends when the node holds the lock.
 - **Tests:** `TestRequestsDoNotWaitForTheirOwnKernelLocks`, `TestTruncationsBesideSharedAppendsAndStores`.
 - **Cost:** in the second case `ftruncate` can return before other kernels have the size. `fsync` and `close` still wait.
+
+## Open: that truncation returns before other kernels have the size
+
+`TestTruncationWithADirtyPageWaitsForASlowReader` shows it, and is expected to fail.
+
+| Attempt | Result |
+|---|---|
+| Wait for 1.5 s instead of 100 ms | Up to half of the truncations of `TestRequestsDoNotWaitForTheirOwnKernelLocks` were still blocked. In 101 of 109 stack samples, the subscriber waited for its kernel's lock of the file |
+| Fail with `EIO` after the timeout | Not built: by that count, `ftruncate` would fail in plain use, although it has taken effect |
+| Drop the pages at the kernel's earlier read of the file's capabilities, and delay fills until the reply | Not built: a local write takes the kernel's lock of the file first, and waits for the page of a delayed fill |

@@ -7,3 +7,4 @@
 - **Test:** `TestTruncationRemovesBufferedAppendsOfAnotherNode`. `TestBufferedSharedAppendFailsAfterAnExtensionToTheSizeLimit` relied on the old order, and now appends during the extension.
 - **Cost:** one read of the store for each truncation, up to 2 s beside another node's shared appends, and a wait for the fence of a dead appender.
 - **Open:** the wait ends if a recall needs the writeback that the truncation suspends, which takes a writable mapping of the log. The append then follows the truncation.
+  `TestTruncationWithADirtyPageRemovesBufferedAppends` shows that. A longer wait is a deadlock, and `EINTR` would fail `ftruncate` in plain use. A fix needs a new message that makes the appender discard its buffer, which was not built.

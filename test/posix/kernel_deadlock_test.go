@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/testfs"
@@ -25,17 +26,26 @@ func repeatCall(roundCount int, call func(round int) error) error {
 // runBesideLoad runs task while each of steps is repeated on a goroutine of its own.
 func runBesideLoad(t *testing.T, task func() error, steps ...func() error) {
 	t.Helper()
+	require.NoError(t, tryBesideLoad(task, steps...))
+}
+
+// tryBesideLoad is runBesideLoad, but returns the first error.
+func tryBesideLoad(task func() error, steps ...func() error) error {
 	var isFinished atomic.Bool
-	testfs.RunConcurrently(t, 1+len(steps), func(index int) (err error) {
-		if index == len(steps) {
-			defer isFinished.Store(true)
-			return task()
-		}
-		for ; err == nil && !isFinished.Load(); time.Sleep(200 * time.Microsecond) {
-			err = steps[index]()
-		}
-		return err
+	var group errgroup.Group
+	for _, step := range steps {
+		group.Go(func() (err error) {
+			for ; err == nil && !isFinished.Load(); time.Sleep(200 * time.Microsecond) {
+				err = step()
+			}
+			return err
+		})
+	}
+	group.Go(func() error {
+		defer isFinished.Store(true)
+		return task()
 	})
+	return group.Wait()
 }
 
 func TestRequestsDoNotWaitForTheirOwnKernelLocks(t *testing.T) {

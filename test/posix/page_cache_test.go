@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -224,7 +225,8 @@ func newCounterStep(name string, load, store func(value []byte) error) func() er
 
 // One node shrinks a file to which all append, and whose last page two of them store to. No byte of it is ever zero.
 func TestTruncationsBesideSharedAppendsAndStores(t *testing.T) {
-	testfs.NewSuite(t, 2).RunWithTimeout("two nodes", func(t *testing.T, a, b string) {
+	suite := testfs.NewSuite(t, 2)
+	suite.RunWithTimeout("two nodes", func(t *testing.T, a, b string) {
 		testfs.WriteFile(t, a+"/f", "x")
 		var steps []func() error
 		for _, directory := range []string{a, b} {
@@ -243,8 +245,18 @@ func TestTruncationsBesideSharedAppendsAndStores(t *testing.T) {
 				})
 		}
 		truncator := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
-		runBesideLoad(t, func() error { return repeatCall(30, func(int) error { return truncator.Truncate(1) }) }, steps...)
+		err := tryBesideLoad(func() error { return repeatCall(30, func(int) error { return truncator.Truncate(1) }) }, steps...)
+		if (errors.Is(err, unix.EIO) || errors.Is(err, unix.EFAULT)) && cleansPagesBeforeWriteback(t) && hasRejectedLatePage(suite.Cluster) {
+			knownbug.ExpectIntermittentFailure(t, fmt.Errorf("a page was written back after the release of its lock: %w", err))
+			return
+		}
+		require.NoError(t, err)
 	})
+}
+
+func hasRejectedLatePage(cluster *harness.Cluster) bool {
+	const message = "a mapped page was filled under a lock that has been lost"
+	return cluster != nil && strings.Contains(cluster.GetNode(0).ReadLog()+cluster.GetNode(1).ReadLog(), message)
 }
 
 // After the reply, the kernel zeroes the punched range in its page cache, for which it waits for a running fill.

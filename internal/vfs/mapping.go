@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -237,6 +238,26 @@ func (n *inode) mayHaveStalePage(offset uint64, length int) bool {
 // WritePages is Write for the writeback of mapped pages. Those belong to the file, and the kernel selects any of its
 // writable handles, so the failure of h applies only if all of them have failed.
 func (h *Handle) WritePages(ctx context.Context, offset uint64, data []byte) error {
+	err := h.tryWritePages(ctx, offset, data)
+	if err != nil {
+		h.fs.reportFailedWriteback(h.inode, err)
+	}
+	return err
+}
+
+// reportFailedWriteback marks the file, because the kernel does not repeat a writeback. Pages that have outlived their
+// session are left to dropInodeState, which has seen their open handle.
+func (fs *FileSystem) reportFailedWriteback(n *inode, cause error) {
+	n.mutex.MustLock()
+	defer n.mutex.Unlock()
+	if n.getMode() != exclusive || !n.hasKernelPages() || n.unstoredOutcome.Load() != nil {
+		return
+	} else if n.open.hasIntactWriter() || n.getWorkingRecord().LostWrites.State == meta.NoLoss {
+		fs.session.Load().reportLostWrites(n, cause)
+	}
+}
+
+func (h *Handle) tryWritePages(ctx context.Context, offset uint64, data []byte) error {
 	n := h.inode
 	s, err := h.getSession(ctx)
 	if s == nil || (err != nil && !n.open.hasIntactWriter()) {

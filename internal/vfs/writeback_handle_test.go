@@ -36,3 +36,21 @@ func TestWritebackThroughAFailedHandleSavesTheStoresOfAnother(t *testing.T) {
 		require.Equal(t, stored, page)
 	})
 }
+
+func TestWritebackThatAFenceRejectsMarksAClosedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		fs, page := startNodeWithKernel(t, v, nil, cachelessKernel{}), make([]byte, 4096)
+		mapped, _ := createFile(t, fs, "log")
+		require.NoError(t, mapped.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
+		_, err := mapped.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		for revokeAllLeases(t, v); fs.CheckHealth() == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Error(t, mapped.WritePages(ctx, 0, bytes.Repeat([]byte("s"), len(page))))
+		mapped.Close()
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, renameLog(t, fs), vfs.ErrIncompleteFile)
+	})
+}

@@ -57,7 +57,7 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd 
 	default:
 		options.IsAppend, length = isAppend(options.IsAppend, getWriteFlags(call)), countWriteBytes(call)
 	}
-	options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length}
+	options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length, IsFullPiece: int(in.Size) >= fullRequestBytes}
 	return err
 }
 

@@ -48,29 +48,34 @@ func TestWriteOnlyOpenerAcknowledgesWhileItsAppendsWaitForTheLock(t *testing.T) 
 // fillingKernel has a refresh that waits for the fill of a page.
 type fillingKernel struct {
 	cachelessKernel
-	mapped atomic.Pointer[vfs.Handle]
+	mapped      atomic.Pointer[vfs.Handle]
+	isRefreshed atomic.Bool
 }
 
 func (k *fillingKernel) RefreshAttributes(ctx context.Context, _ uint32, _ *vfs.Attributes) bool {
 	if handle := k.mapped.Swap(nil); handle != nil {
 		_, err := handle.ReadPages(ctx, 0, make([]byte, 4096))
-		return err == nil
+		k.isRefreshed.Store(err == nil)
 	}
 	return true
 }
 
-func TestSmallSynchronousAppendReleasesTheLockThatARefreshNeeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &fillingKernel{}
-		writer, inode := createFile(t, startNode(t, v, nil), "log")
-		require.NoError(t, writer.Sync(ctx))
-		reader, err := startNodeWithKernel(t, v, nil, kernel).Open(ctx, inode, vfs.OpenOptions{})
-		require.NoError(t, err)
-		kernel.mapped.Store(reader)
-		start := time.Now()
-		options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength}}
-		require.NoError(t, writer.Write(ctx, 0, []byte("piece"), options))
-		require.Nil(t, kernel.mapped.Load(), "the handle before the refresh")
-		require.Less(t, time.Since(start), 2*time.Second)
-	})
+func TestSynchronousPieceOutlastsARefreshThatNeedsItsLock(t *testing.T) {
+	for _, isFullPiece := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &fillingKernel{}
+			writer, inode := createFile(t, startNode(t, v, nil), "log")
+			require.NoError(t, writer.Sync(ctx))
+			reader, err := startNodeWithKernel(t, v, nil, kernel).Open(ctx, inode, vfs.OpenOptions{})
+			require.NoError(t, err)
+			kernel.mapped.Store(reader)
+			start := time.Now()
+			call := vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength, IsFullPiece: isFullPiece}
+			require.NoError(t, writer.Write(ctx, 0, []byte("piece"), vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: call}))
+			require.Less(t, time.Since(start), 2*time.Second)
+			require.Nil(t, kernel.mapped.Load(), "the handle before the refresh")
+			require.Equal(t, !isFullPiece, kernel.isRefreshed.Load(), "end of the refresh, which needs the lock")
+			writer.Close()
+		})
+	}
 }

@@ -19,10 +19,10 @@ const (
 	fillStallTimeout = 250 * time.Millisecond
 	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
-	// A piece below smallPieceBytes ends its call, unless that has over 256 buffers. smallPieceTimeout is how long its wait for
-	// the subscribers keeps the lock from other nodes. A subscriber's refresh can wait for a page whose fill needs that lock.
-	smallPieceBytes   = 512 << 10
-	smallPieceTimeout = time.Second
+	// pieceNotificationTimeout is how long a synchronous piece of unknown length keeps the lock from other nodes while it waits for
+	// the subscribers. Their refresh can wait for a page whose fill needs that lock. A full piece seldom ends its call, so it then
+	// stops waiting. Any other ends a call of up to 256 buffers, so it gives up the lock.
+	pieceNotificationTimeout = time.Second
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
@@ -34,6 +34,8 @@ type AppendCall struct {
 	ID uint64
 	// Length is the sum of all pieces. If that is unknown, it is UnboundedLength, or 0 for the last piece.
 	Length uint64
+	// IsFullPiece means that the kernel may have cut this piece from a larger buffer.
+	IsFullPiece bool
 }
 
 // splitAppend is a write of which some pieces are still to come. It is immutable.
@@ -53,7 +55,7 @@ type splitAppend struct {
 	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
 	isAppend      bool
-	// hasShortTimeout means that smallPieceTimeout applies.
+	// hasShortTimeout means that a release waits only for pieceNotificationTimeout.
 	hasShortTimeout bool
 }
 
@@ -144,7 +146,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
 			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
 			mayBeComplete:   remainingBytes == UnboundedLength,
-			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && length < smallPieceBytes,
+			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && !options.Call.IsFullPiece,
 		}
 	}
 	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
@@ -162,12 +164,20 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	return !a.mayBeComplete && a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
 }
 
-// syncWrite makes a synchronous write durable. Each piece that can be the last waits for the subscribers.
+// syncWrite makes a synchronous write durable. Each piece that can be the last waits for the subscribers; see pieceNotificationTimeout.
 // A later piece does not report the loss of another writer, because the kernel would replace that error with a short count.
 func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
-	if n := h.inode; s.isAwaitingPiece(n) && n.isPieceDue() {
-		return cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure())
-	} else if isLaterPiece {
+	n := h.inode
+	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) && !pending.hasShortTimeout {
+		if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || !pending.mayBeComplete {
+			return err
+		}
+		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return n.released.Load() != nil })
+		if err != nil || n.kernel.notifier.isDue() {
+			return cmp.Or(h.getFailure(), err, s.raiseSizeAfterAppend(s.Lifetime, n))
+		}
+	}
+	if isLaterPiece {
 		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
@@ -199,7 +209,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 			previous, progressTime = pending, s.Now()
 		}
 		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
-		if mayBeDeadlocked || (pending.hasShortTimeout && s.Now() >= progressTime+smallPieceTimeout) || s.Now() >= start+splitAppendTimeout {
+		if mayBeDeadlocked || (pending.hasShortTimeout && s.Now() >= progressTime+pieceNotificationTimeout) || s.Now() >= start+splitAppendTimeout {
 			released := *pending
 			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime
 			n.open.splitAppend.CompareAndSwap(pending, &released)

@@ -11,8 +11,11 @@ import (
 // Until the reply to a truncation, the kernel suspends the file's writeback and ignores its attributes. A subscriber's
 // refresh can wait for a page that a fill has locked, that fill for this node's lock, and the release for writeback.
 
-// maxTruncationDelay is how long a truncation's wait for acknowledgements may block other work on its file.
-const maxTruncationDelay = 100 * time.Millisecond
+const (
+	// maxTruncationDelay is how long a truncation's wait for acknowledgements may block other work on its file.
+	maxTruncationDelay   = 100 * time.Millisecond
+	blockingPollInterval = 50 * time.Millisecond
+)
 
 // startTruncationWait precedes a wait that needs writeback, or a smaller size in the kernel.
 func (n *inode) startTruncationWait() (finish func()) {
@@ -20,9 +23,13 @@ func (n *inode) startTruncationWait() (finish func()) {
 	return func() { n.kernel.truncationWaiterCount.Add(-1) }
 }
 
-// notifyAfterTruncation is notifyAfterChange, except that the notification continues in the background if its wait may be
-// part of a deadlock. The next Sync or Flush still waits for it.
 func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
+	return s.notifyUnlessBlocking(ctx, n, maxTruncationDelay, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
+}
+
+// notifyUnlessBlocking is notifyAfterChange, except that the notification continues in the background once isBlocking has held for
+// timeout, because its wait may be part of a deadlock. The next Sync or Flush still waits for it.
+func (s *session) notifyUnlessBlocking(ctx context.Context, n *inode, timeout time.Duration, isBlocking func() bool) error {
 	if !n.kernel.notifier.isDue() {
 		return nil
 	}
@@ -30,12 +37,10 @@ func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
 	defer cancel()
 	go func() {
 		defer cancel()
-		for wasBlocking := false; wait.Sleep(limited, maxTruncationDelay/2) == nil; {
-			isBlocking := n.kernel.truncationWaiterCount.Load() > 0
-			if isBlocking && wasBlocking {
-				return
+		for blockedTime := time.Duration(0); blockedTime < timeout && wait.Sleep(limited, blockingPollInterval) == nil; {
+			if blockedTime += blockingPollInterval; !isBlocking() {
+				blockedTime = 0
 			}
-			wasBlocking = isBlocking
 		}
 	}()
 	if err := s.notifyAfterChange(limited, n); !errors.Is(err, ErrNotificationPending) || ctx.Err() != nil {

@@ -3,6 +3,10 @@
 - **Found by:** the independent test of [the fix that made it wait](new-synchronous-append-skips-readers.md), which had introduced it.
 - **How it showed:** beside another node's plain appends, such a call took 20 s in nearly every round, and a large one was then short.
 - **Cause:** it kept the lock while it waited for an acknowledgement. A node with only write-only descriptors published its appends before it acknowledged, for which it needed that lock.
-- **Fix:** that node reads the record without the publication. A refresh can also wait for a page whose fill needs the lock, so a piece below 512 KiB keeps the lock from others for only 1 s. It still waits for the acknowledgement.
-- **Tests:** `TestWriteOnlyOpenerAcknowledgesWhileItsAppendsWaitForTheLock`, `TestSmallSynchronousAppendReleasesTheLockThatARefreshNeeds`.
-- **Cost:** a synchronous append of unknown length from over 256 small buffers is short if a reader delays it for 1 s, and another node then writes. For larger pieces the limit stays 20 s.
+  A refresh can also wait for a page whose fill needs the lock, which `sendfile`, `fchmod` and appends on one node showed in every run.
+- **Fix:** the first node reads the record without the publication. For the second cycle, a piece keeps the lock from others for only 1 s. If it does not fill its request, it then releases the lock, and still
+  waits for the acknowledgement. A full piece keeps the lock, and leaves the wait to its successor.
+- **Tests:** `TestWriteOnlyOpenerAcknowledgesWhileItsAppendsWaitForTheLock`, `TestSynchronousPieceOutlastsARefreshThatNeedsItsLock`.
+- **Cost:** the second cycle stalls for 1 s. If another node then writes, an append from over 256 small buffers is short, and the caller's next append can fail with `EINTR`.
+- **Failed attempt:** full pieces also waited without a limit. That cycle then took 20 s and tore the record, in 2 of 2 rounds.
+- **Open:** a call that ends with a full piece has no successor, so after that second it returns without the acknowledgement. `TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader` shows it.

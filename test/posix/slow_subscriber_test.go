@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -17,7 +18,7 @@ import (
 // differs, the second node writes to the file, which recalls the lock. It returns the third kernel's size after change.
 func getSizeOfPausedReader(t *testing.T, cluster *harness.Cluster, change func() error) (kernelSize int) {
 	t.Helper()
-	const pauseDuration = 700 * time.Millisecond
+	const pauseDuration = 1700 * time.Millisecond
 	reader, writer := testfs.OpenFile(t, cluster.GetMount(2, "f"), unix.O_RDONLY), testfs.OpenFile(t, cluster.GetMount(1, "f"), unix.O_WRONLY)
 	oldSize, err := getKernelSize(reader)
 	require.NoError(t, err)
@@ -44,16 +45,30 @@ func getSizeOfPausedReader(t *testing.T, cluster *harness.Cluster, change func()
 	return kernelSize
 }
 
-// The node does not know the length of an io_uring call, so it keeps the lock for another piece.
-func TestSynchronousAppendOfUnknownLengthWaitsForASlowReader(t *testing.T) {
+// getSizeAfterRingAppend is getSizeOfPausedReader for an O_SYNC append to an empty file. The node does not know the length of an
+// io_uring call, so it keeps the lock for another piece.
+func getSizeAfterRingAppend(t *testing.T, length int) (kernelSize int) {
+	t.Helper()
 	requireRing(t)
-	record := allocateAligned(t, pageBytes)
+	record := allocateAligned(t, length)
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(0, "f"), "x")
+	testfs.WriteFile(t, cluster.GetMount(0, "f"), "")
 	file := testfs.OpenFile(t, cluster.GetMount(0, "f"), unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
-	kernelSize := getSizeOfPausedReader(t, cluster, func() error {
+	return getSizeOfPausedReader(t, cluster, func() error {
 		_, err := transferByRing(transfer{file: file, isWrite: true, buffer: record})
 		return err
 	})
-	require.Equal(t, 1+len(record), kernelSize, "FIONREAD")
+}
+
+func TestSynchronousAppendOfUnknownLengthWaitsForASlowReader(t *testing.T) {
+	require.Equal(t, pageBytes, getSizeAfterRingAppend(t, pageBytes), "FIONREAD")
+}
+
+func TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader(t *testing.T) {
+	var violation error
+	if kernelSize := getSizeAfterRingAppend(t, mib); kernelSize != mib {
+		require.Zero(t, kernelSize, "FIONREAD")
+		violation = errors.New("FIONREAD returned the old size after the append")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

@@ -69,12 +69,19 @@ func (server *Server) SetFastPath(fullMethod string, fastPath FastPath) {
 	server.methods[fullMethod].fastPath = fastPath
 }
 
-// Serve accepts connections until ctx ends, and closes listener.
+// Serve accepts connections until ctx ends, and closes listener. Its address is then free for a new listener.
 func (server *Server) Serve(ctx context.Context, listener net.Listener) {
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	closed := make(chan struct{})
+	stopWatching := context.AfterFunc(ctx, func() {
+		_ = listener.Close()
+		close(closed)
+	})
 	for {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
+			if !stopWatching() {
+				<-closed // Accept fails before Close has released the address.
+			}
 			return
 		} else if err != nil {
 			slog.Warn("cannot accept a client connection", "error", err)

@@ -7,7 +7,9 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -129,4 +131,31 @@ func TestErrorsKeepTheirCodeAndTheConnection(t *testing.T) {
 	require.Equal(t, codes.Unimplemented, status.Code(client.Invoke(t.Context(), "/echo/unknown", message, message)))
 	require.Equal(t, codes.ResourceExhausted, status.Code(client.Invoke(t.Context(), "/echo/fast", wrapperspb.Bytes(make([]byte, testRequestLimit)), message)))
 	require.NoError(t, client.Invoke(t.Context(), "/echo/fast", message, message))
+}
+
+// slowListener fails Accept as soon as Close has begun, as a TCP listener does.
+type slowListener struct {
+	net.Listener
+	closing  chan struct{}
+	isClosed atomic.Bool
+}
+
+func (l *slowListener) Accept() (net.Conn, error) {
+	<-l.closing
+	return nil, net.ErrClosed
+}
+
+func (l *slowListener) Close() error {
+	close(l.closing)
+	time.Sleep(50 * time.Millisecond)
+	l.isClosed.Store(true)
+	return nil
+}
+
+func TestServeReturnsAfterItsListenerIsClosed(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	listener := &slowListener{closing: make(chan struct{})}
+	NewServer(encoding.GetCodecV2(proto.Name), testRequestLimit).Serve(ctx, listener)
+	require.True(t, listener.isClosed.Load())
 }

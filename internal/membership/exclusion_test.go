@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
@@ -30,7 +29,7 @@ func TestConvertedVolumeStopsTheDecodersOfRelease03(t *testing.T) {
 		joined, recovered := formatVersion1(t), formatVersion1(t)
 		member := joined.Join(joined.NewConfig(nil, nil))
 		require.False(t, json.Valid(readValue(t, joined, meta.ClassMember.Key(member.ID))))
-		require.NoError(t, admin.RecoverVolume(t.Context(), recovered.NewConfig(nil, nil)))
+		recoverVersion1(t, recovered)
 		for _, v := range []*memvolume.Volume{joined, recovered} {
 			_, err := meta.DecodeNumber(readValue(t, v, meta.ClassIncarnation.Key()))
 			require.ErrorIs(t, err, meta.ErrCorrupt)

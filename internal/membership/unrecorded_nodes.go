@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -20,32 +19,46 @@ func CheckNoUnrecordedNodes(ctx context.Context, config Config, members []Member
 	if err != nil || config.AssumesFenced || state.Volume.FormatVersion == meta.FormatVersion {
 		return err
 	}
-	lastID, _ := meta.DecodeCounter(state.Counter.Value) // A counter that does not decode counts as 0.
-	blocks, err := readBlocks(ctx, config.Disk, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	evidence, err := describeUnrecordedJoins(ctx, config.Disk, state)
+	if evidence == "" {
+		return err
+	}
+	detector, isDetector := config.Fence.(fence.WriterDetector)
+	if !isDetector {
+		return fmt.Errorf("%s: %w", evidence, ErrUnrecordedNodes)
+	}
+	var known []fence.Identity
+	for _, member := range members {
+		known = append(known, member.FenceIdentity)
+	}
+	hasWriter, err := detector.HasOtherWriter(known)
+	if hasWriter {
+		err = fmt.Errorf("a process has the disk file locked: %w", ErrUnrecordedNodes)
+	}
+	return err
+}
+
+// describeUnrecordedJoins returns "" if the store or a member slot records the last join. A node with a slot has
+// converted the volume, which required the end of all older nodes.
+func describeUnrecordedJoins(ctx context.Context, device DiskReader, state *meta.VolumeState) (string, error) {
+	stamp, err := ReadStamp(ctx, device, state.Volume)
 	if err != nil {
-		return err
-	} else if slices.ContainsFunc(state.Volume.DecodeMemberSlots(blocks), func(slot meta.MemberSlot) bool { return slot.Incarnation > lastID }) {
-		return nil // The volume was converted after the backup, which required the end of all older nodes.
+		return "", err
 	}
-	if detector, isDetector := config.Fence.(fence.WriterDetector); isDetector {
-		var known []fence.Identity
-		for _, member := range members {
-			known = append(known, member.FenceIdentity)
-		}
-		hasWriter, err := detector.HasOtherWriter(known)
-		if hasWriter {
-			err = fmt.Errorf("a process has the disk file locked: %w", ErrUnrecordedNodes)
-		}
-		return err
+	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, meta.MemberSlotsLength)
+	if err != nil {
+		return "", err
 	}
-	stamp, err := ReadStamp(ctx, config.Disk, state.Volume)
+	storedID, _ := meta.DecodeCounter(state.Counter.Value) // A counter that does not decode counts as 0.
+	lastID := storedID
+	for _, slot := range state.Volume.DecodeMemberSlots(blocks) {
+		lastID = max(lastID, slot.Incarnation)
+	}
 	switch {
-	case err != nil:
-		return err
 	case stamp.LastIncarnation > lastID:
-		return fmt.Errorf("the disk records incarnation %d, but the store ends at %d: %w", stamp.LastIncarnation, lastID, ErrUnrecordedNodes)
-	case state.Volume.FormatVersion == 1 && state.CheckRecovered() != nil:
-		return fmt.Errorf("format 1 records no join on the disk: %w", ErrUnrecordedNodes)
+		return fmt.Sprintf("the disk records incarnation %d, but the store ends at %d", stamp.LastIncarnation, storedID), nil
+	case state.Volume.FormatVersion == 1 && lastID == storedID:
+		return "format 1 records no join on the disk", nil
 	}
-	return nil
+	return "", nil
 }

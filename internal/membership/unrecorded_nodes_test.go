@@ -22,20 +22,26 @@ func (f detectingFence) HasOtherWriter([]fence.Identity) (bool, error) { return 
 
 func TestRecoveryRefusesOlderNodesThatJoinedAfterTheBackup(t *testing.T) {
 	for name, test := range map[string]struct {
-		hasJoined, hasSlot, assumesFenced, hasDetector, isRunning bool
-		expectedErr                                               error
+		isFormat1, hasJoined, assumesFenced, hasDetector, isRunning bool
+		slotID                                                      uint64
+		expectedErr                                                 error
 	}{
 		"no join":                 {},
 		"join":                    {hasJoined: true, expectedErr: membership.ErrUnrecordedNodes},
+		"format 1":                {isFormat1: true, expectedErr: membership.ErrUnrecordedNodes},
 		"--assume-fenced":         {hasJoined: true, assumesFenced: true},
-		"later conversion":        {hasJoined: true, hasSlot: true},
+		"later conversion":        {hasJoined: true, slotID: olderIncarnation + 1},
+		"join after a conversion": {hasJoined: true, slotID: olderIncarnation - 1, expectedErr: membership.ErrUnrecordedNodes},
 		"file fence, node exited": {hasJoined: true, hasDetector: true},
 		"file fence, node runs":   {hasJoined: true, hasDetector: true, isRunning: true, expectedErr: membership.ErrUnrecordedNodes},
+		"file fence, no join, a fenced node runs": {hasDetector: true, isRunning: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v := memvolume.Format(t, 4)
-				v.FormatVersion = 2
+				if v.FormatVersion = 2; test.isFormat1 {
+					v.FormatVersion = 1
+				}
 				putKey(t, v, meta.ClassVolume.Key(), v.Encode(), 0)
 				config := v.NewConfig(nil, nil)
 				writer, err := config.Fence.Attach(t.Context(), olderIncarnation)
@@ -43,7 +49,7 @@ func TestRecoveryRefusesOlderNodesThatJoinedAfterTheBackup(t *testing.T) {
 				if stamp := (meta.GenerationStamp{Generation: 1, LastIncarnation: olderIncarnation}); test.hasJoined {
 					require.NoError(t, writer.Write(stamp.GetOffset(), [][]byte{v.EncodeStamp(stamp)}))
 				}
-				if slot := (meta.MemberSlot{Member: meta.Member{Incarnation: olderIncarnation + 1, HasMarker: true}}); test.hasSlot {
+				if slot := (meta.MemberSlot{Member: meta.Member{Incarnation: test.slotID, HasMarker: true}}); test.slotID != 0 {
 					value, err := v.EncodeMemberSlot(slot)
 					require.NoError(t, err)
 					require.NoError(t, writer.Write(slot.GetOffset(), [][]byte{value}))

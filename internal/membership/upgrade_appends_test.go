@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -23,7 +22,7 @@ func TestUpgradeOfVersion1RecordsAnAppenderForEachOpenGate(t *testing.T) {
 		member, err := membership.Join(t.Context(), joined.NewConfig(nil, nil), joined.Volume)
 		require.NoError(t, err)
 		require.NoError(t, member.Close(t.Context()))
-		require.NoError(t, admin.RecoverVolume(t.Context(), recovered.NewConfig(nil, nil)))
+		recoverVersion1(t, recovered)
 		for name, v := range volumes {
 			appender, err := v.Client.ReadKey(t.Context(), meta.ClassAppender.Key(inode, 0))
 			require.NoError(t, err)

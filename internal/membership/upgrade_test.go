@@ -53,10 +53,16 @@ func requireFormatVersion(t *testing.T, v *memvolume.Volume, expected uint32) {
 	require.Equal(t, expected, volume.FormatVersion)
 }
 
+func recoverVersion1(t *testing.T, v *memvolume.Volume) {
+	config := v.NewConfig(nil, nil)
+	config.AssumesFenced = true
+	require.NoError(t, admin.RecoverVolume(t.Context(), config))
+}
+
 func TestRecoveryRaisesTheFormatVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := formatVersion1(t)
-		require.NoError(t, admin.RecoverVolume(t.Context(), v.NewConfig(nil, nil)))
+		recoverVersion1(t, v)
 		requireFormatVersion(t, v, meta.FormatVersion)
 	})
 }

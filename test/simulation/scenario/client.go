@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/model"
 	"github.com/leasefs/leasefs/test/simulation/random"
 )
@@ -80,6 +82,9 @@ func (c *client) waitBetweenCalls() {
 	time.Sleep(c.random.DrawDuration(c.maxThinkTime/100, c.maxThinkTime))
 }
 
+// errInterruptedAfterChange replaces a vfs.ErrNotificationPending that an interruption explains.
+var errInterruptedAfterChange = errors.New("interrupted after the change")
+
 // invoke makes a call, which a signal may interrupt, and sets its interval.
 func (c *client) invoke(interval *model.Interval, call func(context.Context) error) error {
 	ctx := context.Background()
@@ -92,6 +97,9 @@ func (c *client) invoke(interval *model.Interval, call func(context.Context) err
 	c.logf("client%d on %s calls at %d", c.index, c.current.name, interval.Call)
 	err := call(ctx)
 	interval.Return = c.advanceTime()
+	if ctx.Err() != nil && errors.Is(err, vfs.ErrNotificationPending) {
+		return errInterruptedAfterChange
+	}
 	return err
 }
 

@@ -111,8 +111,10 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 	switch errors.As(err, &errno); {
 	case o.hasCrashed.Load():
 		return failed
-	case err == nil || errors.Is(err, vfs.ErrNotificationPending): // The model must show the effect of both.
+	case err == nil || errors.Is(err, errInterruptedAfterChange): // The model must show the effect of both.
 		return succeeded
+	case errors.Is(err, vfs.ErrNotificationPending):
+		o.failf("%s: %s skipped a notification without an interruption: %v", o.name, call, err)
 	case errors.Is(err, chunkio.ErrChecksum) || errors.Is(err, meta.ErrCorrupt):
 		o.failf("%s: %s failed on intact hardware: %v", o.name, call, err)
 	case slices.Contains(validErrnos, errno):
@@ -120,8 +122,9 @@ func (o origin) classify(err error, call fmt.Stringer, validErrnos ...syscall.Er
 	case errors.Is(err, context.DeadlineExceeded):
 		return interrupted
 	case errors.Is(err, memdisk.ErrInjected) || (errno == syscall.ENOSPC && o.isVolumeSmall) || errors.Is(err, kv.ErrStoreFull):
-	case errors.Is(err, vfs.ErrIncompleteFile) && o.mayHaveLostWrites():
-		o.addRoundEndTask(func() { o.checkMark(err) })
+	case errors.Is(err, vfs.ErrIncompleteFile):
+		hadFault := o.mayHaveLostWrites()
+		o.addRoundEndTask(func() { o.checkMark(err, hadFault) })
 	case errno == syscall.EFBIG && slices.Contains(o.offsets, meta.MaxFileSize):
 	default:
 		o.addRoundEndTask(func() {

@@ -62,9 +62,8 @@ func (c *client) renameOrLinkOnAnyNode(inode uint64, source, target model.Path, 
 	return c.renameEntry(source, target, vfs.RenameReplace)
 }
 
-// mayHaveLostWrites reports whether the run has had any cause for vfs.ErrIncompleteFile. One is a buffered shared
-// append that another node's change pushes past meta.MaxFileSize.
+// mayHaveLostWrites reports whether the run has had a fault that can cause vfs.ErrIncompleteFile.
 func (s *simulation) mayHaveLostWrites() bool {
-	return s.isVolumeSmall || s.hadDisruption.Load() || slices.Contains(s.offsets, meta.MaxFileSize) ||
+	return s.isVolumeSmall || s.hadDisruption.Load() ||
 		slices.ContainsFunc(s.nodes, func(n *node) bool { return n.diskFailing.deadline.Load() != 0 })
 }

@@ -123,10 +123,10 @@ func (o *operations) noteFlush(header *fuse.InHeader, file *openFile) {
 	if !slices.ContainsFunc(o.lostLocks.listLocks(), isAffected) {
 		return
 	}
-	isHolder := slices.ContainsFunc(o.lostLocks.listLocks(), isHeld)
-	descendants := slices.DeleteFunc(procinfo.Host.ListProcesses(), func(process uint32) bool {
-		return (process == closer && !isHolder) || !slices.Contains(procinfo.Host.ListLineage(process), closer)
-	})
+	descendants := procinfo.Host.ListDescendants(closer)
+	if slices.ContainsFunc(o.lostLocks.listLocks(), isHeld) {
+		descendants = append(descendants, closer)
+	}
 	successors := o.server.findProcessesByOpenInode(descendants)[header.NodeId]
 	if slices.Contains(successors, closer) {
 		return

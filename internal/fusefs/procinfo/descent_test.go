@@ -49,8 +49,19 @@ func TestMayDescend(t *testing.T) {
 		}
 	}
 	reader := NewFake(root)
+	assert.Equal(t, []uint32{21}, reader.ListDescendants(holder), "without children files")
 	for _, p := range processes {
 		assert.Equal(t, p.expected, reader.MayDescend(reader.ListLineage(p.id), holder), p.name)
 		assert.False(t, reader.MayDescend(reader.ListLineage(p.id), 98), "%s, for an ancestor that has exited", p.name)
 	}
+}
+
+// The processes have no status file, so a scan of all processes would find none.
+func TestListDescendantsReadsOnlyTheSubtree(t *testing.T) {
+	root := t.TempDir()
+	for thread, children := range map[string]string{"10/task/10": "20 ", "10/task/11": "21 ", "21/task/21": "30 ", "40/task/40": "41 "} {
+		require.NoError(t, os.MkdirAll(filepath.Join(root, thread), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(root, thread, "children"), []byte(children), 0o644))
+	}
+	require.Equal(t, []uint32{20, 21, 30}, NewFake(root).ListDescendants(10))
 }

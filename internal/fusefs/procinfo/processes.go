@@ -1,9 +1,11 @@
 package procinfo
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // ListProcesses returns the ids of all processes that are visible here.
@@ -17,16 +19,55 @@ func (r *Reader) ListProcesses() (processes []uint32) {
 	return processes
 }
 
+// repeatUntilStable calls list until its result is complete, or equals the previous one. An exit during a call can hide other processes.
+func repeatUntilStable(list func() (processes []uint32, isComplete bool)) []uint32 {
+	const maxCallCount = 100 // A process can fork faster than its children are listed.
+	var previous []uint32
+	for range maxCallCount {
+		processes, isComplete := list()
+		if isComplete || slices.Equal(processes, previous) {
+			return processes
+		}
+		previous = processes
+	}
+	return previous
+}
+
+// ListDescendants returns the children of process, their children, and so on.
+func (r *Reader) ListDescendants(process uint32) []uint32 {
+	if _, isKnown := r.readThreadFile(process, fmt.Sprintf("task/%d/children", process)); !isKnown { // It needs CONFIG_PROC_CHILDREN.
+		return slices.DeleteFunc(r.ListProcesses(), func(other uint32) bool { return other == process || !slices.Contains(r.ListLineage(other), process) })
+	}
+	processes := []uint32{process}
+	for index := 0; index < len(processes); index++ {
+		for _, child := range repeatUntilStable(func() ([]uint32, bool) { return r.listChildren(processes[index]), false }) {
+			if !slices.Contains(processes, child) {
+				processes = append(processes, child)
+			}
+		}
+	}
+	return processes[1:]
+}
+
+func (r *Reader) listChildren(process uint32) (children []uint32) {
+	threads, _ := os.ReadDir(r.getThreadPath(process, "task"))
+	for _, thread := range threads {
+		content, _ := r.readThreadFile(process, "task/"+thread.Name()+"/children")
+		for field := range strings.FieldsSeq(content) {
+			if id, err := strconv.ParseUint(field, 10, 32); err == nil {
+				children = append(children, uint32(id))
+			}
+		}
+	}
+	return children
+}
+
 // ListLineage returns the process of thread, followed by its ancestors. It returns nil if that process is unknown.
 func (r *Reader) ListLineage(thread uint32) []uint32 {
-	var previous []uint32
-	for { // An ancestor that exits during a walk ends it early.
+	return repeatUntilStable(func() ([]uint32, bool) {
 		lineage := r.walkLineage(thread)
-		if slices.Contains(lineage, 1) || slices.Equal(lineage, previous) {
-			return lineage
-		}
-		previous = lineage
-	}
+		return lineage, slices.Contains(lineage, 1)
+	})
 }
 
 func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {

@@ -6,6 +6,7 @@
 - **Fix:** each process that closes the lost descriptor, also by its exit, makes holders of its descendants that have the file open. That is exact.
   For an orphan without the descriptor the node cannot know, so it refuses the change unless session, cgroup or start time exclude the descent.
   A walk through the ancestors is repeated if one of them has exited meanwhile.
+  The caller's own cgroup counts too: an independent test found that a daemon escaped the first version while its session leader was a zombie, which shows no version 1 cgroup.
 - **Tests:** `TestOrphanOfALockHolderChangesNothing` and `TestOrphanOfALockHolderOfAKilledNodeChangesNothing` failed before. `TestMayDescend` has the rules.
 - **Cost:** until the holder closes the file, unrelated younger orphans in its cgroup get `EIO` too, and each close of the lost descriptor lists the closer's descendants.
   The first version scanned all processes for that, and an independent test measured 11.5 s in place of 0.7 for 40 commands (`TestListDescendantsReadsOnlyTheSubtree`).

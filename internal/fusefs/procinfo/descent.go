@@ -16,6 +16,11 @@ const startTimeTimeout = time.Second
 // MayDescend reports whether the first process of lineage is ancestor or its descendant, or may have been one before a reparenting.
 // It misses a child of a subreaper that is in the session of that subreaper, or leads its own.
 func (r *Reader) MayDescend(lineage []uint32, ancestor uint32) bool {
+	return len(lineage) > 0 && r.mayDescendFor(lineage[0], lineage, ancestor)
+}
+
+// mayDescendFor is MayDescend for the lineage of caller, or of a process from which caller descends.
+func (r *Reader) mayDescendFor(caller uint32, lineage []uint32, ancestor uint32) bool {
 	if slices.Contains(lineage, ancestor) {
 		return true
 	}
@@ -24,7 +29,7 @@ func (r *Reader) MayDescend(lineage []uint32, ancestor uint32) bool {
 		process, parent := lineage[index], lineage[index+1]
 		session := r.readSession(process)
 		isOrphan := slices.Contains(ancestorLineage, parent) && session != process && session != r.readSession(parent)
-		if (isOrphan || r.isInit(parent)) && r.mayBeOrphanOf(process, session, ancestor) {
+		if (isOrphan || r.isInit(parent)) && r.mayBeOrphanOf(caller, process, session, ancestor) {
 			return true
 		}
 	}
@@ -32,14 +37,15 @@ func (r *Reader) MayDescend(lineage []uint32, ancestor uint32) bool {
 }
 
 // mayBeOrphanOf compares the session, cgroup and start time of process with those that a descendant of ancestor can have.
-func (r *Reader) mayBeOrphanOf(process, session, ancestor uint32) bool {
+func (r *Reader) mayBeOrphanOf(caller, process, session, ancestor uint32) bool {
 	if session != process && session != r.readSession(ancestor) {
 		// Each member of a session descends from its leader, whose id is not reused meanwhile.
 		if leaderLineage := r.ListLineage(session); leaderLineage != nil {
-			return r.MayDescend(leaderLineage, ancestor)
+			return r.mayDescendFor(caller, leaderLineage, ancestor)
 		}
 	}
-	if !r.mayBeInCgroupOf(process, ancestor) {
+	// A process that is exiting shows the root of each version 1 cgroup hierarchy.
+	if !r.mayBeInCgroupOf(process, ancestor) && !r.mayBeInCgroupOf(caller, ancestor) {
 		return false
 	}
 	startTime, isKnown := r.readStartTime(process)

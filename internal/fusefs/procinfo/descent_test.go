@@ -30,6 +30,8 @@ func TestMayDescend(t *testing.T) {
 		{name: "an orphan of a subreaper", id: 34, parent: 10, session: 99, startTime: 30, cgroup: "job", expected: true},
 		{name: "a container's init", id: 35, session: 35, startTime: 5, cgroup: "job", innerID: "\t1"},
 		{name: "its orphan", id: 36, parent: 35, session: 36, startTime: 30, cgroup: "job", innerID: "\t11", expected: true},
+		{name: "a session leader that is a zombie", id: 37, parent: 1, session: 37, startTime: 30},
+		{name: "a daemon in its session", id: 38, parent: 1, session: 37, startTime: 30, cgroup: "job", expected: true},
 		{name: "a sibling", id: 40, parent: 10, session: 10, startTime: 30, cgroup: "job"},
 		{name: "a sibling that leads a session", id: 41, parent: 10, session: 41, startTime: 30, cgroup: "job"},
 		{name: "an orphan in that session", id: 42, parent: 1, session: 41, startTime: 30, cgroup: "job"},

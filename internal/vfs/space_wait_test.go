@@ -120,8 +120,9 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 // compaction can still take the free blocks from a write; see TestWritesUseFreeSpaceBesideACompaction.
 func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 	t.Parallel()
-	const roundCount = 8
+	const roundCount, maxFailureCount = 8, 3
 	var violation error
+	failureCount := 0
 	for range roundCount {
 		synctest.Test(t, func(t *testing.T) {
 			v, ctx := memvolume.Format(t, 8), t.Context()
@@ -151,10 +152,11 @@ func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 			}
 			if err := openFile(t, a, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite); err != nil {
 				require.ErrorIs(t, err, syscall.ENOSPC)
-				violation = err
+				violation, failureCount = err, failureCount+1
 			}
 		})
 	}
+	require.LessOrEqual(t, failureCount, maxFailureCount)
 	knownbug.ExpectIntermittentFailure(t, violation)
 }
 

@@ -74,13 +74,29 @@ func TestFirstWritesUseAPreallocationAfterASnapshotOfAFullVolume(t *testing.T) {
 	cluster, file := createPartlyWrittenPreallocation(t)
 	fillUnreservedSpace(t, cluster)
 	cluster.Run("snapshot", "create", "partial").RequireSuccess(t)
-	var err error
+	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+}
+
+func TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds(t *testing.T) {
+	t.Parallel()
+	cluster, file := createPartlyWrittenPreallocation(t)
+	for end := int64(meta.ChunkSize); end < preallocatedBytes; end += meta.ChunkSize {
+		testfs.WriteAt(t, file, end-1, "x")
+	}
+	require.NoError(t, file.Sync())
+	cluster.Run("snapshot", "create", "ends").RequireSuccess(t)
+	fillUnreservedSpace(t, cluster)
+	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+}
+
+// writeStartOfEachChunk returns the first ENOSPC, and requires that the earlier writes are saved.
+func writeStartOfEachChunk(t *testing.T, file *os.File) (err error) {
 	for offset := int64(0); offset < preallocatedBytes && err == nil; offset += meta.ChunkSize {
 		_, err = file.WriteAt([]byte("y"), offset)
 	}
 	require.NoError(t, file.Sync())
 	require.Contains(t, []error{nil, unix.ENOSPC}, errors.Unwrap(err))
-	knownbug.ExpectIntermittentFailure(t, err)
+	return err
 }
 
 func TestFallocateAcceptsManyDistantRanges(t *testing.T) {

@@ -48,8 +48,8 @@ func TestByteLimitBoundsConcurrentStoresToManyMappings(t *testing.T) {
 	require.LessOrEqual(t, storedBytes, int64(maxBytes))
 }
 
+// This test is not parallel, because the exec of another test's child closes the mapped file, which also publishes it.
 func TestLargeFallocatePublishesTheMappedStoresOfOtherNodes(t *testing.T) {
-	t.Parallel()
 	const mappedBytes, preallocatedBytes = 2 * testfs.MiB, 32 * testfs.MiB
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 64 * testfs.MiB})
 	mapped := testfs.OpenFile(t, cluster.GetMount(1, "mapped"), unix.O_RDWR|unix.O_CREAT)

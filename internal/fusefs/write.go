@@ -52,7 +52,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	}
 	// The wait for the lock lets a refresh replace the kernel's size, so the call is inspected before that.
 	size, isLocked := handle.GetLockedSize(ctx)
-	if !options.IsAppend && isLocked && !mayBeCut(ctx, in) {
+	if !options.IsAppend && isLocked && !mayBeCut(ctx, in, size == in.Offset) {
 		options.MayBeAppend = true
 		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
 			return err

@@ -83,13 +83,17 @@ func (s *Server) mayHaveAppendFlags(ctx context.Context, in *fuse.WriteIn, wasAt
 	return mayOverrideAppend(in, slices.Concat(s.listRingSubmissions(in.Pid, in.NodeId)...), readKernelSize)
 }
 
-// mayBeCut reports whether a WRITE is full, or can be a piece of a visible call with many buffers.
-func mayBeCut(ctx context.Context, in *fuse.WriteIn) bool {
+// mayBeCut reports whether a WRITE is full, or can be a piece of a call with many buffers. A call of unknown length
+// counts only with isAtEnd, where it can be an append.
+func mayBeCut(ctx context.Context, in *fuse.WriteIn, isAtEnd bool) bool {
 	if in.Size < minCutRequestBytes || int(in.Size) >= fullRequestBytes {
 		return in.Size >= minCutRequestBytes
 	}
 	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
-	return isKnown && countWriteBytes(call) > uint64(in.Size)
+	if length := countWriteBytes(call); isKnown && length != 0 {
+		return length > uint64(in.Size)
+	}
+	return isAtEnd
 }
 
 // isWriteCall reports whether the arguments of call describe its writes. io_uring can write at the end of any other call, and

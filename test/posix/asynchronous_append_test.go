@@ -20,50 +20,54 @@ import (
 // Each record is a line of one letter, from so many buffers that the kernel cuts it into several requests.
 func TestSeveralAppendsOfOneSubmissionStayWhole(t *testing.T) {
 	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	suite.RunOnAllMounts("O_APPEND", func(t *testing.T, directories []string) { checkSubmittedAppends(t, directories, unix.O_APPEND, 0) })
+	suite.RunOnAllMounts("RWF_APPEND", func(t *testing.T, directories []string) { checkSubmittedAppends(t, directories, 0, unix.RWF_APPEND) })
+}
+
+func checkSubmittedAppends(t *testing.T, directories []string, openFlags int, writeFlags uint32) {
 	const writerCount, submissionCount, recordsPerSubmission, maxBufferCount = 4, 40, 3, 900
-	testfs.NewSuite(t, 2).RunOnAllMounts("io_submit", func(t *testing.T, directories []string) {
-		testfs.WriteFile(t, directories[0]+"/f", "")
-		var files []*os.File
-		for index := range writerCount {
-			files = append(files, testfs.OpenFile(t, directories[index%2]+"/f", unix.O_WRONLY|unix.O_APPEND))
+	testfs.WriteFile(t, directories[0]+"/f", "")
+	var files []*os.File
+	for index := range writerCount {
+		files = append(files, testfs.OpenFile(t, directories[index%2]+"/f", unix.O_WRONLY|openFlags))
+	}
+	testfs.RunConcurrently(t, writerCount, func(index int) error {
+		random, letters := rand.New(rand.NewPCG(1, uint64(index))), testfs.GenerateBytes(1, 2)
+		letters[0], letters[1] = byte('a'+index), '\n'
+		vector, blocks := make([]unix.Iovec, maxBufferCount), make([]*aioControlBlock, recordsPerSubmission)
+		var pinner runtime.Pinner
+		defer pinner.Unpin()
+		pinner.Pin(&vector[0])
+		for position := range vector {
+			vector[position] = unix.Iovec{Base: &letters[(position+1)/len(vector)], Len: 1}
 		}
-		testfs.RunConcurrently(t, writerCount, func(index int) error {
-			random, letters := rand.New(rand.NewPCG(1, uint64(index))), testfs.GenerateBytes(1, 2)
-			letters[0], letters[1] = byte('a'+index), '\n'
-			vector, blocks := make([]unix.Iovec, maxBufferCount), make([]*aioControlBlock, recordsPerSubmission)
-			var pinner runtime.Pinner
-			defer pinner.Unpin()
-			pinner.Pin(&vector[0])
-			for position := range vector {
-				vector[position] = unix.Iovec{Base: &letters[(position+1)/len(vector)], Len: 1}
-			}
-			err := runWithAIOContext(recordsPerSubmission, func(aioContext uintptr) error {
-				for range submissionCount {
-					expectedBytes := 0
-					for position := range blocks {
-						const opVectorWrite = 8
-						record := vector[random.IntN(maxBufferCount*2/3):]
-						expectedBytes += len(record)
-						blocks[position] = &aioControlBlock{
-							opcode: opVectorWrite, descriptor: uint32(files[index].Fd()), buffer: uint64(uintptr(unsafe.Pointer(&record[0]))), length: uint64(len(record)),
-						}
-					}
-					if byteCount, err := submitControlBlocks(aioContext, blocks, nil); err != nil || byteCount != expectedBytes {
-						return errors.Join(err, fmt.Errorf("appended %d of %d bytes", byteCount, expectedBytes))
+		err := runWithAIOContext(recordsPerSubmission, func(aioContext uintptr) error {
+			for range submissionCount {
+				expectedBytes := 0
+				for position := range blocks {
+					const opVectorWrite = 8
+					record := vector[random.IntN(maxBufferCount*2/3):]
+					expectedBytes += len(record)
+					blocks[position] = &aioControlBlock{
+						flags: writeFlags, opcode: opVectorWrite, descriptor: uint32(files[index].Fd()), buffer: uint64(uintptr(unsafe.Pointer(&record[0]))), length: uint64(len(record)),
 					}
 				}
-				return nil
-			})
-			return errors.Join(err, files[index].Close())
+				if byteCount, err := submitControlBlocks(aioContext, blocks, nil); err != nil || byteCount != expectedBytes {
+					return errors.Join(err, fmt.Errorf("appended %d of %d bytes", byteCount, expectedBytes))
+				}
+			}
+			return nil
 		})
-		content, err := os.ReadFile(directories[0] + "/f")
-		require.NoError(t, err)
-		records := bytes.Fields(content)
-		require.Len(t, records, writerCount*submissionCount*recordsPerSubmission)
-		for index, record := range records {
-			require.Equal(t, len(record), bytes.Count(record, record[:1]), "bytes of the first writer in record %d", index)
-		}
+		return errors.Join(err, files[index].Close())
 	})
+	content, err := os.ReadFile(directories[0] + "/f")
+	require.NoError(t, err)
+	records := bytes.Fields(content)
+	require.Len(t, records, writerCount*submissionCount*recordsPerSubmission)
+	for index, record := range records {
+		require.Equal(t, len(record), bytes.Count(record, record[:1]), "bytes of the first writer in record %d", index)
+	}
 }
 
 // The node learns the end of an io_uring append from a probe of the kernel's lock, which it first tries through the

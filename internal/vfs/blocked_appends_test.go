@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -78,4 +79,42 @@ func TestSynchronousPieceOutlastsARefreshThatNeedsItsLock(t *testing.T) {
 			writer.Close()
 		})
 	}
+}
+
+// The kernel sends the first piece of an append at its own size, and a continuation at the end of its predecessor.
+func TestAppendAfterAPieceThatGaveUpItsLockIsNoContinuation(t *testing.T) {
+	t.Parallel()
+	for name, remoteDelay := range map[string]time.Duration{"remote append during the wait": 0, "remote append after the reply": time.Second} {
+		runWithSubscriptionFixture(t, name, func(f *subscriptionFixture) {
+			ctx, slow := f.t.Context(), &delayingKernel{}
+			_, err := startNodeWithKernel(f.t, f.volume, nil, slow).Open(ctx, f.inode, vfs.OpenOptions{})
+			require.NoError(f.t, err)
+			local, remote := f.openFile(f.reader, writeOnly), f.openFile(f.writer, writable)
+			slow.delay.Store(int64(2 * time.Second))
+			remoteErrors := make(chan error, 1)
+			go func() {
+				time.Sleep(100 * time.Millisecond)
+				_, err := remote.ReadPages(ctx, 0, make([]byte, 4096))
+				time.Sleep(remoteDelay * 3 / 2)
+				remoteErrors <- errors.Join(err, remote.Write(ctx, 0, []byte("remote"), vfs.WriteOptions{IsAppend: true}))
+			}()
+			options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength}}
+			require.NoError(f.t, local.Write(ctx, 0, []byte("first"), options))
+			time.Sleep(remoteDelay)
+			require.NoError(f.t, local.Write(ctx, max(uint64(len("first")), f.kernel.size.Load()), []byte("second"), options))
+			local.Close()
+			require.NoError(f.t, <-remoteErrors)
+		})
+	}
+}
+
+// delayingKernel has one slow refresh.
+type delayingKernel struct {
+	cachelessKernel
+	delay atomic.Int64
+}
+
+func (k *delayingKernel) RefreshAttributes(context.Context, uint32, *vfs.Attributes) bool {
+	time.Sleep(time.Duration(k.delay.Swap(0)))
+	return true
 }

@@ -177,10 +177,29 @@ func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 			return cmp.Or(h.getFailure(), err, s.raiseSizeAfterAppend(s.Lifetime, n))
 		}
 	}
+	defer s.endShortTimeout(n)
 	if isLaterPiece {
 		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
+}
+
+// endShortTimeout precedes the reply to a piece that may have given up the lock. The first piece of the caller's next call must not
+// look like an interrupted continuation. So the node holds the lock again, or the kernel has a size beyond nextOffset.
+func (s *session) endShortTimeout(n *inode) {
+	if pending := n.open.splitAppend.Load(); pending == nil || !pending.hasShortTimeout || s.lockExclusive(s.Lifetime, n, false) != nil {
+		return
+	}
+	pending := n.open.splitAppend.Load()
+	hasGrown := pending != nil && pending.isAppend && n.getWorkingRecord().Size > pending.size
+	if pending != nil && !hasGrown {
+		resumed := *pending
+		resumed.releaseCount, resumed.hasShortTimeout = n.releaseCount.Load(), false
+		n.open.splitAppend.CompareAndSwap(pending, &resumed)
+	}
+	if n.mutex.Unlock(); hasGrown {
+		_, _ = s.tryRefreshKernelCopy(s.Lifetime, n, 0, false) // After a failure, the next call can get EINTR.
+	}
 }
 
 // startFillWait counts a page fill as stalled from fillStallTimeout after the call until finish.

@@ -7,6 +7,8 @@
 - **Fix:** the first node reads the record without the publication. For the second cycle, a piece keeps the lock from others for only 1 s. If it does not fill its request, it then releases the lock, and still
   waits for the acknowledgement. A full piece keeps the lock, and leaves the wait to its successor.
 - **Tests:** `TestWriteOnlyOpenerAcknowledgesWhileItsAppendsWaitForTheLock`, `TestSynchronousPieceOutlastsARefreshThatNeedsItsLock`.
-- **Cost:** the second cycle stalls for 1 s. If another node then writes, an append from over 256 small buffers is short, and the caller's next append can fail with `EINTR`.
+- **Cost:** the second cycle stalls for 1 s. If another node then writes, an append from over 256 small buffers is short.
 - **Failed attempt:** full pieces also waited without a limit. That cycle then took 20 s and tore the record, in 2 of 2 rounds.
+  Releasing the lock alone made the next append of an `io_submit` batch look like an interrupted continuation, which gave `EINTR` in 11 of 12 rounds. So the node takes the lock again
+  before its reply, and raises the kernel's size if the file has grown (`TestAppendAfterAPieceThatGaveUpItsLockIsNoContinuation`).
 - **Open:** a call that ends with a full piece has no successor, so after that second it returns without the acknowledgement. `TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader` shows it.

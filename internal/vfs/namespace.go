@@ -172,6 +172,11 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		if err := t.requireNoBufferedAppends(n); err != nil {
 			return err
 		}
+		if len(t.tickets) == 0 {
+			if err := t.waitForSubscribers(n); err != nil {
+				return err
+			}
+		}
 		records, err := t.edit(n)
 		if err != nil {
 			return err
@@ -259,6 +264,8 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		if t.tickets[source.inode] == nil {
 			t.releaseTickets()
 			if err := s.publishBeforeChange(ctx, source.inode); err != nil {
+				return err
+			} else if err := t.waitForSubscribers(source.inode); err != nil {
 				return err
 			}
 		}

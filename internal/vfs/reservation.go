@@ -178,6 +178,10 @@ func (t *transaction) reserveScope(scope Scope) error {
 			return err
 		} else if err := t.requireNoBufferedAppends(inodes[0]); err != nil {
 			return err
+		} else if scope.Target.Name != "" { // This ends the wait of waitForSubscribers.
+			if err := t.session.notifySubscribers(t.ctx, inodes[0]); err != nil {
+				return err
+			}
 		}
 	}
 	var reservations errgroup.Group

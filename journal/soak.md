@@ -115,3 +115,16 @@ its median rose by two of them, which this run does not explain.
 
 Ten minutes on 4e6664d, with 16 faults, had ratios of 1.00 to 1.09 and a directory of 72 to 80 MiB from the first round. That run failed one check: it was too short to write
 ten times the disk's size.
+
+## One hour after the fixes
+
+4a4dbb3 passed `-soak.duration 62m -soak.rate 600`: 46 rounds, 92 faults and 30 GiB written, at a load average of 100 to 290 on 32 cores. These are the medians of each fifth:
+
+| Minutes | 1 to 12 | 13 to 24 | 25 to 37 | 38 to 49 | 50 to 62 | Second half |
+|---|---|---|---|---|---|---|
+| Node RSS, MiB | 129 | 131 | 132 | 135 | 135 | |
+| Replica RSS, MiB | 460 | 467 | 471 | 472 | 477 | |
+| Aged ÷ new, alternating: p50; p99 | 0.99; 1.11 | 0.93; 0.62 | 1.28; 1.31 | 1.01; 0.84 | 1.16; 1.60 | 1.11; 1.18 |
+| Aged ÷ new, concurrent: p50; p99 | 0.98; 1.03 | 1.17; 1.33 | 1.01; 1.08 | 1.00; 1.06 | 0.99; 0.94 | 0.99; 1.01 |
+
+The replica's median rose in each period, within the range of the run above; its last sample was 466 MiB. An earlier attempt ended after 5 minutes with a deadlock at a rejoin, which was then fixed.

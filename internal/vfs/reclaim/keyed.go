@@ -54,6 +54,11 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 	previous := record.Clone()
 	// A step that keeps the inode clears its type, so that it cannot be opened again.
 	record.Mode, record.Size = 0, 0
+	// The preallocation ends first, because a trim would change its count of unwritten blocks.
+	if record.Preallocation.HasSpilledRanges {
+		operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
+	}
+	record.Preallocation = meta.Preallocation{}
 	switch {
 	case gate.Exists():
 		operation.Delete(gate.Key)
@@ -67,9 +72,6 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 		operation.Delete(meta.ClassInode.Key(number))
 		operation.Delete(orphanKey.Key)
 		operation.Delete(meta.ClassCompactionOwner.Key(number))
-		if record.Preallocation.HasSpilledRanges {
-			operation.DeleteSpan(meta.ClassSpilledRange.GetSpan(number))
-		}
 		r.allocator.LogFreed(&operation, record.FirstExtentBlock)
 	}
 	if isDone {

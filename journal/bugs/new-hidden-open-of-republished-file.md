@@ -5,3 +5,5 @@
 - **Cause (from reading):** a lookup that may be the target of a rename gets a second node id, whose OPEN fails with ESTALE. The kernel's only retry can find the next file in the same state.
 - **Tests:** `TestRacesThatOutlastTheKernelsRetry` expects the failure.
 - **Failed attempt:** a lock probe of 100 ms in place of 20 for the retry. 2 of about 25,000 opens still failed.
+- **With `O_CREAT`:** `TestHiddenCallersUnderRandomFaults` showed it once, while another node renamed a file to the absent name. From reading, the lost create used up the retry.
+  Its checker reports an ESTALE as this bug only for a hidden caller's open that overlaps a rename or link to its name.

@@ -60,6 +60,7 @@ type cluster struct {
 	diskPath      string
 	hookDirectory string
 	workloads     history.WorkloadSet
+	hidesCallers  bool
 	// endpoints and connections reach the replicas directly.
 	endpoints   []string
 	connections []*grpc.ClientConn
@@ -107,6 +108,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		require.NoError(t, os.MkdirAll(mount, 0o755))
 		if options.namespaceOwner != 0 {
 			n.useNamespacesOf(options.namespaceOwner)
+			c.hidesCallers = true
 		}
 		c.nodes = append(c.nodes, n)
 	}

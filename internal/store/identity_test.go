@@ -24,14 +24,28 @@ func (replica *testReplica) waitForLogText(t *testing.T, expected string) {
 	harness.WaitUntil(t, replica.name+" logs: "+expected, func() bool { return strings.Contains(replica.process.ReadLog(), expected) })
 }
 
+// runMemberChange repeats `store member VERB ARGUMENT` while an election leaves its outcome unknown. A repetition also
+// succeeds if it fails because an earlier attempt has taken effect.
+func (cluster *testCluster) runMemberChange(verb, argument string) (result harness.Result) {
+	appliedText, isRetry := map[string]string{"add": "already exists", "remove": "0 members have"}[verb], false
+	harness.WaitUntil(cluster.t, "member "+verb+" has a known outcome", func() bool {
+		if result = cluster.runCommand("member", verb, argument); isRetry && strings.Contains(result.Stderr, appliedText) {
+			result.ExitCode = 0
+		}
+		isRetry = true
+		return !strings.Contains(result.Stderr, "code = Unavailable")
+	})
+	return result
+}
+
 // removeMember retries, because the removal is refused while the other members have not answered a heartbeat.
 func (cluster *testCluster) removeMember(name string) {
-	harness.WaitUntil(cluster.t, name+" is removed", func() bool { return cluster.runCommand("member", "remove", name).ExitCode == 0 })
+	harness.WaitUntil(cluster.t, name+" is removed", func() bool { return cluster.runMemberChange("remove", name).ExitCode == 0 })
 }
 
 // addMember starts replica as a new voter.
 func (cluster *testCluster) addMember(replica *testReplica) {
-	cluster.runCommand("member", "add", replica.proxy.address).RequireSuccess(cluster.t)
+	cluster.runMemberChange("add", replica.proxy.address).RequireSuccess(cluster.t)
 	cluster.startReplica(replica)
 	cluster.waitUntilHealthy(replica)
 }

@@ -213,9 +213,9 @@ func TestReplaceMembersOnline(t *testing.T) {
 		replacement := cluster.defineReplica()
 		cluster.startReplica(replacement)
 		replacement.waitForRecoveryReason(t, "is not a member")
-		cluster.runCommand("member", "add", replacement.proxy.address).RequireSuccess(t)
+		cluster.runMemberChange("add", replacement.proxy.address).RequireSuccess(t)
 		cluster.waitUntilHealthy(replacement)
-		cluster.runCommand("member", "remove", replaced.name).RequireSuccess(t)
+		cluster.runMemberChange("remove", replaced.name).RequireSuccess(t)
 		added = append(added, replacement)
 	}
 	leader.process.WaitForExit()

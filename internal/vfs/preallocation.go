@@ -39,9 +39,9 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		if err = s.spillPreallocatedRange(ctx, n); err != nil {
 			return err
 		} else if options.Releases {
-			err = s.punchHole(ctx, n, offset, end, &admitted)
+			err = s.punchHole(ctx, n, offset, end, options, &admitted)
 		} else if length > 0 {
-			err = s.preallocate(ctx, n, offset, end, options.Zeroes, &admitted)
+			err = s.preallocate(ctx, n, offset, end, options, &admitted)
 		}
 		if err != nil {
 			return err
@@ -94,7 +94,7 @@ func requireAdmitted(admitted *quota.Preallocation, owner meta.Owner, addedCount
 }
 
 // punchHole has the requirements of preallocate.
-func (s *session) punchHole(ctx context.Context, n *inode, offset, end uint64, admitted *quota.Preallocation) error {
+func (s *session) punchHole(ctx context.Context, n *inode, offset, end uint64, options AllocateOptions, admitted *quota.Preallocation) error {
 	b := s.getBuffer(n)
 	extentBlock, err := s.getCachedExtentBlock(ctx, n, end/meta.ExtentBlockSize)
 	if last := extentBlock.GetChunk(end / meta.ChunkSize); end%meta.ChunkSize > 0 && end%meta.ChunkSize < uint64(last.ValidLength) {
@@ -108,19 +108,19 @@ func (s *session) punchHole(ctx context.Context, n *inode, offset, end uint64, a
 	if err := b.ReleasePreallocation(ctx, meta.BlockRange{Start: firstChunk * meta.BlocksPerChunk, End: end / meta.ChunkSize * meta.BlocksPerChunk}); err != nil {
 		return err
 	}
-	return s.zeroRange(n, offset, min(end, b.Record.Size))
+	return s.zeroRange(n, offset, min(end, b.Record.Size), options.ClearsPrivileges)
 }
 
 // preallocate reserves the bytes from offset to end of a file without unpublished writes. If that takes more than
 // admitted, it raises that and returns errNotAdmitted. It requires the inode's mutex and the exclusive lock.
-func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64, zeroes bool, admitted *quota.Preallocation) error {
+func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64, options AllocateOptions, admitted *quota.Preallocation) error {
 	// A chunk stores all blocks up to its last written one.
 	blocks := meta.BlockRange{Start: offset / meta.ChunkSize * meta.BlocksPerChunk, End: meta.CountBlocks(int(end))}
 	b := s.getBuffer(n)
 	previous := b.Record.Preallocation
 	next, err := b.PlanPreallocation(ctx, blocks)
 	var zeroedCount uint64
-	if err == nil && zeroes { // These blocks become reserved, although a snapshot may keep them.
+	if err == nil && options.Zeroes { // These blocks become reserved, although a snapshot may keep them.
 		zeroedCount, err = b.CountStored(ctx, meta.BlockRanges{blocks})
 	}
 	if err == nil {
@@ -137,11 +137,11 @@ func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64,
 			return err
 		}
 	}
-	if b.Record.Preallocation = next; !zeroes {
+	if b.Record.Preallocation = next; !options.Zeroes {
 		return nil
 	}
 	zeroed := quota.Request{Owner: admitted.Owner, ReplacedBlocks: int64(zeroedCount)}
-	if err := s.zeroRange(n, offset, min(end, b.Record.Size)); err != nil || !s.quotas.NeedsConfirmation(zeroed) {
+	if err := s.zeroRange(n, offset, min(end, b.Record.Size), options.ClearsPrivileges); err != nil || !s.quotas.NeedsConfirmation(zeroed) {
 		return err
 	} else if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
 		return err

@@ -179,3 +179,56 @@ func TestUnalignedHolePunchFreesSpaceOnAFullVolume(t *testing.T) {
 		checkVolume(t, v)
 	})
 }
+
+func TestHolePunchThatASnapshotKeepsFromFreeingSpaceChangesNothing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const length = 8 * meta.ChunkSize
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		fs := startNode(t, v, nil)
+		handle, number := createFile(t, fs, "punched")
+		expected := bytes.Repeat([]byte("x"), 2*length)
+		require.NoError(t, handle.Write(ctx, 0, expected, synchronousWrite))
+		createSnapshot(t, v)
+		fillAllBlocks(t, fs, "filler")
+		require.ErrorIs(t, handle.Allocate(ctx, 100, length, holePunch), syscall.ENOSPC)
+		actual := make([]byte, len(expected))
+		_, err := openFile(t, fs, number, vfs.OpenOptions{}).Read(ctx, 0, actual)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), "the failed call has changed the content")
+		checkVolume(t, v)
+	})
+}
+
+func TestHolePunchThatFailsAfterAPublicationHasUpdatedTheAttributes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const lastChunkOffset = 100 * meta.ExtentBlockSize // One publication changes fewer extent blocks.
+		v, ctx := memvolume.Format(t, 16), t.Context()
+		fs := startNode(t, v, nil)
+		handle, number := createFile(t, fs, "punched")
+		for offset := uint64(0); offset < lastChunkOffset; offset += meta.ExtentBlockSize {
+			require.NoError(t, handle.Write(ctx, offset, []byte("x"), synchronousWrite))
+		}
+		require.NoError(t, handle.Write(ctx, lastChunkOffset, bytes.Repeat([]byte("x"), meta.ChunkSize), synchronousWrite))
+		before, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Mode: new(uint32(syscall.S_ISUID | 0o755))})
+		require.NoError(t, err)
+		require.NotZero(t, before.Mode&syscall.S_ISUID)
+		createSnapshot(t, v)
+		fillAllBlocks(t, fs, "filler")
+
+		options := holePunch
+		options.ClearsPrivileges = true
+		require.ErrorIs(t, handle.Allocate(ctx, 0, lastChunkOffset+100, options), syscall.ENOSPC)
+		firstByte := []byte{1}
+		_, err = openFile(t, fs, number, vfs.OpenOptions{}).Read(ctx, 0, firstByte)
+		require.NoError(t, err)
+		require.Equal(t, []byte{0}, firstByte)
+		after, err := fs.GetAttributes(ctx, number)
+		require.NoError(t, err)
+		require.Greater(t, after.ModifyTime, before.ModifyTime)
+		require.Greater(t, after.ChangeTime, before.ChangeTime)
+		require.Zero(t, after.Mode&syscall.S_ISUID)
+		checkVolume(t, v)
+	})
+}

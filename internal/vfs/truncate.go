@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/reclaim"
@@ -141,13 +142,16 @@ func (s *session) trimLinkedFile(ctx context.Context, number uint64) error {
 }
 
 // zeroRange requires the inode's mutex and the exclusive lock. It may publish in several steps, and adds no block.
-func (s *session) zeroRange(n *inode, offset, end uint64) error {
+// Each step has new timestamps, because a failure or a crash can make it the last.
+func (s *session) zeroRange(n *inode, offset, end uint64, clearsPrivileges bool) error {
 	if offset >= end {
 		return nil
 	}
 	ctx, record := s.Lifetime, n.record.Load().Clone()
+	var cutRuns []meta.Run // The next publication frees these.
 	return s.visitExtentBlocks(ctx, record, offset/meta.ExtentBlockSize, meta.CountExtentBlocks(end), func(extentBlockIndex uint64, extentBlock meta.ExtentBlock) (err error) {
 		b := s.getBuffer(n)
+		s.markModified(b.Record, clearsPrivileges)
 		for position, chunk := range extentBlock {
 			index := extentBlockIndex*meta.ChunksPerExtentBlock + uint64(position)
 			start := index * meta.ChunkSize
@@ -155,14 +159,18 @@ func (s *session) zeroRange(n *inode, offset, end uint64) error {
 			switch {
 			case from >= min(end, validEnd):
 			case end >= validEnd:
-				err = b.CutChunk(ctx, index, uint32(from-start))
+				if err = b.CutChunk(ctx, index, uint32(from-start)); from == start {
+					cutRuns = append(cutRuns, chunk.Runs...)
+				}
 			default:
-				if b.CountReplacingChunks() > 0 && errors.Is(s.allocator.WaitForSpace(ctx, chunk.CountBlocks(), s.Now()), syscall.ENOSPC) {
-					// The copy of this chunk needs the blocks of the earlier ones.
+				if needsCutRuns, err := s.needsRunsForCopy(ctx, chunk, cutRuns); err != nil {
+					return err
+				} else if needsCutRuns {
 					if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
 						return err
 					}
 					b = s.getBuffer(n)
+					s.markModified(b.Record, clearsPrivileges)
 				}
 				err = b.Write(ctx, from, make([]byte, end-from))
 			}
@@ -172,8 +180,21 @@ func (s *session) zeroRange(n *inode, offset, end uint64) error {
 		}
 		if b.IsFull() {
 			err = s.publish(n, keepLock, &kv.Operation{})
-			*record = *n.record.Load().Clone()
+			*record, cutRuns = *n.record.Load().Clone(), nil
 		}
 		return err
 	})
+}
+
+// needsRunsForCopy reports whether the volume lacks the blocks for a copy of chunk, and freeing runs would supply them.
+func (s *session) needsRunsForCopy(ctx context.Context, chunk meta.Chunk, runs []meta.Run) (bool, error) {
+	if len(runs) == 0 || !errors.Is(s.allocator.WaitForSpace(ctx, chunk.CountBlocks(), s.Now()), syscall.ENOSPC) {
+		return false, nil
+	}
+	heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, runs)
+	var blockCount uint64
+	for _, run := range runs {
+		blockCount += run.Count
+	}
+	return blockCount-heldCount >= chunk.CountBlocks(), err
 }

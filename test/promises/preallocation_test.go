@@ -89,6 +89,20 @@ func TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
 }
 
+func TestFirstWritesUseAPreallocationThatFollowsASnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 128 * testfs.MiB})
+	file := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
+	for offset := int64(writtenBlockOffset); offset < preallocatedBytes; offset += meta.ChunkSize {
+		testfs.WriteAt(t, file, offset, "x")
+	}
+	require.NoError(t, file.Sync())
+	cluster.Run("snapshot", "create", "unreserved").RequireSuccess(t)
+	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, preallocatedBytes))
+	fillUnreservedSpace(t, cluster)
+	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+}
+
 // writeStartOfEachChunk returns the first ENOSPC, and requires that the earlier writes are saved.
 func writeStartOfEachChunk(t *testing.T, file *os.File) (err error) {
 	for offset := int64(0); offset < preallocatedBytes && err == nil; offset += meta.ChunkSize {

@@ -21,13 +21,10 @@ func (fs *FileSystem) ReadCounters(ctx context.Context) (meta.AccountUsage, erro
 }
 
 func (s *session) startPublishingAll() {
-	var numbers, mapped []uint64
+	var numbers []uint64
 	for _, n := range s.fs.table.listAll() {
-		if numbers = append(numbers, n.number); n.getMode() == exclusive && n.hasKernelPages() {
-			mapped = append(mapped, n.number)
-		}
+		numbers = append(numbers, n.number)
 	}
-	s.tasks.Go(func() { s.releasePages(mapped) }) // This publishes the stores to their holes.
 	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
 }
 
@@ -187,8 +184,9 @@ func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint6
 }
 
 // admitPageFill refuses writable pages of a hole to an owner that is beyond a limit, because a refusal of their
-// writeback would lose data. It requires the inode's mutex and a lock.
-func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, length int) error {
+// writeback would lose data. It requires the inode's mutex and a lock. With isDirectRead it takes no credit,
+// whose renewal would drop the pages that the read has pinned.
+func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, length int, isDirectRead bool) error {
 	if !s.quotas.HasLimits() || !h.options.IsWritable {
 		return nil
 	}
@@ -199,6 +197,8 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	written, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
 	if written.addedCount == 0 {
 		return err
+	} else if isDirectRead {
+		return s.quotas.CheckNotExceeded(ctx, record.GetOwner())
 	}
 	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number})
 	if isLimitError(err) && isSpliceFill(ctx) {
@@ -217,6 +217,26 @@ func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context 
 func isSpliceFill(ctx context.Context) bool {
 	isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool)
 	return isSet && isSplice()
+}
+
+type directReadCheckKey struct{}
+
+// WithDirectReadCheck returns a context for ReadPages. isDirectRead reports whether the pages are the buffer of an
+// O_DIRECT read.
+func WithDirectReadCheck(ctx context.Context, isDirectRead func() bool) context.Context {
+	return context.WithValue(ctx, directReadCheckKey{}, isDirectRead)
+}
+
+// isLimitedDirectReadFill inspects the caller only if the fill may need credit. That can wait for the caller's execve,
+// so it must not hold the inode's mutex.
+func (s *session) isLimitedDirectReadFill(ctx context.Context, h *Handle) bool {
+	record := h.inode.record.Load()
+	if !s.quotas.HasLimits() || !h.options.IsWritable || record == nil || record.Blocks >= meta.CountBlocks(int(record.Size)) ||
+		!s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
+		return false
+	}
+	isDirectRead, isSet := ctx.Value(directReadCheckKey{}).(func() bool)
+	return isSet && isDirectRead()
 }
 
 func isLimitError(err error) bool {

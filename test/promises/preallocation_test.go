@@ -2,6 +2,7 @@ package promises
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -135,4 +136,25 @@ func TestFallocateAcceptsManyDistantRanges(t *testing.T) {
 	require.NoError(t, file.Sync())
 	require.EqualValues(t, rangeCount*length, testfs.GetDescriptorStat(t, file).Blocks*512)
 	cluster.Fsck()
+}
+
+func TestDescriptorIsReadableAfterARefusedHolePunch(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 64 * testfs.MiB})
+	testfs.WriteFile(t, cluster.GetMount(0, "punched"), testfs.GenerateBytes(1, testfs.MiB))
+	cluster.Run("snapshot", "create", "held").RequireSuccess(t)
+	for _, length := range []int{testfs.MiB, meta.ChunkSize / 2} {
+		filler := testfs.OpenFile(t, cluster.GetMount(0, fmt.Sprint("filler", length)), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC)
+		var err error
+		for data := make([]byte, length); err == nil; {
+			_, err = filler.Write(data)
+		}
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+	file := testfs.OpenFile(t, cluster.GetMount(0, "punched"), unix.O_RDWR)
+	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 100, testfs.MiB/2)
+	require.Contains(t, []error{nil, unix.ENOSPC}, err)
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	require.Contains(t, []error{nil, unix.ENOSPC}, errors.Unwrap(err))
+	knownbug.ExpectIntermittentFailure(t, err)
 }

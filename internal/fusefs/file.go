@@ -27,8 +27,6 @@ type openFile struct {
 	// isMapped means that a page fill has come from something other than a splice.
 	isMapped     atomic.Bool
 	splicedPages splicedPages
-	// directReader is the thread of the latest inspected fill if that was for an O_DIRECT read, or else 0.
-	directReader atomic.Uint32
 	// isExecuting is set before the reply to the OPEN.
 	isExecuting atomic.Bool
 }
@@ -75,9 +73,7 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		isSplice := func() bool { return isFillForSplice(ctx, handle, in.Pid) }
-		isDirectRead := func() bool { return isFillForDirectRead(ctx, handle, in.Pid) }
-		fillContext := vfs.WithDirectReadCheck(vfs.WithSpliceCheck(o.withFillAdmission(ctx, in), isSplice), isDirectRead)
-		length, err := handle.ReadPages(fillContext, in.Offset, buffer)
+		length, err := handle.ReadPages(vfs.WithSpliceCheck(o.withFillAdmission(ctx, in), isSplice), in.Offset, buffer)
 		o.server.expireSplicedPages(ctx, handle, in)
 		return length, toStatus(err)
 	}

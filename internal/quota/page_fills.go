@@ -10,27 +10,27 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// minFillCredit lets every faulting thread use its pages before the next release.
+// minFillCredit bounds the rate of writebacks, in blocks between two of them.
 const minFillCredit = 2048
 
-// maxFillPause covers a release that needs a kernel lock which a faulting thread holds.
+// maxFillPause covers a writeback that needs a kernel lock which a faulting thread holds.
 const maxFillPause = 10 * time.Second
 
-// ErrFillsPaused tells a fill to try again soon. It must not just wait, because the release may need its locked pages,
-// and only a further attempt tells the release that these are not valid.
+// ErrFillsPaused tells a fill to try again soon. It must not just wait, because it holds the inode's mutex, and only a
+// further attempt tells a recall that its locked pages are not valid.
 var ErrFillsPaused = errors.New("the credit for mapped holes is being renewed")
 
-// fillCredit bounds the pages of holes that the kernel can dirty for one owner. Stores are invisible, so when it is
-// used up, the node drops those pages, which publishes the dirty ones, and then reads the exact usage. Meanwhile fills
-// get ErrFillsPaused. Tracker.mutex guards it.
+// fillCredit bounds the pages of holes that the kernel gets for one owner between two reads of the exact usage. Stores are
+// invisible, so when it is used up, the node publishes the dirty pages before that read. Meanwhile fills get
+// ErrFillsPaused. A page that is still clean then stays writable without a request. Tracker.mutex guards it.
 type fillCredit struct {
 	balance int64
-	// inodes have had fills since the last release began.
-	inodes      map[uint64]struct{}
-	isReleasing bool
-	// pausedUntil is a boot time, and applies only if isReleasing.
+	// inodes have had fills since the last publication began.
+	inodes       map[uint64]struct{}
+	isPublishing bool
+	// pausedUntil is a boot time, and applies only if isPublishing.
 	pausedUntil time.Duration
-	// isRenewed means that the usage was read after the last release.
+	// isRenewed means that the usage was read after the last publication.
 	isRenewed bool
 }
 
@@ -80,21 +80,21 @@ func (t *Tracker) tryDebitFill(request Request) (isDebited bool, _ error) {
 
 // debitFill requires mutex.
 func (t *Tracker) debitFill(c *fillCredit, request Request) error {
-	if c.isReleasing && t.incarnation.Now() < c.pausedUntil {
+	if c.isPublishing && t.incarnation.Now() < c.pausedUntil {
 		return ErrFillsPaused
 	}
 	c.inodes[request.Inode] = struct{}{}
-	if c.balance -= request.Amount; c.balance > 0 || c.isReleasing {
+	if c.balance -= request.Amount; c.balance > 0 || c.isPublishing {
 		return nil
 	}
 	numbers := slices.Sorted(maps.Keys(c.inodes))
 	clear(c.inodes)
-	c.isReleasing, c.pausedUntil = true, t.incarnation.Now()+maxFillPause
+	c.isPublishing, c.pausedUntil = true, t.incarnation.Now()+maxFillPause
 	go func() {
-		t.publisher.ReleasePages(numbers)
+		t.publisher.PublishPages(numbers)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		c.isReleasing, c.isRenewed = false, false
+		c.isPublishing, c.isRenewed = false, false
 	}()
 	return nil
 }

@@ -19,8 +19,8 @@ type Publisher struct {
 	PublishInodes func(ctx context.Context, numbers []uint64)
 	// StartPublishingAll does not wait.
 	StartPublishingAll func()
-	// ReleasePages returns once the kernel has dropped the pages of the inodes, and the dirty ones are published.
-	ReleasePages func(numbers []uint64)
+	// PublishPages returns once the dirty pages of the inodes are written back and published.
+	PublishPages func(numbers []uint64)
 }
 
 // Tracker logs the usage changes of one incarnation, and admits its writes and creates. It is safe for concurrent use.

@@ -86,7 +86,7 @@ func (s *session) recallMappedWriter(ctx context.Context, n *inode, writer uint6
 	return nil
 }
 
-// publishOwnStores writes back this node's dirty pages, which only an invalidation can request from the kernel.
+// publishOwnStores writes back this node's dirty pages, and drops them, which alone proves that none is dirty.
 func (s *session) publishOwnStores(n *inode) error {
 	if !n.hasKernelPages() || n.getMode() != exclusive {
 		return nil

@@ -58,13 +58,13 @@ func (h *Handle) tryReadPages(ctx context.Context, offset uint64, destination []
 	if err != nil {
 		return 0, err
 	}
-	n, isDirectRead := h.inode, s.isLimitedDirectReadFill(ctx, h)
+	n := h.inode
 	pages, err := s.addKernelPages(ctx, n, pageset.Range{Offset: offset, Length: uint64(len(destination))}, isReadahead)
 	if err != nil {
 		return 0, err
 	}
 	defer s.startPageUse(pages)(pageUseTime)
-	if err := s.admitPageFill(ctx, h, offset, len(destination), isDirectRead); err != nil {
+	if err := s.admitPageFill(ctx, h, offset, len(destination)); err != nil {
 		n.mutex.Unlock()
 		return 0, err
 	}

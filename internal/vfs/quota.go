@@ -3,6 +3,8 @@ package vfs
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +28,7 @@ func (s *session) startPublishingAll() {
 		numbers = append(numbers, n.number)
 	}
 	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
+	s.tasks.Go(func() { s.publishPages(numbers) })
 }
 
 func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
@@ -43,19 +46,25 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 	_ = group.Wait() // A failure is reported to the file's writers.
 }
 
-func (s *session) releasePages(numbers []uint64) {
-	var group errgroup.Group
-	group.SetLimit(leaveConcurrency)
-	for _, number := range numbers {
-		if n := s.fs.table.find(number); n != nil && n.hasKernelPages() {
-			group.Go(func() error {
-				n := s.fs.table.acquire(number)
-				defer s.fs.table.release(n)
-				return s.releaseLock(n)
-			})
-		}
+// publishPages publishes the stores to the mappings of the inodes, so that they count in the usage. It must drop no page:
+// a read may have pinned one as its buffer, and would then succeed without changing the file.
+func (s *session) publishPages(numbers []uint64) {
+	mapped := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool {
+		n := s.fs.table.find(number)
+		return n == nil || n.getMode() != exclusive || !n.hasKernelPages()
+	})
+	if len(mapped) == 0 {
+		return
 	}
-	_ = group.Wait() // A failure is reported to the file's writers.
+	kernel := s.fs.config.Kernel
+	err := kernel.StartWriteback(s.Lifetime)
+	for index := 0; index < len(mapped) && err == nil; index++ {
+		err = kernel.WaitForWriteback(s.Lifetime, mapped[index])
+	}
+	if err != nil && s.Lifetime.Err() == nil {
+		slog.Warn("cannot write back mapped pages, so their stores count against limits later", "error", err)
+	}
+	s.publishInodes(s.Lifetime, mapped)
 }
 
 // compactCommittedAppends makes the appends that have committed so far count in the usage.
@@ -184,9 +193,8 @@ func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint6
 }
 
 // admitPageFill refuses writable pages of a hole to an owner that is beyond a limit, because a refusal of their
-// writeback would lose data. It requires the inode's mutex and a lock. With isDirectRead it takes no credit,
-// whose renewal would drop the pages that the read has pinned.
-func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, length int, isDirectRead bool) error {
+// writeback would lose data. It requires the inode's mutex and a lock.
+func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, length int) error {
 	if !s.quotas.HasLimits() || !h.options.IsWritable {
 		return nil
 	}
@@ -197,8 +205,6 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 	written, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
 	if written.addedCount == 0 {
 		return err
-	} else if isDirectRead {
-		return s.quotas.CheckNotExceeded(ctx, record.GetOwner())
 	}
 	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number})
 	if isLimitError(err) && isSpliceFill(ctx) {
@@ -217,26 +223,6 @@ func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context 
 func isSpliceFill(ctx context.Context) bool {
 	isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool)
 	return isSet && isSplice()
-}
-
-type directReadCheckKey struct{}
-
-// WithDirectReadCheck returns a context for ReadPages. isDirectRead reports whether the pages are the buffer of an
-// O_DIRECT read.
-func WithDirectReadCheck(ctx context.Context, isDirectRead func() bool) context.Context {
-	return context.WithValue(ctx, directReadCheckKey{}, isDirectRead)
-}
-
-// isLimitedDirectReadFill inspects the caller only if the fill may need credit. That can wait for the caller's execve,
-// so it must not hold the inode's mutex.
-func (s *session) isLimitedDirectReadFill(ctx context.Context, h *Handle) bool {
-	record := h.inode.record.Load()
-	if !s.quotas.HasLimits() || !h.options.IsWritable || record == nil || record.Blocks >= meta.CountBlocks(int(record.Size)) ||
-		!s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
-		return false
-	}
-	isDirectRead, isSet := ctx.Value(directReadCheckKey{}).(func() bool)
-	return isSet && isDirectRead()
 }
 
 func isLimitError(err error) bool {

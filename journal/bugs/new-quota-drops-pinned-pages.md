@@ -4,9 +4,12 @@
 - **Symptom.** After an `O_DIRECT` read from a local file into a mapping, pages kept their old content, although `msync` and `close` succeeded and nobody else used the file.
   5 of 51 files beside another node's large `fallocate`, and 27 of 29 sparse files under a quota that was never reached.
 - **Cause.** An announced preallocation and the renewal of the credit for mapped holes dropped the file's pages. The read had pinned them, and then filled pages that had left the page cache.
-- **Fix.** An announcement drops no pages any more. A fill whose caller is in an `O_DIRECT` read takes no credit, so it starts no drop. Then 0 of 35 and 0 of 30 files lost data.
-- **Test.** `TestLargeFallocateKeepsReadsIntoAMappingOfAnotherFile`, `TestDirectReadIntoASparseMappingUnderAQuota`.
-- **Cost.** Under a block limit, each writable fill of a sparse file inspects its caller. Two milder bugs return, whose tests are expected to fail: a `fallocate` does not count unsynced stores
-  (`TestLargeFallocatePublishesTheMappedStoresOfOtherNodes`), and an `O_DIRECT` read can pass a limit by its length (`TestByteLimitBoundsADirectReadIntoAMapping`).
-- **Open.** The renewal still loses a read by io_uring, `io_submit` or a hidden caller, one from another mount without `O_DIRECT`, and one into a file whose holes have also had ordinary faults.
-  A writeback cannot replace the drop, because the clean pages of holes stay writable without a request. `TestReadFromAnotherMountIntoASparseMappingUnderAQuota` is expected to fail.
+- **Fix.** Accounting drops no pages. `publishPages` has the kernel write the dirty ones back, with a `syncfs` of the node's own mount, and publishes them. That is what
+  the kernel's flusher does at any time, and the end of a read dirties its pages again.
+- **Test.** `TestReadFromAnotherMountIntoASparseMappingUnderAQuota`, `TestDirectReadIntoASparseMappingUnderAQuota`, `TestLargeFallocateKeepsReadsIntoAMappingOfAnotherFile`. For the bounds:
+  `TestByteLimitBoundsADirectReadIntoAMapping`, `TestLargeFallocatePublishesTheMappedStoresOfOtherNodes`. The tests of the bounds now seek before they read `st_blocks`, which counts mapped pages too.
+- **Failed attempt.** The first fix exempted the fills of an `O_DIRECT` read from the credit. The node cannot recognize the other reads: by io_uring, by a hidden caller, or from another mount.
+- **Cost.** Each renewal writes back all dirty pages of the mount. If one of those writebacks fails, the file's descriptors report it, but a later `syncfs` through a new descriptor does not.
+  A node that cannot open its mount point logs a warning, and counts the stores only after the kernel's own writeback.
+- **Open.** A clean page of a hole stays writable without a request, so stores to holes that were loaded earlier pass a limit, as in 0.4.0. On a full volume their writeback fails, which `msync` reports.
+  Only a drop or the refusal of loads could bound them. `TestByteLimitBoundsStoresToLoadedHoles` is expected to fail.

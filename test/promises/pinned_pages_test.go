@@ -3,7 +3,6 @@ package promises
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -54,7 +52,7 @@ func TestDirectReadIntoASparseMappingUnderAQuota(t *testing.T) {
 
 func TestReadFromAnotherMountIntoASparseMappingUnderAQuota(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, readIntoSparseMapping(t, 0))
+	require.NoError(t, readIntoSparseMapping(t, 0))
 }
 
 func TestByteLimitBoundsADirectReadIntoAMapping(t *testing.T) {
@@ -63,12 +61,7 @@ func TestByteLimitBoundsADirectReadIntoAMapping(t *testing.T) {
 	input, _, output := startPinnedRead(t, unix.O_DIRECT, "4MiB")
 	_, err := unix.Pread(int(input.Fd()), testfs.MapFile(t, output, pinnedReadBytes, unix.MAP_SHARED), 0)
 	require.Contains(t, []error{nil, unix.EFAULT}, err)
-	require.NoError(t, output.Sync())
-	var violation error
-	if storedBytes := testfs.GetDescriptorStat(t, output).Blocks * 512; storedBytes > maxBytes {
-		violation = fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxBytes)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.LessOrEqual(t, syncAndCountStoredBytes(t, output), int64(maxBytes))
 }
 
 func TestLargeFallocateKeepsReadsIntoAMappingOfAnotherFile(t *testing.T) {

@@ -14,9 +14,16 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
+
+// syncAndCountStoredBytes seeks first, because st_blocks also counts each mapped page until SEEK_HOLE has dropped it.
+func syncAndCountStoredBytes(t *testing.T, file *os.File) int64 {
+	require.NoError(t, file.Sync())
+	_, err := file.Seek(0, unix.SEEK_HOLE)
+	require.NoError(t, err)
+	return testfs.GetDescriptorStat(t, file).Blocks * 512
+}
 
 func TestByteLimitBoundsConcurrentStoresToManyMappings(t *testing.T) {
 	t.Parallel()
@@ -42,8 +49,7 @@ func TestByteLimitBoundsConcurrentStoresToManyMappings(t *testing.T) {
 	})
 	var storedBytes int64
 	for _, file := range files {
-		require.NoError(t, file.Sync())
-		storedBytes += testfs.GetDescriptorStat(t, file).Blocks * 512
+		storedBytes += syncAndCountStoredBytes(t, file)
 	}
 	require.LessOrEqual(t, storedBytes, int64(maxBytes))
 }
@@ -68,7 +74,7 @@ func TestLargeFallocatePublishesTheMappedStoresOfOtherNodes(t *testing.T) {
 		}
 		violation = fmt.Errorf("%d bytes are counted, expected %d", usage.Blocks*disk.BlockSize, mappedBytes+preallocatedBytes)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.NoError(t, violation)
 }
 
 func TestAppendsToChunksOfASnapshotLeaveTheReserve(t *testing.T) {

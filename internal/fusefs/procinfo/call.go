@@ -102,15 +102,6 @@ func (c Call) SetsProcessLock() bool {
 	return c.Number == unix.SYS_FCNTL && (command == unix.F_SETLK || command == unix.F_SETLKW)
 }
 
-// IsRead reports whether the call is a read, pread, readv, preadv or preadv2.
-func (c Call) IsRead() bool {
-	switch c.Number {
-	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
-		return true
-	}
-	return false
-}
-
 // IsSplice reports whether the call copies between two descriptors.
 func (c Call) IsSplice() bool {
 	return c.Number == unix.SYS_SENDFILE || c.Number == unix.SYS_SPLICE || c.Number == unix.SYS_COPY_FILE_RANGE

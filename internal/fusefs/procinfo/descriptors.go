@@ -17,11 +17,6 @@ func (r *Reader) ReadPosition(thread uint32, descriptor int) (position uint64, i
 	return r.readField(thread, fmt.Sprintf("fdinfo/%d", descriptor), "pos", "%d")
 }
 
-// ReadOpenFlags returns the access mode and status flags of a thread's descriptor.
-func (r *Reader) ReadOpenFlags(thread uint32, descriptor int) (flags uint64, isKnown bool) {
-	return r.readField(thread, fmt.Sprintf("fdinfo/%d", descriptor), "flags", "%o")
-}
-
 // ListDescriptors returns the open descriptors of thread, or nil if they are unknown.
 func (r *Reader) ListDescriptors(thread uint32) []int {
 	descriptors, _ := listDescriptors(r.getThreadPath(thread, "fd"))

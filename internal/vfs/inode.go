@@ -60,6 +60,8 @@ type inode struct {
 	// Guarded by mutex, and valid only while a lock is held.
 	extentBlocks map[uint64]meta.ExtentBlock
 	buffer       *writeback.Buffer
+	// isModifying means that buffer holds only the change of the call that has mutex, which returns any failure itself.
+	isModifying bool
 
 	appends appendBuffer
 

@@ -36,6 +36,8 @@ func (s *session) modifyContent(ctx context.Context, n *inode, content contentCh
 	if n.getMode() != exclusive {
 		return errGone
 	}
+	n.isModifying = true
+	defer func() { n.isModifying = false }()
 	if err := change(); err != nil {
 		if n.buffer != nil {
 			s.closeBuffer(n)

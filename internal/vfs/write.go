@@ -383,7 +383,7 @@ func (s *session) commitWriterState(n *inode, change func(*meta.Inode)) error {
 func (s *session) discardBuffer(n *inode, cause error) {
 	if n.buffer.HasWrites {
 		s.reportLostWrites(n, cause)
-	} else {
+	} else if !n.isModifying || !errors.Is(cause, syscall.ENOSPC) { // Other errors can leave the outcome unknown.
 		reportFailedPublication(n, cause)
 	}
 	s.closeBuffer(n)

@@ -155,6 +155,6 @@ func TestDescriptorIsReadableAfterARefusedHolePunch(t *testing.T) {
 	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 100, testfs.MiB/2)
 	require.Contains(t, []error{nil, unix.ENOSPC}, err)
 	_, err = file.ReadAt(make([]byte, 1), 0)
-	require.Contains(t, []error{nil, unix.ENOSPC}, errors.Unwrap(err))
-	knownbug.ExpectIntermittentFailure(t, err)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
 }

@@ -21,9 +21,18 @@ func (s *session) shrinkSharedAppend(ctx context.Context, n *inode, change Attri
 	}
 	err := s.transact(ctx, func(t *transaction) error {
 		t.ticketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive } // A page fill has ended shared append mode.
+
+		// Nobody recalls this node's own page lock.
+		if n.hasPageLock() {
+			if err := s.releaseLock(n); err != nil {
+				return err
+			}
+		}
 		records, err := t.edit(n)
 		if err != nil {
 			return err
+		} else if n.hasPageLock() {
+			return kv.ErrConflict
 		} else if !records[0].SharedAppend || change.getHandleFailure() != nil {
 			return errNoSharedAppend
 		}

@@ -71,6 +71,8 @@ type inode struct {
 
 	// refilledPages has the kernel pages that were filled while stalePagePasses was positive. mutex guards it.
 	refilledPages map[uint64]bool
+	// pageLock is set only while mode is unlocked. It is written under mutex.
+	pageLock atomic.Pointer[pageLock]
 	// kernelPages is set while the kernel may hold pages that were filled under the current lock. It is written under mutex.
 	kernelPages atomic.Pointer[kernelPages]
 	// fillMutex is held while a page fill takes the lock, and isLockingForFill is set if that is the exclusive one.
@@ -114,10 +116,14 @@ func (n *inode) hasUnpublishedWrites() bool {
 	return n.bufferedSince.Load() != 0 || n.appends.isPending.Load()
 }
 
-// getWorkingRecord returns the record including buffered changes. It requires mutex and a lock.
+// getWorkingRecord returns the record including buffered changes. It requires mutex and a lock, or for the size a page lock.
 func (n *inode) getWorkingRecord() *meta.Inode {
 	if n.buffer != nil {
 		return n.buffer.Record
+	} else if held := n.pageLock.Load(); held != nil {
+		record := n.record.Load().Clone()
+		record.Size = held.size
+		return record
 	}
 	return n.record.Load()
 }

@@ -30,10 +30,10 @@ var (
 	errLockHeld = errors.New("this node already holds the exclusive lock")
 )
 
-// setMode requires the inode's mutex. A change to unlocked drops everything cached.
+// setMode requires the inode's mutex. A change to unlocked drops everything cached. Each call ends a page lock.
 func (s *session) setMode(n *inode, mode lockMode) {
 	previous := lockMode(n.mode.Swap(uint32(mode)))
-	if mode != exclusive {
+	if n.pageLock.Store(nil); mode != exclusive {
 		n.hasCreationLock.Store(false)
 	}
 	switch {
@@ -53,7 +53,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 }
 
 func (s *session) isLockIdle(n *inode) bool {
-	if n.getMode() == unlocked || n.hasUnpublishedWrites() {
+	if (n.getMode() == unlocked && !n.hasPageLock()) || n.hasUnpublishedWrites() {
 		return false
 	}
 	if pages := n.kernelPages.Load(); pages != nil && pages.hasExpiredPages.Load() && n.getMode() == exclusive && pages.runningCallCount.Load() == 0 {
@@ -113,18 +113,24 @@ func (s *session) commitSharedLock(ctx context.Context, n *inode, ticket *lock.T
 			return errors.Join(errLockBusy, err)
 		}
 	}
-	var operation kv.Operation
-	meta.RequireUnchanged(&operation, record)
-	if ticket == nil {
-		lock.RequireNoWaiter(&operation, n.number)
-	} else {
-		ticket.Consume(&operation)
-	}
-	operation.Put(lock.GetSharedKey(n.number, s.ID), nil)
-	_, err := s.Committer.Commit(&operation)
+	err := s.commitSharedKey(record, ticket)
 	if err == nil {
 		s.setMode(n, shared)
 	}
+	return err
+}
+
+// commitSharedKey stores the key of a shared lock if record is current. ticket may be nil.
+func (s *session) commitSharedKey(record *meta.Inode, ticket *lock.Ticket) error {
+	var operation kv.Operation
+	meta.RequireUnchanged(&operation, record)
+	if ticket == nil {
+		lock.RequireNoWaiter(&operation, record.Number)
+	} else {
+		ticket.Consume(&operation)
+	}
+	operation.Put(lock.GetSharedKey(record.Number, s.ID), nil)
+	_, err := s.Committer.Commit(&operation)
 	return err
 }
 
@@ -225,7 +231,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if record.SharedAppend {
 			return t.requestEndOfSharedAppend(n)
 		}
-		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !record.HasExcessExtentBlocks() &&
+		startsSharedAppend = isForAppend && t.wasContested() && n.getMode() == unlocked && !n.hasPageLock() && !record.HasExcessExtentBlocks() &&
 			!hasPrivileges(record) && !isTooLargeToShare(record)
 		if startsSharedAppend {
 			record.SharedAppend = true
@@ -233,7 +239,7 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 			t.Put(meta.ClassCompactionOwner.Key(n.number), meta.EncodeNumber(s.ID))
 			return nil
 		}
-		if n.getMode() == shared {
+		if n.getMode() == shared || n.hasPageLock() {
 			t.Delete(lock.GetSharedKey(n.number, s.ID))
 		}
 		if n.isContested.Store(t.wasContested()); t.tickets[n] != nil {
@@ -326,7 +332,9 @@ func (s *session) releaseLockWith(n *inode, acknowledgement *kv.Operation) error
 	case shared:
 		operation.Delete(lock.GetSharedKey(n.number, s.ID))
 	case unlocked:
-		if acknowledgement == nil {
+		if n.hasPageLock() {
+			operation.Delete(lock.GetSharedKey(n.number, s.ID))
+		} else if acknowledgement == nil {
 			return nil
 		}
 	}

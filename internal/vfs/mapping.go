@@ -48,7 +48,11 @@ func (h *Handle) NoteExpiredPages() {
 
 // mayHaveDirtyPages requires mutex. A writable mapping keeps its handle open, and needs one that can also read.
 func (n *inode) mayHaveDirtyPages() bool {
-	return n.getMode() == exclusive && n.hasKernelPages() && n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && !h.options.IsWriteOnly })
+	return n.getMode() == exclusive && n.hasKernelPages() && n.allowsWritableMapping()
+}
+
+func (n *inode) allowsWritableMapping() bool {
+	return n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && !h.options.IsWriteOnly })
 }
 
 // tryReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock
@@ -73,6 +77,9 @@ func (h *Handle) tryReadPages(ctx context.Context, offset uint64, destination []
 	defer s.horizon.Release(hold)
 	n.noteRefill(offset, len(destination))
 	s.fs.markMapped(&n.open, n.getMode() == exclusive)
+	if n.hasPageLock() {
+		return s.readUnderPageLockAndUnlock(ctx, n, offset, destination)
+	}
 	needsRecovery := s.startSQLiteRecovery(n, pages, offset)
 	length, err := s.readCachedAndUnlock(ctx, h, offset, destination, nil)
 	if needsRecovery {
@@ -127,6 +134,11 @@ func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
 	}
 	defer n.fillMutex.Unlock()
 	defer s.fs.startFillWait()()
+	return s.lockOrTakePageLock(ctx, n, s.lockInModeOfHandles)
+}
+
+// lockInModeOfHandles returns with the inode's mutex and a lock held, which is exclusive if the file has a writer.
+func (s *session) lockInModeOfHandles(ctx context.Context, n *inode) error {
 	if n.open.countWriters() == 0 {
 		if err := s.lockShared(ctx, n); err != nil || (n.getMode() == shared && n.open.countWriters() == 0) {
 			return err
@@ -293,13 +305,13 @@ func (o *openState) hasIntactWriter() bool {
 
 // dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.
 func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
-	if n.getMode() != shared {
+	if n.getMode() != shared && !n.hasPageLock() {
 		return nil
 	}
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
 	}
-	hasReadOnlyPages := n.getMode() == shared && n.hasKernelPages()
+	hasReadOnlyPages := (n.getMode() == shared || n.hasPageLock()) && n.hasKernelPages()
 	n.mutex.Unlock()
 	if !hasReadOnlyPages {
 		return nil

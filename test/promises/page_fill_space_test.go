@@ -101,7 +101,7 @@ func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1, DiskSize: 16 * testfs.MiB})
 			fillVolumeWithSharedLog(t, cluster, recordBytes)
-			knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
+			require.NoError(t, compareSendfileWithRead(t, cluster.GetMount(2, "log")))
 		})
 	}
 }
@@ -136,8 +136,8 @@ func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(1, "saved")))
 }
 
-func TestSendfileReadsASharedLogWithADamagedLastChunk(t *testing.T) {
-	t.Parallel()
+// createDamagedSharedLog returns the content of "log" before an append that cannot be compacted.
+func createDamagedSharedLog(t *testing.T) (*harness.Cluster, []byte) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 64 * testfs.MiB})
 	path, content := cluster.GetMount(0, "log"), testfs.GenerateBytes(1, 2*testfs.MiB+100)
 	testfs.WriteFile(t, path, content)
@@ -152,13 +152,38 @@ func TestSendfileReadsASharedLogWithADamagedLastChunk(t *testing.T) {
 	appender.Run(newWriteCall([]byte("record\n"))) // It may report the damage.
 	appender.Run(closeCall)
 	writer.Require(closeCall)
+	return cluster, content
+}
 
-	file, sink := testfs.OpenFile(t, path, unix.O_RDONLY), testfs.OpenFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
+// sendFirstKiB requires that read(2) works, and returns an EIO from sendfile.
+func sendFirstKiB(t *testing.T, file *os.File, content []byte) error {
+	sink := testfs.OpenFile(t, t.TempDir()+"/copy", unix.O_RDWR|unix.O_CREAT)
 	_, err := file.ReadAt(make([]byte, testfs.KiB), 0)
 	require.NoError(t, err)
-	if _, err = unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, testfs.KiB); !errors.Is(err, unix.EIO) {
+	if _, err = unix.Sendfile(int(sink.Fd()), int(file.Fd()), new(int64), testfs.KiB); !errors.Is(err, unix.EIO) {
 		require.NoError(t, err)
 		testfs.RequireDescriptorContent(t, sink, content[:testfs.KiB])
 	}
-	knownbug.ExpectIntermittentFailure(t, err)
+	return err
+}
+
+func TestSendfileReadsASharedLogWithADamagedLastChunk(t *testing.T) {
+	t.Parallel()
+	cluster, content := createDamagedSharedLog(t)
+	file := testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDONLY)
+	require.NoError(t, sendFirstKiB(t, file, content))
+	mapping, actual := testfs.MapFile(t, file, testfs.MiB, unix.MAP_PRIVATE), make([]byte, testfs.KiB)
+	require.NoError(t, testfs.CopyInKernel(actual, mapping[:len(actual)]))
+	testfs.RequireBytes(t, content[:len(actual)], actual, "mapping")
+
+	require.NoError(t, os.Truncate(cluster.GetMount(1, "log"), 0))
+	testfs.WriteFile(t, cluster.GetMount(1, "log"), content[testfs.MiB:])
+	require.NoError(t, testfs.CopyInKernel(actual, mapping[:len(actual)]))
+	testfs.RequireBytes(t, content[testfs.MiB:][:len(actual)], actual, "mapping after the rewrite")
+}
+
+func TestSendfileReadsADamagedSharedLogThroughAWritableDescriptor(t *testing.T) {
+	t.Parallel()
+	cluster, content := createDamagedSharedLog(t)
+	knownbug.ExpectIntermittentFailure(t, sendFirstKiB(t, testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDWR), content))
 }

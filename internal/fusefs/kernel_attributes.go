@@ -137,6 +137,8 @@ type ownStat struct {
 	returned chan struct{}
 	// ignoredReply, if set, is the reply, which the kernel must not apply.
 	ignoredReply *vfs.Attributes
+	// isWritebackProbe means that the GETATTR is the permission check of probeWriteback.
+	isWritebackProbe bool
 }
 
 // ownStats is keyed by thread.
@@ -150,7 +152,7 @@ func refreshKernelCopy(ctx context.Context, path string) (kernelCopy, error) {
 func runOwnStat(ctx context.Context, path string, ignoredReply *vfs.Attributes) (kernelCopy, error) {
 	var reply kernelCopy
 	exit, err := runOnIsolatedThread(ctx, func() (err error) {
-		thread, stat := uint32(unix.Gettid()), &ownStat{path, make(chan struct{}), ignoredReply}
+		thread, stat := uint32(unix.Gettid()), &ownStat{path: path, returned: make(chan struct{}), ignoredReply: ignoredReply}
 		defer close(stat.returned)
 		ownStats.Set(thread, stat)
 		defer ownStats.Remove(thread, stat)

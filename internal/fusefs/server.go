@@ -128,7 +128,7 @@ func (s *Server) Serve() error {
 // Inspect implements transport.Handler.
 func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	header := r.GetHeader()
-	if s.tryAnswerProbe(r) || (header.Opcode == transport.OpPoll && s.tryAnswerPoll(transport.CastPrefix[pollRequest](r))) {
+	if s.tryAnswerProbe(r) || s.tryAnswerWritebackProbe(r) || (header.Opcode == transport.OpPoll && s.tryAnswerPoll(transport.CastPrefix[pollRequest](r))) {
 		return false
 	}
 	s.closes.noteRequest(r, &s.operations.files)

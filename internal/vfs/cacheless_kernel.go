@@ -18,3 +18,4 @@ func (CachelessKernel) OpenKernelSize(context.Context, uint32, uint64) KernelSiz
 func (CachelessKernel) WaitForCloses(context.Context, uint64) error                 { return nil }
 func (CachelessKernel) StartWriteback(context.Context) error                        { return nil }
 func (CachelessKernel) WaitForWriteback(context.Context, uint64) error              { return nil }
+func (CachelessKernel) WaitForSuspendedWriteback(context.Context, uint64) bool      { return true }

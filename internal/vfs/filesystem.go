@@ -61,6 +61,9 @@ type Kernel interface {
 	StartWriteback(ctx context.Context) error
 	// WaitForWriteback returns once WritePages has returned for all writeback of a file that the kernel has begun.
 	WaitForWriteback(ctx context.Context, inode uint64) error
+	// WaitForSuspendedWriteback also covers the pages that another call keeps in the kernel's queue. The caller must not be such a call.
+	// It reports false if it cannot see the queue, or after a timeout.
+	WaitForSuspendedWriteback(ctx context.Context, inode uint64) (isComplete bool)
 }
 
 // Config is the dependencies and limits of a FileSystem.

@@ -176,6 +176,16 @@ func (s *session) waitForPageUse(n *inode) {
 // lockInodeWithoutPages returns with the inode's mutex held and none of the pages of dropped in the
 // kernel. The lock is still held during the invalidation, so dirty pages are written back as usual.
 func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped pageset.Range) error {
+	return s.dropPagesAndLockInode(ctx, n, dropped, false)
+}
+
+// lockInodeWithoutAnyPages is lockInodeWithoutPages for the whole file, and also covers suspended writeback. A truncation, which
+// suspends it, must not call it.
+func (s *session) lockInodeWithoutAnyPages(n *inode) error {
+	return s.dropPagesAndLockInode(s.Lifetime, n, pageset.RangeFrom(0), true)
+}
+
+func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped pageset.Range, coversSuspendedWriteback bool) error {
 	if err := n.kernel.dropping.Lock(ctx); err != nil {
 		return err
 	}
@@ -190,15 +200,18 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 	}
 	defer pages.ResumeFills()
 	defer n.startTruncationWait()()
-	for {
+	for mayHaveLateWriteback := false; ; {
 		err := pages.Drop(ctx, dropped, func(r pageset.Range) {
 			s.fs.config.Kernel.InvalidatePages(n.number, r.Offset, r.Length)
 			s.hasDroppedPages.Store(true)
 		})
 		if err == nil && n.getMode() == exclusive {
 			err = s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
-			if isRelease := n.released.Load() != nil && dropped == pageset.RangeFrom(0); err == nil && isRelease && n.kernel.truncationAnswered.Load() != nil {
-				err = s.waitForSuspendedWriteback(ctx, n)
+			if err == nil && coversSuspendedWriteback {
+				if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
+					err = s.waitForSuspendedWriteback(ctx, n)
+				}
+				mayHaveLateWriteback = !s.fs.config.Kernel.WaitForSuspendedWriteback(ctx, n.number)
 			}
 		}
 		if err == nil {
@@ -209,6 +222,9 @@ func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped p
 		} else if pages.Overlaps(dropped) {
 			n.mutex.Unlock()
 			continue
+		}
+		if mayHaveLateWriteback {
+			s.rejectLateWriteback(n)
 		}
 		if dropped == pageset.RangeFrom(0) {
 			n.kernelPages.Store(nil)

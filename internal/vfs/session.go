@@ -239,6 +239,7 @@ func (s *session) dropInodeState(n *inode) {
 		// Page faults wait for the next session with their pages locked, so this cannot be awaited.
 		go func() {
 			s.fs.config.Kernel.InvalidatePages(n.number, 0, 0)
+			s.fs.drainWriteback(s.fs.lifetime, n.number)
 			n.stalePagePasses.Add(-1)
 		}()
 	}

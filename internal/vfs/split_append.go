@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -218,7 +217,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
 	for start, isProbing := s.Now(), false; ; {
-		if err := s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)); err != nil || !s.isAwaitingPiece(n) {
+		if err := s.lockInodeWithoutAnyPages(n); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
 		pending := n.open.splitAppend.Load()

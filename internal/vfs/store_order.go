@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
 
 // A database announces its writes to other files by stores to a mapped file that it has locked, and syncs neither.
@@ -98,7 +97,7 @@ func (s *session) writeBackLockedStores(n *inode, request meta.AdvisoryLock) {
 	if n.getMode() != exclusive || !n.hasKernelPages() || !n.open.hasExclusiveRange(request) {
 		return
 	}
-	if s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)) == nil { // A failure has ended the session, and with it the lock.
+	if s.lockInodeWithoutAnyPages(n) == nil { // A failure has ended the session, and with it the lock.
 		n.mutex.Unlock()
 	}
 }

@@ -1,9 +1,5 @@
 package vfs
 
-import (
-	"github.com/leasefs/leasefs/internal/vfs/pageset"
-)
-
 // The kernel serves cached pages without a request. A node that is cut off from the store learns of its fence only when it
 // returns, so it drops its pages as soon as its locks are no longer valid, which is seconds before they can pass on.
 
@@ -11,7 +7,7 @@ import (
 func (s *session) dropUnconfirmedPages(n *inode) {
 	if n.hasKernelPages() && s.Now() >= s.GetValidUntil() {
 		s.runInBackground(n, &n.kernel.isDroppingUnconfirmed, func() {
-			if s.lockInodeWithoutPages(s.Lifetime, n, pageset.RangeFrom(0)) == nil {
+			if s.lockInodeWithoutAnyPages(n) == nil {
 				n.mutex.Unlock()
 			}
 		})

@@ -6,4 +6,4 @@
 - **Fix** (`vfs/truncation_wait.go`): a release waits for a running truncation and its reply, and then for writeback again.
 - **Test:** `TestTruncationsBesideSharedAppendsAndStores` under `test/guest/go-test`, where it failed in its only run without the fix.
 - **Cost:** a recall of pages waits for a local truncation, for up to 1.1 s.
-- **Open:** with the fix, that test still fails in 1 of 15 runs on Linux 6.12, so CI does not run it there. On such a kernel it treats that loss, and no other error, as an expected failure. From reading, the loss remains possible after that timeout, and while the kernel has suspended writeback for a request that it has not sent yet. It always gives an error and a mark.
+- **Later:** with that fix the test still failed in 1 of 15 runs on Linux 6.12. After [the probe of the queue](new-late-writeback-beside-a-close.md) it passed 23 of 23, and it no longer accepts the loss.

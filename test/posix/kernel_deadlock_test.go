@@ -26,11 +26,6 @@ func repeatCall(roundCount int, call func(round int) error) error {
 // runBesideLoad runs task while each of steps is repeated on a goroutine of its own.
 func runBesideLoad(t *testing.T, task func() error, steps ...func() error) {
 	t.Helper()
-	require.NoError(t, tryBesideLoad(task, steps...))
-}
-
-// tryBesideLoad is runBesideLoad, but returns the first error.
-func tryBesideLoad(task func() error, steps ...func() error) error {
 	var isFinished atomic.Bool
 	var group errgroup.Group
 	for _, step := range steps {
@@ -45,7 +40,7 @@ func tryBesideLoad(task func() error, steps ...func() error) error {
 		defer isFinished.Store(true)
 		return task()
 	})
-	return group.Wait()
+	require.NoError(t, group.Wait())
 }
 
 func TestRequestsDoNotWaitForTheirOwnKernelLocks(t *testing.T) {

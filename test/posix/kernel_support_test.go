@@ -2,7 +2,6 @@ package posix
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,15 +21,4 @@ func skipWithoutWriteFlags(t *testing.T, flags int) {
 		t.Skip("RWF_NOAPPEND needs Linux 6.9")
 	}
 	require.NoError(t, err)
-}
-
-// cleansPagesBeforeWriteback reports whether FUSE writes back copies of pages, as it does before Linux 6.16.
-func cleansPagesBeforeWriteback(t *testing.T) bool {
-	t.Helper()
-	var name unix.Utsname
-	require.NoError(t, unix.Uname(&name))
-	var major, minor int
-	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	require.NoError(t, err)
-	return major == 6 && minor < 16
 }

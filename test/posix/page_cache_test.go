@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -245,18 +244,8 @@ func TestTruncationsBesideSharedAppendsAndStores(t *testing.T) {
 				})
 		}
 		truncator := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
-		err := tryBesideLoad(func() error { return repeatCall(30, func(int) error { return truncator.Truncate(1) }) }, steps...)
-		if (errors.Is(err, unix.EIO) || errors.Is(err, unix.EFAULT)) && cleansPagesBeforeWriteback(t) && hasRejectedLatePage(suite.Cluster) {
-			knownbug.ExpectIntermittentFailure(t, fmt.Errorf("a page was written back after the release of its lock: %w", err))
-			return
-		}
-		require.NoError(t, err)
+		runBesideLoad(t, func() error { return repeatCall(30, func(int) error { return truncator.Truncate(1) }) }, steps...)
 	})
-}
-
-func hasRejectedLatePage(cluster *harness.Cluster) bool {
-	const message = "a mapped page was filled under a lock that has been lost"
-	return cluster != nil && strings.Contains(cluster.GetNode(0).ReadLog()+cluster.GetNode(1).ReadLog(), message)
 }
 
 // After the reply, the kernel zeroes the punched range in its page cache, for which it waits for a running fill.

@@ -33,6 +33,8 @@ type Handler interface {
 
 // Device is the connection of a mount.
 type Device struct {
+	// CopiesPagesForWriteback means that the kernel counts a page as clean before its WRITE is answered.
+	CopiesPagesForWriteback bool
 	// Number is the st_dev of the mount's files.
 	Number     uint64
 	descriptor *rawio.Descriptor
@@ -62,7 +64,7 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 	}
 	d := &Device{descriptor: rawio.NewDescriptor(descriptor), result: make(chan error, 1)}
 	d.memory.limitBytes, d.memory.changed, d.workers.memory = memoryLimit, make(chan struct{}, 1), &d.memory
-	if err = answerInit(descriptor); err == nil {
+	if err = d.answerInit(descriptor); err == nil {
 		err = unix.SetNonblock(descriptor, true)
 	}
 	attachment, identifyErr := IdentifyAttachment(mountPoint)

@@ -12,6 +12,8 @@ import (
 const (
 	protocolMajor, protocolMinor = 7, 28
 	maxBackground                = 1024
+	// lastCopyingMinor is the protocol of Linux 6.15, the last kernel that copies pages for their writeback. No flag tells that.
+	lastCopyingMinor = 43
 
 	// capabilities lacks READDIRPLUS. Attributes in a listing would have zero timeouts, so the kernel could not use them.
 	// With ATOMIC_O_TRUNC, the kernel would set its size to 0 at a time after the OPEN that no request or lock reveals.
@@ -46,7 +48,7 @@ func checkMountReplacement() error {
 }
 
 // answerInit completes the handshake of a new connection, if the kernel offers all requiredCapabilities.
-func answerInit(descriptor int) error {
+func (d *Device) answerInit(descriptor int) error {
 	buffer := make([]byte, 8192) // FUSE_MIN_READ_BUFFER
 	if _, err := unix.Read(descriptor, buffer); err != nil {
 		return fmt.Errorf("read INIT from /dev/fuse: %w", err)
@@ -58,6 +60,7 @@ func answerInit(descriptor int) error {
 			return newKernelError(capability.description)
 		}
 	}
+	d.CopiesPagesForWriteback = in.Minor <= lastCopyingMinor
 	type initReply struct {
 		fuse.OutHeader
 		fuse.InitOut

@@ -1,0 +1,115 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A kernel that copies pages for their writeback keeps those copies in a queue of the file, which fsync, close, truncations and
+// direct transfers suspend (fuse_set_nowrite). Neither an invalidation nor a request reveals that queue. But a direct read
+// returns only when it has no page of the read's range (fuse_direct_io), so this process probes it with such reads.
+
+const (
+	// writebackProbeHandle is the file handle of all probes.
+	writebackProbeHandle = math.MaxUint64
+	// writebackProbeBytes is below the kernel's limit of one read.
+	writebackProbeBytes      = 1 << 30
+	firstWritebackProbeDelay = 2 * time.Millisecond
+	// writebackProbeTimeout ends a deadlock with the call that has suspended the queue.
+	writebackProbeTimeout = 5 * time.Second
+)
+
+// WaitForSuspendedWriteback implements vfs.Kernel. A probe that finds a page also waits for the kernel's lock of the file, whose
+// next holder can be waiting for the caller. Further probes therefore start beside it.
+func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64) (isComplete bool) {
+	if !s.device.CopiesPagesForWriteback {
+		return true
+	}
+	defer s.device.SuspendMemoryLimit()()
+	ctx, cancel := context.WithTimeout(ctx, writebackProbeTimeout)
+	defer cancel()
+	results := make(chan error)
+	for delay := firstWritebackProbeDelay; ; delay *= 2 {
+		go func() {
+			select {
+			case results <- s.probeWriteback(ctx, inode):
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case err := <-results:
+			if err != nil {
+				slog.Debug("cannot probe the kernel's writeback", "inode", inode, "error", err)
+			}
+			return err == nil
+		case <-ctx.Done():
+			return false
+		case <-time.After(delay):
+		}
+	}
+}
+
+// probeWriteback returns nil once the kernel has no writeback of inode.
+func (s *Server) probeWriteback(ctx context.Context, inode uint64) error {
+	path, release := s.findInodePath(ctx, 0, inode)
+	defer release()
+	if path == "" {
+		return errors.New("the kernel's inode is not reachable")
+	}
+	file := readKernelCopy(path)
+	stat := &ownStat{ignoredReply: &vfs.Attributes{Inode: inode, Mode: file.mode, Links: 1}, isWritebackProbe: true}
+	exit, err := runOnIsolatedThread(ctx, func() error {
+		thread := uint32(unix.Gettid())
+		ownStats.Set(thread, stat)
+		defer ownStats.Remove(thread, stat)
+		descriptor, err := unix.Open(path, unix.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		for offset := uint64(0); offset < file.size; {
+			// The null buffer ends the read before it sends a request. EIO and ENOSPC are from an earlier writeback, and are returned once.
+			switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, writebackProbeBytes, uintptr(offset), 0, 0); errno {
+			case unix.EFAULT:
+				offset += writebackProbeBytes
+			case unix.EIO, unix.ENOSPC:
+				if ctx.Err() != nil {
+					return errno
+				}
+			default:
+				return errno
+			}
+		}
+		return nil
+	})
+	exit()
+	return err
+}
+
+// tryAnswerWritebackProbe answers r if that opens or releases the descriptor of a probe, which vfs never sees.
+func (s *Server) tryAnswerWritebackProbe(r transport.Request) (isAnswered bool) {
+	header := r.GetHeader()
+	isProbe := func() bool {
+		stat := ownStats.Get(header.Pid)
+		return stat != nil && stat.isWritebackProbe
+	}
+	switch {
+	case header.Opcode == transport.OpOpen && isProbe():
+		sendReply(s, header.Unique, fuse.OK, fuse.OpenOut{Fh: writebackProbeHandle, OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH})
+	case header.Opcode == transport.OpGetXattr && isProbe(): // The kernel caches no ACL after this error, and root's open succeeds.
+		sendReply(s, header.Unique, fuse.EACCES, struct{}{})
+	case header.Opcode == transport.OpRelease && transport.CastPrefix[fuse.ReleaseIn](r).Fh == writebackProbeHandle:
+		sendReply(s, header.Unique, fuse.OK, struct{}{})
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,25 @@
+package vfs
+
+import "context"
+
+// Before Linux 6.16 the writeback of a page can arrive after its invalidation, and would then replace other nodes' newer data.
+
+// rejectLateWriteback requires mutex, and follows the drop of all pages if their writeback may be incomplete. WritePages accepts only
+// pages that are filled after the call, until the kernel has sent the others.
+func (s *session) rejectLateWriteback(n *inode) {
+	n.refilledPages = nil
+	n.stalePagePasses.Add(1)
+	go func() {
+		defer n.stalePagePasses.Add(-1)
+		s.fs.drainWriteback(s.fs.lifetime, n.number)
+	}()
+}
+
+// drainWriteback returns once the writeback that the kernel has queued has arrived. It waits for the kernel's lock of the
+// file, under which a call suspends that queue, so no request may wait for it.
+func (fs *FileSystem) drainWriteback(ctx context.Context, inode uint64) {
+	if kernel := fs.config.Kernel; !kernel.WaitForSuspendedWriteback(ctx, inode) {
+		kernel.ProbeInodeLock(ctx, 0, inode)
+		_ = kernel.WaitForWriteback(ctx, inode) // It fails only when the file system stops.
+	}
+}

@@ -1,0 +1,49 @@
+package vfs_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// suspendedKernel has writeback that stays suspended under its lock of a file until the test ends.
+type suspendedKernel struct {
+	cachelessKernel
+	resumed <-chan struct{}
+}
+
+func (suspendedKernel) WaitForSuspendedWriteback(context.Context, uint64) bool { return false }
+func (k suspendedKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
+	select {
+	case <-k.resumed:
+	case <-ctx.Done():
+	}
+}
+
+func TestLatePageIsRejectedUnderTheNextLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		local, remote := startNodeWithKernel(t, v, nil, suspendedKernel{resumed: ctx.Done()}), startNode(t, v, nil)
+		writer, inode := createFile(t, remote, "file")
+		require.NoError(t, writer.Write(ctx, 0, make([]byte, 2*4096), vfs.WriteOptions{IsSynchronous: true}))
+		mapped, latePage, otherPage := openFile(t, local, inode, writable), make([]byte, 4096), make([]byte, 4096)
+		_, err := mapped.ReadPages(ctx, 0, latePage)
+		require.NoError(t, err)
+
+		require.NoError(t, writer.Write(ctx, 0, []byte("remote"), vfs.WriteOptions{IsSynchronous: true}))
+		_, err = mapped.ReadPages(ctx, 4096, otherPage)
+		require.NoError(t, err)
+		require.NoError(t, mapped.WritePages(ctx, 4096, otherPage))
+		require.ErrorContains(t, mapped.WritePages(ctx, 0, latePage), "a lock that has been lost")
+
+		content := make([]byte, len("remote"))
+		_, err = openFile(t, local, inode, vfs.OpenOptions{}).Read(ctx, 0, content)
+		require.NoError(t, err)
+		require.Equal(t, "remote", string(content))
+	})
+}

@@ -2,10 +2,8 @@ package alloc
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
@@ -35,8 +33,6 @@ type Horizon struct {
 	incarnation *membership.Incarnation
 	// safeRevision is a result of ReadSafeRevision. Only publish uses it.
 	safeRevision int64
-	// refusalRevision is not before the last commit that a full store has refused, or 0 once all horizons have passed that.
-	refusalRevision atomic.Int64
 
 	mutex            sync.Mutex
 	holdCounts       map[Hold]int
@@ -106,25 +102,14 @@ func (h *Horizon) publish(ctx context.Context) error {
 	operation.Put(meta.ClassHorizon.Key(h.incarnation.ID), meta.EncodeNumber(uint64(horizon)))
 	h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision)
 	operation.AskForFormerHolders(0, math.MaxInt64) // It selects no lease.
-	revision, err := h.incarnation.Committer.Commit(&operation)
-	if errors.Is(err, kv.ErrStoreFull) {
-		h.refusalRevision.Store(math.MaxInt64)
-	} else if err == nil {
-		h.refusalRevision.CompareAndSwap(math.MaxInt64, revision)
-	}
-	if err != nil || (!operation.GetFormerHolders().HasAllMembers() && !h.FollowsFullStore()) {
+	if _, err := h.incarnation.Committer.Commit(&operation); err != nil || !operation.GetFormerHolders().HasAllMembers() {
 		return err
 	}
 	safeRevision, _, err := ReadSafeRevision(ctx, h.incarnation.Client)
 	h.safeRevision = max(h.safeRevision, safeRevision)
-	if h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision); h.safeRevision > h.refusalRevision.Load() {
-		h.refusalRevision.Store(0)
-	}
+	h.incarnation.Client.ReleaseLeases(int64(horizon), h.safeRevision)
 	return err
 }
-
-// FollowsFullStore reports whether some member may still have a hold from a time at which the store was full.
-func (h *Horizon) FollowsFullStore() bool { return h.refusalRevision.Load() != 0 }
 
 // ReadSafeRevision returns a revision that the horizon of each of memberCount members has passed.
 func ReadSafeRevision(ctx context.Context, client *kv.Client) (revision int64, memberCount int, err error) {

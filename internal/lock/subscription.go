@@ -12,6 +12,9 @@ import (
 	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
+// ErrUnsettledEpoch reports that an opener may lack its key. See meta.ClassSubscriptionEpoch.
+var ErrUnsettledEpoch = errors.New("the subscription epoch is absent or unsettled")
+
 // RequireNoOtherSubscriber adds the condition that no incarnation but subscriber, which may be 0, subscribes to inode.
 func RequireNoOtherSubscriber(operation *kv.Operation, inode, subscriber uint64) {
 	requireNoOtherKey(operation, meta.ClassSubscription.BuildSpan(operation, inode), inode, subscriber, GetSubscriptionKey)
@@ -51,12 +54,13 @@ func (m *Manager) PlanNotifications(operation *kv.Operation, inode uint64, recip
 // each member in formerHolders, unless it has lost its lease. It writes the notifications,
 // except for the subscribers in notified, for which this incarnation's last change has committed PlanNotifications,
 // and those whose key has the value version, unless that is nil.
+// Unless formerHolders has all members, it first returns ErrUnsettledEpoch if that applies.
 // An incarnation must make one call at a time for each inode.
 func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHolders readlease.Groups, notified []uint64, version []byte) ([]uint64, error) {
 	acknowledgements := m.addListener(getAcknowledgementTopic(inode, 0))
 	defer acknowledgements.close()
 	sent := notification{sender: m.incarnation, inode: inode, pending: notified}
-	queries := append(sent.listQueries(), kv.List(meta.ClassSubscription.Key(inode)))
+	queries := append(sent.listQueries(), kv.Get(meta.ClassSubscriptionEpoch.Key()), kv.List(meta.ClassSubscription.Key(inode)))
 	if formerHolders != 0 {
 		queries = append(queries, kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true})
 	}
@@ -65,7 +69,10 @@ func (m *Manager) NotifySubscribers(ctx context.Context, inode uint64, formerHol
 		return nil, err
 	}
 	sent.updatePending(snapshot.Results[:len(notified)])
-	listings := snapshot.Results[len(notified):]
+	epoch, listings := snapshot.Results[len(notified)].GetFirst(), snapshot.Results[len(notified)+1:]
+	if !formerHolders.HasAllMembers() && !meta.IsEpochSettled(epoch) {
+		return nil, ErrUnsettledEpoch
+	}
 	var subscribers, unnotified []uint64
 	for _, pair := range listings[0].Pairs {
 		if id := meta.GetKeyNumber(pair.Key, 1); id != m.incarnation.ID {

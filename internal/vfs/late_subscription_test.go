@@ -123,6 +123,52 @@ func TestChangeWaitsForAReaderWhoseSubscriptionAFullStoreRefused(t *testing.T) {
 	})
 }
 
+// The store refuses no commit of the writer.
+func TestChangeWaitsForAnOpenerThatABrieflyFullStoreRefused(t *testing.T) {
+	t.Parallel()
+	openAtFullStore := func(f *subscriptionFixture, options vfs.OpenOptions) *vfs.Handle {
+		time.Sleep(5100 * time.Millisecond) // A new store reports all members.
+		f.volume.Store.SetFull(true)
+		defer f.volume.Store.SetFull(false)
+		return f.openFile(f.reader, options)
+	}
+	runWithSubscriptionFixture(t, "appends", func(f *subscriptionFixture) {
+		for range 2 {
+			handle := openAtFullStore(f, vfs.OpenOptions{})
+			f.requireNoSubscription()
+			f.requireAppendReachesKernel()
+			handle.Close()
+		}
+	})
+	runWithSubscriptionFixture(t, "new writer and stalled reader", func(f *subscriptionFixture) {
+		openAtFullStore(f, vfs.OpenOptions{})
+		f.isReaderCutOff.Store(true)
+		time.AfterFunc(3*time.Second, func() { f.isReaderCutOff.Store(false) })
+		f.writer = startNode(f.t, f.volume, nil)
+		time.Sleep(2 * time.Second)
+		f.requireAppendReachesKernel()
+	})
+	runWithSubscriptionFixture(t, "owner of a write-only file", func(f *subscriptionFixture) {
+		_, err := f.writer.Link(f.t.Context(), f.inode, meta.RootInode, "link") // The opener then needs a pin.
+		require.NoError(f.t, err)
+		openAtFullStore(f, writeOnly)
+		_, err = f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{UID: new(uint32(7)), Mode: new(uint32(0o700))})
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, 0o700, f.kernel.mode.Load()&0o777)
+	})
+	runWithSubscriptionFixture(t, "no wait for other members after the close", func(f *subscriptionFixture) {
+		handle := openAtFullStore(f, vfs.OpenOptions{})
+		f.requireAppendReachesKernel()
+		handle.Close()
+		time.Sleep(3 * time.Second)
+		f.isReaderCutOff.Store(true)
+		defer f.isReaderCutOff.Store(false)
+		start := time.Now()
+		f.appendAndFlush(f.openFile(f.writer, writeOnly))
+		require.Less(f.t, time.Since(start), time.Second)
+	})
+}
+
 // The reader publishes its horizon on another lane.
 func TestLateSubscriptionKeepsItsLeaseUnreleased(t *testing.T) {
 	t.Parallel()

@@ -14,8 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// maxInlineWidth limits a commit with notifications. The read that checks them has two more queries.
-const maxInlineWidth = kv.MaxWidth - 2
+// maxInlineWidth limits a commit with notifications. The read that checks them has three more queries.
+const maxInlineWidth = kv.MaxWidth - 3
 
 // ErrNotificationPending reports an interrupted change that has taken effect, but may not have reached all kernels.
 var ErrNotificationPending = errors.New("the call was interrupted after its change, and before all other nodes had that")
@@ -138,13 +138,6 @@ func (n *inode) askForFormerHolders(operation *kv.Operation) {
 	}
 }
 
-func (s *session) getFormerHolders(operation *kv.Operation) readlease.Groups {
-	if s.horizon.FollowsFullStore() {
-		return readlease.AllGroups
-	}
-	return operation.GetFormerHolders()
-}
-
 // commitWithSubscribers commits a change of the size or permissions of a file that is expected to have subscribers.
 func (s *session) commitWithSubscribers(operation *kv.Operation, change inodeChange) (revision int64, err error) {
 	n := change.inode
@@ -154,7 +147,7 @@ func (s *session) commitWithSubscribers(operation *kv.Operation, change inodeCha
 		s.locks.PlanNotifications(operation, n.number, recipients)
 		if revision, err = s.Committer.Commit(operation); err == nil {
 			o.lastInline.Store(&inlineNotifications{s.ID, revision, recipients})
-			o.noteChange(change, revision, true, s.getFormerHolders(operation))
+			o.noteChange(change, revision, true, operation.GetFormerHolders())
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
@@ -183,8 +176,12 @@ func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []
 			operation.RequireEmpty(meta.ClassPin.BuildSpan(operation, change.inode.number))
 		}
 	}
+	testsSubscribers := operation.CountConditions() > conditionCount
+	if testsSubscribers {
+		meta.RequireSettledEpoch(operation)
+	}
 	revision, err = s.Committer.Commit(operation)
-	mayHaveSubscribers := operation.CountConditions() > conditionCount && errors.Is(err, kv.ErrConflict)
+	mayHaveSubscribers := testsSubscribers && errors.Is(err, kv.ErrConflict)
 	if mayHaveSubscribers {
 		operation.TruncateConditions(conditionCount)
 		revision, err = s.Committer.Commit(operation)
@@ -194,7 +191,7 @@ func (s *session) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	}
 	for _, change := range changes {
 		if n, changesOwner := change.inode, change.replacedOwnerRevision != 0; change.affectsKernels || changesOwner {
-			n.kernel.notifier.noteChange(change, revision, mayHaveSubscribers || (changesOwner && s.mayHaveUnpinnedOpener(n)), s.getFormerHolders(operation))
+			n.kernel.notifier.noteChange(change, revision, mayHaveSubscribers || (changesOwner && s.mayHaveUnpinnedOpener(n)), operation.GetFormerHolders())
 		}
 	}
 	return revision, nil
@@ -249,7 +246,7 @@ func (s *session) notifySubscribers(ctx context.Context, n *inode) error {
 		if record := n.record.Load(); record.Revision >= revision {
 			version = encodeKernelVersion(record)
 		}
-		subscribers, err := s.locks.NotifySubscribers(ctx, n.number, readlease.Groups(formerHolders), notified, version)
+		subscribers, err := s.notifyInEpoch(ctx, n, readlease.Groups(formerHolders), notified, version)
 		if o.knownSubscribers.Store(&subscribers); err != nil {
 			o.formerHolders.Or(formerHolders)
 		}

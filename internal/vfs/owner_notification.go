@@ -49,7 +49,11 @@ func (s *session) trackOwner(ctx context.Context, n *inode) error {
 		raiseTo(&n.kernel.owner.leaseRevision, leased.revision)
 	}
 	if !s.isNotifiable(n) && !s.deferPin(ctx, n) {
-		if err := s.becomeNotifiable(ctx, n); err != nil && !isGone(err) && !errors.Is(err, kv.ErrStoreFull) { // A full store admits no change.
+		err := s.becomeNotifiable(ctx, n)
+		if errors.Is(err, kv.ErrStoreFull) {
+			err = s.endSubscriptionEpoch(ctx, n)
+		}
+		if err != nil && !isGone(err) {
 			return err
 		}
 	}
@@ -101,8 +105,8 @@ func (s *session) deferPin(ctx context.Context, n *inode) bool {
 
 // pinIfDeferred precedes the release of the lock of deferPin, and this node's move of n, which a children lock may no longer cover.
 func (s *session) pinIfDeferred(n *inode) {
-	if n.kernel.owner.pinsWith.Load() != nil && !s.isNotifiable(n) {
-		_ = s.pin(s.Lifetime, n) // It fails only if n cannot change, or with the session.
+	if n.kernel.owner.pinsWith.Load() != nil && !s.isNotifiable(n) && errors.Is(s.pin(s.Lifetime, n), kv.ErrStoreFull) {
+		_ = s.endSubscriptionEpoch(s.Lifetime, n) // Like the pin, it otherwise fails only if n cannot change, or with the session.
 	}
 }
 

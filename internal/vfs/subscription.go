@@ -35,7 +35,9 @@ type subscription struct {
 	// hold keeps the store's record of the read lease under which the key is deferred. horizon is nil without one.
 	hold    alloc.Hold
 	horizon *alloc.Horizon
-	reuse   subscriptionReuse
+	// hasEndedEpoch means that endSubscriptionEpoch has succeeded under hold.
+	hasEndedEpoch bool
+	reuse         subscriptionReuse
 }
 
 // getState reports whether the file has a readable handle, and whether s has written its key.
@@ -116,7 +118,7 @@ func (u *subscription) holdLease(s *session, revision int64) bool {
 func (u *subscription) releaseLease() {
 	if u.horizon != nil {
 		u.horizon.Release(u.hold)
-		u.horizon = nil
+		u.horizon, u.hasEndedEpoch = nil, false
 	}
 }
 
@@ -211,8 +213,7 @@ func (s *session) subscribeAndRefresh(ctx context.Context, n *inode) error {
 	return s.refreshKernelCopy(ctx, n)
 }
 
-// subscribe writes the key if the file needs one. A full store is no error, because it admits no change either, and
-// afterwards all members are notified until their holds have ended.
+// subscribe writes the key if the file needs one. A full store is no error, because writers then notify all members.
 func (s *session) subscribe(ctx context.Context, n *inode) error {
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
@@ -232,14 +233,31 @@ func (s *session) subscribe(ctx context.Context, n *inode) error {
 		_, err = s.commitAndSubscribe(&unconditional, n)
 		n.kernel.mayBeStale.Store(true)
 	}
-	if u := &n.kernel.subscription; errors.Is(err, kv.ErrStoreFull) {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.holdLease(s, math.MaxInt64)
-		u.releaseIfClosed(n)
-		return nil
+	if errors.Is(err, kv.ErrStoreFull) {
+		return s.subscribeWithoutKey(ctx, n)
 	}
 	return err
+}
+
+// subscribeWithoutKey requires the inode's mutex. It has every member notified until the key is written or the file is closed.
+func (s *session) subscribeWithoutKey(ctx context.Context, n *inode) error {
+	u := &n.kernel.subscription
+	u.mutex.Lock()
+	u.hasEndedEpoch = u.hasEndedEpoch && u.horizon == s.horizon
+	isHeld := u.holdLease(s, math.MaxInt64)
+	u.releaseIfClosed(n)
+	isDone, hold := u.hasEndedEpoch || u.readerCount == 0, u.hold
+	if u.mutex.Unlock(); isDone {
+		return nil
+	} else if !isHeld {
+		return kv.ErrFenced
+	} else if err := s.endSubscriptionEpoch(ctx, n); err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.hasEndedEpoch = u.horizon == s.horizon && u.hold == hold
+	return nil
 }
 
 // commitAndSubscribe requires the inode's mutex. It commits an operation that does not change n, and after which n has no lock.

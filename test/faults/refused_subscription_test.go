@@ -2,8 +2,8 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/faults/proxy"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // The proxy stands for an etcd that is full only between two commits of the writer, and then for a slow retry of the reader.
@@ -25,7 +24,10 @@ func TestCloseWaitsForAReaderThatABrieflyFullStoreRefused(t *testing.T) {
 	writer, reader, name := c.nodes[0], c.nodes[1], newFileName()
 	require.NoError(t, os.WriteFile(writer.getPath(name), nil, 0o644))
 	time.Sleep(100 * time.Millisecond) // The RELEASE ends the creator's lock.
-	remove := reader.proxy.InterceptCommits(func(context.Context, *pb.TxnRequest, proxy.Sender) (*pb.TxnResponse, error) {
+	remove := reader.proxy.InterceptCommits(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if !slices.ContainsFunc(request.GetSuccess(), func(operation *pb.RequestOp) bool { return operation.GetRequestDeleteRange() == nil }) {
+			return send(ctx) // A full etcd accepts deletions, as TestFullEtcdAcceptsTheEndOfASubscriptionEpoch shows.
+		}
 		return nil, rpctypes.ErrGRPCNoSpace
 	})
 	descriptor, err := unix.Open(reader.getPath(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
@@ -41,9 +43,5 @@ func TestCloseWaitsForAReaderThatABrieflyFullStoreRefused(t *testing.T) {
 	remove()
 	require.NoError(t, change.wait())
 	require.NoError(t, unix.Close(descriptor))
-	var violation error
-	if size != 1 {
-		violation = fmt.Errorf("FIONREAD gave %d after another node's close of 1 byte", size)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.Equal(t, 1, size, "the result of FIONREAD after another node's close")
 }

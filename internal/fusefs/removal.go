@@ -32,7 +32,8 @@ type removal struct {
 func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r removal) error {
 	lookup := o.server.lookups.take(header.Pid)
 	o.server.lookups.hidden.noteLockHolder(r.targetNode)
-	c := retry.Change{Header: header, Scope: vfs.Scope{Source: vfs.Name(r.source), Target: vfs.Name(r.target)}, Directory: r.source.Parent}
+	scope := vfs.Scope{Source: vfs.Name(r.source), Target: vfs.Name(r.target), KeepsTarget: !r.hasVictim}
+	c := retry.Change{Header: header, Scope: scope, Directory: r.source.Parent}
 	if r.hasVictim {
 		c.Remove = r.apply
 	}

@@ -201,7 +201,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	} else if state := record.LostWrites.State; state != meta.NoLoss && (!state.IsWriterFailure() || !h.options.IsWritable) {
 		return newIncompleteFileError(record)
 	}
-	return nil
+	return s.propagateSize(ctx, h.inode)
 }
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.

@@ -171,6 +171,8 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		}
 		if err := t.requireNoBufferedAppends(n); err != nil {
 			return err
+		} else if err := t.waitForOtherWriters(n); err != nil {
+			return err
 		}
 		if len(t.tickets) == 0 {
 			if err := t.waitForSubscribers(n); err != nil {
@@ -201,7 +203,7 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 			meta.PutLink(&t.Operation, record.Parent, record.Name, record)
 			record.Parent, record.Name = 0, ""
 		}
-		if err := t.requireComplete(record); err != nil {
+		if err := cmp.Or(t.requireComplete(record), t.requireNoOtherWriter(record)); err != nil {
 			return err
 		}
 		record.Links++
@@ -253,8 +255,8 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		for _, b := range moved {
 			if b.fileType == syscall.S_IFDIR {
 				err = t.requireCompleteTree(b.inode.number)
-			} else {
-				err = t.requireNoBufferedAppends(b.inode)
+			} else if err = t.requireNoBufferedAppends(b.inode); err == nil {
+				err = t.waitForOtherWriters(b.inode)
 			}
 			if err != nil {
 				return err
@@ -263,10 +265,12 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		// Appends may queue behind a ticket. The attempt that led to a ticket has published the earlier ones.
 		if t.tickets[source.inode] == nil {
 			t.releaseTickets()
-			if err := s.publishBeforeChange(ctx, source.inode); err != nil {
-				return err
-			} else if err := t.waitForSubscribers(source.inode); err != nil {
-				return err
+			for _, b := range moved {
+				if err := s.publishBeforeChange(ctx, b.inode); err != nil {
+					return err
+				} else if err := t.waitForSubscribers(b.inode); err != nil {
+					return err
+				}
 			}
 		}
 		records, err := t.editBound(source, target)
@@ -278,7 +282,7 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 			return err
 		}
 		for _, record := range records[:len(moved)] {
-			if err := t.requireComplete(record); err != nil {
+			if err := cmp.Or(t.requireComplete(record), t.requireNoOtherWriter(record)); err != nil {
 				return err
 			}
 		}

@@ -1,19 +1,38 @@
 package vfs
 
-import "context"
+import (
+	"context"
+	"slices"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// A rename, link or fsync publishes a file that its writer still has open, and returns once all kernels have the size. If a recall
+// or the age of its buffer makes another node publish, that node notifies only in the background. So the caller's node sends its own
+// notifications, whenever the record or a meta.ClassOpenWriter key shows such a writer.
 
 // waitForSubscribers follows publishBeforeChange for a file that gets a new name, and requires that t has no ticket.
+func (t *transaction) waitForSubscribers(n *inode) error {
+	if !n.kernel.notifier.isDue() {
+		return nil
+	}
+	return t.waitUntilStall(func(ctx context.Context) error { return t.session.notifyAfterChange(ctx, n) })
+}
+
+// waitUntilStall runs a wait for subscribers, and requires that t has no ticket.
 //
 // A subscriber may need a directory's kernel lock to refresh its copy, and its own rename can hold that. So the change
 // waits only for its stall timeout, and then in Reserve. One without a stall policy does not wait.
-func (t *transaction) waitForSubscribers(n *inode) error {
-	for n.kernel.notifier.isDue() {
+func (t *transaction) waitUntilStall(waitForKernels func(context.Context) error) error {
+	for {
 		timeout, err := t.checkStall()
 		if timeout == 0 {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(t.ctx, timeout)
-		err = t.session.notifyAfterChange(ctx, n)
+		err = waitForKernels(ctx)
 		isStalled := err != nil && ctx.Err() != nil
 		if cancel(); !isStalled {
 			return err
@@ -21,5 +40,129 @@ func (t *transaction) waitForSubscribers(n *inode) error {
 			return t.ctx.Err()
 		}
 	}
+}
+
+// waitForOtherWriters follows requireNoBufferedAppends, and precedes the edit of a file that gets a new name. It reads
+// only in a fresh attempt, and once in a call. requireNoOtherWriter covers the other attempts.
+func (t *transaction) waitForOtherWriters(n *inode) error {
+	s, record := t.session, n.record.Load()
+	hasWriter := record != nil && s.hasOtherWriter(record)
+	switch {
+	case t.stallPolicy == nil || slices.Contains(t.awaitedWriters, n.number):
+		return nil
+	case !t.isFresh && hasWriter:
+		return kv.ErrConflict
+	case !t.isFresh || (record != nil && !hasWriter && !n.mayHaveUnnotifiedSize(record)):
+		return nil
+	}
+	isOpen, err := s.isOpenInOtherWriter(t.ctx, n)
+	if isOpen {
+		t.releaseTickets()
+		err = t.waitUntilStall(func(ctx context.Context) error { return s.notifyForOtherWriters(ctx, n) })
+	}
+	if err == nil {
+		t.awaitedWriters = append(t.awaitedWriters, n.number)
+	}
+	return err
+}
+
+// requireNoOtherWriter follows the edit of record, which gets a new name. A version that this node has committed needs no condition.
+func (t *transaction) requireNoOtherWriter(record *meta.Inode) error {
+	switch {
+	case t.stallPolicy == nil || slices.Contains(t.awaitedWriters, record.Number) || !t.acquire(record.Number).mayHaveUnnotifiedSize(record):
+	case t.isFresh || record.SharedAppend:
+		return kv.ErrConflict
+	default:
+		t.RequireEmpty(meta.ClassOpenWriter.BuildSpan(&t.Operation, record.Number))
+	}
 	return nil
+}
+
+// mayHaveUnnotifiedSize reports false if this node's own notifications cover the size in record.
+func (n *inode) mayHaveUnnotifiedSize(record *meta.Inode) bool {
+	return record.GetType() == syscall.S_IFREG && (record.SharedAppend || !n.kernel.notifier.isNotified(record))
+}
+
+func (s *session) hasOtherWriter(record *meta.Inode) bool {
+	return record.SharedAppend || (record.Writer != 0 && record.Writer != s.ID)
+}
+
+// isOpenInOtherWriter reports whether another node may have changed n through a descriptor that it has not closed.
+func (s *session) isOpenInOtherWriter(ctx context.Context, n *inode) (bool, error) {
+	snapshot, err := s.Client.Read(ctx, kv.Get(meta.ClassInode.Key(n.number)), kv.List(meta.ClassOpenWriter.Key(n.number)))
+	if err != nil {
+		return false, err
+	}
+	record, err := decodeLiveInode(snapshot.Results[0].GetFirst())
+	if isGone(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	s.fs.observe(n, record, snapshot.Revision)
+	isOtherKey := func(pair kv.Pair) bool { return meta.GetKeyNumber(pair.Key, 1) != s.ID }
+	return s.hasOtherWriter(record) || slices.ContainsFunc(snapshot.Results[1].Pairs, isOtherKey), nil
+}
+
+// propagateSize follows the publication of this node's writes, and waitForAppenders. It returns once all kernels have the size
+// from the writes that preceded those calls.
+func (s *session) propagateSize(ctx context.Context, n *inode) error {
+	if isOpen, err := s.isOpenInOtherWriter(ctx, n); err != nil {
+		return err
+	} else if isOpen {
+		return s.notifyForOtherWriters(ctx, n)
+	}
+	return s.notifySubscribers(ctx, n)
+}
+
+// notifyForOtherWriters recalls the writer of n, if any, and returns once all kernels have the size, including this node's.
+func (s *session) notifyForOtherWriters(ctx context.Context, n *inode) error {
+	if err := s.adoptNotification(ctx, n); isGone(err) {
+		return nil
+	} else if err != nil {
+		return err
+	} else if err := s.notifySubscribers(ctx, n); err != nil {
+		return err
+	} else if hasReader, _ := n.kernel.subscription.getState(s); !hasReader {
+		return nil
+	}
+	// The refresh can need a kernel lock of the caller, and ctx would not interrupt that wait.
+	return s.runDetached(ctx, n, func() error { return s.refreshKernelCopy(s.Lifetime, n) })
+}
+
+// runDetached returns the result of task, which continues after ctx has ended.
+func (s *session) runDetached(ctx context.Context, n *inode, task func() error) error {
+	done := make(chan error, 1)
+	s.fs.table.retain(n)
+	s.tasks.Go(func() {
+		defer s.fs.table.release(n)
+		done <- task()
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// adoptNotification makes a notification of the current version due, as if this node had committed that.
+func (s *session) adoptNotification(ctx context.Context, n *inode) error {
+	lockRecord := s.lockInode
+	if record := n.record.Load(); record.Writer != 0 && record.Writer != s.ID {
+		lockRecord = s.lockShared
+	}
+	if err := lockRecord(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	record := n.record.Load()
+	if !n.mayHaveUnnotifiedSize(record) {
+		return nil
+	}
+	_, err := s.commitChanges(&kv.Operation{}, inodeChange{inode: n, affectsKernels: true})
+	if err == nil {
+		n.kernel.notifier.markNotified(record)
+	}
+	return err
 }

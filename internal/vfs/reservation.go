@@ -139,6 +139,8 @@ type Name struct {
 type Scope struct {
 	Inode          uint64
 	Source, Target Name
+	// KeepsTarget means that the inode under Target, if any, gets a new name too.
+	KeepsTarget bool
 }
 
 // Reserve waits for the locks that a change of scope has to recall. It holds no ticket for the change, which
@@ -149,7 +151,7 @@ func (fs *FileSystem) Reserve(ctx context.Context, scope Scope) error {
 	if err != nil {
 		return err
 	}
-	for t := (&transaction{session: s, ctx: ctx, isFresh: true}); ; {
+	for t := (&transaction{session: s, ctx: ctx, isFresh: true, isReservation: true}); ; {
 		start := s.Now()
 		err := t.reserveScope(scope)
 		if t.releaseReferences(); err == nil && (s.Now()-start < scopeLifetime || t.attempt > 0) {
@@ -167,21 +169,17 @@ func (t *transaction) reserveScope(scope Scope) error {
 	if err != nil || len(inodes) == 0 {
 		return err
 	}
-	if scope.Source != scope.Target && inodes[0].record.Load().IsDirectory() {
-		if err := t.requireCompleteTree(inodes[0].number); errors.Is(err, ErrIncompleteFile) {
+	published := inodes[:1]
+	if scope.KeepsTarget && len(inodes) > 1 && inodes[1].record.Load() != nil { // A lock has no record.
+		published = inodes[:2]
+	} else if scope.Inode == 0 && scope.Source == scope.Target {
+		published = nil
+	}
+	for _, n := range published {
+		if err := t.publishForReservation(n, scope); errors.Is(err, ErrIncompleteFile) {
 			return nil // The rename reports it.
 		} else if err != nil {
 			return err
-		}
-	} else if scope.Inode != 0 || scope.Source != scope.Target {
-		if err := t.session.publishBeforeChange(t.ctx, inodes[0]); err != nil {
-			return err
-		} else if err := t.requireNoBufferedAppends(inodes[0]); err != nil {
-			return err
-		} else if scope.Target.Name != "" { // This ends the wait of waitForSubscribers.
-			if err := t.session.notifySubscribers(t.ctx, inodes[0]); err != nil {
-				return err
-			}
 		}
 	}
 	var reservations errgroup.Group
@@ -189,6 +187,18 @@ func (t *transaction) reserveScope(scope Scope) error {
 		reservations.Go(func() error { return t.session.locks.Reserve(t.ctx, n.number) })
 	}
 	return reservations.Wait()
+}
+
+// publishForReservation publishes n, or the files below it. If it gets a new name, that ends the wait of waitUntilStall.
+func (t *transaction) publishForReservation(n *inode, scope Scope) error {
+	if scope.Inode == 0 && n.record.Load().IsDirectory() {
+		return t.requireCompleteTree(n.number)
+	} else if err := t.session.publishBeforeChange(t.ctx, n); err != nil {
+		return err
+	} else if err := t.requireNoBufferedAppends(n); err != nil || scope.Target.Name == "" {
+		return err
+	}
+	return t.session.propagateSize(t.ctx, n)
 }
 
 // listLocks returns the inodes of scope, starting with the source, the children locks that can cover them,

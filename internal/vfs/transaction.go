@@ -75,6 +75,10 @@ type transaction struct {
 	yieldCount int
 	// awaitedAppends has the inodes for which waitForAppenders has succeeded during this call.
 	awaitedAppends []uint64
+	// awaitedWriters has those for which waitForOtherWriters has.
+	awaitedWriters []uint64
+	// isReservation means that the transaction belongs to Reserve, during which the kernel holds no lock.
+	isReservation bool
 	// checkedTrees has the results of checkTree during this call.
 	checkedTrees map[uint64]error
 	// compactionTarget must leave shared append mode before the next attempt.

@@ -43,7 +43,7 @@ func (t *transaction) requireCompleteTree(directory uint64) error {
 		if timeout > 0 {
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 		}
-		err = t.session.checkTree(ctx, directory)
+		err = t.session.checkTree(ctx, directory, timeout > 0 || t.isReservation) // See waitUntilStall.
 		isStalled := ctx.Err() != nil && t.ctx.Err() == nil
 		if cancel(); err == nil || errors.Is(err, ErrIncompleteFile) {
 			if t.checkedTrees == nil {
@@ -58,18 +58,18 @@ func (t *transaction) requireCompleteTree(directory uint64) error {
 }
 
 // checkTree returns once the writes that preceded the call are published for all files below directory, or with
-// ErrIncompleteFile.
-func (s *session) checkTree(ctx context.Context, directory uint64) error {
+// ErrIncompleteFile. With waitsForKernels, all kernels then have their sizes.
+func (s *session) checkTree(ctx context.Context, directory uint64, waitsForKernels bool) error {
 	files, ctx := errgroup.WithContext(ctx)
 	files.SetLimit(treeCheckConcurrency)
-	scan := treeScan{client: s.Client, hasAppender: map[uint64]bool{}, checkFile: func(number uint64) {
-		files.Go(func() error { return s.checkFileInTree(ctx, number) })
+	scan := treeScan{client: s.Client, hasWriterKey: map[uint64]bool{}, checkFile: func(number uint64) {
+		files.Go(func() error { return s.checkFileInTree(ctx, number, waitsForKernels) })
 	}}
 	scanErr := scan.readTree(ctx, directory)
 	return cmp.Or(files.Wait(), scanErr)
 }
 
-func (s *session) checkFileInTree(ctx context.Context, number uint64) error {
+func (s *session) checkFileInTree(ctx context.Context, number uint64, waitsForKernels bool) error {
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
 	if err := s.publishBeforeChange(ctx, n); err != nil {
@@ -80,15 +80,19 @@ func (s *session) checkFileInTree(ctx context.Context, number uint64) error {
 		return newIncompleteFileError(record)
 	} else if isGone(err) {
 		return nil
+	} else if err != nil || !waitsForKernels {
+		return err
 	}
-	return err
+	return s.propagateSize(ctx, n)
 }
 
 // treeScan calls checkFile for each file with a writer, an appender or a mark. It leaves corrupt records to fsck.
 type treeScan struct {
-	client      *kv.Client
-	checkFile   func(number uint64)
-	hasAppender map[uint64]bool
+	client    *kv.Client
+	checkFile func(number uint64)
+	// hasWriterKey has the files with a meta.ClassAppender or meta.ClassOpenWriter key at keyRevision.
+	hasWriterKey map[uint64]bool
+	keyRevision  int64
 	// pending is a stack of the queries that are not yet sent.
 	pending []kv.Query
 }
@@ -98,13 +102,14 @@ func (c *treeScan) addDirectory(number uint64) {
 }
 
 func (c *treeScan) readTree(ctx context.Context, root uint64) error {
-	c.pending = []kv.Query{kv.List(meta.ClassAppender.Key())}
+	c.pending = []kv.Query{kv.List(meta.ClassAppender.Key()), kv.List(meta.ClassOpenWriter.Key())}
 	for c.addDirectory(root); len(c.pending) > 0; {
 		queries := c.takeQueries()
 		snapshot, err := c.client.ReadAlone(ctx, queries...)
 		if err != nil {
 			return err
 		}
+		c.keyRevision = cmp.Or(c.keyRevision, snapshot.Revision)
 		for index, result := range snapshot.Results {
 			if result.More {
 				c.pending = append(c.pending, kv.Query{Span: queries[index].Span.After(result.Pairs[len(result.Pairs)-1].Key), Limit: laterPageEntries})
@@ -130,8 +135,8 @@ func (c *treeScan) takeQueries() []kv.Query {
 func (c *treeScan) visitPair(pair kv.Pair) {
 	var record *meta.Inode
 	switch meta.Class(pair.Key[:1]) {
-	case meta.ClassAppender:
-		c.hasAppender[meta.GetKeyNumber(pair.Key, 0)] = true
+	case meta.ClassAppender, meta.ClassOpenWriter:
+		c.hasWriterKey[meta.GetKeyNumber(pair.Key, 0)] = true
 	case meta.ClassInode:
 		record, _ = meta.DecodeInode(pair)
 	default:
@@ -142,7 +147,9 @@ func (c *treeScan) visitPair(pair kv.Pair) {
 			c.pending = append(c.pending, kv.Get(meta.ClassInode.Key(entry.Number)))
 		}
 	}
-	if record != nil && (record.Writer != 0 || record.LostWrites.State != meta.NoLoss || c.hasAppender[record.Number]) {
+	if record == nil || record.GetType() != syscall.S_IFREG {
+		return
+	} else if record.Writer != 0 || record.LostWrites.State != meta.NoLoss || c.hasWriterKey[record.Number] || record.Revision > c.keyRevision {
 		c.checkFile(record.Number)
 	}
 }

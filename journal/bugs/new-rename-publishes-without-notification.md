@@ -7,8 +7,21 @@
 - **Test:** `TestSendfileHasTheWritesThatANewNameHasPublished` failed before.
 - **Cost:** one round of notifications, if the file has unsynced writes and a reader on another node. If that reader is dead, the call waits for its fence.
 
+## The calls of other nodes, and the rename of a directory
+
+- **Cause:** a recall published the writes, and the writer's node notified only in its next maintenance pass.
+- **Fix:** the caller's node looks for another writer: in the record, and in the `v` keys, which outlast a recall. If it finds one, it recalls that, notifies the subscribers
+  and the former lease holders itself, and refreshes its own kernel. The store reports those holders to any node that asks. The rename of a directory does so for each such file below it.
+- **Test:** `TestSendfileHasTheWritesThatOtherCallsHavePublished` was expected to fail. It now covers five calls on three nodes, with and without an earlier recall.
+- **Cost:** none for a file whose size the caller's node has committed. Otherwise a rename or link has one more range condition, and one more read after a conflict.
+  The `fsync` of an unchanged descriptor has one more read. With another writer, the call takes a shared lock, a commit and a round of notifications.
+  On a node that has the file open for reading, a rename can reach its stall timeout of 50 ms.
+- **Rejected:** to notify before a recall releases the lock. A dead reader would then block the next writer.
+
 ## What remains
 
-`TestSendfileHasTheWritesThatOtherCallsHavePublished` shows the calls of other nodes and the rename of a directory. No fix for them was completed.
-Another node would have to recall the writer and then notify all members, because only the writer learns who has deferred a subscription.
 A hidden caller's change has no retry in which to wait, and a wait under the directory's lock can deadlock with a subscriber's own rename.
+`TestSendfileHasTheWritesThatAHiddenRenameHasPublished` shows that.
+
+From reading: between the commit of the writer's `close` and its return, nothing in the store shows the writer, so another node's call does not wait.
+A `v` key for that time would cost each close a further commit.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -45,17 +46,43 @@ func TestSendfileHasTheWritesThatANewNameHasPublished(t *testing.T) {
 func TestSendfileHasTheWritesThatOtherCallsHavePublished(t *testing.T) {
 	t.Parallel()
 	suite := testfs.NewSuite(t, 3)
-	suite.RunOnAllMounts("rename by another node", func(t *testing.T, directories []string) {
-		knownbug.ExpectIntermittentFailure(t, checkPublication(t, directories[0], directories[1], func(directory string) error {
-			return os.Rename(directories[2]+directory+"/file", directories[2]+directory+"/new")
-		}))
-	})
-	suite.RunOnAllMounts("fsync by another node", func(t *testing.T, directories []string) {
-		knownbug.ExpectIntermittentFailure(t, checkPublication(t, directories[0], directories[1], func(directory string) error {
-			return testfs.OpenFile(t, directories[2]+directory+"/file", unix.O_RDONLY).Sync()
-		}))
-	})
-	suite.Run("rename of the directory", func(t *testing.T, a, b string) {
-		knownbug.ExpectIntermittentFailure(t, checkPublication(t, a, b, func(directory string) error { return os.Rename(a+directory, a+directory+".new") }))
+	for name, publish := range map[string]func(t *testing.T, directory string) error{
+		"rename": func(_ *testing.T, directory string) error { return os.Rename(directory+"/file", directory+"/new") },
+		"link":   func(_ *testing.T, directory string) error { return os.Link(directory+"/file", directory+"/new") },
+		"exchange": func(t *testing.T, directory string) error {
+			testfs.WriteFile(t, directory+"/other", "")
+			return unix.Renameat2(unix.AT_FDCWD, directory+"/other", unix.AT_FDCWD, directory+"/file", unix.RENAME_EXCHANGE)
+		},
+		"fsync": func(t *testing.T, directory string) error {
+			return testfs.OpenFile(t, directory+"/file", unix.O_RDONLY).Sync()
+		},
+		"rename of the directory": func(_ *testing.T, directory string) error { return os.Rename(directory, directory+".new") },
+	} {
+		for index, node := range []string{"the writer's node", "the reader's node", "a third node"} {
+			for _, isRecalled := range []bool{false, true} {
+				suite.RunOnAllMounts(fmt.Sprintf("%s by %s, recalled %t", name, node, isRecalled), func(t *testing.T, mounts []string) {
+					require.NoError(t, checkPublication(t, mounts[0], mounts[1], func(directory string) error {
+						if isRecalled { // This publishes the writes, and changes nothing of which kernels are notified.
+							require.NoError(t, os.Chtimes(mounts[2]+directory+"/file", time.Unix(1, 0), time.Time{}))
+						}
+						return publish(t, mounts[index]+directory)
+					}))
+				})
+			}
+		}
+	}
+}
+
+func TestSendfileHasTheWritesThatAHiddenRenameHasPublished(t *testing.T) {
+	t.Parallel()
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.Run("rename", func(t *testing.T, a, b string) {
+			violation := checkPublication(t, a, b, func(directory string) error { return os.Rename(a+directory+"/file", a+directory+"/new") })
+			if suite.HidesCallers {
+				knownbug.ExpectIntermittentFailure(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
 	})
 }

@@ -60,6 +60,45 @@ func TestDeathMarksOnlyAFileWithBufferedWrites(t *testing.T) {
 	}
 }
 
+// The node dies before the kernel's RELEASE, which Handle.Close serves.
+func TestDeathMarksNoFileThatWasClosedOrSyncedWithoutAWrite(t *testing.T) {
+	t.Parallel()
+	flush := func(t *testing.T, _ *vfs.FileSystem, h *vfs.Handle) { require.NoError(t, h.Flush(t.Context(), 0)) }
+	for name, testCase := range map[string]struct {
+		afterCreate func(t *testing.T, fs *vfs.FileSystem, handle *vfs.Handle)
+		expected    error
+	}{
+		"closed": {flush, nil},
+		"synced": {func(t *testing.T, _ *vfs.FileSystem, h *vfs.Handle) { require.NoError(t, h.Sync(t.Context())) }, nil},
+		"closed after an allocation": {func(t *testing.T, fs *vfs.FileSystem, h *vfs.Handle) {
+			require.NoError(t, h.Allocate(t.Context(), 0, 4096, vfs.AllocateOptions{}))
+			flush(t, fs, h)
+		}, nil},
+		"closed beside another writer": {func(t *testing.T, fs *vfs.FileSystem, h *vfs.Handle) {
+			inode, _ := h.Identify()
+			_, err := fs.Open(t.Context(), inode, writeOnly)
+			require.NoError(t, err)
+			flush(t, fs, h)
+		}, nil},
+		"written through a duplicate": {func(t *testing.T, fs *vfs.FileSystem, h *vfs.Handle) {
+			flush(t, fs, h)
+			writeByte(t, h, false)
+		}, vfs.ErrIncompleteFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				renamer := startNode(t, v, nil)
+				writer, partition := startPartitionableNode(t, v)
+				handle, _ := createFile(t, writer, "log")
+				testCase.afterCreate(t, writer, handle)
+				partition()
+				require.ErrorIs(t, renameLog(t, renamer), testCase.expected)
+			})
+		})
+	}
+}
+
 func TestFenceKeepsAWriteOnlyHandleWhoseFileHasPages(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -134,6 +134,10 @@ func (h *Handle) Sync(ctx context.Context) error {
 		return h.syncChanges(ctx)
 	} else if err := h.publishWrites(ctx); err != nil {
 		return err
+	} else if h.options.IsWritable { // It may have created the file.
+		if err := h.fs.session.Load().markWriterClean(ctx, h.inode, keepLock); err != nil {
+			return err
+		}
 	}
 	return h.checkOtherWriters(ctx)
 }
@@ -147,7 +151,10 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // handle is writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.isUnflushed.Store(false); h.options.IsWritable {
-		err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1))
+		release := h.inode.dropLockIf(h.inode.open.countWriters() == 1)
+		if err = h.syncInterruptibly(ctx, release); err == nil {
+			err = h.fs.session.Load().markWriterClean(ctx, h.inode, release)
+		}
 	}
 	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())
 }

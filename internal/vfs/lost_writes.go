@@ -103,22 +103,29 @@ func (s *session) admitBufferedWrite(n *inode) error {
 	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = false })
 }
 
-// markWriterClean follows a Sync, which may have had no write to publish.
-func (s *session) markWriterClean(ctx context.Context, n *inode) error {
+// markWriterClean follows a Sync or Flush, which may have had no write to publish. With release, it ends the lock instead if it can.
+// It fails only with ctx, because the changes are saved. After another failure, a crash marks the file.
+func (s *session) markWriterClean(ctx context.Context, n *inode, release lockRelease) error {
 	isDue := func() bool {
 		record := n.record.Load()
 		return n.getMode() == exclusive && !record.WriterIsClean && !record.WriterHasPages && !n.hasUnpublishedWrites() && n.unstoredOutcome.Load() == nil
 	}
 	if !isDue() {
 		return nil
-	} else if err := s.lockInode(ctx, n); err != nil {
-		return err
 	}
-	defer n.mutex.Unlock()
-	if !isDue() {
+	return s.runDetached(ctx, n, func() error {
+		if s.lockInode(s.Lifetime, n) != nil {
+			return nil
+		}
+		defer n.mutex.Unlock()
+		if isDue() && release == dropLock {
+			_ = s.publishBuffer(n, release)
+		}
+		if isDue() {
+			_ = s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true })
+		}
 		return nil
-	}
-	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true })
+	})
 }
 
 // storeOutcome commits n.unstoredOutcome. After a failure, maintainInodes calls it again.
@@ -169,8 +176,7 @@ func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_ = h.fs.session.Load().markWriterClean(ctx, h.inode) // The changes are saved. After a failure, a crash marks the file.
-	return nil
+	return h.fs.session.Load().markWriterClean(ctx, h.inode, keepLock)
 }
 
 // takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.

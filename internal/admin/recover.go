@@ -31,6 +31,11 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 		return err
 	}
 	defer offline.Close(ctx)
+	// Each member of the backup has a tombstone, also if an earlier command has fenced it, because only a mounted node removes one.
+	tombstones := config.Client.Scan(ctx, meta.ClassTombstone.GetSpan())
+	if offline.Volume.RecoveredIncarnations, err = meta.AddIncarnations(offline.Volume.RecoveredIncarnations, tombstones); err != nil {
+		return err
+	}
 	return commitRecovery(ctx, config, offline)
 }
 
@@ -87,7 +92,6 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 		return err
 	}
 	offline.LastIncarnation = lastID + skippedCount
-	offline.Volume.LastRecoveredIncarnation = offline.LastIncarnation
 	// Older nodes would ignore RecoveryID and the generation.
 	offline.Volume.RecoveryID, offline.Volume.FormatVersion = rand.Text(), meta.FormatVersion
 	var operation kv.Operation

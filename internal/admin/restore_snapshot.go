@@ -89,7 +89,7 @@ func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, 
 	if err := reader.CheckExists(ctx); err != nil {
 		return err
 	}
-	r.offline.Volume.RestoringSnapshot = reader.Record.Name
+	r.offline.Volume.RestoringSnapshot, r.offline.Volume.RecoveredIncarnations = reader.Record.Name, reader.Record.RecoveredIncarnations
 	return commitRecovery(ctx, config, r.offline)
 }
 

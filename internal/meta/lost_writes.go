@@ -1,8 +1,11 @@
 package meta
 
 import (
+	"iter"
 	"math"
 	"slices"
+
+	"github.com/leasefs/leasefs/internal/kv"
 )
 
 // LostWritesXattr is the extended attribute whose removal clears LostWrites. It is neither stored nor listed.
@@ -51,10 +54,23 @@ func (l *LostWrites) Add(state LossState, writer uint64) {
 // RemoveRevokedWriter turns the exclusive lock, if any, into a mark, unless its holder had nothing to lose. The caller
 // knows that the holder is revoked.
 func (i *Inode) RemoveRevokedWriter(volume *Volume) {
-	if i.Writer != 0 && (!i.WriterIsClean || i.WriterHasPages || i.Writer <= volume.LastRecoveredIncarnation) {
+	if i.Writer != 0 && (!i.WriterIsClean || i.WriterHasPages || slices.Contains(volume.RecoveredIncarnations, i.Writer)) {
 		i.LostWrites.Add(PossibleLoss, i.Writer)
 	}
 	i.Writer, i.WriterIsClean = 0, false
+}
+
+// AddIncarnations returns the sorted union of incarnations and the first number of each key.
+func AddIncarnations(incarnations []uint64, keys iter.Seq2[kv.Pair, error]) ([]uint64, error) {
+	union := slices.Clone(incarnations)
+	for pair, err := range keys {
+		if err != nil {
+			return nil, err
+		}
+		union = append(union, GetKeyNumber(pair.Key, 0))
+	}
+	slices.Sort(union)
+	return slices.Compact(union), nil
 }
 
 // writeLostWrites ends an inode's value. It writes nothing for a file without a mark.

@@ -42,6 +42,8 @@ type Snapshot struct {
 	SegmentCount    int    `json:"segment_count"`
 	// PartialChunkBlocks are in the chunks for which BlockRanges.IsPartialChunk holds. Other writes leave as many blocks free.
 	PartialChunkBlocks uint64 `json:"partial_chunk_blocks,omitempty"`
+	// RecoveredIncarnations replaces that of the Volume in a restore. It adds the members at the snapshot's revision.
+	RecoveredIncarnations []uint64 `json:"recovered_incarnations,omitempty"`
 }
 
 // Encode returns the stored form of the record.

@@ -54,9 +54,9 @@ type Volume struct {
 	AreaCount  uint64 `json:"area_count"`
 	// RecoveryID is a random token that each run of the recover command replaces.
 	RecoveryID string `json:"recovery_id,omitempty"`
-	// LastRecoveredIncarnation is the highest id that was issued or skipped at the last recovery, which can have discarded
-	// any commit of those incarnations.
-	LastRecoveredIncarnation uint64 `json:"last_recovered_incarnation,omitempty"`
+	// RecoveredIncarnations were members in a backup or snapshot that was restored, which can have discarded their later commits.
+	// They are in ascending order.
+	RecoveredIncarnations []uint64 `json:"recovered_incarnations,omitempty"`
 	// RestoringSnapshot is the name of a snapshot whose restore has begun, but not finished.
 	RestoringSnapshot string `json:"restoring_snapshot,omitempty"`
 	// With a MigrationRole, UUID is a random one that both stores share, and DiskUUID is that of the volume.

@@ -143,6 +143,10 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 	} else if !pair.Exists() {
 		return errAborted // An etcd member that has lost its leadership can also send an old image.
 	}
+	members := image.Scan(ctx, meta.ClassMember.GetSpan())
+	if c.record.RecoveredIncarnations, err = meta.AddIncarnations(c.volume.RecoveredIncarnations, members); err != nil {
+		return err
+	}
 	references, err := c.storeSegments(ctx, image)
 	if err != nil {
 		return err

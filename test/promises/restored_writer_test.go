@@ -63,3 +63,36 @@ func TestRestoreMarksAFileWhoseWriterWasIdle(t *testing.T) {
 	require.Equal(t, map[string]string{"/partial": "writer-died"}, listLossCauses(t, cluster))
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(0, "partial"), cluster.GetMount(0, "published")))
 }
+
+func TestRestoreMarksNoFileThatWasSyncedBeforeAnEarlierCrash(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	client := connectToStore(t, cluster)
+	startBufferedWriter(t, cluster.GetMount(0, "synced")).Require(fsyncCall)
+	cluster.GetNode(0).Kill()
+	cluster.Up()
+	harness.WaitUntil(t, "the killed node is fenced and its keys are swept", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassMember.Key()), kv.List(meta.ClassTombstone.Key()))
+		return err == nil && len(keys.Results[0].Pairs) == 1 && len(keys.Results[1].Pairs) == 0
+	})
+	startBufferedWriter(t, cluster.GetMount(0, "open")).Require(fsyncCall)
+	cluster.Run("snapshot", "create", "first").RequireSuccess(t)
+	runOffline := func(arguments ...string) {
+		cluster.Run(arguments...).RequireSuccess(t)
+		require.Equal(t, map[string]string{"/open": "writer-died"}, listLossCauses(t, cluster), "after %q", arguments)
+		cluster.Up()
+	}
+	cluster.GetNode(0).Kill()
+	harness.WaitUntil(t, "the killed node has lost its lease", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassAlive.Key()))
+		return err == nil && len(keys.Results[0].Pairs) == 0
+	})
+	runOffline("recover")
+	cluster.Run("snapshot", "create", "second").RequireSuccess(t)
+	for _, name := range []string{"first", "second"} {
+		cluster.GetNode(0).Terminate()
+		runOffline("snapshot", "restore", name)
+	}
+	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(0, "open"), cluster.GetMount(0, "published")))
+	require.NoError(t, unix.Rename(cluster.GetMount(0, "synced"), cluster.GetMount(0, "published")))
+}

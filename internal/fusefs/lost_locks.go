@@ -212,3 +212,10 @@ func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) 
 	}
 	return nil
 }
+
+// holdsAdvisoryLock reports whether the process of thread or an ancestor has locked any file. For an unknown process, each lock counts.
+func (o *operations) holdsAdvisoryLock(thread uint32) bool {
+	lineage := procinfo.Host.ListLineage(thread)
+	matches := func(pid uint32) bool { return lineage == nil || slices.Contains(lineage, pid) }
+	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(matches) })
+}

@@ -23,7 +23,7 @@ const (
 	ConfirmedLoss
 	// UnreportedLoss is a ConfirmedLoss that has failed no write, and no writer's fsync, yet.
 	UnreportedLoss
-	// FencedLoss means that a node has discarded buffered writes because it lost its lease. Programs see it as they see a crash.
+	// FencedLoss means that a node has discarded buffered writes because it lost its lease.
 	FencedLoss
 )
 
@@ -38,17 +38,23 @@ type LostWrites struct {
 	State LossState
 	// Writer is the incarnation that buffered the writes, or 0 if there were several.
 	Writer uint64
+	// IsResumed means that writes were published after the failure of Writer, as by a database's recovery.
+	IsResumed bool
 }
+
+// resumedLossFlag is added to the stored state for IsResumed.
+const resumedLossFlag = math.MaxUint8 + 1
 
 // Add combines the mark with a loss by writer.
 func (l *LostWrites) Add(state LossState, writer uint64) {
+	isResumed := l.IsResumed && l.Writer == writer
 	if l.State != NoLoss && l.Writer != writer {
 		writer = 0
 	}
 	if slices.Index(lossOrder, state) < slices.Index(lossOrder, l.State) {
 		state = l.State
 	}
-	*l = LostWrites{State: state, Writer: writer}
+	*l = LostWrites{State: state, Writer: writer, IsResumed: isResumed}
 }
 
 // RemoveRevokedWriter turns the exclusive lock, if any, into a mark, unless its holder had nothing to lose. The caller
@@ -76,14 +82,19 @@ func AddIncarnations(incarnations []uint64, keys iter.Seq2[kv.Pair, error]) ([]u
 // writeLostWrites ends an inode's value. It writes nothing for a file without a mark.
 func (e *encoder) writeLostWrites(mark LostWrites) {
 	if mark != (LostWrites{}) {
-		e.writeUint(uint64(mark.State))
+		state := uint64(mark.State)
+		if mark.IsResumed {
+			state |= resumedLossFlag
+		}
+		e.writeUint(state)
 		e.writeUint(mark.Writer)
 	}
 }
 
 func (d *decoder) readLostWrites() (mark LostWrites) {
 	if len(d.data) > 0 {
-		mark = LostWrites{State: LossState(d.readBounded(math.MaxUint8)), Writer: d.readUint()}
+		state := d.readBounded(resumedLossFlag | math.MaxUint8)
+		mark = LostWrites{State: LossState(state &^ resumedLossFlag), Writer: d.readUint(), IsResumed: state&resumedLossFlag != 0}
 		d.require(mark != LostWrites{})
 	}
 	return mark

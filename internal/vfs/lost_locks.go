@@ -74,3 +74,10 @@ func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
 	}
 	return locks
 }
+
+// HasAdvisoryLock reports whether the handle has a lock whose process id matches.
+func (h *Handle) HasAdvisoryLock(matches func(pid uint32) bool) bool {
+	h.inode.open.mutex.Lock()
+	defer h.inode.open.mutex.Unlock()
+	return slices.ContainsFunc(h.lockedRanges, func(lock meta.AdvisoryLock) bool { return matches(lock.PID) })
+}

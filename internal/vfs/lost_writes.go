@@ -25,6 +25,10 @@ import (
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")
 
+// ErrAwaitsRecovery accompanies ErrIncompleteFile from the Sync of a writable handle, if the loss came with a fence and nothing
+// has been written since. A database syncs its journal before it recovers from that, and the Sync has had its full effect.
+var ErrAwaitsRecovery = errors.New("its writer was fenced")
+
 // bufferOutcome is what a node knows about the end of its buffered writes, and has not yet stored.
 type bufferOutcome struct {
 	writer uint64
@@ -41,7 +45,7 @@ func (o *bufferOutcome) applyTo(record *meta.Inode, currentIncarnation uint64) {
 	switch mark := &record.LostWrites; {
 	case o == nil:
 	case o.heldAppenderKey && !o.heldLock && o.writer != currentIncarnation && mark.State == meta.NoLoss:
-	case o.state == meta.NoLoss && *mark == meta.LostWrites{State: meta.PossibleLoss, Writer: o.writer}:
+	case o.state == meta.NoLoss && mark.State == meta.PossibleLoss && mark.Writer == o.writer:
 		*mark = meta.LostWrites{}
 	case o.state != meta.NoLoss && (!o.heldLock || record.Writer == o.writer || mark.State != meta.NoLoss):
 		mark.Add(o.state, o.writer)
@@ -195,7 +199,7 @@ func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
 }
 
 // checkOtherWriters is the Sync of a handle that has changed nothing, and so asks about the writes of other handles.
-// A writable one ignores the failure of a writer, because a database syncs its journal before it recovers from that.
+// A writable one ignores a writer's crash, because a database syncs its journal before it recovers from that. See ErrAwaitsRecovery for a fence.
 func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
@@ -206,8 +210,10 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 		return err
 	} else if state := record.LostWrites.State; state != meta.NoLoss && (!state.IsWriterFailure() || !h.options.IsWritable) {
 		return newIncompleteFileError(record)
+	} else if err := s.propagateSize(ctx, h.inode); err != nil || state != meta.FencedLoss || record.LostWrites.IsResumed {
+		return err
 	}
-	return s.propagateSize(ctx, h.inode)
+	return fmt.Errorf("%w: %w", newIncompleteFileError(record), ErrAwaitsRecovery)
 }
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.

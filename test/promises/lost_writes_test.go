@@ -115,7 +115,7 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	continuedWriter.RequireErrno(unix.EIO, fsyncCall)
 	requireUnpublishable(t, cluster, "/continued")
 	require.NoError(t, os.Remove(b+"/continued"))
-	require.NoError(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
 	testfs.Append(t, b+"/source", "suffix")
 	requireUnpublishable(t, cluster, "/source")
 	savedWriter.Require(fsyncCall)
@@ -125,15 +125,42 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	cluster.Fsck()
 }
 
-// The node cannot tell this fsync from the one with which a database begins its recovery, which must succeed.
-func TestWritableDescriptorReportsALossInAFence(t *testing.T) {
-	t.Parallel()
+// startClusterWithFencedLoss returns two mounts on which "source" has lost writes in a fence.
+func startClusterWithFencedLoss(t *testing.T) (a, b string) {
 	cluster, a, b := startClusterWithTarget(t)
 	startBufferedWriter(t, a+"/source")
 	cluster.GetNode(0).Pause()
 	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
 	cluster.GetNode(0).Resume()
 	harness.WaitUntil(t, "the rejoined node's report", func() bool { return listLossCauses(t, cluster)["/source"] == "writes-lost" })
+	return a, b
+}
+
+func TestWritableDescriptorReportsALossInAFence(t *testing.T) {
+	t.Parallel()
+	a, b := startClusterWithFencedLoss(t)
+	syncSource := func(mount string, flags int) error { return testfs.OpenFile(t, mount+"/source", flags).Sync() }
+	for _, mount := range []string{b, a, b} {
+		require.ErrorIs(t, syncSource(mount, unix.O_RDWR), unix.EIO)
+	}
+
+	database := testfs.OpenFile(t, b+"/target", unix.O_RDWR)
+	require.NoError(t, unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	require.NoError(t, syncSource(b, unix.O_RDWR), "a database takes its lock, and syncs its journal before it recovers")
+	require.ErrorIs(t, syncSource(b, unix.O_RDONLY), unix.EIO)
+	require.NoError(t, database.Close())
+	require.ErrorIs(t, syncSource(b, unix.O_RDWR), unix.EIO)
+
+	testfs.Append(t, a+"/source", "redone")
+	require.NoError(t, syncSource(b, unix.O_RDWR), "a database without locks syncs what its other processes have written")
+	require.ErrorIs(t, syncSource(b, unix.O_RDONLY), unix.EIO)
+}
+
+// The node cannot tell this fsync from that of a database, which must succeed.
+func TestWritableDescriptorReportsALossInAFenceAfterLaterWrites(t *testing.T) {
+	t.Parallel()
+	_, b := startClusterWithFencedLoss(t)
+	testfs.Append(t, b+"/source", "suffix")
 	var violation error
 	if err := testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(); err == nil {
 		violation = errors.New("fsync through a descriptor that has not changed the file succeeded after a confirmed loss")

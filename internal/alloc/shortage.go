@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -76,7 +77,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 	err := a.claimMissing(ctx, blockCount)
 	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
 		start := a.incarnation.Now()
-		if err = a.claimReclaimed(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
+		if err = a.claimBesideCompactions(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
 			a.search.reclaimedUntil, a.search.shortageRevision = start, a.incarnation.Client.GetRevision()
 		}
 	}
@@ -91,6 +92,25 @@ func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
 		return a.claimAreas(ctx, blockCount-freeBlocks)
 	}
 	return nil
+}
+
+// claimBesideCompactions repeats claimReclaimed while the uncompacted appends become fewer. A compaction takes the
+// free blocks again and again, so no stage finds them, but each of its steps returns as many.
+func (a *Allocator) claimBesideCompactions(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
+	for previousCount := int64(math.MaxInt64); ; {
+		snapshot, err := a.incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassAppend.Key()), CountOnly: true})
+		if err != nil {
+			return err
+		} else if snapshot.Results[0].Count >= previousCount {
+			return errNoCandidate
+		} else if previousCount != math.MaxInt64 {
+			a.search.ownerWait = stageProgress{}
+		}
+		previousCount = snapshot.Results[0].Count
+		if err := a.claimReclaimed(ctx, blockCount, writeStart); !errors.Is(err, errNoCandidate) {
+			return err
+		}
+	}
 }
 
 // claimReclaimed repeats claimMissing until each stage has drained. Work that arrives later does not

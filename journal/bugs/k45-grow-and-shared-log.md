@@ -8,5 +8,8 @@
 - **Cost.** One more read for each compaction while a limit applies.
 - **Block devices.** One that was not rescanned went unnoticed. Each member now checks its size every 400 ms and reports a change, `grow` waits up to 5 s for the reports, and a join
   compares the size with the volume. Test: `TestGrowNoticesABlockDeviceThatWasNotRescanned`.
-- **Open.** A write can get ENOSPC while a compaction reuses the last free blocks. The repeated attempts shared one failed wait for the owners of areas, so they now pause for 1 s. In the simulated case that
-  reduced the failures from 9 of 80 to 0 of 120, but 3 of 30 runs on real processes still failed. `TestWritesUseFreeSpaceBesideACompaction` and `TestSharedLogIsOverwrittenRightAfterAnotherAllocation` are expected to fail.
+- **Writes beside a compaction.** A compaction takes the last free blocks again and again, so the bounded wait of another write could end with ENOSPC. That wait now repeats while the
+  uncompacted appends become fewer, and the attempts of `endSharedAppend` pause for 1 s. On real processes, 1 of 32 runs failed, down from 6 of 24. Test: `TestAllocationWaitsOnlyForACompactionThatAdvances`.
+  It costs two more reads of the store for each ENOSPC, and such a write can wait as long as the compaction.
+- **Open.** The cause of the remaining failure, an overwrite of the log itself, was not found. Two compactions that each own a part of the free blocks would explain it.
+  `TestWritesUseFreeSpaceBesideACompaction` and `TestSharedLogIsOverwrittenRightAfterAnotherAllocation` are expected to fail.

@@ -9,6 +9,7 @@
 - **Test.** `TestReadFromAnotherMountIntoASparseMappingUnderAQuota`, `TestDirectReadIntoASparseMappingUnderAQuota`, `TestLargeFallocateKeepsReadsIntoAMappingOfAnotherFile`. For the bounds:
   `TestByteLimitBoundsADirectReadIntoAMapping`, `TestLargeFallocatePublishesTheMappedStoresOfOtherNodes`. The tests of the bounds now seek before they read `st_blocks`, which counts mapped pages too.
 - **Failed attempt.** The first fix exempted the fills of an `O_DIRECT` read from the credit. The node cannot recognize the other reads: by io_uring, by a hidden caller, or from another mount.
+  A series of small `O_DIRECT` reads also stored 375 MiB under a limit of 20 MiB, in an independent test; now it stores 24 MiB.
 - **Cost.** Each renewal writes back all dirty pages of the mount. If one of those writebacks fails, the file's descriptors report it, but a later `syncfs` through a new descriptor does not.
   A node that cannot open its mount point logs a warning, and counts the stores only after the kernel's own writeback.
 - **Open.** A clean page of a hole stays writable without a request, so stores to holes that were loaded earlier pass a limit, as in 0.4.0. On a full volume their writeback fails, which `msync` reports.

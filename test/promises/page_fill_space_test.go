@@ -187,3 +187,23 @@ func TestSendfileReadsADamagedSharedLogThroughAWritableDescriptor(t *testing.T) 
 	cluster, content := createDamagedSharedLog(t)
 	knownbug.ExpectIntermittentFailure(t, sendFirstKiB(t, testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDWR), content))
 }
+
+// SQLite in WAL mode gets the same failure of its mapped index as SIGBUS.
+func TestMappingIsReadableAfterAWritebackOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 16 * testfs.MiB})
+	path := cluster.GetMount(0, "mapped")
+	testfs.WriteFile(t, path, testfs.GenerateBytes(1, 4*testfs.MiB))
+	filler := testfs.OpenFile(t, cluster.GetMount(0, "filler"), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC)
+	var err error
+	for data := make([]byte, 64*testfs.KiB); err == nil; {
+		_, err = filler.Write(data)
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+	mapping := testfs.MapFile(t, testfs.OpenFile(t, path, unix.O_RDWR), 4*testfs.MiB, unix.MAP_SHARED)
+	if err := testfs.CopyInKernel(mapping, make([]byte, 2*testfs.MiB)); err != nil {
+		require.ErrorIs(t, err, unix.EFAULT)
+	}
+	require.Contains(t, []error{nil, unix.ENOSPC}, unix.Msync(mapping, unix.MS_SYNC))
+	knownbug.ExpectIntermittentFailure(t, testfs.CopyInKernel(make([]byte, 1), mapping[len(mapping)-1:]))
+}

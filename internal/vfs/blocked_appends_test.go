@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -75,8 +76,15 @@ func TestSynchronousPieceOutlastsARefreshThatNeedsItsLock(t *testing.T) {
 			require.NoError(t, writer.Write(ctx, 0, []byte("piece"), vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: call}))
 			require.Less(t, time.Since(start), 2*time.Second)
 			require.Nil(t, kernel.mapped.Load(), "the handle before the refresh")
-			require.Equal(t, !isFullPiece, kernel.isRefreshed.Load(), "end of the refresh, which needs the lock")
-			writer.Close()
+			var violation error
+			if !kernel.isRefreshed.Load() {
+				violation = errors.New("the write returned before the end of the refresh, which needs the lock")
+			}
+			if writer.Close(); isFullPiece {
+				knownbug.ExpectFailure(t, violation)
+			} else {
+				require.NoError(t, violation)
+			}
 		})
 	}
 }

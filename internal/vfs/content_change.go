@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -10,7 +11,20 @@ import (
 // The node changes a file's bytes only while the kernel has no page of them, because writeback replaces whole pages. The
 // kernel's own invalidation does not suffice: a fault can refill a page before the request, and an append lands elsewhere.
 
-const allocationReplyTimeout = 5 * time.Second
+const (
+	allocationReplyTimeout = 5 * time.Second
+	// zeroedFillTimeout ends a fill's wait for the reply to a fallocate, whose caller can be waiting for the page.
+	zeroedFillTimeout = 30 * time.Second
+)
+
+var errUnappliedZeroing = errors.New("the kernel may yet zero the page for a fallocate that preceded another node's write")
+
+// zeroing is the range that the kernel zeroes in its page cache after the reply to a fallocate.
+type zeroing struct {
+	offset, end uint64
+	// changeTimeAtRelease is 0 unless the lock was released before the kernel was known to have applied the reply.
+	changeTimeAtRelease int64
+}
 
 // contentChange is the bytes that a call writes or zeroes. The zero value changes none.
 type contentChange struct {
@@ -57,12 +71,16 @@ func (s *session) lockForAllocation(ctx context.Context, n *inode, change conten
 	err := s.lockWithoutAffectedPages(ctx, n, false, change)
 	if err == nil {
 		n.kernel.lastReply.Store(&attributeReply{kind: allocationReply})
+		if change.length > 0 {
+			n.kernel.zeroing.Store(&zeroing{offset: change.offset, end: change.offset + change.length})
+		}
 	}
 	return err
 }
 
 // lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply of lockForAllocation can reach a page. The
 // timeout ends a deadlock with the next holder of the kernel's lock, such as a rename that waits for the recalling node.
+// mayZeroNewerData then applies to the fills.
 func (s *session) lockInodeAfterAllocation(n *inode) error {
 	isPending := func() bool {
 		reply := n.kernel.lastReply.Load()
@@ -74,10 +92,24 @@ func (s *session) lockInodeAfterAllocation(n *inode) error {
 			_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
 			cancel()
 		}
-		if err := s.lockInodeForRelease(n); err != nil || !isPending() || s.Now() >= deadline {
+		if err := s.lockInodeForRelease(n); err != nil || !isPending() {
 			return err
+		} else if s.Now() < deadline {
+			continue
 		}
+		if pending := n.kernel.zeroing.Load(); pending != nil && pending.changeTimeAtRelease == 0 {
+			n.kernel.zeroing.CompareAndSwap(pending, &zeroing{pending.offset, pending.end, n.getWorkingRecord().ChangeTime})
+		}
+		return nil
 	}
+}
+
+// mayZeroNewerData requires the inode's mutex and a lock. It reports whether the kernel may yet apply the reply to a
+// fallocate to the bytes from offset to end, although another node may have written to them since.
+func (n *inode) mayZeroNewerData(offset, end uint64) bool {
+	pending, reply := n.kernel.zeroing.Load(), n.kernel.lastReply.Load()
+	return pending != nil && reply != nil && reply.kind == allocationReply && offset < pending.end && pending.offset < end &&
+		pending.changeTimeAtRelease != 0 && pending.changeTimeAtRelease != n.getWorkingRecord().ChangeTime
 }
 
 func (s *session) lockWithoutAffectedPages(ctx context.Context, n *inode, mayShare bool, change contentChange) error {

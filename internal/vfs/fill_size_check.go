@@ -19,9 +19,11 @@ const pageLockTimeout = 500 * time.Millisecond
 type fillSizeCheck struct {
 	session *session
 	inode   *inode
-	// end is that of the fill.
-	end         uint64
+	// offset and end are those of the fill.
+	offset, end uint64
 	isReadahead bool
+	// isAwaitingZeroing is the result of mayZeroNewerData.
+	isAwaitingZeroing bool
 	// needsPadding means that only the refusal of a splice remains to be ruled out, which sets allowsPadding.
 	needsPadding, allowsPadding bool
 	// kernel is nil until isOpened, and if the file cannot be reached.
@@ -66,6 +68,9 @@ func (c *fillSizeCheck) tryAllowPadding(waitTime time.Duration) bool {
 // isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
+	if c.isAwaitingZeroing = n.mayZeroNewerData(c.offset, c.end); c.isAwaitingZeroing {
+		return false
+	}
 	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
 	// A write waits for the node's running stats, which may be waiting for this page. It then drops the pages beyond their limit.
 	mayOutgrowPage := c.end > size && n.getPendingWriteEnd() > size
@@ -95,6 +100,8 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 	s, n := c.session, c.inode
 	switch {
+	case c.isAwaitingZeroing:
+		return c.waitForZeroing(ctx)
 	case c.needsPadding && isSpliceFill(ctx):
 		return syscall.EINTR
 	case c.needsPadding:
@@ -117,4 +124,17 @@ func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 		n.tryLowerKernelSize(ctx, c.kernel, size)
 	}
 	return ctx.Err()
+}
+
+// waitForZeroing returns once the kernel has applied the reply to a fallocate.
+func (c *fillSizeCheck) waitForZeroing(ctx context.Context) error {
+	if c.isReadahead {
+		return errRefusedReadahead
+	}
+	limited, cancel := context.WithTimeout(ctx, zeroedFillTimeout)
+	defer cancel()
+	if c.session.waitForAttributeReply(limited, c.inode, c.inode.kernel.subscription.getOpener()) != nil {
+		return cmp.Or(ctx.Err(), errUnappliedZeroing)
+	}
+	return nil
 }

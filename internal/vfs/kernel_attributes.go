@@ -26,12 +26,16 @@ type kernelAttributes struct {
 	refreshRequestCount atomic.Int64
 	// lastReply is nil if unknown, because the inode may have been evicted after a reply.
 	lastReply atomic.Pointer[attributeReply]
+	// zeroing is that of the last holder of the kernel's lock of the file, or nil.
+	zeroing atomic.Pointer[zeroing]
 	// appendEnd is the size that the kernel has assumed after the last append, or 0.
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
 	// truncationAnswered is closed when the reply to the latest truncating SETATTR is ready. It is nil before the first.
 	truncationAnswered atomic.Pointer[chan struct{}]
+	// releaseStart is the time at which the latest release began to wait for the end of a split write.
+	releaseStart atomic.Int64
 	// shrinkCount advances before each reply that can lower the size.
 	shrinkCount atomic.Uint32
 	size        sizeTracking
@@ -42,10 +46,15 @@ type kernelAttributes struct {
 	refusedPages pageset.Set
 	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.
 	truncationWaiterCount atomic.Int32
+	// areFillsSuspended means that the kernel has no page, and gets none, because of PrepareTruncation.
+	areFillsSuspended atomic.Bool
+	runningFillCount  atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
 	privilegeChecks atomic.Int32
+	// skipsPrivilegeCheck means that the kernel omits those reads until it applies a reply with attributes.
+	skipsPrivilegeCheck atomic.Bool
 	// updating is held without any other lock.
 	updating sync.RWMutex
 
@@ -113,6 +122,7 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 	k := &n.kernel
 	finishedTruncations := k.finishedTruncations.Load()
 	attributes, err := s.getAttributesForRefresh(ctx, n)
+	attributes.NeedsReply = err == nil && n.open.hasMapping() && k.skipsPrivilegeCheck.Swap(false)
 	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || reply.size.Load()-1 > attributes.Size) {
 		err = s.waitForAttributeReply(ctx, n, opener)
 	}

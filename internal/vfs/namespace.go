@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -36,12 +37,24 @@ var errDryRun = errors.New("the dry run has passed")
 
 // transactRemoval is transact for a plan that may end with errDryRun.
 func (s *session) transactRemoval(ctx context.Context, plan func(*transaction) error) error {
+	var probablyLocked []*inode
 	err := s.transact(ctx, func(t *transaction) error {
-		if err := plan(t); t.isFresh || !errors.Is(err, errDryRun) {
+		err := plan(t)
+		for _, n := range t.referenced {
+			if n.hasProbableInodeLockHolder() && !slices.Contains(probablyLocked, n) {
+				s.fs.table.retain(n)
+				probablyLocked = append(probablyLocked, n)
+			}
+		}
+		if t.isFresh || !errors.Is(err, errDryRun) {
 			return err
 		}
 		return kv.ErrConflict
 	})
+	for _, n := range probablyLocked {
+		s.endProbableInodeLockHold(n)
+		s.fs.table.release(n)
+	}
 	if errors.Is(err, errDryRun) {
 		return nil
 	}

@@ -20,8 +20,10 @@ const (
 	pieceDelay = 50 * time.Millisecond
 	// pieceNotificationTimeout is how long a synchronous piece of unknown length keeps the lock from other nodes while it waits for
 	// the subscribers. Their refresh can wait for a page whose fill needs that lock. A full piece seldom ends its call, so it then
-	// stops waiting. Any other ends a call of up to 256 buffers, so it gives up the lock.
+	// stops waiting for a subscriber that needs the lock. Any other ends a call of up to 256 buffers, so it gives up the lock.
 	pieceNotificationTimeout = time.Second
+	// slowSubscriberTimeout is the same for a full piece and any other subscriber. It outlasts the fence of a dead one.
+	slowSubscriberTimeout = splitAppendTimeout / 2
 
 	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
 	UnboundedLength = math.MaxUint64
@@ -56,6 +58,8 @@ type splitAppend struct {
 	isAppend      bool
 	// hasShortTimeout means that a release waits only for pieceNotificationTimeout.
 	hasShortTimeout bool
+	// isProbablyComplete is set by noteProbableInodeLockHolder.
+	isProbablyComplete bool
 }
 
 // continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
@@ -171,7 +175,7 @@ func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 		if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || !pending.mayBeComplete {
 			return err
 		}
-		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return n.released.Load() != nil })
+		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return s.mayNotificationNeedLock(n) })
 		if err != nil || n.kernel.notifier.isDue() {
 			return cmp.Or(h.getFailure(), err, s.raiseSizeAfterAppend(s.Lifetime, n))
 		}
@@ -183,21 +187,40 @@ func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 	return h.Sync(s.Lifetime)
 }
 
-// endShortTimeout precedes the reply to a piece that may have given up the lock. The first piece of the caller's next call must not
-// look like an interrupted continuation. So the node holds the lock again, or the kernel has a size beyond nextOffset.
+// mayNotificationNeedLock reports whether a subscriber's refresh may be waiting for the release that the running piece delays.
+func (s *session) mayNotificationNeedLock(n *inode) bool {
+	if n.released.Load() == nil {
+		return false
+	} else if s.Now() >= time.Duration(n.kernel.releaseStart.Load())+slowSubscriberTimeout {
+		return true
+	}
+	hasWaiter, err := s.locks.HasNotifiedWaiter(s.Lifetime, n.number)
+	return hasWaiter || err != nil
+}
+
+// endShortTimeout precedes the reply to a piece that may have given up the lock.
 func (s *session) endShortTimeout(n *inode) {
-	if pending := n.open.splitAppend.Load(); pending == nil || !pending.hasShortTimeout || s.lockExclusive(s.Lifetime, n, false) != nil {
+	if pending := n.open.splitAppend.Load(); pending != nil && pending.hasShortTimeout {
+		s.resumeAppend(s.Lifetime, n)
+	}
+}
+
+// resumeAppend follows a time in which an append of unknown length may have given up the lock. The first piece of the caller's next
+// call must not look like an interrupted continuation. So the node holds the lock again, or the kernel has a size beyond nextOffset.
+// After a failure, that call can get EINTR.
+func (s *session) resumeAppend(ctx context.Context, n *inode) {
+	if s.lockExclusive(ctx, n, false) != nil {
 		return
 	}
 	pending := n.open.splitAppend.Load()
 	hasGrown := pending != nil && pending.isAppend && n.getWorkingRecord().Size > pending.size
 	if pending != nil && !hasGrown {
 		resumed := *pending
-		resumed.releaseCount, resumed.hasShortTimeout = n.releaseCount.Load(), false
+		resumed.releaseCount, resumed.hasShortTimeout, resumed.isProbablyComplete = n.releaseCount.Load(), false, false
 		n.open.splitAppend.CompareAndSwap(pending, &resumed)
 	}
 	if n.mutex.Unlock(); hasGrown {
-		_, _ = s.tryRefreshKernelCopy(s.Lifetime, n, 0, false) // After a failure, the next call can get EINTR.
+		_, _ = s.tryRefreshKernelCopy(ctx, n, 0, false)
 	}
 }
 
@@ -216,6 +239,7 @@ func (fs *FileSystem) startFillWait() (finish func()) {
 func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
+	n.kernel.releaseStart.Store(int64(s.Now()))
 	for start, isProbing := s.Now(), false; ; {
 		if err := s.lockInodeWithoutAnyPages(n); err != nil || !s.isAwaitingPiece(n) {
 			return err
@@ -226,7 +250,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 		} else if pending != previous {
 			previous, progressTime = pending, s.Now()
 		}
-		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
+		mayBeDeadlocked := (pending.isProbablyComplete || (!pending.isAppend && s.fs.stalledFillCount.Load() > 0)) && s.Now() >= progressTime+fillStallTimeout
 		if mayBeDeadlocked || (pending.hasShortTimeout && s.Now() >= progressTime+pieceNotificationTimeout) || s.Now() >= start+splitAppendTimeout {
 			released := *pending
 			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime

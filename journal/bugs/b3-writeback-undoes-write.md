@@ -12,4 +12,4 @@
 
 A random load on the fix showed that the kernel zeroes a punched range in its page cache after the reply, and waits for a running fill first. That fill could already have
 another node's later write, whose bytes the next writeback replaced with zeros. `TestPunchedRangeKeepsALaterRemoteWrite` failed in 3 of 3 runs. The node now keeps the lock until
-the kernel has applied the reply. That wait ends after 5 s, because a rename that holds the kernel's lock can be waiting for the recalling node.
+the kernel has applied the reply. That wait ends after 5 s, because a rename that holds the kernel's lock can be waiting for the recalling node. [Fills of the range then wait](new-release-overtakes-hole-punch.md).

@@ -11,4 +11,7 @@
 - **Failed attempt:** full pieces also waited without a limit. That cycle then took 20 s and tore the record, in 2 of 2 rounds.
   Releasing the lock alone made the next append of an `io_submit` batch look like an interrupted continuation, which gave `EINTR` in 11 of 12 rounds. So the node takes the lock again
   before its reply, and raises the kernel's size if the file has grown (`TestAppendAfterAPieceThatGaveUpItsLockIsNoContinuation`).
-- **Open:** a call that ends with a full piece has no successor, so after that second it returns without the acknowledgement. `TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader` shows it.
+- **A slow reader:** a call that ends with a full piece has no successor, so after that second it returned without the acknowledgement. A full piece now stops waiting only for a subscriber that has queued
+  for the lock, or after the recall has waited for 11 s. `TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader` failed before. The cost is that other nodes wait that long for the lock.
+- **Open:** in those two cases the call still returns early, as `TestSynchronousPieceOutlastsARefreshThatNeedsItsLock` shows for the first. No request tells that a full piece is the last, so a release would tear
+  longer calls. The subscriber cannot acknowledge without its fill either: above an unconfirmed reply's size, its kernel could zero mapped pages.

@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/testfs"
@@ -53,5 +55,24 @@ func TestChangesOfABusyLogDoNotStall(t *testing.T) {
 				})
 			})
 		}
+	})
+}
+
+// Only the kernel's lock of the file shows the end of such an append, and the next one has the offset of a continuation.
+func TestAppendOfUnknownLengthAfterAnUnlinkOfAnotherName(t *testing.T) {
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
+		suite.RunWithTimeout("io_uring", func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "")
+			require.NoError(t, os.Link(a+"/f", a+"/link"))
+			file, record := testfs.OpenFile(t, a+"/f", unix.O_WRONLY|unix.O_APPEND), strings.Repeat("a", mib)
+			submit, write := openLastingRing(t, file), describeWrite(t, file, record, 0)
+			require.Equal(t, mib, requireTransfer(t, submit, write))
+			require.NoError(t, os.Remove(a+"/link"))
+			time.Sleep(500 * time.Millisecond)
+			testfs.Append(t, b+"/f", "remote")
+			require.Equal(t, mib, requireTransfer(t, submit, write))
+			require.NoError(t, file.Sync())
+			testfs.RequireContent(t, b+"/f", record+"remote"+record)
+		})
 	})
 }

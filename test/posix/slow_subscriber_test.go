@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -65,10 +64,5 @@ func TestSynchronousAppendOfUnknownLengthWaitsForASlowReader(t *testing.T) {
 }
 
 func TestSynchronousAppendThatEndsWithAFullPieceWaitsForASlowReader(t *testing.T) {
-	var violation error
-	if kernelSize := getSizeAfterRingAppend(t, mib); kernelSize != mib {
-		require.Zero(t, kernelSize, "FIONREAD")
-		violation = errors.New("FIONREAD returned the old size after the append")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.Equal(t, mib, getSizeAfterRingAppend(t, mib), "FIONREAD")
 }

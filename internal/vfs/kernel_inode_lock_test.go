@@ -1,0 +1,83 @@
+package vfs_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// lockedKernel holds its lock of a file until unlocked is closed.
+type lockedKernel struct {
+	sizeKernel
+	unlocked chan struct{}
+}
+
+func (k *lockedKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
+	select {
+	case <-k.unlocked:
+	case <-ctx.Done():
+	}
+}
+
+// The second append has queued for the kernel's lock before the probe.
+func TestAppendAfterARemovalThatGaveUpTheLockIsNoContinuation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+		defer close(kernel.unlocked)
+		local := startNodeWithKernel(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: 200 * time.Millisecond} }, kernel)
+		attributes, err := local.Make(ctx, describeFile("log"))
+		require.NoError(t, err)
+		_, err = local.Link(ctx, attributes.Inode, meta.RootInode, "link")
+		require.NoError(t, err)
+		remote, err := startNode(t, v, nil).Open(ctx, attributes.Inode, writeOnly)
+		require.NoError(t, err)
+		appender, err := local.Open(ctx, attributes.Inode, writeOnly)
+		require.NoError(t, err)
+		options := vfs.WriteOptions{IsAppend: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength}}
+		appender.StartWriteRequest(0)
+		require.NoError(t, appender.Write(ctx, 0, []byte("first"), options))
+		remoteErrors := make(chan error, 1)
+		go func() {
+			remoteErrors <- remote.Write(ctx, uint64(len("first")), []byte("remote"), vfs.WriteOptions{IsSynchronous: true})
+		}()
+		require.NoError(t, local.Rename(ctx, meta.RootInode, "link", meta.RootInode, "renamed", vfs.RenameReplace))
+		time.Sleep(2 * time.Second)
+		require.NoError(t, appender.Write(ctx, max(uint64(len("first")), kernel.size.Load()), []byte("second"), options))
+		appender.Close()
+		require.NoError(t, <-remoteErrors)
+	})
+}
+
+// The kernel zeroes the punched range in its page cache before it releases its lock of the file.
+func TestFillWaitsForAHolePunchThatOutlastedItsLock(t *testing.T) {
+	t.Parallel()
+	const pageBytes = 4096
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+		local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
+		require.NoError(t, local.Write(ctx, 0, make([]byte, 2*pageBytes), vfs.WriteOptions{IsSynchronous: true}))
+		remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
+		require.NoError(t, err)
+		require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+		require.NoError(t, remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
+
+		page := make([]byte, pageBytes)
+		_, err = local.ReadPages(ctx, pageBytes, page)
+		require.NoError(t, err, "fill of a page outside the range")
+		_, err = local.ReadPages(ctx, 0, page)
+		require.ErrorContains(t, err, "may yet zero the page")
+		time.AfterFunc(time.Second, func() { close(kernel.unlocked) })
+		_, err = local.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		require.Equal(t, "new", string(page[:3]))
+	})
+}

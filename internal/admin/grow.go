@@ -15,7 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// rescanReportTimeout is how long Grow waits for the members to report a rescan of their block devices.
+// rescanReportTimeout is how long Grow waits for the members to report a rescan of their block devices, or new stripe labels.
 const rescanReportTimeout = 5 * time.Second
 
 var errSmallDisk = errors.New("rescan its block device or restart it, and repeat the command")
@@ -29,14 +29,13 @@ type Growth struct {
 // Grow extends the volume to diskSize bytes of its disk, or to all of it if diskSize is 0. It first
 // extends a disk file that is smaller. Members find the new areas at their next search for space.
 func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize int64) (Growth, error) {
-	if device.LacksStripeLabels() {
-		return Growth{}, fmt.Errorf("the stripes of disk %q have no labels yet: enlarge them, mount it once, and repeat the command", device.Path())
-	}
 	if err := CheckNotRestored(ctx, client, device); err != nil {
 		return Growth{}, err
 	}
 	state, _, err := meta.ReadVolumeState(ctx, client)
 	if err != nil {
+		return Growth{}, err
+	} else if err := checkStripeLabels(ctx, client, device, state.Volume); err != nil {
 		return Growth{}, err
 	} else if err := state.WaitUntilWritable(ctx); err != nil {
 		return Growth{}, err
@@ -62,7 +61,7 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 		volume.AreaCount = volume.CountAreas(diskSize)
 		var operation kv.Operation
 		if err := requireMemberDiskSizes(ctx, client, &operation, volume.GetDiskBytes()); err != nil {
-			if !errors.Is(err, errSmallDisk) || device.IsRemote() || time.Now().After(deadline) || wait.Sleep(ctx, membership.HeartbeatInterval) != nil {
+			if !errors.Is(err, errSmallDisk) || time.Now().After(deadline) || wait.Sleep(ctx, membership.HeartbeatInterval) != nil {
 				return Growth{}, err
 			}
 			continue
@@ -73,6 +72,24 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 			return Growth{}, err
 		}
 	}
+}
+
+// checkStripeLabels passes unlabeled stripes only if no mount may label them before volume has grown.
+func checkStripeLabels(ctx context.Context, client *kv.Client, device *disk.Device, volume meta.Volume) error {
+	if !device.LacksStripeLabels() {
+		return nil
+	}
+	if mayHaveBeenLarger, err := volume.MayHaveBeenLarger(device); err != nil {
+		return err
+	} else if !mayHaveBeenLarger {
+		return fmt.Errorf("the stripes of disk %q have no labels yet: enlarge them, mount it once, and repeat the command", device.Path())
+	}
+	// requireMemberDiskSizes also refuses each member, but its error recommends a restart.
+	members, err := membership.ListMembers(ctx, client)
+	if len(members) > 0 {
+		return fmt.Errorf("the stripes of disk %q have no labels, and node %q is a member: unmount or fence all nodes, and repeat the command", device.Path(), members[0].NodeName)
+	}
+	return err
 }
 
 // requireMemberDiskSizes fails unless each member can reach diskBytes, and makes operation conditional on that.

@@ -4,8 +4,20 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 )
+
+// SetDiskBytes sets DiskBytes and ReadDiskBytes for a member of volume that uses device.
+func (c *Config) SetDiskBytes(device *disk.Device, volume meta.Volume) (err error) {
+	if device.IsBlockDevice() || device.LacksStripeLabels() {
+		c.ReadDiskBytes = func() (int64, error) { return volume.GetReachableBytes(device) }
+	}
+	if device.IsBlockDevice() || device.IsRemote() {
+		c.DiskBytes, err = volume.GetReachableBytes(device)
+	}
+	return err
+}
 
 // checkDiskSize fails if the volume has grown beyond a block device that this host has not rescanned.
 func (i *Incarnation) checkDiskSize(volume meta.Volume) error {
@@ -14,7 +26,7 @@ func (i *Incarnation) checkDiskSize(volume meta.Volume) error {
 	}
 	diskBytes, err := i.ReadDiskBytes()
 	if err == nil && diskBytes < volume.GetDiskBytes() {
-		return fmt.Errorf("the disk has %d bytes, but the volume has grown to %d; rescan it", diskBytes, volume.GetDiskBytes())
+		return fmt.Errorf("the disk has %d bytes, but the volume has grown to %d; rescan it, or restart this node", diskBytes, volume.GetDiskBytes())
 	}
 	return err
 }

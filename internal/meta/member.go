@@ -20,7 +20,7 @@ type Member struct {
 	Version string `json:"version,omitempty"`
 	// JoinLease is the first lease. While it exists, a late duplicate of the join can commit.
 	JoinLease int64 `json:"join_lease,omitempty"`
-	// DiskBytes is the size of the block device or NBD disk that the node sees, or 0 for a file.
+	// DiskBytes is Volume.GetReachableBytes of the node's block device or NBD disk, or 0 for a file.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.
 	FenceError string `json:"fence_error,omitempty"`

@@ -114,13 +114,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, method.Close()) }()
 
 	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime}
-	if device.IsBlockDevice() {
-		member.ReadDiskBytes = device.Size
-	}
-	if device.IsBlockDevice() || device.IsRemote() {
-		if member.DiskBytes, err = device.Size(); err != nil {
-			return err
-		}
+	if err := member.SetDiskBytes(device, volume); err != nil {
+		return err
 	}
 
 	server := fusefs.NewServer()
@@ -130,7 +125,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := device.AddMissingStripeLabels(volume.UUID, volume.GetDiskBytes()); err != nil {
+	if err := volume.AddMissingStripeLabels(device); err != nil {
 		return errors.Join(err, leaveVolume(fs))
 	}
 	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {

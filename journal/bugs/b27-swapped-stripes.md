@@ -9,5 +9,6 @@
 - **Tests.** `TestWrongStripesAreRefused`, `TestUnlabeledStripesAreLabeledAndGrow`.
 - **A bug of the fix.** An independent test showed that a node which had reconnected to enlarged, unlabeled stripes did not skip a label row that another node added later, and overwrote
   saved files. Such a disk now keeps its size at a reconnect (`TestReconnectDoesNotReachAFutureLabelRow`).
+- **A second bug of the fix:** [labels inside a larger backup](new-labels-inside-a-larger-backup.md).
 - **Cost.** 256 KiB of each stripe. Servers and nodes of a striped disk must be upgraded together.
 - **Limit.** The first mount of an older volume trusts the order that it finds. One that fills its last row stays unlabeled until its stripes are enlarged.

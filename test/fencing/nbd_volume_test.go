@@ -136,7 +136,11 @@ func (v *nbdVolume) listVolumeFlags(exportName string) []string {
 }
 
 func (v *nbdVolume) listNodeFlags(nodeName string) []string {
-	flags := append(v.listVolumeFlags(nodeName), "--node-name", nodeName, "--fence-agent", v.agentPath)
+	return slices.Concat(v.listVolumeFlags(nodeName), []string{"--node-name", nodeName}, v.listFenceFlags())
+}
+
+func (v *nbdVolume) listFenceFlags() []string {
+	flags := []string{"--fence-agent", v.agentPath}
 	for _, option := range v.listAgentOptions() {
 		flags = append(flags, "--fence-option", option)
 	}

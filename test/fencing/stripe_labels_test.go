@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -70,8 +71,9 @@ func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 2*stripeBytes))
 	}
 	volume.run("grow").RequireFailure(t, "mount it once")
-	volume.startNode("a").Terminate()
+	node = volume.startNode("a")
 	volume.run("grow").RequireSuccess(t)
+	node.Terminate()
 
 	node = volume.startNode("a")
 	// These files fill the offsets at which the labels would be.
@@ -84,6 +86,63 @@ func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
 	volume.restartWithDisks(paths...)
 	volume.run("fsck", "--checksums").RequireSuccess(t)
 	testfs.RequireContent(t, volume.startNode("b").mount+"/old", content)
+}
+
+// After a recovery, the rows beyond the volume can hold the data of a backup in which it had grown.
+func TestLabelsPreserveBlocksOfALargerBackup(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"recovered", "created in format 1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			volume := createNBDSite(t).createVolume("volume", 2)
+			paths := volume.listDiskPaths()
+			resizeStripes := func(size int64) {
+				for _, path := range paths {
+					require.NoError(t, os.Truncate(path, size))
+				}
+				volume.restartWithDisks(paths...)
+			}
+			// This size gives areas of 1 MiB, so that a label row fits into the remainder after the last area.
+			const formatStripeBytes, grownStripeBytes = 1 << 30, 1<<30 + 2<<20
+			resizeStripes(formatStripeBytes)
+			require.Zero(t, volume.runAgent("on", "admin"))
+			volume.run("format", "--force").RequireSuccess(t)
+			testfs.Overwrite(t, paths[0], disk.BlockSize, make([]byte, disk.BlockSize))
+			resizeStripes(grownStripeBytes)
+			require.Zero(t, volume.runAgent("on", "admin"))
+			content := testfs.GenerateBytes(3, 5<<20)
+			contentOffset := int64(2*grownStripeBytes - len(content))
+			device, err := disk.Open(volume.getDiskURL("admin"))
+			require.NoError(t, err)
+			require.NoError(t, device.WriteAt(content, contentOffset))
+			if name != "recovered" {
+				superblock, err := device.ReadSuperblock()
+				require.NoError(t, err)
+				superblock.FormatVersion = 1
+				require.NoError(t, device.WriteSuperblock(superblock))
+			}
+			require.NoError(t, device.Close())
+			if name == "recovered" {
+				volume.run(append([]string{"recover"}, volume.listFenceFlags()...)...).RequireSuccess(t)
+			}
+			requireContent := func(exportName string) *disk.Device {
+				reader, actual := openDisk(t, volume.getDiskURL(exportName)), disk.AllocateAligned(len(content))
+				require.NoError(t, reader.ReadAt(actual, contentOffset))
+				testfs.RequireBytes(t, content, actual, "the blocks beyond the recovered volume")
+				return reader
+			}
+
+			node := volume.startNode("a")
+			requireContent("b")
+			require.Contains(t, node.ReadLog(), "labels could overwrite the data of a backup")
+			volume.run("grow").RequireFailure(t, "unmount or fence all nodes")
+			node.Terminate()
+			volume.run("grow").RequireSuccess(t)
+			resizeStripes(grownStripeBytes + nbdclient.StripeUnit)
+			volume.startNode("a").Terminate()
+			require.False(t, requireContent("admin").LacksStripeLabels())
+		})
+	}
 }
 
 func TestReconnectDoesNotReachAFutureLabelRow(t *testing.T) {

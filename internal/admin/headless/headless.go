@@ -48,14 +48,17 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 	if n.method, err = fence.New(fenceConfig, device, volume.UUID); err != nil {
 		return err
 	}
+	member := membership.Config{Client: n.client, Fence: n.method, NodeName: fenceConfig.NodeName, Now: wait.GetBootTime}
+	if err := member.SetDiskBytes(device, volume); err != nil {
+		return errors.Join(err, n.method.Close())
+	}
 	n.FileSystem, err = vfs.Start(ctx, vfs.Config{
-		Membership: membership.Config{Client: n.client, Fence: n.method, NodeName: fenceConfig.NodeName, Now: wait.GetBootTime},
-		Volume:     volume, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+		Membership: member, Volume: volume, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
 	})
 	if err != nil {
 		return errors.Join(err, n.method.Close())
 	}
-	if err := device.AddMissingStripeLabels(volume.UUID, volume.GetDiskBytes()); err != nil {
+	if err := volume.AddMissingStripeLabels(device); err != nil {
 		return errors.Join(err, n.Leave())
 	}
 	return nil

@@ -91,8 +91,8 @@ func (d *Disk) LacksLabels() bool {
 	return len(set.stripes) > 1 && set.labelRow == 0
 }
 
-// WriteMissingLabels is WriteLabels, unless any node has labeled the disk by now. A volume grows only after that, so
-// all callers that find no labels pass the same usedBytes.
+// WriteMissingLabels is WriteLabels, unless any node has labeled the disk by now. A volume cannot grow while a member
+// finds no labels, so all such callers pass the same usedBytes.
 func (d *Disk) WriteMissingLabels(diskID [16]byte, usedBytes int64) error {
 	if !d.LacksLabels() {
 		return nil

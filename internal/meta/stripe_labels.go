@@ -1,0 +1,43 @@
+package meta
+
+import (
+	"log/slog"
+
+	"github.com/leasefs/leasefs/internal/disk"
+)
+
+// MayHaveBeenLarger reports whether a backup of v may span more of device than v does. That requires a restore of the
+// store, and room for another area. A restore leaves a RecoveryID, but can go unnoticed in format 1, which has no stamps.
+func (v Volume) MayHaveBeenLarger(device *disk.Device) (bool, error) {
+	superblock, err := device.ReadSuperblock()
+	if err != nil {
+		return false, err
+	}
+	diskBytes, err := device.Size()
+	return (v.RecoveryID != "" || superblock.FormatVersion == 1) && v.CountAreas(diskBytes) > v.AreaCount, err
+}
+
+// AddMissingStripeLabels labels the stripes of device after the end of v, unless a backup may refer to the blocks that this
+// overwrites and shifts. The caller must be a member that reports GetReachableBytes, so that the volume cannot grow meanwhile.
+func (v Volume) AddMissingStripeLabels(device *disk.Device) error {
+	if !device.LacksStripeLabels() {
+		return nil
+	}
+	if mayHaveBeenLarger, err := v.MayHaveBeenLarger(device); err != nil {
+		return err
+	} else if mayHaveBeenLarger {
+		slog.Warn("exchanged stripes cannot be detected", "disk", device.Path(), "volume_bytes", v.GetDiskBytes(),
+			"error", "labels could overwrite the data of a backup in which the volume is larger: unmount all nodes, and run leasefs grow")
+		return nil
+	}
+	return device.AddMissingStripeLabels(v.UUID, v.GetDiskBytes())
+}
+
+// GetReachableBytes returns the size up to which v may grow while a member uses device. Without stripe labels that is the
+// size of v, because another member may label the next row, which device would not skip.
+func (v Volume) GetReachableBytes(device *disk.Device) (int64, error) {
+	if device.LacksStripeLabels() {
+		return v.GetDiskBytes(), nil
+	}
+	return device.Size()
+}

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,7 +10,7 @@ import (
 
 // WriterDetector is a Method that detects a Writer without its Identity.
 type WriterDetector interface {
-	// HasOtherWriter reports whether a Writer that is not in known still has the disk open.
+	// HasOtherWriter reports whether a Writer that is not in known still has the disk open, or an NBD server exports it.
 	HasOtherWriter(known []Identity) (bool, error)
 }
 
@@ -35,5 +36,16 @@ func (m *fileMethod) HasOtherWriter(known []Identity) (bool, error) {
 			return true, nil
 		}
 	}
-	return false, nil
+	return m.isDiskExported()
+}
+
+// isDiskExported tests the flock of an NBD server, whose clients write without a byte lock.
+func (m *fileMethod) isDiskExported() (bool, error) {
+	err := unix.Flock(m.device.Descriptor(), unix.LOCK_SH|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return true, nil
+	} else if err != nil {
+		return false, fmt.Errorf("test the flock of disk %q: %w", m.device.Path(), err)
+	}
+	return false, unix.Flock(m.device.Descriptor(), unix.LOCK_UN)
 }

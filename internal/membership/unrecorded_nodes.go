@@ -33,7 +33,7 @@ func CheckNoUnrecordedNodes(ctx context.Context, config Config, members []Member
 	}
 	hasWriter, err := detector.HasOtherWriter(known)
 	if hasWriter {
-		err = fmt.Errorf("a process has the disk file locked: %w", ErrUnrecordedNodes)
+		err = fmt.Errorf("a node or an NBD server has the disk file locked: %w", ErrUnrecordedNodes)
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package applications
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -56,18 +58,23 @@ func TestSQLiteReportsNoCommitThatACrashHasLost(t *testing.T) {
 	t.Parallel()
 	cluster, _, reader := connectInWALMode(t)
 	const insertRows = `yes "INSERT INTO other VALUES (1); SELECT 'committed';" | head -n 5000 | sqlite3 -bail test.db 2>/dev/null || true`
-	var output string
-	testfs.RunConcurrently(t, 2, func(index int) (err error) {
-		if index == 0 {
-			output, err = testfs.TryScript(t.Context(), t.TempDir(), `cd "$1" || exit 0; `+insertRows, cluster.GetMount(0))
-			return err
-		}
-		time.Sleep(time.Second)
-		cluster.GetNode(0).Kill()
-		return nil
-	})
+	outputPath := t.TempDir() + "/output"
+	testfs.WriteFile(t, outputPath, "")
+	countCommits := func() int {
+		output, err := os.ReadFile(outputPath)
+		require.NoError(t, err)
+		return strings.Count(string(output), "committed\n")
+	}
+	workloadErr := make(chan error, 1)
+	go func() {
+		_, err := testfs.TryScript(t.Context(), filepath.Dir(outputPath), `cd "$1"; exec >"$2"; `+insertRows, cluster.GetMount(0), outputPath)
+		workloadErr <- err
+	}()
+	harness.WaitUntil(t, "SQLite reports a commit", func() bool { return countCommits() > 0 })
+	time.Sleep(time.Second)
+	cluster.GetNode(0).Kill()
+	require.NoError(t, <-workloadErr)
 	rowCount, err := strconv.Atoi(reader.Execute("SELECT count(*) FROM other;"))
 	require.NoError(t, err)
-	// After a SIGBUS, the shell prints the command, which also has that word.
-	require.GreaterOrEqual(t, rowCount, strings.Count(output, "committed\n"), "rows of the reported commits")
+	require.GreaterOrEqual(t, rowCount, countCommits(), "rows of the reported commits")
 }

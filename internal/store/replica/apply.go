@@ -1,14 +1,10 @@
 package replica
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/store/prefetch"
@@ -77,9 +73,9 @@ func (replica *Replica) applyMessage(message *raftpb.Message, endsGroup bool) er
 	for index, committed := range message.Entries {
 		entries[index] = state.Entry{Index: committed.GetIndex(), Term: committed.GetTerm()}
 		if committed.GetType() == raftpb.EntryConfChange {
-			changes[index] = &raftpb.ConfChange{}
-			if err := errors.Join(proto.Unmarshal(committed.Data, changes[index]), json.Unmarshal(changes[index].Context, &entries[index].Members)); err != nil {
-				return fmt.Errorf("decode membership change at index %d: %w", committed.GetIndex(), err)
+			var err error
+			if changes[index], entries[index].Members, err = decodeMemberChange(committed); err != nil {
+				return err
 			}
 		} else if len(committed.Data) > batchIDSize {
 			entries[index].Commands = committed.Data[batchIDSize:]

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/leasefs/leasefs/internal/store/durable"
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/state"
@@ -141,9 +143,9 @@ func (replica *Replica) checkEpoch(hello peer.Hello) error {
 }
 
 // findDirectoryOwner returns the member whose log the data directory holds, or 0. isCertain is false if only the
-// name matches. members are those of the directory's state.
-func (replica *Replica) findDirectoryOwner(members []state.Member) (id uint64, isCertain bool) {
-	config, stored := replica.config, replica.identityFile.current.Load()
+// name matches. checkpoint is the directory's state, and entries are its log.
+func (replica *Replica) findDirectoryOwner(checkpoint state.Metadata, entries []*raftpb.Entry) (id uint64, isCertain bool) {
+	config, stored, members := replica.config, replica.identityFile.current.Load(), checkpoint.Members
 	if stored.MemberID != 0 {
 		if stored.Name != config.Name && stored.PeerAddress != config.getPeerAddress() {
 			return 0, false // The directory is a copy of another replica's.
@@ -153,10 +155,25 @@ func (replica *Replica) findDirectoryOwner(members []state.Member) (id uint64, i
 	if index := findMemberAt(members, config.getPeerAddress()); index >= 0 {
 		return members[index].ID, true
 	}
-	if index := slices.IndexFunc(members, func(member state.Member) bool { return member.Name == config.Name }); index >= 0 {
-		return members[index].ID, false
+	return findFirstMemberByName(checkpoint, entries, config.Name), false
+}
+
+// findFirstMemberByName returns the ID of the first member that has had name since checkpoint, or 0. An added member
+// gets its name after its first checkpoint, and a later member of that name is its replacement.
+func findFirstMemberByName(checkpoint state.Metadata, entries []*raftpb.Entry, name string) uint64 {
+	members := slices.Clone(checkpoint.Members)
+	if startsAtCheckpoint(entries, checkpoint) {
+		for _, entry := range entries[1:] {
+			if entry.GetType() == raftpb.EntryConfChange {
+				_, changed, _ := decodeMemberChange(entry) // applyMessage reports the error.
+				members = append(members, changed...)
+			}
+		}
 	}
-	return 0, false
+	if index := slices.IndexFunc(members, func(member state.Member) bool { return member.Name == name }); index >= 0 {
+		return members[index].ID
+	}
+	return 0
 }
 
 func findMemberAt(members []state.Member, peerAddress string) int {

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/leasefs/leasefs/internal/store/state"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -105,6 +108,15 @@ func (replica *Replica) proposeMemberChange(changeType raftpb.ConfChangeType, me
 		replica.dispatchReady(false)
 		replica.memberChange = replica.lastEntry
 	}
+}
+
+// decodeMemberChange returns the change in an entry of proposeMemberChange, and the member list after it.
+func decodeMemberChange(entry *raftpb.Entry) (change *raftpb.ConfChange, members []state.Member, err error) {
+	change = &raftpb.ConfChange{}
+	if err := errors.Join(proto.Unmarshal(entry.Data, change), json.Unmarshal(change.Context, &members)); err != nil {
+		return nil, nil, fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
+	}
+	return change, members, nil
 }
 
 // reconcileMembers records the names and addresses that members announce, and promotes learners.

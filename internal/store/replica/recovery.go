@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
@@ -41,7 +43,7 @@ type recoveryState struct {
 }
 
 // assessData decides whether to trust the data directory. It precedes all log writes.
-func (replica *Replica) assessData(stampHash uint64) error {
+func (replica *Replica) assessData(stampHash uint64, entries []*raftpb.Entry) error {
 	frameNumber := replica.log.GetFrameNumber()
 	verdict := replica.highWaterMark.verifyLog(stampHash, frameNumber)
 	if stampHash != 0 && (verdict == logRolledBack || replica.hardState.Term == 0 || replica.Engine.GetMetadata().Index == 0) {
@@ -51,9 +53,9 @@ func (replica *Replica) assessData(stampHash uint64) error {
 		}
 		stampHash = 0
 	}
-	members := replica.Engine.GetMetadata().Members
-	ownerID, isCertain := replica.findDirectoryOwner(members)
-	isMember := isCertain && findMember(members, ownerID) >= 0
+	checkpoint := replica.Engine.GetMetadata()
+	ownerID, isCertain := replica.findDirectoryOwner(checkpoint, entries)
+	isMember := isCertain && findMember(checkpoint.Members, ownerID) >= 0
 	replica.ownerID, replica.nonce = ownerID, rand.Uint64()|1
 	replica.stampHash, replica.trusted = stampHash, stampHash != 0 && isMember && (verdict == logComplete || replica.config.TrustData)
 	if !replica.trusted {

@@ -195,7 +195,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("--runtime-dir: %w", err), log.Close(), engine.Close())
 	}
 	if err = checkLogStart(contents.Entries, engine.GetMetadata().Index); err == nil {
-		err = replica.assessData(stampHash)
+		err = replica.assessData(stampHash, contents.Entries)
 	}
 	if err == nil {
 		err = replica.loadStorage(contents.Entries)

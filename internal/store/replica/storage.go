@@ -90,7 +90,7 @@ func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 	if err := replica.storage.ApplySnapshot(buildSnapshot(metadata)); err != nil {
 		return err
 	}
-	if len(entries) == 0 || (entryID{entries[0].GetTerm(), entries[0].GetIndex()}) != replica.applied {
+	if !startsAtCheckpoint(entries, metadata) {
 		// The state came from a bootstrap, a restore or a snapshot, and the log predates it.
 		return replica.resetLog(replica.hardState, replica.applied)
 	}
@@ -99,6 +99,10 @@ func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 		return fmt.Errorf("log has %d entries from index %d to %d; empty the data directory to copy the state from the other replicas", len(entries), metadata.Index, last.GetIndex())
 	}
 	return replica.storage.Append(entries[1:])
+}
+
+func startsAtCheckpoint(entries []*raftpb.Entry, checkpoint state.Metadata) bool {
+	return len(entries) > 0 && entries[0].GetTerm() == checkpoint.Term && entries[0].GetIndex() == checkpoint.Index
 }
 
 // appendGroup makes a group of messages durable with one write, and then delivers their responses.

@@ -130,6 +130,9 @@ func (s *session) lockWithoutAffectedPages(ctx context.Context, n *inode, maySha
 				}
 				n.mutex.Unlock()
 			}
+		} else if pages != nil && pages.mayHaveLateWriteback() { // Another call is dropping pages.
+			n.mutex.Unlock()
+			err = s.waitForInvalidatedPages(ctx, n, pages)
 		} else {
 			if change.isAppend && change.isWriteRequest && change.offset > size {
 				n.kernel.mayBeStale.Store(true)

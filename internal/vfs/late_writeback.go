@@ -2,7 +2,22 @@ package vfs
 
 import "context"
 
-// Before Linux 6.16 the writeback of a page can arrive after its invalidation, and would then replace other nodes' newer data.
+// Before Linux 6.16 the writeback of a page can arrive after its invalidation, and would then replace newer data.
+
+// mayHaveLateWriteback reports whether a page that has left the set can still be written back.
+func (p *kernelPages) mayHaveLateWriteback() bool {
+	return p.awaitedInvalidationCount.Load() < p.invalidationCount.Load()
+}
+
+// waitForInvalidatedPages waits for the writeback of the pages that have been invalidated, unless that is suspended.
+func (s *session) waitForInvalidatedPages(ctx context.Context, n *inode, pages *kernelPages) error {
+	invalidationCount := pages.invalidationCount.Load()
+	err := s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
+	if err == nil {
+		raiseTo(&pages.awaitedInvalidationCount, invalidationCount)
+	}
+	return err
+}
 
 // rejectLateWriteback requires mutex, and follows the drop of all pages if their writeback may be incomplete. WritePages accepts only
 // pages that are filled after the call, until the kernel has sent the others.

@@ -6,8 +6,10 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -45,5 +47,46 @@ func TestLatePageIsRejectedUnderTheNextLock(t *testing.T) {
 		_, err = openFile(t, local, inode, vfs.OpenOptions{}).Read(ctx, 0, content)
 		require.NoError(t, err)
 		require.Equal(t, "remote", string(content))
+	})
+}
+
+// queuingKernel invalidates pages at once, and has their writeback in its queue until delivered is closed.
+type queuingKernel struct {
+	cachelessKernel
+	waiting, delivered chan struct{}
+}
+
+func (k queuingKernel) WaitForWriteback(context.Context, uint64) error {
+	wait.Signal(k.waiting)
+	<-k.delivered
+	return nil
+}
+
+func TestWriteFollowsTheWritebackOfAPageThatARecallHasDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), queuingKernel{waiting: make(chan struct{}, 1), delivered: make(chan struct{})}
+		local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
+		creator, inode := createFile(t, local, "file")
+		require.NoError(t, creator.Write(ctx, 0, []byte("--"), vfs.WriteOptions{IsSynchronous: true}))
+		mapped, reader, page := openFile(t, local, inode, writable), openFile(t, remote, inode, vfs.OpenOptions{}), make([]byte, 4096)
+		_, err := mapped.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		page[0] = 's'
+
+		var calls errgroup.Group
+		calls.Go(func() error {
+			_, err := reader.Read(ctx, 0, make([]byte, 2))
+			return err
+		})
+		<-kernel.waiting
+		calls.Go(func() error { return mapped.Write(ctx, 1, []byte("w"), vfs.WriteOptions{}) })
+		synctest.Wait()
+		require.NoError(t, mapped.WritePages(ctx, 0, page))
+		close(kernel.delivered)
+		require.NoError(t, calls.Wait())
+
+		length, err := mapped.Read(ctx, 0, page)
+		require.NoError(t, err)
+		require.Equal(t, "sw", string(page[:length]))
 	})
 }

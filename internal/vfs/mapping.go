@@ -31,6 +31,8 @@ type kernelPages struct {
 	usedUntil        atomic.Int64
 	runningCallCount atomic.Int32
 	hasExpiredPages  atomic.Bool
+	// invalidationCount rises before an invalidated page leaves the set. The writeback of the first awaitedInvalidationCount has arrived.
+	invalidationCount, awaitedInvalidationCount atomic.Int64
 	// isRecoveringSQLite means that startSQLiteRecovery has seen the file's latest loss of writes.
 	isRecoveringSQLite atomic.Bool
 	// sizeLimit is the offset from which the kernel may zero pages, or noSizeLimit. It is written under the inode's mutex.
@@ -203,10 +205,11 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 	for mayHaveLateWriteback := false; ; {
 		err := pages.Drop(ctx, dropped, func(r pageset.Range) {
 			s.fs.config.Kernel.InvalidatePages(n.number, r.Offset, r.Length)
+			pages.invalidationCount.Add(1)
 			s.hasDroppedPages.Store(true)
 		})
 		if err == nil && n.getMode() == exclusive {
-			err = s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
+			err = s.waitForInvalidatedPages(ctx, n, pages)
 			if err == nil && coversSuspendedWriteback {
 				if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
 					err = s.waitForSuspendedWriteback(ctx, n)

@@ -1,11 +1,11 @@
-# Before Linux 6.16, a late writeback loses mapped stores or undoes another node's write
+# Before Linux 6.16, a late writeback loses mapped stores
 
-- **Found by:** CI's run of `TestMixedPageCacheLoad` on Linux 6.12.124. It then failed in 2 of 43 repetitions.
-- **How it showed:** without a fault, once as `EIO` with a mark, and once silently: a `pwrite` of the other node was replaced by an older page.
+- **Found by:** CI's run of `TestMixedPageCacheLoad` on Linux 6.12.124. It showed again in 1 of 43 repetitions.
+- **How it showed:** without a fault, as `EIO` with a mark.
   The end of an exclusive advisory lock lost stores in the same way, on one node.
 - **Cause:** that kernel copies a page for its writeback and counts it as clean. `close`, `fsync` and direct transfers suspend the queue of those copies until their thread
   has run again (`fuse_sync_writes`). A page that `munmap` wrote back meanwhile escaped the invalidation and the node's wait. If the node had filled any other
-  page under a new lock by the time it arrived, it was accepted.
+  page under a new lock by the time it arrived, it was accepted, and could undo another node's write. Only the unit test has shown that.
 - **Fix** (`fusefs/suspended_writeback.go`, `vfs/late_writeback.go`): after it has dropped all pages, the node makes a direct read of the file with a null buffer. `fuse_direct_io` returns from that only when
   the queue is empty. If the node cannot open the file, or after 5 s, it goes on, but accepts only pages that it has filled since, until the queue has drained. The same wait follows a fence.
 - **Rejected:** waiting only for the kernel's lock of the file. Its holder can be waiting for a suspended fill, so that wait would often end by a timeout.

@@ -30,10 +30,7 @@ func TestDroppedPagesKeepStoresBesideALateClose(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, dropPages := range map[string]func(local, remote *os.File) error{
 		"a remote read": func(_, remote *os.File) error { return ignoreLength(remote.ReadAt(make([]byte, 1), 0)) },
-		"an unlock": func(local, _ *os.File) error {
-			return cmp.Or(unix.FcntlFlock(local.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}),
-				unix.FcntlFlock(local.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
-		},
+		"an unlock":     func(local, _ *os.File) error { return lockAndUnlock(local) },
 	} {
 		suite.RunWithTimeout(name, func(t *testing.T, a, b string) {
 			expected := make([]byte, pageCount*pageBytes)
@@ -52,4 +49,25 @@ func TestDroppedPagesKeepStoresBesideALateClose(t *testing.T) {
 			testfs.RequireContent(t, b+"/f", expected)
 		})
 	}
+}
+
+// Before Linux 6.16, the writeback of a page can still be on its way when an unlock has invalidated it.
+func TestWritesSurviveTheWritebackOfAPageThatIsBeingDropped(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("an unlock", func(t *testing.T, a, _ string) {
+		const roundCount = 300
+		testfs.WriteFile(t, a+"/f", make([]byte, 2))
+		file := testfs.OpenFile(t, a+"/f", unix.O_RDWR)
+		store := func() error {
+			return useMapping(file, 1, func(mapping []byte) error { return testfs.CopyInKernel(mapping, []byte("x")) })
+		}
+		increment := newCounterStep("written", func(value []byte) error { return ignoreLength(file.ReadAt(value, 1)) },
+			func(value []byte) error { return ignoreLength(file.WriteAt(value, 1)) })
+		runBesideLoad(t, func() error { return repeatCall(roundCount, func(int) error { return increment() }) },
+			store, store, store, func() error { return lockAndUnlock(file) })
+	})
+}
+
+func lockAndUnlock(file *os.File) error {
+	return cmp.Or(unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}),
+		unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 }

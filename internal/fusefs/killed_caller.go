@@ -54,14 +54,20 @@ func (a *abandonedRequests) listRunning() []<-chan struct{} {
 
 // watchForKill polls until a request ends, because the kernel reports only the first signal to its thread.
 func (s *Server) watchForKill(unique uint64) {
-	thread, isRunning := s.device.FindCaller(unique)
+	thread, opcode, isRunning := s.device.FindCaller(unique)
 	switch {
 	case !isRunning:
-	case s.operations.fs.CheckHealth() != nil && procinfo.Host.IsKilled(thread):
+	case s.operations.fs.CheckHealth() != nil && mayAbandon(thread, opcode):
 		s.device.Abandon(unique, s.abandoned.add)
 	default:
 		time.AfterFunc(killPollInterval, func() { s.watchForKill(unique) })
 	}
+}
+
+// mayAbandon keeps the FLUSH of a thread that exit_group(2) or execve(2) of its own process has killed, because the
+// process's exit status does not show that its files are unpublished.
+func mayAbandon(thread, opcode uint32) bool {
+	return procinfo.Host.IsKilled(thread) && (opcode != transport.OpFlush || procinfo.Host.HasSignalInExitStatus(thread))
 }
 
 // mayOvertakeAbandoned reports whether an abandoned request can be waiting for r, or r does not depend on any.

@@ -160,7 +160,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 // forwardInterrupt cancels a blocking lock request at once, and any other request after a delay.
 func (s *Server) forwardInterrupt(unique uint64) {
 	s.device.Interrupt(unique, func(opcode uint32) bool { return opcode == transport.OpSetLockWait })
-	if _, isRunning := s.device.FindCaller(unique); !isRunning {
+	if _, _, isRunning := s.device.FindCaller(unique); !isRunning {
 		return
 	}
 	time.AfterFunc(interruptDelay, func() {

@@ -62,3 +62,43 @@ func TestKilledCallersExitWithoutAQuorum(t *testing.T) {
 	testfs.RunConcurrently(t, len(callers), func(index int) error { return os.RemoveAll(cluster.GetMount(0, fmt.Sprint(index))) })
 	testfs.WaitForFreeBytes(t, cluster.GetMount(1), initialFreeBytes)
 }
+
+// exitingJobScript writes a file, and exits with 0 while its second thread is blocked in the call of its second argument.
+const exitingJobScript = `
+import os, sys, threading, time
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+os.write(descriptor, b"data")
+print(flush=True)
+sys.stdin.read()
+threading.Thread(target=getattr(os, sys.argv[2]), args=(descriptor,)).start()
+time.sleep(0.5)
+os._exit(0)
+`
+
+// exit_group(2) ends the other threads with SIGKILL, but the parent then expects the output.
+func TestExitOfAMultithreadedJobWaitsForItsClose(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "python3")
+	for _, call := range []string{"close", "fsync"} {
+		t.Run(call, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+			job := exec.CommandContext(t.Context(), "python3", "-c", exitingJobScript, cluster.GetMount(0, "output"), call)
+			input, err := job.StdinPipe()
+			require.NoError(t, err)
+			output, err := job.StdoutPipe()
+			require.NoError(t, err)
+			require.NoError(t, job.Start())
+			_, err = output.Read(make([]byte, 1))
+			require.NoError(t, err)
+
+			replica := cluster.GetReplica(0)
+			replica.Pause()
+			resumption := time.AfterFunc(7*time.Second, replica.Resume)
+			require.NoError(t, input.Close())
+			require.NoError(t, job.Wait())
+			require.False(t, resumption.Reset(0), "the job has exited with 0 before its output could be published")
+			testfs.RequireContent(t, cluster.GetMount(1, "output"), "data")
+		})
+	}
+}

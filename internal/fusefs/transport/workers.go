@@ -128,14 +128,14 @@ func (w *worker) interrupt() {
 	}
 }
 
-// FindCaller returns the thread that sent the request with the id unique, if its handler is still running.
-func (d *Device) FindCaller(unique uint64) (thread uint32, isRunning bool) {
+// FindCaller returns the thread and the opcode of the request with the id unique, if its handler is still running.
+func (d *Device) FindCaller(unique uint64) (thread, opcode uint32, isRunning bool) {
 	d.workers.mutex.Lock()
 	defer d.workers.mutex.Unlock()
 	if w := *d.workers.findLink(unique); w != nil {
-		return w.thread, true
+		return w.thread, w.opcode, true
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // InterruptMatching closes the cancel channel of each running request that matches accepts. matches must not block.

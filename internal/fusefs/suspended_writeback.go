@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
 
 // A kernel that copies pages for their writeback keeps those copies in a queue of the file, which fsync, close, truncations and
@@ -20,9 +21,7 @@ import (
 
 const (
 	// writebackProbeHandle is the file handle of all probes.
-	writebackProbeHandle = math.MaxUint64
-	// writebackProbeBytes is below the kernel's limit of one read.
-	writebackProbeBytes      = 1 << 30
+	writebackProbeHandle     = math.MaxUint64
 	firstWritebackProbeDelay = 2 * time.Millisecond
 	// writebackProbeTimeout ends a deadlock with the call that has suspended the queue.
 	writebackProbeTimeout = 5 * time.Second
@@ -30,7 +29,7 @@ const (
 
 // WaitForSuspendedWriteback implements vfs.Kernel. A probe that finds a page also waits for the kernel's lock of the file, whose
 // next holder can be waiting for the caller. Further probes therefore start beside it.
-func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64) (isComplete bool) {
+func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64, regions []uint64) (isComplete bool) {
 	if !s.device.CopiesPagesForWriteback {
 		return true
 	}
@@ -41,7 +40,7 @@ func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64) (i
 	for delay := firstWritebackProbeDelay; ; delay *= 2 {
 		go func() {
 			select {
-			case results <- s.probeWriteback(ctx, inode):
+			case results <- s.probeWriteback(ctx, inode, regions):
 			case <-ctx.Done():
 			}
 		}()
@@ -58,15 +57,14 @@ func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64) (i
 	}
 }
 
-// probeWriteback returns nil once the kernel has no writeback of inode.
-func (s *Server) probeWriteback(ctx context.Context, inode uint64) error {
+// probeWriteback returns nil once the kernel has no writeback in the regions of inode.
+func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uint64) error {
 	path, release := s.findInodePath(ctx, 0, inode)
 	defer release()
 	if path == "" {
 		return errors.New("the kernel's inode is not reachable")
 	}
-	file := readKernelCopy(path)
-	stat := &ownStat{ignoredReply: &vfs.Attributes{Inode: inode, Mode: file.mode, Links: 1}, isWritebackProbe: true}
+	stat := &ownStat{ignoredReply: &vfs.Attributes{Inode: inode, Mode: readKernelCopy(path).mode, Links: 1}, isWritebackProbe: true}
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
 		ownStats.Set(thread, stat)
@@ -75,20 +73,17 @@ func (s *Server) probeWriteback(ctx context.Context, inode uint64) error {
 		if err != nil {
 			return err
 		}
-		for offset := uint64(0); offset < file.size; {
-			// The null buffer ends the read before it sends a request. EIO and ENOSPC are from an earlier writeback, and are returned once.
-			switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, writebackProbeBytes, uintptr(offset), 0, 0); errno {
+		for index := 0; index < len(regions) && ctx.Err() == nil; {
+			// The null buffer ends the read before it sends a request.
+			switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index]), 0, 0); errno {
 			case unix.EFAULT:
-				offset += writebackProbeBytes
-			case unix.EIO, unix.ENOSPC:
-				if ctx.Err() != nil {
-					return errno
-				}
+				index++
+			case unix.EIO, unix.ENOSPC: // The kernel reports the error of an earlier writeback once.
 			default:
 				return errno
 			}
 		}
-		return nil
+		return ctx.Err()
 	})
 	exit()
 	return err

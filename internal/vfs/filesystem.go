@@ -62,8 +62,8 @@ type Kernel interface {
 	// WaitForWriteback returns once WritePages has returned for all writeback of a file that the kernel has begun.
 	WaitForWriteback(ctx context.Context, inode uint64) error
 	// WaitForSuspendedWriteback also covers the pages that another call keeps in the kernel's queue. The caller must not be such a call.
-	// It reports false if it cannot see the queue, or after a timeout.
-	WaitForSuspendedWriteback(ctx context.Context, inode uint64) (isComplete bool)
+	// It covers the pageset.RegionBytes at each of regions, and reports false if it cannot see the queue, or after a timeout.
+	WaitForSuspendedWriteback(ctx context.Context, inode uint64, regions []uint64) (isComplete bool)
 }
 
 // Config is the dependencies and limits of a FileSystem.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -19,7 +20,9 @@ type suspendedKernel struct {
 	resumed <-chan struct{}
 }
 
-func (suspendedKernel) WaitForSuspendedWriteback(context.Context, uint64) bool { return false }
+func (suspendedKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool {
+	return false
+}
 func (k suspendedKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
 	select {
 	case <-k.resumed:
@@ -88,5 +91,33 @@ func TestWriteFollowsTheWritebackOfAPageThatARecallHasDropped(t *testing.T) {
 		length, err := mapped.Read(ctx, 0, page)
 		require.NoError(t, err)
 		require.Equal(t, "sw", string(page[:length]))
+	})
+}
+
+// probedKernel sends the regions of each WaitForSuspendedWriteback to probes.
+type probedKernel struct {
+	cachelessKernel
+	probes chan []uint64
+}
+
+func (k probedKernel) WaitForSuspendedWriteback(_ context.Context, _ uint64, regions []uint64) bool {
+	k.probes <- regions
+	return true
+}
+
+func TestRecallProbesOnlyTheFilledRegionsOfASparseFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastOffset = 1 << 50
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), probedKernel{probes: make(chan []uint64, 1)}
+		local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
+		writer, inode := createFile(t, remote, "file")
+		require.NoError(t, writer.Write(ctx, lastOffset+4096, []byte("x"), vfs.WriteOptions{IsSynchronous: true}))
+		mapped := openFile(t, local, inode, writable)
+		for _, offset := range []uint64{4096, lastOffset - 4096} {
+			_, err := mapped.ReadPages(ctx, offset, make([]byte, 2*4096))
+			require.NoError(t, err)
+		}
+		require.NoError(t, writer.Write(ctx, 0, []byte("x"), vfs.WriteOptions{}))
+		require.ElementsMatch(t, []uint64{0, lastOffset - pageset.RegionBytes, lastOffset}, <-kernel.probes)
 	})
 }

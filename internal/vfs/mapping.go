@@ -214,7 +214,7 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 				if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
 					err = s.waitForSuspendedWriteback(ctx, n)
 				}
-				mayHaveLateWriteback = !s.fs.config.Kernel.WaitForSuspendedWriteback(ctx, n.number)
+				mayHaveLateWriteback = !s.fs.config.Kernel.WaitForSuspendedWriteback(ctx, n.number, pages.ListFilledRegions())
 			}
 		}
 		if err == nil {
@@ -227,7 +227,7 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 			continue
 		}
 		if mayHaveLateWriteback {
-			s.rejectLateWriteback(n)
+			s.rejectLateWriteback(n, pages)
 		}
 		if dropped == pageset.RangeFrom(0) {
 			n.kernelPages.Store(nil)

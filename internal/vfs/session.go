@@ -234,12 +234,12 @@ func (s *session) dropInodeState(n *inode) {
 		s.reportLostWrites(n, kv.ErrFenced)
 	}
 	if s.discardAppends(n, kv.ErrFenced); hasPages {
-		n.kernelPages.Store(nil)
+		pages := n.kernelPages.Swap(nil)
 		n.stalePagePasses.Add(1)
 		// Page faults wait for the next session with their pages locked, so this cannot be awaited.
 		go func() {
 			s.fs.config.Kernel.InvalidatePages(n.number, 0, 0)
-			s.fs.drainWriteback(s.fs.lifetime, n.number)
+			s.fs.drainWriteback(s.fs.lifetime, n.number, pages)
 			n.stalePagePasses.Add(-1)
 		}()
 	}

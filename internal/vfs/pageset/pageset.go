@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -22,6 +23,8 @@ const (
 	// PageBytes is the smallest page size of any kernel.
 	PageBytes     = 4096
 	pagesPerGroup = 64
+	// RegionBytes is the unit of ListFilledRegions.
+	RegionBytes = 1 << 30
 )
 
 // Range is the bytes of a fill or an invalidation.
@@ -63,6 +66,8 @@ type Set struct {
 	// groups has a mask of pages for each group that is not empty.
 	groups    map[uint64]uint64
 	pageCount int
+	// filledRegions has the offset of each region in which the set has ever had a page.
+	filledRegions map[uint64]bool
 	// drop is set from Drop until ResumeFills.
 	drop *drop
 }
@@ -72,6 +77,13 @@ func (s *Set) CountBytes() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return uint64(s.pageCount) * PageBytes
+}
+
+// ListFilledRegions returns the offset of each RegionBytes in which the set has ever had a page, in any order.
+func (s *Set) ListFilledRegions() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.filledRegions))
 }
 
 // Overlaps reports whether the set has a page of r.
@@ -113,8 +125,11 @@ func (s *Set) TryAdd(r Range, previous *Suspension) *Suspension {
 	defer s.mutex.Unlock()
 	if s.drop != nil && s.drop.overlaps(r) && (previous == nil || previous.drop != s.drop) {
 		return s.drop.suspendFill()
+	} else if s.filledRegions == nil {
+		s.filledRegions = map[uint64]bool{}
 	}
 	for group, mask := range r.listGroups() {
+		s.filledRegions[group*pagesPerGroup*PageBytes&^(RegionBytes-1)] = true
 		if s.setGroup(group, s.groups[group]|mask); s.drop != nil {
 			s.drop.queuePages(pages{group, mask & s.drop.dropped.getMask(group)})
 		}

@@ -64,7 +64,7 @@ func (k *kernel) StartWriteback(context.Context) error { return nil }
 
 func (k *kernel) WaitForWriteback(context.Context, uint64) error { return nil }
 
-func (k *kernel) WaitForSuspendedWriteback(context.Context, uint64) bool { return true }
+func (k *kernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool { return true }
 
 // dropPage writes a dirty page back first. It requires the page's lock.
 func (k *kernel) dropPage(key pageKey) {

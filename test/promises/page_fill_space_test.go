@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -57,11 +58,24 @@ func TestByteLimitBoundsStoresToLoadedHoles(t *testing.T) {
 	for offset := 0; offset < len(mapping); offset += len(buffer) {
 		require.NoError(t, testfs.CopyInKernel(buffer, mapping[offset:][:len(buffer)]), "load at offset %d", offset)
 	}
-	var violation error
+	knownbug.ExpectIntermittentFailure(t, checkMappedStoreBound(t, file, mapping))
+}
+
+func TestByteLimitBoundsMappedStoresBeneathAnotherMount(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	file, mapping := mapSparseFileUnderALimit(t)
+	mountPoint := filepath.Dir(file.Name())
+	require.NoError(t, unix.Mount("tmpfs", mountPoint, "tmpfs", 0, ""))
+	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
+	knownbug.ExpectIntermittentFailure(t, checkMappedStoreBound(t, file, mapping))
+}
+
+func checkMappedStoreBound(t *testing.T, file *os.File, mapping []byte) error {
 	if storedBytes := storeUntilFault(t, file, mapping); storedBytes > maxMappedStoreBytes {
-		violation = fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxMappedStoreBytes)
+		return fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxMappedStoreBytes)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	return nil
 }
 
 // compareSendfileWithRead requires that read(2) works, and returns an ENOSPC from sendfile.

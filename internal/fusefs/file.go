@@ -112,11 +112,9 @@ func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status
 func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	file := o.files.get(in.Fh)
 	file.NoteInodeLockHolder()
-	err := file.Sync(interruption(cancel))
-	if errors.Is(err, vfs.ErrAwaitsRecovery) && o.holdsAdvisoryLock(in.Pid) {
-		return fuse.OK // The fence has passed that lock on, as a crash would, and its new holder recovers.
-	}
-	return toStatus(err)
+	thread := in.Pid
+	hasLock := func(matches func(meta.AdvisoryLock) bool) bool { return o.holdsAdvisoryLock(thread, matches) }
+	return toStatus(file.Sync(vfs.WithLockFinder(interruption(cancel), hasLock)))
 }
 
 func (o *operations) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

@@ -213,9 +213,11 @@ func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) 
 	return nil
 }
 
-// holdsAdvisoryLock reports whether the process of thread or an ancestor has locked any file. For an unknown process, each lock counts.
-func (o *operations) holdsAdvisoryLock(thread uint32) bool {
+// holdsAdvisoryLock reports whether the process of thread or an ancestor has a lock that matches. For an unknown process, each lock counts.
+func (o *operations) holdsAdvisoryLock(thread uint32, matches func(meta.AdvisoryLock) bool) bool {
 	lineage := procinfo.Host.ListLineage(thread)
-	matches := func(pid uint32) bool { return lineage == nil || slices.Contains(lineage, pid) }
-	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(matches) })
+	isHeld := func(lock meta.AdvisoryLock) bool {
+		return matches(lock) && (lineage == nil || slices.Contains(lineage, lock.PID))
+	}
+	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(isHeld) })
 }

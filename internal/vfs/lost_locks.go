@@ -75,9 +75,9 @@ func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
 	return locks
 }
 
-// HasAdvisoryLock reports whether the handle has a lock whose process id matches.
-func (h *Handle) HasAdvisoryLock(matches func(pid uint32) bool) bool {
+// HasAdvisoryLock reports whether the handle has a lock that matches.
+func (h *Handle) HasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
 	h.inode.open.mutex.Lock()
 	defer h.inode.open.mutex.Unlock()
-	return slices.ContainsFunc(h.lockedRanges, func(lock meta.AdvisoryLock) bool { return matches(lock.PID) })
+	return slices.ContainsFunc(h.lockedRanges, matches)
 }

@@ -25,10 +25,6 @@ import (
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")
 
-// ErrAwaitsRecovery accompanies ErrIncompleteFile from the Sync of a writable handle, if the loss came with a fence and nothing
-// has been written since. A database syncs its journal before it recovers from that, and the Sync has had its full effect.
-var ErrAwaitsRecovery = errors.New("its writer was fenced")
-
 // bufferOutcome is what a node knows about the end of its buffered writes, and has not yet stored.
 type bufferOutcome struct {
 	writer uint64
@@ -199,7 +195,6 @@ func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
 }
 
 // checkOtherWriters is the Sync of a handle that has changed nothing, and so asks about the writes of other handles.
-// A writable one ignores a writer's crash, because a database syncs its journal before it recovers from that. See ErrAwaitsRecovery for a fence.
 func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	s, err := h.getSession(ctx)
 	if err != nil {
@@ -208,12 +203,39 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	record, err := s.getRecordWithLostWrites(ctx, h.inode)
 	if err != nil {
 		return err
-	} else if state := record.LostWrites.State; state != meta.NoLoss && (!state.IsWriterFailure() || !h.options.IsWritable) {
-		return newIncompleteFileError(record)
-	} else if err := s.propagateSize(ctx, h.inode); err != nil || state != meta.FencedLoss || record.LostWrites.IsResumed {
-		return err
 	}
-	return fmt.Errorf("%w: %w", newIncompleteFileError(record), ErrAwaitsRecovery)
+	switch mark := record.LostWrites; {
+	case mark.State == meta.NoLoss:
+	case !h.options.IsWritable || !mayBeRecovery(ctx, mark):
+		return newIncompleteFileError(record)
+	case mark.State == meta.UnreportedLoss:
+		return cmp.Or(s.takeUnreportedLoss(ctx, h.inode), newIncompleteFileError(record))
+	}
+	return s.propagateSize(ctx, h.inode)
+}
+
+// LockFinder reports whether the caller of a Sync holds an advisory lock that matches, on any file.
+type LockFinder func(matches func(meta.AdvisoryLock) bool) bool
+
+type lockFinderKey struct{}
+
+// WithLockFinder returns the context for a Sync whose caller may hold advisory locks.
+func WithLockFinder(ctx context.Context, hasLock LockFinder) context.Context {
+	return context.WithValue(ctx, lockFinderKey{}, hasLock)
+}
+
+// mayBeRecovery reports whether the Sync of a writable handle may belong to a database that recovers from mark. That syncs
+// its journal before it writes, and some sync in another process than the one that has written.
+func mayBeRecovery(ctx context.Context, mark meta.LostWrites) bool {
+	hasLock, isSet := ctx.Value(lockFinderKey{}).(LockFinder)
+	switch mark.State {
+	case meta.PossibleLoss:
+		return true
+	case meta.FencedLoss:
+		return mark.IsResumed || (isSet && hasLock(func(meta.AdvisoryLock) bool { return true }))
+	default: // The loss has failed the descriptors with which SQLite would have rolled back.
+		return isSet && hasLock(isSQLiteLock)
+	}
 }
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.

@@ -23,7 +23,14 @@ const (
 	// The index begins with its version, in the machine's byte order.
 	sqliteIndexVersion          = 3007000
 	sqliteInitializedFlagOffset = 12
+
+	// A connection locks only these bytes of a database (https://sqlite.org/fileformat.html#the_lock_byte_page).
+	sqliteLockOffset, sqliteLockBytes = 1 << 30, 512
 )
+
+func isSQLiteLock(lock meta.AdvisoryLock) bool {
+	return lock.Start >= sqliteLockOffset && lock.End < sqliteLockOffset+sqliteLockBytes
+}
 
 func (n *inode) hasNameSuffix(suffix string) bool {
 	record := n.record.Load()

@@ -4,7 +4,7 @@
 - **How it showed:** a program created `_SUCCESS` and closed it, and its node died 0.1 s later, during an election. The file was listed as `writer-died`,
   and the rename of its directory gave `EIO`, in 3 of 3 rounds.
 - **Cause:** a `close` without buffered writes committed nothing. The lock of the create stayed in the record until the kernel's asynchronous RELEASE.
-  The same held after `fallocate`, and for the `fsync` of a new empty file.
+  The same held after `fallocate`, and for the `fsync` of a new or truncated empty file, as a second independent test showed.
 - **Fix:** `close` and `fsync` of a writable descriptor end with `markWriterClean`. The last writer's `close` releases the lock, and otherwise the call sets `WriterIsClean`.
 - **Test:** `TestDeathMarksNoFileThatWasClosedOrSyncedWithoutAWrite`.
 - **Cost:** the `close` of an empty file waits for the commit that had followed it. A `close` of a duplicate before the first write, as by a shell's `>`, adds two commits.

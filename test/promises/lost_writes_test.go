@@ -65,6 +65,19 @@ func startClusterWithTarget(t *testing.T) (cluster *harness.Cluster, a, b string
 	return cluster, cluster.GetMount(0), cluster.GetMount(1)
 }
 
+// requireOnlySQLiteCanRecover syncs a marked journal through a writable descriptor, under two locks on database.
+func requireOnlySQLiteCanRecover(t *testing.T, database, journal string) {
+	locked := testfs.OpenFile(t, database, unix.O_RDWR)
+	syncUnderLock := func(start, length int64) error {
+		require.NoError(t, unix.FcntlFlock(locked.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}))
+		return testfs.OpenFile(t, journal, unix.O_RDWR).Sync()
+	}
+	require.ErrorIs(t, syncUnderLock(0, 1), unix.EIO)
+	_ = syncUnderLock(1<<30, 512) // The first fsync reports a loss that none has reported.
+	require.NoError(t, syncUnderLock(1<<30, 512))
+	require.NoError(t, locked.Close())
+}
+
 func TestLostWritesOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	cluster, a, b := startClusterWithTarget(t)
@@ -80,6 +93,7 @@ func TestLostWritesOnAFullVolume(t *testing.T) {
 	writer.RequireErrno(unix.ENOSPC, closeCall)
 	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
 	testfs.RunScript(t, a, "rm filler*")
+	requireOnlySQLiteCanRecover(t, b+"/target", b+"/source")
 	requireUnpublishable(t, cluster, "/source")
 	require.Equal(t, map[string]string{"/source": "writes-lost"}, listLossCauses(t, cluster))
 

@@ -104,5 +104,5 @@ func (d *decoder) readLostWrites() (mark LostWrites) {
 const ClassAppender Class = "w"
 
 // ClassOpenWriter has an empty key for an inode and incarnation, from the release of the exclusive lock until the close
-// of the descriptors that have changed the file. A crash then loses nothing, but a recovery can discard later writes.
+// of the descriptors that have changed, created or truncated the file. A crash then loses nothing, but a recovery can discard later writes.
 const ClassOpenWriter Class = "v"

@@ -29,8 +29,11 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// hasChangedFile is set by the first write, ftruncate or fallocate.
 	hasChangedFile atomic.Bool
-	// isUnflushed is set from each change until the next Flush.
+	// isUnflushed is set from each change until the next Flush by lastWriter, which is the WriteOptions.Owner of the last write, or 0.
 	isUnflushed atomic.Bool
+	lastWriter  atomic.Uint64
+	// hasEmptiedFile means that the open has created or truncated the file.
+	hasEmptiedFile bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool
 	// sqliteCommitOffset is the offset of the write that will complete a transaction in a SQLite log, or 0.
@@ -55,7 +58,7 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 		return nil, err
 	}
 	defer fs.table.release(n)
-	h := &Handle{fs: fs, inode: n, options: options}
+	h := &Handle{fs: fs, inode: n, options: options, hasEmptiedFile: options.Truncates}
 	if err = s.addHandle(ctx, h); err != nil {
 		return nil, err
 	}
@@ -82,7 +85,7 @@ func (fs *FileSystem) Open(ctx context.Context, number uint64, options OpenOptio
 
 // openNew returns a handle for an inode that is about to be created.
 func (s *session) openNew(n *inode, options OpenOptions) *Handle {
-	h := &Handle{fs: s.fs, inode: n, options: options}
+	h := &Handle{fs: s.fs, inode: n, options: options, hasEmptiedFile: true}
 	h.countReader(1)
 	n.isBeingOpened.Store(true)
 	raiseTo(&n.linkedRevision, s.Client.GetRevision())
@@ -150,10 +153,18 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
 // handle is writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
-	if h.isUnflushed.Store(false); h.options.IsWritable {
+	writer := h.lastWriter.Load()
+	endsChanges := (writer == owner || writer == 0) && h.isUnflushed.Swap(false) // Another owner has only closed its copy.
+	if h.options.IsWritable {
 		release := h.inode.dropLockIf(h.inode.open.countWriters() == 1)
 		if err = h.syncInterruptibly(ctx, release); err == nil {
 			err = h.fs.session.Load().markWriterClean(ctx, h.inode, release)
+		}
+		if s := h.inode.open.writerKeySession.Load(); err == nil && endsChanges && s != nil && s.Lifetime.Err() == nil {
+			err = s.runDetached(ctx, h.inode, func() error {
+				h.inode.removeOpenWriterKey(h)
+				return nil
+			})
 		}
 	}
 	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())
@@ -190,7 +201,7 @@ func (h *Handle) Close() {
 		_ = s.releaseLock(n)
 	}
 	if h.options.IsWritable {
-		n.removeOpenWriterKey()
+		n.removeOpenWriterKey(h)
 	}
 	h.setStreaming(false)
 	if !h.options.IsWriteOnly {

@@ -8,18 +8,50 @@ import (
 )
 
 // The exclusive lock tells a snapshot or backup that a file is being written. If a recall ends that lock before the
-// writer's close, a meta.ClassOpenWriter key takes over that role.
+// writer's close, a meta.ClassOpenWriter key takes over that role. A Flush need not be the last close, so a
+// maintenance pass also writes the key for a handle that has stayed open without the lock.
 
 func (o *openState) hasUnflushedHandle() bool {
 	return o.hasHandle(func(h *Handle) bool { return h.isUnflushed.Load() && !h.isClosing })
 }
 
-// planOpenWriterKey reports whether it has added the key to operation, which releases the exclusive lock. The caller
+// hasOutputHandle reports whether a handle has changed the file, or has emptied it and, unlike that of a lock file, holds no advisory lock.
+// flushed, which may be nil, counts only with a change since its Flush.
+func (o *openState) hasOutputHandle(flushed *Handle) bool {
+	return o.hasHandle(func(h *Handle) bool {
+		isAwaitingOutput := h.hasEmptiedFile && h.options.IsWritable && len(h.lockedRanges) == 0
+		return !h.isClosing && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || isAwaitingOutput)))
+	})
+}
+
+// keepOpenWriterKey is for a file that an earlier maintenance pass has seen open. After a failure, the next pass tries again.
+func (s *session) keepOpenWriterKey(n *inode) {
+	isDue := func() bool { return n.getMode() != exclusive && n.open.hasOutputHandle(nil) }
+	if n.open.writerKeySession.Load() == s || n.open.countWriters() == 0 || !isDue() {
+		return
+	}
+	s.runInBackground(n, &n.open.isWritingWriterKey, func() {
+		if s.lockInode(s.Lifetime, n) != nil {
+			return
+		}
+		defer n.mutex.Unlock()
+		var operation kv.Operation
+		if !s.planOpenWriterKey(n, &operation, isDue) {
+			return
+		} else if revision, err := s.Committer.Commit(&operation); err == nil {
+			n.open.writerKeyRevision = revision
+		} else {
+			n.open.writerKeySession.Store(nil)
+		}
+	})
+}
+
+// planOpenWriterKey reports whether it has added the key to operation, which it does if isDue. The caller
 // holds the inode's mutex, and then sets writerKeyRevision, or clears writerKeySession if the commit has failed.
-func (s *session) planOpenWriterKey(n *inode, operation *kv.Operation) bool {
-	if !n.open.hasUnflushedHandle() || n.open.writerKeySession.Swap(s) == s {
+func (s *session) planOpenWriterKey(n *inode, operation *kv.Operation, isDue func() bool) bool {
+	if !isDue() || n.open.writerKeySession.Swap(s) == s {
 		return false
-	} else if !n.open.hasUnflushedHandle() { // A concurrent removeOpenWriterKey may have missed the swap.
+	} else if !isDue() { // A concurrent removeOpenWriterKey may have missed the swap.
 		n.open.writerKeySession.Store(nil)
 		return false
 	}
@@ -27,14 +59,14 @@ func (s *session) planOpenWriterKey(n *inode, operation *kv.Operation) bool {
 	return true
 }
 
-// removeOpenWriterKey follows startClosingWriter.
-func (n *inode) removeOpenWriterKey() {
+// removeOpenWriterKey follows startClosingWriter, or the Flush of a handle by its writer, so that a file is complete once its close has returned.
+func (n *inode) removeOpenWriterKey(flushed *Handle) {
 	s := n.open.writerKeySession.Load()
 	if s == nil || s.lockInode(s.Lifetime, n) != nil {
 		return
 	}
 	revision := n.open.writerKeyRevision
-	isUnused := !n.open.hasUnflushedHandle() && n.open.writerKeySession.CompareAndSwap(s, nil)
+	isUnused := !n.open.hasOutputHandle(flushed) && n.open.writerKeySession.CompareAndSwap(s, nil)
 	if n.mutex.Unlock(); !isUnused {
 		return
 	}

@@ -28,8 +28,9 @@ type openState struct {
 	splitAppend atomic.Pointer[splitAppend]
 	executions  executions
 	// writerKeySession has a meta.ClassOpenWriter key for the inode. Both are written under the inode's mutex.
-	writerKeySession  atomic.Pointer[session]
-	writerKeyRevision int64
+	writerKeySession   atomic.Pointer[session]
+	writerKeyRevision  int64
+	isWritingWriterKey atomic.Bool
 
 	mutex   sync.Mutex
 	handles handleSet
@@ -230,9 +231,12 @@ func (o *openState) releaseHold() {
 func (s *session) pinIfLongOpen(n *inode) {
 	o := &n.open
 	o.mutex.Lock()
-	needsPin := o.isLongOpen && o.pinRevision == 0
+	isLongOpen, needsPin := o.isLongOpen, o.isLongOpen && o.pinRevision == 0
 	o.isLongOpen = len(o.handles) > 0
 	o.mutex.Unlock()
+	if isLongOpen {
+		s.keepOpenWriterKey(n)
+	}
 	if needsPin {
 		// After a failure, the next pass tries again.
 		s.runInBackground(n, &o.isPinning, func() { _ = s.pin(s.Lifetime, n) })

@@ -62,6 +62,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	h.noteChange()
+	h.lastWriter.Store(options.Owner)
 	s.writeOwners.add(h, options.Owner)
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
@@ -329,7 +330,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}
 		s.markExcessExtentBlocks(operation, record)
-		addsWriterKey := release == dropLock && s.planOpenWriterKey(n, operation)
+		addsWriterKey := release == dropLock && s.planOpenWriterKey(n, operation, n.open.hasUnflushedHandle)
 		if err = s.commitRecord(n, record, operation); err == nil {
 			if n.unstoredOutcome.CompareAndSwap(outcome, nil); addsWriterKey {
 				n.open.writerKeyRevision = record.Revision

@@ -1,6 +1,9 @@
 package promises
 
 import (
+	"errors"
+	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -95,4 +99,51 @@ func TestRestoreMarksNoFileThatWasSyncedBeforeAnEarlierCrash(t *testing.T) {
 	}
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(0, "open"), cluster.GetMount(0, "published")))
 	require.NoError(t, unix.Rename(cluster.GetMount(0, "synced"), cluster.GetMount(0, "published")))
+}
+
+// restoreAndListLosses takes a snapshot of a cluster with one node, and returns listLossCauses after its restore.
+func restoreAndListLosses(t *testing.T, cluster *harness.Cluster) map[string]string {
+	cluster.Run("snapshot", "create", "busy").RequireSuccess(t)
+	cluster.GetNode(0).Terminate()
+	cluster.Run("snapshot", "restore", "busy").RequireSuccess(t)
+	return listLossCauses(t, cluster)
+}
+
+// writeThroughChild has a child process write text to file, and exit.
+func writeThroughChild(t *testing.T, file *os.File, text string) {
+	child := exec.Command("printf", "%s", text)
+	child.Stdout = file
+	require.NoError(t, child.Run())
+}
+
+func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	client := connectToStore(t, cluster)
+	createFile := func(name string) *os.File {
+		return testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_CREAT|unix.O_WRONLY)
+	}
+	writeThroughChild(t, createFile("unwritten"), "")
+	writeThroughChild(t, createFile("written by a child"), "first half")
+	harness.WaitUntil(t, "both files have an open-writer key", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
+		return err == nil && len(keys.Results[0].Pairs) == 2
+	})
+	parent := createFile("written by the parent")
+	testfs.WriteAt(t, parent, 0, []byte("first half"))
+	writeThroughChild(t, parent, "")
+	expected := map[string]string{"/unwritten": "writer-died", "/written by a child": "writer-died", "/written by the parent": "writer-died"}
+	require.Equal(t, expected, restoreAndListLosses(t, cluster))
+}
+
+// The node cannot tell the close of the child from the last one, until the file has stayed open for two maintenance passes.
+func TestRestoreMarksAnOutputRightAfterItsWritersExit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	writeThroughChild(t, testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY), "first half")
+	var violation error
+	if len(restoreAndListLosses(t, cluster)) == 0 {
+		violation = errors.New("lost-writes omits a file that was open for further output")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

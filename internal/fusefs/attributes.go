@@ -165,7 +165,6 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	}
 	if name == capabilityXattr {
 		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid)
-		o.fs.PrepareTruncation(interruption(cancel), o.getInode(header.NodeId), func() vfs.TruncationCertainty { return classifyPrivilegeCheck(interruption(cancel), header.Pid) })
 	}
 	o.cachedACLs.noteRead(o.getInode(header.NodeId), name, xattrs)
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })
@@ -173,16 +172,6 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 		return 0, fuse.ENODATA
 	}
 	return copyXattrReply(destination, xattrs[index].Value)
-}
-
-// classifyPrivilegeCheck tells whether thread reads a file's capabilities for a truncation.
-func classifyPrivilegeCheck(ctx context.Context, thread uint32) vfs.TruncationCertainty {
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown {
-		return vfs.PossibleTruncation
-	} else if call.MayTruncate() {
-		return vfs.CertainTruncation
-	}
-	return vfs.NoTruncation
 }
 
 func (o *operations) ListXAttr(cancel <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {

@@ -59,7 +59,7 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 	} else if !file.IsSizeRaised && (current.inode != file.Inode || current.size < file.Size) {
 		s.raiseKernelSize(file.Inode, file.Size)
 	}
-	if path == "" || (!file.NeedsReply && readKernelCopy(path) == s.describeKernelCopy(file)) {
+	if path == "" || readKernelCopy(path) == s.describeKernelCopy(file) {
 		return true
 	}
 	reply, err := refreshKernelCopy(ctx, path)

@@ -170,7 +170,7 @@ func (s *session) waitForEarlierAppends(ctx context.Context, n *inode) error {
 			return nil // The file has never been in shared append mode.
 		}
 	}
-	err := s.waitForAppenders(ctx, n.number, n.mayTruncationBeBlocking)
+	err := s.waitForAppenders(ctx, n.number, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
 	if errors.Is(err, ErrStalled) {
 		return ctx.Err()
 	}

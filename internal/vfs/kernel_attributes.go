@@ -46,15 +46,10 @@ type kernelAttributes struct {
 	refusedPages pageset.Set
 	// truncationWaiterCount is the number of waits that may last until the reply to a running truncation.
 	truncationWaiterCount atomic.Int32
-	// areFillsSuspended means that the kernel has no page, and gets none, because of PrepareTruncation.
-	areFillsSuspended atomic.Bool
-	runningFillCount  atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
 	privilegeChecks atomic.Int32
-	// skipsPrivilegeCheck means that the kernel omits those reads until it applies a reply with attributes.
-	skipsPrivilegeCheck atomic.Bool
 	// updating is held without any other lock.
 	updating sync.RWMutex
 
@@ -122,7 +117,6 @@ func (s *session) tryRefreshKernelCopy(ctx context.Context, n *inode, opener uin
 	k := &n.kernel
 	finishedTruncations := k.finishedTruncations.Load()
 	attributes, err := s.getAttributesForRefresh(ctx, n)
-	attributes.NeedsReply = err == nil && n.open.hasMapping() && k.skipsPrivilegeCheck.Swap(false)
 	if reply := k.lastReply.Load(); err == nil && (reply == nil || reply.kind != writeReply || reply.size.Load()-1 > attributes.Size) {
 		err = s.waitForAttributeReply(ctx, n, opener)
 	}

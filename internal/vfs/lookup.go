@@ -26,8 +26,6 @@ type Attributes struct {
 	MayHaveOldTimes bool
 	// IsSizeRaised tells Kernel.RefreshAttributes that the kernel has had Size already, so that a lower one is newer.
 	IsSizeRaised bool
-	// NeedsReply tells Kernel.RefreshAttributes to have the kernel apply a reply, even if its copy is current.
-	NeedsReply bool
 	// Lease tells whether the kernel may cache the attributes.
 	Lease CacheLease
 

@@ -131,11 +131,11 @@ func (s *session) addKernelPages(ctx context.Context, n *inode, fill pageset.Ran
 
 // lockForPageFill returns with the inode's mutex and a lock held. Only one of a file's fills queues for the lock.
 func (s *session) lockForPageFill(ctx context.Context, n *inode) error {
-	defer s.fs.startFillWait()()
 	if err := n.fillMutex.Lock(ctx); err != nil {
 		return err
 	}
 	defer n.fillMutex.Unlock()
+	defer s.fs.startFillWait()()
 	return s.lockOrTakePageLock(ctx, n, s.lockInModeOfHandles)
 }
 

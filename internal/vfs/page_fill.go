@@ -30,8 +30,6 @@ const (
 // them is valid.
 func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byte) (int, error) {
 	defer h.fs.runningFillCount.Add(-1)
-	h.inode.kernel.runningFillCount.Add(1)
-	defer h.inode.kernel.runningFillCount.Add(-1)
 	fill, fillContext, refused := pageset.Range{Offset: offset, Length: uint64(len(destination))}, ctx, &h.inode.kernel.refusedPages
 	// A fill that a program waits for has one page, or repeats a part of a refused one.
 	isReadahead := len(destination) > os.Getpagesize() && !refused.Overlaps(pageset.Range{Offset: offset, Length: 1})
@@ -46,7 +44,6 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		refused.TryAdd(fill, nil)
 		return 0, errRefusedReadahead
 	}
-	h.fs.session.Load().restorePrivilegeCheck(h.inode)
 	return length, err
 }
 

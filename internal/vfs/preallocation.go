@@ -62,8 +62,6 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		if err := s.modifyContent(ctx, n, content, changeFile); err == nil {
 			n.kernel.size.confirmed.Store(0)
 			_, err = s.prepareAttributeReply(n, &attributeReply{kind: allocationReply})
-			n.kernel.skipsPrivilegeCheck.Store(true)
-			s.restorePrivilegeCheck(n)
 			return err
 		} else if !errors.Is(err, errNotAdmitted) {
 			return err

@@ -23,13 +23,8 @@ func (n *inode) startTruncationWait() (finish func()) {
 	return func() { n.kernel.truncationWaiterCount.Add(-1) }
 }
 
-// mayTruncationBeBlocking reports whether a wait may last until the reply to the running truncation.
-func (n *inode) mayTruncationBeBlocking() bool {
-	return n.kernel.truncationWaiterCount.Load() > 0 && !n.kernel.areFillsSuspended.Load()
-}
-
 func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
-	return s.notifyUnlessBlocking(ctx, n, maxTruncationDelay, n.mayTruncationBeBlocking)
+	return s.notifyUnlessBlocking(ctx, n, maxTruncationDelay, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
 }
 
 // notifyUnlessBlocking is notifyAfterChange, except that the notification continues in the background once isBlocking has held for
@@ -61,9 +56,7 @@ const suspendedWritebackTimeout = time.Second
 // Linux 6.12 those are already clean, so no invalidation waits for them. One that misses the release fails with errStalePage.
 func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error {
 	k := &n.kernel
-	if k.areFillsSuspended.Load() {
-		return nil // The pages were dropped before the truncation.
-	} else if answered := k.truncationAnswered.Load(); answered != nil {
+	if answered := k.truncationAnswered.Load(); answered != nil {
 		select {
 		case <-*answered:
 		case <-time.After(suspendedWritebackTimeout):

@@ -2,6 +2,7 @@ package posix
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,6 +83,37 @@ func TestRequestsDoNotWaitForTheirOwnKernelLocks(t *testing.T) {
 		content, err := testfs.ReadDescriptor(writer)
 		require.NoError(t, err)
 		require.EqualValues(t, roundCount, content[0])
+	})
+
+	suite.RunWithTimeout("ftruncate on two nodes beside writes from each mapping to the other file", func(t *testing.T, a, b string) {
+		const mappedBytes, callTimeout = 256 * kib, 10 * time.Second
+		names, mounts := []string{"/f", "/g"}, []string{a, b}
+		var calls []func(round int) error
+		for _, name := range names {
+			testfs.WriteFile(t, a+name, make([]byte, mappedBytes))
+		}
+		for index, mount := range mounts {
+			file, target := testfs.OpenFile(t, mount+names[index], unix.O_RDWR), testfs.OpenFile(t, mount+names[1-index], unix.O_RDWR)
+			mapping := testfs.MapFile(t, file, mappedBytes, unix.MAP_SHARED)
+			calls = append(calls, func(round int) error {
+				return errors.Join(testfs.CopyInKernel(mapping, []byte{1}), file.Truncate(mappedBytes+int64(round%3)*5000))
+			}, func(round int) error {
+				return ignoreLength(target.WriteAt(mapping[100*kib:][:5000], 110*kib+int64(round%2)*mappedBytes))
+			})
+		}
+		deadline := time.Now().Add(4 * time.Second)
+		testfs.RunConcurrently(t, len(calls), func(index int) error {
+			for round := 0; time.Now().Before(deadline); round++ {
+				time.Sleep(time.Duration((round+index)%6) * time.Millisecond)
+				start := time.Now()
+				if err := calls[index](round); err != nil {
+					return err
+				} else if duration := time.Since(start); duration > callTimeout {
+					return fmt.Errorf("call %d took %v in round %d", index, duration, round)
+				}
+			}
+			return nil
+		})
 	})
 
 	suite.RunWithTimeout("mmap beside an asynchronous O_DIRECT write", func(t *testing.T, a, _ string) {

@@ -108,8 +108,3 @@ func addLegacyPathCalls(calls map[uint64]pathCall) map[uint64]pathCall {
 	}
 	return calls
 }
-
-// MayTruncate reports whether the call is a truncate, an ftruncate or an open.
-func (c Call) MayTruncate() bool {
-	return c.Number == unix.SYS_TRUNCATE || c.Number == unix.SYS_FTRUNCATE || c.getPathEffect() == opensFile || c.MayCreate()
-}

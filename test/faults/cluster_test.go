@@ -67,6 +67,8 @@ type cluster struct {
 	peers       *proxy.PeerNetwork
 	replicas    []*daemon
 	nodes       []*node
+	// startBusyLoop is set by startBusyLoopServer.
+	startBusyLoop func() (pid int)
 
 	// fencerMutex keeps two faults from sharing the pause points that are set for all nodes.
 	fencerMutex sync.Mutex

@@ -31,6 +31,7 @@ func TestLateReplyKeepsAStoreToARemoteAppend(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
 	a, b := c.nodes[0], c.nodes[1]
 	for description, change := range map[string]func(path string) error{
 		"link":  func(path string) error { return os.Link(path, path+".link") },

@@ -100,12 +100,13 @@ func TestStarvedFstatBeforeOwnTruncateIsFresh(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
 	a, b, name := c.nodes[0], c.nodes[1], newFileName()
 	file, err := os.OpenFile(a.getPath(name), os.O_CREATE|os.O_WRONLY, 0o644)
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, os.Truncate(b.getPath(name), 5))
-	checkStarvedFstatBeforeTruncate(t, a, file, 5)
+	checkStarvedFstatBeforeTruncate(c, a, file, 5)
 
 	// The reply to a starved chmod has the size from before the other node's change.
 	hasMode := func(*pb.TxnRequest) bool {
@@ -115,11 +116,11 @@ func TestStarvedFstatBeforeOwnTruncateIsFresh(t *testing.T) {
 	chmod := c.starveAfterCommit(a, hasMode, 600*time.Millisecond, func() error { return file.Chmod(0o600) })
 	time.Sleep(100 * time.Millisecond)
 	require.NoError(t, errors.Join(os.Truncate(b.getPath(name), 50), checkMinSize(file, 50), chmod.wait()))
-	checkStarvedFstatBeforeTruncate(t, a, file, 50)
+	checkStarvedFstatBeforeTruncate(c, a, file, 50)
 }
 
-func checkStarvedFstatBeforeTruncate(t *testing.T, a *node, file *os.File, size int64) {
-	name := filepath.Base(file.Name())
+func checkStarvedFstatBeforeTruncate(c *cluster, a *node, file *os.File, size int64) {
+	t, name := c.t, filepath.Base(file.Name())
 	var hasRead atomic.Bool
 	readAllowed, commitAllowed := make(chan struct{}), make(chan struct{})
 	defer a.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
@@ -133,7 +134,7 @@ func checkStarvedFstatBeforeTruncate(t *testing.T, a *node, file *os.File, size 
 		}
 		return response, err
 	})()
-	stat, starveFor := startStarvableCall(t, func() error { return checkMinSize(file, size) })
+	stat, starveFor := c.startStarvableCall(func() error { return checkMinSize(file, size) })
 	require.NoError(t, waitUntil("the read of the fstat", waitTimeout, hasRead.Load))
 	starveFor(600 * time.Millisecond)
 	close(readAllowed)

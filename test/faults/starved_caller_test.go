@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -23,9 +24,29 @@ import (
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
+// startBusyLoopServer must precede the opening of files. A process that the test forked later would send a FLUSH for each,
+// which can wait for a commit that the test holds back.
+func (c *cluster) startBusyLoopServer() {
+	server := exec.CommandContext(c.t.Context(), "sh", "-c", "while read request; do (ulimit -t 5; while :; do :; done) & echo $!; done")
+	requests, err := server.StdinPipe()
+	require.NoError(c.t, err)
+	replies, err := server.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, server.Start())
+	c.t.Cleanup(func() { _ = server.Wait() })
+	c.startBusyLoop = func() (pid int) {
+		_, err := fmt.Fprintln(requests)
+		require.NoError(c.t, err)
+		_, err = fmt.Fscanln(replies, &pid)
+		require.NoError(c.t, err)
+		return pid
+	}
+}
+
 // startStarvableCall runs call at the lowest priority on one CPU. The result starves it with a real-time busy loop, or
 // an ordinary one if that is not permitted, for a duration.
-func startStarvableCall(t *testing.T, call func() error) (_ *pendingCall, starveFor func(time.Duration)) {
+func (c *cluster) startStarvableCall(call func() error) (_ *pendingCall, starveFor func(time.Duration)) {
+	t := c.t
 	var allowed, chosen unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	for cpu := os.Getpid(); chosen.Count() == 0; cpu++ {
@@ -34,11 +55,12 @@ func startStarvableCall(t *testing.T, call func() error) (_ *pendingCall, starve
 		}
 	}
 	starveFor = func(duration time.Duration) {
-		loop := exec.CommandContext(t.Context(), "sh", "-c", "ulimit -t 5; while :; do :; done")
-		require.NoError(t, loop.Start())
-		require.NoError(t, unix.SchedSetaffinity(loop.Process.Pid, &chosen))
-		_ = unix.SchedSetAttr(loop.Process.Pid, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
-		time.AfterFunc(duration, func() { _, _ = loop.Process.Kill(), loop.Wait() })
+		loop, err := os.FindProcess(c.startBusyLoop())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = loop.Kill() })
+		require.NoError(t, unix.SchedSetaffinity(loop.Pid, &chosen))
+		_ = unix.SchedSetAttr(loop.Pid, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
+		time.AfterFunc(duration, func() { _ = loop.Kill() })
 	}
 	return startCall(func() error {
 		runtime.LockOSThread() // The thread ends with the goroutine.
@@ -59,7 +81,7 @@ func (c *cluster) starveAfterCommit(n *node, isSelected func(*pb.TxnRequest) boo
 		return response, err
 	})()
 	defer close(responseAllowed)
-	pending, starveFor := startStarvableCall(c.t, call)
+	pending, starveFor := c.startStarvableCall(call)
 	require.NoError(c.t, waitUntil("the call's commit", waitTimeout, hasCommitted.Load))
 	starveFor(duration)
 	return pending
@@ -71,6 +93,7 @@ func TestLateReturnOfAnAttributeChangeKeepsARemoteAppend(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
 	a, b := c.nodes[0], c.nodes[1]
 	for description, change := range map[string]func(path string) error{
 		"chmod":    func(path string) error { return os.Chmod(path, 0o600) },
@@ -108,6 +131,7 @@ func TestStalledRingAppendStaysWhole(t *testing.T) {
 	require.NoError(t, err)
 	defer ring.Close()
 	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
 	a, b, name, record := c.nodes[0], c.nodes[1], newFileName(), bytes.Repeat([]byte("r"), 3<<20)
 	require.NoError(t, os.WriteFile(b.getPath(name), nil, 0o644))
 	file, err := os.OpenFile(a.getPath(name), os.O_WRONLY|os.O_APPEND, 0)

@@ -138,7 +138,7 @@ func (h *Handle) Sync(ctx context.Context) error {
 	} else if err := h.publishWrites(ctx); err != nil {
 		return err
 	} else if h.options.IsWritable { // It may have created the file.
-		if err := h.fs.session.Load().markWriterClean(ctx, h.inode, keepLock); err != nil {
+		if err := h.fs.session.Load().markWriterClean(ctx, h.inode); err != nil {
 			return err
 		}
 	}
@@ -156,9 +156,8 @@ func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	writer := h.lastWriter.Load()
 	endsChanges := (writer == owner || writer == 0) && h.isUnflushed.Swap(false) // Another owner has only closed its copy.
 	if h.options.IsWritable {
-		release := h.inode.dropLockIf(h.inode.open.countWriters() == 1)
-		if err = h.syncInterruptibly(ctx, release); err == nil {
-			err = h.fs.session.Load().markWriterClean(ctx, h.inode, release)
+		if err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1)); err == nil {
+			err = h.fs.session.Load().markWriterClean(ctx, h.inode)
 		}
 		if s := h.inode.open.writerKeySession.Load(); err == nil && endsChanges && s != nil && s.Lifetime.Err() == nil {
 			err = s.runDetached(ctx, h.inode, func() error {

@@ -103,9 +103,10 @@ func (s *session) admitBufferedWrite(n *inode) error {
 	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = false })
 }
 
-// markWriterClean follows a Sync or Flush, which may have had no write to publish. With release, it ends the lock instead if it can.
+// markWriterClean follows a Sync or Flush, which may have had no write to publish. It keeps the lock, because a shell's
+// redirection causes a Flush before the first write.
 // It fails only with ctx, because the changes are saved. After another failure, a crash marks the file.
-func (s *session) markWriterClean(ctx context.Context, n *inode, release lockRelease) error {
+func (s *session) markWriterClean(ctx context.Context, n *inode) error {
 	isDue := func() bool {
 		record := n.record.Load()
 		return n.getMode() == exclusive && !record.WriterIsClean && !record.WriterHasPages && !n.hasUnpublishedWrites() && n.unstoredOutcome.Load() == nil
@@ -118,9 +119,6 @@ func (s *session) markWriterClean(ctx context.Context, n *inode, release lockRel
 			return nil
 		}
 		defer n.mutex.Unlock()
-		if isDue() && release == dropLock {
-			_ = s.publishBuffer(n, release)
-		}
 		if isDue() {
 			_ = s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true })
 		}
@@ -176,7 +174,7 @@ func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return h.fs.session.Load().markWriterClean(ctx, h.inode, keepLock)
+	return h.fs.session.Load().markWriterClean(ctx, h.inode)
 }
 
 // takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.

@@ -282,7 +282,7 @@ func (s *session) syncInBackground(ctx context.Context, n *inode, release lockRe
 	}
 }
 
-// publishBuffer requires the inode's mutex and the exclusive lock. It keeps the lock while the kernel may hold
+// publishBuffer requires the inode's mutex and a buffer. It keeps the lock while the kernel may hold
 // pages, or the rest of an append.
 func (s *session) publishBuffer(n *inode, release lockRelease) error {
 	t := s.newTransaction(s.Lifetime)

@@ -5,6 +5,8 @@
   and the rename of its directory gave `EIO`, in 3 of 3 rounds.
 - **Cause:** a `close` without buffered writes committed nothing. The lock of the create stayed in the record until the kernel's asynchronous RELEASE.
   The same held after `fallocate`, and for the `fsync` of a new or truncated empty file, as a second independent test showed.
-- **Fix:** `close` and `fsync` of a writable descriptor end with `markWriterClean`. The last writer's `close` releases the lock, and otherwise the call sets `WriterIsClean`.
+- **Fix:** `close` and `fsync` of a writable descriptor end with `markWriterClean`. It sets `WriterIsClean`, and keeps the lock.
+- **First attempt:** the `close` released the lock. The write after a shell's `>` then waited for a dead node's children lock, which `TestCreatesAndReadsDoNotWaitForDeadChildrenLock` showed in CI.
+- **Changed harness:** the tests of starved callers forked their busy loop while they held back a commit, and the child's FLUSH now waits for that. A shell that starts before any file is open forks it instead.
 - **Test:** `TestDeathMarksNoFileThatWasClosedOrSyncedWithoutAWrite`.
-- **Cost:** the `close` of an empty file waits for the commit that had followed it. A `close` of a duplicate before the first write, as by a shell's `>`, adds two commits.
+- **Cost:** the `close` of an empty file takes one more commit. A `close` of a duplicate before the first write, as by a shell's `>`, adds two commits.

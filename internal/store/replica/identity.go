@@ -152,28 +152,37 @@ func (replica *Replica) findDirectoryOwner(checkpoint state.Metadata, entries []
 		}
 		return stored.MemberID, true
 	}
-	if index := findMemberAt(members, config.getPeerAddress()); index >= 0 {
+	candidates := listOwnerCandidates(checkpoint, entries)
+	if index := findMemberAt(members, config.getPeerAddress()); index >= 0 && findMember(candidates, members[index].ID) >= 0 {
 		return members[index].ID, true
 	}
-	return findFirstMemberByName(checkpoint, entries, config.Name), false
+	// A later member of the same name is a replacement, whose addition the directory's owner can have logged.
+	if index := slices.IndexFunc(candidates, func(member state.Member) bool { return member.Name == config.Name }); index >= 0 {
+		return candidates[index].ID, false
+	}
+	return 0, false
 }
 
-// findFirstMemberByName returns the ID of the first member that has had name since checkpoint, or 0. An added member
-// gets its name after its first checkpoint, and a later member of that name is its replacement.
-func findFirstMemberByName(checkpoint state.Metadata, entries []*raftpb.Entry, name string) uint64 {
-	members := slices.Clone(checkpoint.Members)
-	if startsAtCheckpoint(entries, checkpoint) {
-		for _, entry := range entries[1:] {
-			if entry.GetType() == raftpb.EntryConfChange {
-				_, changed, _ := decodeMemberChange(entry) // applyMessage reports the error.
-				members = append(members, changed...)
-			}
+// listOwnerCandidates concatenates the member lists of checkpoint and entries, because an added member gets its name
+// after its first checkpoint. It omits each member whose removal precedes another membership change: a leader proposes
+// that change only after it has applied the removal, so the removed member has not received it.
+func listOwnerCandidates(checkpoint state.Metadata, entries []*raftpb.Entry) []state.Member {
+	candidates := slices.Clone(checkpoint.Members)
+	if !startsAtCheckpoint(entries, checkpoint) {
+		return candidates
+	}
+	var removedID uint64
+	for _, entry := range entries[1:] {
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		change, members, _ := decodeMemberChange(entry) // applyMessage reports the error.
+		candidates = append(slices.DeleteFunc(candidates, func(member state.Member) bool { return member.ID == removedID }), members...)
+		if change.GetType() == raftpb.ConfChangeRemoveNode {
+			removedID = change.GetNodeId()
 		}
 	}
-	if index := slices.IndexFunc(members, func(member state.Member) bool { return member.Name == name }); index >= 0 {
-		return members[index].ID
-	}
-	return 0
+	return candidates
 }
 
 func findMemberAt(members []state.Member, peerAddress string) int {

@@ -60,6 +60,12 @@ func TestWrongStripesAreRefused(t *testing.T) {
 
 func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
 	t.Parallel()
+	t.Run("while the labeling node is mounted", func(t *testing.T) { checkLabelingAndGrow(t, true) })
+	t.Run("after the labeling node has unmounted", func(t *testing.T) { checkLabelingAndGrow(t, false) })
+}
+
+func checkLabelingAndGrow(t *testing.T, isMountedDuringGrow bool) {
+	t.Parallel()
 	volume := createNBDSite(t).createVolume("volume", 3)
 	paths, content := volume.listDiskPaths(), testfs.GenerateBytes(2, 20<<20)
 	node := volume.startNode("a")
@@ -72,8 +78,13 @@ func TestUnlabeledStripesAreLabeledAndGrow(t *testing.T) {
 	}
 	volume.run("grow").RequireFailure(t, "mount it once")
 	node = volume.startNode("a")
+	if !isMountedDuringGrow {
+		node.Terminate()
+	}
 	volume.run("grow").RequireSuccess(t)
-	node.Terminate()
+	if isMountedDuringGrow {
+		node.Terminate()
+	}
 
 	node = volume.startNode("a")
 	// These files fill the offsets at which the labels would be.

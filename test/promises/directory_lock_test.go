@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -100,4 +101,28 @@ func TestKilledCallerExitsBehindAnotherCaller(t *testing.T) {
 		violation = errors.New("the killed writer has not exited after 6 s")
 	}
 	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+// The exit unmaps the file, and the kernel then waits for the writeback of its dirty pages.
+func TestKilledProcessWithDirtyMappedPagesExits(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	readyPath := t.TempDir() + "/ready"
+	// The read from /dev/zero stores a byte to the mapping.
+	process := startPerl(t, `my ($path, $ready, $mmap, $read) = @ARGV; open(F, "+>", $path) or die; truncate(F, 4096) or die; open(Z, "</dev/zero") or die;
+		$address = syscall($mmap + 0, 0, 4096, 3, 1, fileno(F), 0); syscall($read + 0, fileno(Z), $address, 1) == 1 or die; mkdir $ready; sleep`,
+		cluster.GetMount(0, "file"), readyPath, fmt.Sprint(unix.SYS_MMAP), fmt.Sprint(unix.SYS_READ))
+	harness.WaitUntil(t, "the process has stored to its mapping", func() bool { return testfs.TryOpen(readyPath, os.O_RDONLY) == nil })
+	replica := cluster.GetReplica(0)
+	replica.Pause()
+	defer replica.Resume()
+	time.Sleep(3 * time.Second) // The node serves from its caches for up to 2 s.
+	var violation error
+	if !killAndAwaitExit(t, 6*time.Second, process) {
+		violation = errors.New("the killed process has not exited after 6 s")
+	}
+	replica.Resume()
+	harness.WaitUntil(t, "the process exits with a quorum", func() bool { return hasProcessState(process, "Z") })
+	knownbug.ExpectIntermittentFailure(t, violation) // The kernel can write the page back before the pause.
 }

@@ -32,7 +32,7 @@ type Handle struct {
 	// isUnflushed is set from each change until the next Flush by lastWriter, which is the WriteOptions.Owner of the last write, or 0.
 	isUnflushed atomic.Bool
 	lastWriter  atomic.Uint64
-	// hasEmptiedFile means that the open has created or truncated the file.
+	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
 	hasEmptiedFile bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool

@@ -11,23 +11,43 @@ import (
 // writer's close, a meta.ClassOpenWriter key takes over that role. A Flush need not be the last close, so a
 // maintenance pass also writes the key for a handle that has stayed open without the lock.
 
+// hasUnflushedHandle reports whether a handle has changes without a Flush, or has yet to make its first change to the file that it has emptied.
 func (o *openState) hasUnflushedHandle() bool {
-	return o.hasHandle(func(h *Handle) bool { return h.isUnflushed.Load() && !h.isClosing })
+	return o.hasHandle(func(h *Handle) bool { return !h.isClosing && (h.isUnflushed.Load() || h.isAwaitingOutput()) })
 }
 
-// hasOutputHandle reports whether a handle has changed the file, or has emptied it and, unlike that of a lock file, holds no advisory lock.
+// isAwaitingOutput requires inode.open.mutex. An advisory lock distinguishes a lock file from an output.
+func (h *Handle) isAwaitingOutput() bool {
+	return h.hasEmptiedFile && h.options.IsWritable && !h.hasChangedFile.Load() && len(h.lockedRanges) == 0
+}
+
+// noteTruncatingOpen sets hasEmptiedFile on the handles that thread has opened. Without ATOMIC_O_TRUNC, the kernel
+// sends O_TRUNC after the OPEN, as a SETATTR without a handle.
+func (o *openState) noteTruncatingOpen(thread uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, h := range o.handles {
+		h.hasEmptiedFile = h.hasEmptiedFile || h.options.PID == thread
+	}
+}
+
+// hasOutputHandle reports whether a handle has changed the file, or isAwaitingOutput.
 // flushed, which may be nil, counts only with a change since its Flush.
 func (o *openState) hasOutputHandle(flushed *Handle) bool {
 	return o.hasHandle(func(h *Handle) bool {
-		isAwaitingOutput := h.hasEmptiedFile && h.options.IsWritable && len(h.lockedRanges) == 0
-		return !h.isClosing && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || isAwaitingOutput)))
+		return !h.isClosing && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || h.isAwaitingOutput())))
 	})
 }
 
 // keepOpenWriterKey is for a file that an earlier maintenance pass has seen open. After a failure, the next pass tries again.
 func (s *session) keepOpenWriterKey(n *inode) {
 	isDue := func() bool { return n.getMode() != exclusive && n.open.hasOutputHandle(nil) }
-	if n.open.writerKeySession.Load() == s || n.open.countWriters() == 0 || !isDue() {
+	if n.open.writerKeySession.Load() == s {
+		if !n.open.hasOutputHandle(nil) { // The handle has taken an advisory lock since.
+			s.runInBackground(n, &n.open.isWritingWriterKey, func() { n.removeOpenWriterKey(nil) })
+		}
+		return
+	} else if n.open.countWriters() == 0 || !isDue() {
 		return
 	}
 	s.runInBackground(n, &n.open.isWritingWriterKey, func() {

@@ -65,6 +65,8 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 	}
 	if change.Handle != nil {
 		change.Handle.noteChange()
+	} else if size == 0 {
+		n.open.noteTruncatingOpen(change.Caller.PID)
 	}
 	if err := s.waitForEarlierAppends(ctx, n); err != nil {
 		return err

@@ -9,3 +9,5 @@
   A snapshot stores the list with its own members, and its restore installs that.
 - **Test:** `TestRestoreMarksNoFileThatWasSyncedBeforeAnEarlierCrash`, which also requires the mark of a file whose writer was a member.
 - **Cost:** the volume record grows by the members of each recovery.
+- **Compatibility:** only snapshots and recovered volumes of the unreleased builds that wrote `last_recovered_incarnation` lose the marks of clean locks;
+  those of 0.4.0 keep the same marks, and 0.3 has neither snapshots nor marks.

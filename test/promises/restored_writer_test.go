@@ -2,6 +2,7 @@ package promises
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -116,23 +117,61 @@ func writeThroughChild(t *testing.T, file *os.File, text string) {
 	require.NoError(t, child.Run())
 }
 
+func waitForOpenWriterKeys(t *testing.T, cluster *harness.Cluster, keyCount int) {
+	client := connectToStore(t, cluster)
+	harness.WaitUntil(t, fmt.Sprintf("%d files have an open-writer key", keyCount), func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
+		return err == nil && len(keys.Results[0].Pairs) == keyCount
+	})
+}
+
 func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	client := connectToStore(t, cluster)
 	createFile := func(name string) *os.File {
 		return testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_CREAT|unix.O_WRONLY)
 	}
 	writeThroughChild(t, createFile("unwritten"), "")
 	writeThroughChild(t, createFile("written by a child"), "first half")
-	harness.WaitUntil(t, "both files have an open-writer key", func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
-		return err == nil && len(keys.Results[0].Pairs) == 2
-	})
+	waitForOpenWriterKeys(t, cluster, 2)
 	parent := createFile("written by the parent")
 	testfs.WriteAt(t, parent, 0, []byte("first half"))
 	writeThroughChild(t, parent, "")
 	expected := map[string]string{"/unwritten": "writer-died", "/written by a child": "writer-died", "/written by the parent": "writer-died"}
+	require.Equal(t, expected, restoreAndListLosses(t, cluster))
+}
+
+// A shell's redirection closes a duplicate before the first write. A read through the other node ends the exclusive lock.
+func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	redirectOutput := func(name string) *os.File {
+		file := testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_CREAT|unix.O_TRUNC|unix.O_WRONLY)
+		duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		require.NoError(t, errors.Join(err, unix.Close(duplicate)))
+		return file
+	}
+	recallLock := func(name string) {
+		_, err := os.ReadFile(cluster.GetMount(1, name))
+		require.NoError(t, err)
+	}
+	for _, name := range []string{"lock", "existing", "existing and read"} {
+		require.NoError(t, os.WriteFile(cluster.GetMount(1, name), []byte("previous result"), 0o644))
+	}
+	lockFile := redirectOutput("lock")
+	recallLock("lock")
+	waitForOpenWriterKeys(t, cluster, 1)
+	require.NoError(t, unix.Flock(int(lockFile.Fd()), unix.LOCK_EX))
+	waitForOpenWriterKeys(t, cluster, 0)
+
+	expected := map[string]string{}
+	for _, name := range []string{"existing", "new", "existing and read", "new and read"} {
+		redirectOutput(name)
+		expected["/"+name] = "writer-died"
+	}
+	recallLock("existing and read")
+	recallLock("new and read")
+	cluster.GetNode(1).Terminate()
 	require.Equal(t, expected, restoreAndListLosses(t, cluster))
 }
 

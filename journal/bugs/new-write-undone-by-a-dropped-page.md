@@ -8,5 +8,5 @@
   Later kernels wait for the writeback in the invalidation.
 - **Fix** (`vfs/late_writeback.go`): a change also waits while any invalidation's writeback has not been awaited.
 - **Tests:** `TestWriteFollowsTheWritebackOfAPageThatARecallHasDropped`, which always fails without the fix. `TestWritesSurviveTheWritebackOfAPageThatIsBeingDropped`,
-  which CI runs on Linux 6.12, failed there in 3 of 8 runs without it, and in none of 8 with it.
+  which CI runs on Linux 6.12, failed there in 5 of 10 runs without it, and in none of 10 with it. `TestMixedPageCacheLoad` then passed there 101 times in 101 runs.
 - **Cost:** such a change waits for the file's running writeback.

@@ -87,6 +87,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	t.Cleanup(c.shutDown)
 	c.shutDownOnAbort()
+	c.shutDownAfterBlockedCleanup()
 
 	// With its own loopback address, no other process takes the port of a daemon that is down.
 	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), 20000
@@ -173,6 +174,21 @@ func (c *cluster) shutDownOnAbort() {
 		c.shutDown()
 	})
 	c.t.Cleanup(func() { cancelShutDown() })
+}
+
+// shutDownAfterBlockedCleanup ends the closes of files in a test's cleanup. The proxies end with the test's function, so a close that
+// needs a commit cannot return.
+func (c *cluster) shutDownAfterBlockedCleanup() {
+	const cleanupTimeout = 10 * time.Second
+	cleanedUp := make(chan struct{})
+	c.t.Cleanup(func() { close(cleanedUp) })
+	context.AfterFunc(c.t.Context(), func() {
+		select {
+		case <-cleanedUp:
+		case <-time.After(cleanupTimeout):
+			c.shutDown()
+		}
+	})
 }
 
 // shutDown kills all processes, and keeps the logs and records of a failed test.

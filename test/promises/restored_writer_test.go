@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +126,17 @@ func waitForOpenWriterKeys(t *testing.T, cluster *harness.Cluster, keyCount int)
 	})
 }
 
+// waitUntilRecordedAsOpen also accepts the exclusive lock, which does not become idle while the forks of other tests flush the file.
+func waitUntilRecordedAsOpen(t *testing.T, cluster *harness.Cluster, name string) {
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(cluster.GetMount(0, name), &status))
+	client := connectToStore(t, cluster)
+	harness.WaitUntil(t, name+" has an open-writer key or an exclusive lock", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key(status.Ino)))
+		return err == nil && (len(keys.Results[0].Pairs) > 0 || strings.Contains(cluster.Run("locks", "/"+name).RequireSuccess(t), "exclusive"))
+	})
+}
+
 func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
@@ -133,7 +145,8 @@ func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	}
 	writeThroughChild(t, createFile("unwritten"), "")
 	writeThroughChild(t, createFile("written by a child"), "first half")
-	waitForOpenWriterKeys(t, cluster, 2)
+	waitUntilRecordedAsOpen(t, cluster, "written by a child")
+	waitUntilRecordedAsOpen(t, cluster, "unwritten")
 	parent := createFile("written by the parent")
 	testfs.WriteAt(t, parent, 0, []byte("first half"))
 	writeThroughChild(t, parent, "")
@@ -141,7 +154,7 @@ func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	require.Equal(t, expected, restoreAndListLosses(t, cluster))
 }
 
-// A shell's redirection closes a duplicate before the first write. A read through the other node ends the exclusive lock.
+// A shell's redirection closes a duplicate before the first write. A chmod through the other node ends the exclusive lock.
 func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
@@ -151,11 +164,8 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 		require.NoError(t, errors.Join(err, unix.Close(duplicate)))
 		return file
 	}
-	recallLock := func(name string) {
-		_, err := os.ReadFile(cluster.GetMount(1, name))
-		require.NoError(t, err)
-	}
-	for _, name := range []string{"lock", "existing", "existing and read"} {
+	recallLock := func(name string) { require.NoError(t, os.Chmod(cluster.GetMount(1, name), 0o600)) }
+	for _, name := range []string{"lock", "existing", "existing and recalled"} {
 		require.NoError(t, os.WriteFile(cluster.GetMount(1, name), []byte("previous result"), 0o644))
 	}
 	lockFile := redirectOutput("lock")
@@ -165,12 +175,12 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	waitForOpenWriterKeys(t, cluster, 0)
 
 	expected := map[string]string{}
-	for _, name := range []string{"existing", "new", "existing and read", "new and read"} {
+	for _, name := range []string{"existing", "new", "existing and recalled", "new and recalled"} {
 		redirectOutput(name)
 		expected["/"+name] = "writer-died"
 	}
-	recallLock("existing and read")
-	recallLock("new and read")
+	recallLock("existing and recalled")
+	recallLock("new and recalled")
 	cluster.GetNode(1).Terminate()
 	require.Equal(t, expected, restoreAndListLosses(t, cluster))
 }

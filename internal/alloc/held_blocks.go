@@ -7,12 +7,6 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// HasSnapshotHolds reports whether a snapshot holds blocks of any area.
-func HasSnapshotHolds(ctx context.Context, client *kv.Client) (bool, error) {
-	snapshot, err := client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassSnapshotHold.Key()), KeysOnly: true, Limit: 1})
-	return err == nil && len(snapshot.Results[0].Pairs) > 0, err
-}
-
 // CountHeldBlocks returns how many blocks of runs would stay in use for a snapshot if they were freed. While a snapshot
 // is being created, that is all of them.
 func CountHeldBlocks(ctx context.Context, client *kv.Client, volume meta.Volume, runs []meta.Run) (blockCount uint64, _ error) {

@@ -123,19 +123,8 @@ func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64,
 	if err == nil && options.Zeroes { // These blocks become reserved, although a snapshot may keep them.
 		zeroedCount, err = b.CountStored(ctx, meta.BlockRanges{blocks})
 	}
-	var held []indexedChunk
-	var copiedCount uint64
-	if err == nil && !options.Zeroes {
-		held, copiedCount, err = s.listHeldPartialChunks(ctx, n, blocks)
-	}
 	if err == nil {
-		err = requireAdmitted(admitted, b.Record.GetOwner(), next.UnwrittenBlocks-previous.UnwrittenBlocks, zeroedCount+copiedCount)
-	}
-	if err == nil && len(held) > 0 {
-		if err = s.copyChunks(n, held); err == nil {
-			b, admitted.ReplacedBlocks = s.getBuffer(n), 0 // The usage now has the copies.
-			next, err = b.PlanPreallocation(ctx, blocks)
-		}
+		err = requireAdmitted(admitted, b.Record.GetOwner(), next.UnwrittenBlocks-previous.UnwrittenBlocks, zeroedCount)
 	}
 	if err != nil {
 		return err

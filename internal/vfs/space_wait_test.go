@@ -233,31 +233,3 @@ func TestHolePunchThatFailsAfterAPublicationHasUpdatedTheAttributes(t *testing.T
 		checkVolume(t, v)
 	})
 }
-
-func TestPreallocationKeepsTheContentOfTheChunksThatItCopies(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const chunkCount, size = 150, 149*meta.ChunkSize + 1000
-		v, ctx := memvolume.Format(t, 256), t.Context()
-		fs := startNode(t, v, nil)
-		handle, number := createFile(t, fs, "sparse")
-		expected := make([]byte, chunkCount*meta.ChunkSize)
-		for index := range uint64(chunkCount) {
-			data := bytes.Repeat([]byte{byte(index + 1)}, 5000)
-			copy(expected[index*meta.ChunkSize+100:], data)
-			require.NoError(t, handle.Write(ctx, index*meta.ChunkSize+100, data, vfs.WriteOptions{}))
-		}
-		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(size))})
-		require.NoError(t, err)
-		createSnapshot(t, v)
-		require.NoError(t, handle.Allocate(ctx, 0, uint64(len(expected)), vfs.AllocateOptions{KeepsSize: true}))
-		actual := make([]byte, len(expected))
-		length, err := openFile(t, startNode(t, v, nil), number, vfs.OpenOptions{}).Read(ctx, 0, actual)
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(expected[:size], actual[:length]), "the preallocation has changed the content")
-		attributes, err := fs.GetAttributes(ctx, number)
-		require.NoError(t, err)
-		require.EqualValues(t, chunkCount*meta.BlocksPerChunk, attributes.Blocks)
-		checkVolume(t, v)
-	})
-}

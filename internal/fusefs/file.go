@@ -100,11 +100,12 @@ func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status
 	handle := o.files.get(in.Fh)
 	handle.history.descriptorWriter.Store(0)
 	o.noteFlush(&in.InHeader, handle)
-	err := handle.Flush(interruption(cancel), in.LockOwner)
+	hasThread := func(thread uint32) bool { return thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread) }
+	err := handle.FlushForProcess(interruption(cancel), in.LockOwner, hasThread)
 	if errors.Is(err, errInterrupted) {
 		expired := make(chan struct{})
 		defer time.AfterFunc(closeInterruptDelay, func() { close(expired) }).Stop()
-		err = handle.Flush(interruption(expired), in.LockOwner)
+		err = handle.FlushForProcess(interruption(expired), in.LockOwner, hasThread)
 	}
 	return toStatus(err)
 }

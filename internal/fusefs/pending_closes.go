@@ -79,7 +79,11 @@ func (p *pendingCloses) noteRequest(r transport.Request, files *handleTable[open
 		return
 	}
 	// READ and WRITE have the handle at the same offset.
-	if file := files.get(transport.CastPrefix[fuse.ReleaseIn](r).Fh); file != nil && file.hasRequestedLock.Load() {
+	file := files.get(transport.CastPrefix[fuse.ReleaseIn](r).Fh)
+	if file != nil && header.Opcode == transport.OpRelease {
+		file.NoteRelease()
+	}
+	if file != nil && file.hasRequestedLock.Load() {
 		if header.Opcode == transport.OpRelease {
 			file.isReleased.Store(true)
 		}

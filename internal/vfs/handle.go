@@ -29,9 +29,11 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// hasChangedFile is set by the first write, ftruncate or fallocate.
 	hasChangedFile atomic.Bool
-	// isUnflushed is set from each change until the next Flush by lastWriter, which is the WriteOptions.Owner of the last write, or 0.
+	// isUnflushed is set from each change until a Flush that counts as the last close. See noteFlush.
 	isUnflushed atomic.Bool
-	lastWriter  atomic.Uint64
+	// lastWriter is the WriteOptions.Owner of the last write, or 0.
+	lastWriter                    atomic.Uint64
+	isFlushedByOpener, isReleased atomic.Bool
 	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
 	hasEmptiedFile bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
@@ -150,20 +152,21 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 	return h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
 }
 
-// Flush is called for each close of a descriptor. It publishes the file's buffered writes if the
-// handle is writable, and releases the fcntl locks of owner.
-func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
-	writer := h.lastWriter.Load()
-	endsChanges := (writer == owner || writer == 0) && h.isUnflushed.Swap(false) // Another owner has only closed its copy.
+// Flush is FlushForProcess for the process that has opened the handle.
+func (h *Handle) Flush(ctx context.Context, owner uint64) error {
+	return h.FlushForProcess(ctx, owner, func(uint32) bool { return true })
+}
+
+// FlushForProcess is called for each close of a descriptor. It publishes the file's buffered writes if the handle is
+// writable, and releases the fcntl locks of owner. hasThread reports whether the closing process is known to have a thread.
+func (h *Handle) FlushForProcess(ctx context.Context, owner uint64, hasThread func(thread uint32) bool) (err error) {
 	if h.options.IsWritable {
+		endsChanges := h.noteFlush(owner, hasThread)
 		if err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1)); err == nil {
 			err = h.fs.session.Load().markWriterClean(ctx, h.inode)
 		}
 		if s := h.inode.open.writerKeySession.Load(); err == nil && endsChanges && s != nil && s.Lifetime.Err() == nil {
-			err = s.runDetached(ctx, h.inode, func() error {
-				h.inode.removeOpenWriterKey(h)
-				return nil
-			})
+			err = s.removeOpenWriterKeyDetached(ctx, h.inode, h)
 		}
 	}
 	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())

@@ -1,19 +1,36 @@
 package vfs
 
 import (
+	"context"
 	"errors"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// The exclusive lock tells a snapshot or backup that a file is being written. If a recall ends that lock before the
-// writer's close, a meta.ClassOpenWriter key takes over that role. A Flush need not be the last close, so a
-// maintenance pass also writes the key for a handle that has stayed open without the lock.
+// The exclusive lock tells a snapshot or backup that a file is being written. If that lock ends before the last close,
+// a meta.ClassOpenWriter key takes over that role in the same commit. Only the kernel's RELEASE proves the last close.
+// To save the key's deletion, noteFlush makes one exception, which a maintenance pass corrects if the handle stays open.
 
-// hasUnflushedHandle reports whether a handle has changes without a Flush, or has yet to make its first change to the file that it has emptied.
+// noteFlush clears isUnflushed, and reports that, only at the first Flush by the opening process, unless another process wrote last.
+// A child's exit is no such Flush. Nor is any after a shell's redirection, which closes a duplicate before the first write.
+func (h *Handle) noteFlush(owner uint64, hasThread func(thread uint32) bool) (endsChanges bool) {
+	if h.isFlushedByOpener.Load() || !hasThread(h.options.PID) || h.isFlushedByOpener.Swap(true) {
+		return false
+	}
+	writer := h.lastWriter.Load()
+	return (writer == owner || writer == 0) && h.isUnflushed.Swap(false)
+}
+
+// NoteRelease announces Close, which later requests can overtake. It does not block.
+func (h *Handle) NoteRelease() { h.isReleased.Store(true) }
+
+// isOpen requires inode.open.mutex.
+func (h *Handle) isOpen() bool { return !h.isClosing && !h.isReleased.Load() }
+
+// hasUnflushedHandle reports whether a handle isUnflushed, or has yet to make its first change to the file that it has emptied.
 func (o *openState) hasUnflushedHandle() bool {
-	return o.hasHandle(func(h *Handle) bool { return !h.isClosing && (h.isUnflushed.Load() || h.isAwaitingOutput()) })
+	return o.hasHandle(func(h *Handle) bool { return h.isOpen() && (h.isUnflushed.Load() || h.isAwaitingOutput()) })
 }
 
 // isAwaitingOutput requires inode.open.mutex. An advisory lock distinguishes a lock file from an output.
@@ -35,7 +52,7 @@ func (o *openState) noteTruncatingOpen(thread uint32) {
 // flushed, which may be nil, counts only with a change since its Flush.
 func (o *openState) hasOutputHandle(flushed *Handle) bool {
 	return o.hasHandle(func(h *Handle) bool {
-		return !h.isClosing && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || h.isAwaitingOutput())))
+		return h.isOpen() && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || h.isAwaitingOutput())))
 	})
 }
 
@@ -79,8 +96,33 @@ func (s *session) planOpenWriterKey(n *inode, operation *kv.Operation, isDue fun
 	return true
 }
 
-// removeOpenWriterKey follows startClosingWriter, or the Flush of a handle by its writer, so that a file is complete once its close has returned.
+// publishBeforeNewName is publishBeforeChange for a rename or link. It also waits for the deletion of a closed
+// file's meta.ClassOpenWriter key, so that no snapshot has that key together with the new name.
+func (s *session) publishBeforeNewName(ctx context.Context, n *inode) error {
+	if err := s.publishBeforeChange(ctx, n); err != nil {
+		return err
+	}
+	if n.open.writerKeySession.Load() != s && n.open.removingWriterKey.TryLock() {
+		n.open.removingWriterKey.Unlock()
+		return nil
+	} else if n.open.hasOutputHandle(nil) {
+		return nil
+	}
+	return s.removeOpenWriterKeyDetached(ctx, n, nil)
+}
+
+// removeOpenWriterKeyDetached is removeOpenWriterKey, except that it returns when ctx ends.
+func (s *session) removeOpenWriterKeyDetached(ctx context.Context, n *inode, flushed *Handle) error {
+	return s.runDetached(ctx, n, func() error {
+		n.removeOpenWriterKey(flushed)
+		return nil
+	})
+}
+
+// removeOpenWriterKey deletes the key unless hasOutputHandle(flushed). It also waits for a concurrent deletion.
 func (n *inode) removeOpenWriterKey(flushed *Handle) {
+	n.open.removingWriterKey.MustLock()
+	defer n.open.removingWriterKey.Unlock()
 	s := n.open.writerKeySession.Load()
 	if s == nil || s.lockInode(s.Lifetime, n) != nil {
 		return

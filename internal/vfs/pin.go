@@ -31,6 +31,8 @@ type openState struct {
 	writerKeySession   atomic.Pointer[session]
 	writerKeyRevision  int64
 	isWritingWriterKey atomic.Bool
+	// removingWriterKey is held until the key's deletion has committed. It is taken before the inode's mutex.
+	removingWriterKey wait.Mutex
 
 	mutex   sync.Mutex
 	handles handleSet

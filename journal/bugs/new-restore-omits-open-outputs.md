@@ -7,5 +7,4 @@
   descriptor that has changed, created or truncated the file and stays open without the exclusive lock. That also applies after a rejoin. An unwritten file with an advisory lock is exempt.
 - **Test:** `TestRestoreMarksTheOutputsThatWereOpen`.
 - **Cost:** two commits for such a descriptor. A restore also marks an empty file that its creator keeps open without a lock.
-- **Open:** a writer's exit from a shared descriptor looks like the last close until two maintenance passes have seen the file open, which takes up to 1 s.
-  A key from each close until its RELEASE would add a commit to every file. `TestRestoreMarksAnOutputRightAfterItsWritersExit` is expected to fail.
+- **Remainder:** a writer's exit from a shared descriptor still looked like the last close. See `new-restore-omits-shared-outputs.md`.

@@ -118,6 +118,11 @@ func writeThroughChild(t *testing.T, file *os.File, text string) {
 	require.NoError(t, child.Run())
 }
 
+func closeDuplicate(t *testing.T, file *os.File) {
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, errors.Join(err, unix.Close(duplicate)))
+}
+
 func waitForOpenWriterKeys(t *testing.T, cluster *harness.Cluster, keyCount int) {
 	client := connectToStore(t, cluster)
 	harness.WaitUntil(t, fmt.Sprintf("%d files have an open-writer key", keyCount), func() bool {
@@ -160,8 +165,7 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	redirectOutput := func(name string) *os.File {
 		file := testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_CREAT|unix.O_TRUNC|unix.O_WRONLY)
-		duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-		require.NoError(t, errors.Join(err, unix.Close(duplicate)))
+		closeDuplicate(t, file)
 		return file
 	}
 	recallLock := func(name string) { require.NoError(t, os.Chmod(cluster.GetMount(1, name), 0o600)) }
@@ -185,11 +189,37 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	require.Equal(t, expected, restoreAndListLosses(t, cluster))
 }
 
-// The node cannot tell the close of the child from the last one, until the file has stayed open for two maintenance passes.
 func TestRestoreMarksAnOutputRightAfterItsWritersExit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	// Each script calls pause, which reports to descriptor 4 and then blocks until the end of the test.
+	for name, script := range map[string]string{
+		"subshell":           `(env printf half; pause) > "$0"`,
+		"append":             `{ env printf half; pause; } >> "$0"`,
+		"nested redirection": `{ printf half; echo progress > /dev/null; pause; } > "$0"`,
+		"closed":             `(env printf half; env printf half) > "$0"; pause`,
+		"renamed":            `(env printf half; env printf half) > "$0.tmp"; mv "$0.tmp" "$0"; pause`,
+	} {
+		shell := exec.Command("sh", "-ec", "exec 4>&1; pause() { echo >&4; read line; }; "+script, cluster.GetMount(0, name))
+		input, inputErr := shell.StdinPipe()
+		output, outputErr := shell.StdoutPipe()
+		require.NoError(t, errors.Join(inputErr, outputErr, shell.Start()))
+		t.Cleanup(func() { _, _ = input.Close(), shell.Wait() })
+		_, err := output.Read(make([]byte, 1))
+		require.NoError(t, err, name)
+	}
 	writeThroughChild(t, testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY), "first half")
+	expected := map[string]string{"/subshell": "writer-died", "/append": "writer-died", "/nested redirection": "writer-died", "/output": "writer-died"}
+	require.Equal(t, expected, restoreAndListLosses(t, cluster))
+}
+
+// The kernel sends the same requests as for a create, write and last close, except for the asynchronous RELEASE.
+func TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	file := testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY)
+	testfs.WriteAt(t, file, 0, []byte("first half"))
+	closeDuplicate(t, file)
 	var violation error
 	if len(restoreAndListLosses(t, cluster)) == 0 {
 		violation = errors.New("lost-writes omits a file that was open for further output")

@@ -1,0 +1,108 @@
+package vfs_test
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+const openerOwner, childOwner = 1, 2
+
+func writeAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
+	require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{Owner: owner}))
+}
+
+func flushAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
+	require.NoError(t, handle.FlushForProcess(t.Context(), owner, func(uint32) bool { return owner == openerOwner }))
+}
+
+func TestOnlyTheOpenersFirstFlushOmitsTheOpenWriterKey(t *testing.T) {
+	t.Parallel()
+	type request struct {
+		send  func(*testing.T, *vfs.Handle, uint64)
+		owner uint64
+	}
+	write, flush := request{writeAsOwner, openerOwner}, request{flushAsOwner, openerOwner}
+	childWrite, childFlush := request{writeAsOwner, childOwner}, request{flushAsOwner, childOwner}
+	for name, testCase := range map[string]struct {
+		requests         []request
+		expectedKeyCount int
+	}{
+		"write and close":           {[]request{write, flush}, 0},
+		"close-on-exec in a child":  {[]request{childFlush, write, flush}, 0},
+		"child exits before close":  {[]request{write, childFlush, flush}, 0},
+		"redirection":               {[]request{flush, write, flush}, 1},
+		"writing child exits":       {[]request{childWrite, childFlush}, 1},
+		"opener closes before exit": {[]request{childWrite, flush, childFlush}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				handle, _ := createFile(t, startNode(t, v, nil), "output")
+				for _, request := range testCase.requests {
+					request.send(t, handle, request.owner)
+				}
+				require.Equal(t, testCase.expectedKeyCount, v.CountKeys(meta.ClassOpenWriter))
+				handle.Close()
+				require.Zero(t, v.CountKeys(meta.ClassOpenWriter))
+			})
+		})
+	}
+}
+
+func TestNewNameFollowsTheDeletionOfTheOpenWriterKey(t *testing.T) {
+	t.Parallel()
+	for name, publishFile := range map[string]func(t *testing.T, fs *vfs.FileSystem, directory, file uint64) error{
+		"rename": func(t *testing.T, fs *vfs.FileSystem, directory, _ uint64) error {
+			return fs.Rename(t.Context(), directory, "output", directory, "published", vfs.RenameReplace)
+		},
+		"directory rename": func(t *testing.T, fs *vfs.FileSystem, _, _ uint64) error {
+			return fs.Rename(t.Context(), meta.RootInode, "task", meta.RootInode, "published", vfs.RenameReplace)
+		},
+		"link": func(t *testing.T, fs *vfs.FileSystem, directory, file uint64) error {
+			_, err := fs.Link(t.Context(), file, directory, "published")
+			return err
+		},
+	} {
+		for order, isCloseRunning := range map[string]bool{" before Close": false, " during Close": true} {
+			t.Run(name+order, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					v, delays := memvolume.Format(t, 8), make(chan time.Duration, 1)
+					fs := startNode(t, v, func() (delivery memstore.Delivery) {
+						select {
+						case delivery.RequestDelay = <-delays:
+						default:
+						}
+						return delivery
+					})
+					directory, err := fs.Make(t.Context(), vfs.NewInode{Parent: meta.RootInode, Name: "task", Mode: syscall.S_IFDIR | 0o755})
+					require.NoError(t, err)
+					handle, file, err := fs.Create(t.Context(), vfs.NewInode{Parent: directory.Inode, Name: "output", Mode: syscall.S_IFREG | 0o644}, writable)
+					require.NoError(t, err)
+					writeAsOwner(t, handle, childOwner)
+					flushAsOwner(t, handle, childOwner)
+					closeHandle := sync.OnceFunc(handle.Close)
+					defer closeHandle()
+					if handle.NoteRelease(); isCloseRunning {
+						delays <- 50 * time.Millisecond
+						go closeHandle()
+						synctest.Wait()
+					}
+					require.NoError(t, publishFile(t, fs, directory.Inode, file.Inode))
+					keyCount := v.CountKeys(meta.ClassOpenWriter)
+					time.Sleep(time.Second) // Close returns.
+					require.Zero(t, keyCount)
+				})
+			})
+		}
+	}
+}

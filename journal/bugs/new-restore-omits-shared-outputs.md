@@ -1,0 +1,19 @@
+# After a restore, `lost-writes` omitted the output of `(a; b) > out`
+
+- **Found by:** independent test of snapshots beside running jobs. It is the open part of `new-restore-omits-open-outputs.md`.
+- **How it showed:** a snapshot within 1 s after the exit of `a` restored half of the file without a mark.
+- **Cause:** each FLUSH by the last writer counted as the last close, and ended the lock without a `v` key. So did a nested redirection, such as `echo >&2`.
+- **Fix:** a changed file has the lock or the key until its RELEASE. The one exception is the main job's close: the first FLUSH by the opening process,
+  unless another process wrote last. A shell's redirection spends that FLUSH before the first write. A rename or link on the writer's node
+  waits for the deletion of a released file's key, so that no snapshot has the key with the new name.
+- **Tests:** `TestRestoreMarksAnOutputRightAfterItsWritersExit`, `TestOnlyTheOpenersFirstFlushOmitsTheOpenWriterKey` and `TestNewNameFollowsTheDeletionOfTheOpenWriterKey`.
+  In 20 snapshots beside ten looping jobs, 87 of 138 incomplete files lacked a mark before the fix, and 0 of 138 after it. Neither build marked a renamed file, or one closed before the snapshot began.
+- **Cost:** one more commit for a redirected or inherited output: 500 runs of `echo x > FILE` took 2,541 to 2,548 commits, up from 2,035 to 2,038. Create, write, close and rename still take three,
+  and one lookup in `/proc` if another thread closes. If that lookup fails, as after the opening thread's exit, they take four.
+  A snapshot between such an output's last close and that commit marks a complete file, as it already did for a file that was synced and then closed.
+- **Rejected:** to let each FLUSH by the opener count misses nested redirections. A search of `/proc` for other descriptors misses hidden callers and descriptors in a socket, and would slow every close.
+- **Open:** after a write, the opener's first close may be that of a duplicate. The key then follows within two maintenance passes, as it does for shared appends, which have no lock.
+  `TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate` is expected to fail.
+- **Why no rule is exact:** FLUSH has no count of descriptors, and the kernel sends RELEASE only after the reply to the last FLUSH. When `close` returns, the node has thus seen
+  the same requests for a duplicate as for the last descriptor, and a backup of that moment has the same keys. It marks both files or neither. To mark both
+  adds a key and its deletion to every file.

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"syscall"
@@ -22,6 +23,8 @@ type fileLookup struct {
 	// preceding is the lookup before the first of this entry, if that found a file. A failed
 	// revalidation is followed by a second lookup of the entry, which can have another result.
 	preceding *fileLookup
+	// source is set instead of the other fields after a permission check, and has the former value of preceding.
+	source *fileLookup
 }
 
 // getPrecedingFor returns the value of preceding for a lookup of entry that follows l.
@@ -83,6 +86,18 @@ func (l *lastLookups) take(thread uint32) (taken fileLookup) {
 	return taken
 }
 
+// findByEntry returns the lookup of entry among the last two names of thread, or the zero value.
+func (l *lastLookups) findByEntry(thread uint32, entry nodeid.Entry) fileLookup {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for lookup := l.find(thread); lookup != nil; lookup = cmp.Or(lookup.preceding, lookup.source) {
+		if lookup.entry == entry {
+			return *lookup
+		}
+	}
+	return fileLookup{}
+}
+
 // followsOtherFile reports whether the thread's call has found a file before its lookup of entry.
 func (l *lastLookups) followsOtherFile(thread uint32, entry nodeid.Entry) bool {
 	l.mutex.Lock()
@@ -99,7 +114,7 @@ func (l *lastLookups) noteRequest(header *fuse.InHeader) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if lookup := l.find(header.Pid); lookup.inode == 0 || lookup.nodeID == header.NodeId {
-			*lookup = fileLookup{}
+			*lookup = fileLookup{source: cmp.Or(lookup.preceding, lookup.source)}
 		}
 	default:
 		l.take(header.Pid)

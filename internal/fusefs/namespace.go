@@ -93,6 +93,7 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 }
 
 func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	o.noteLockedFiles(header.Pid, nodeid.Entry{Parent: header.NodeId, Name: name})
 	return o.removeEntry(cancel, header, name, false)
 }
 
@@ -126,6 +127,7 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 		return fuse.EINVAL
 	}
 	from, to := nodeid.Entry{Parent: in.NodeId, Name: oldName}, nodeid.Entry{Parent: newParentNode, Name: newName}
+	o.noteLockedFiles(in.Pid, from, to)
 	finishSource, finishTarget := o.startLocalRename(interruption(cancel), in.Pid, from), o.startLocalRename(interruption(cancel), in.Pid, to)
 	var sourceInode, targetInode uint64
 	source, target := nodeid.Entry{Parent: o.getInode(in.NodeId), Name: oldName}, nodeid.Entry{Parent: o.getInode(newParentNode), Name: newName}

@@ -3,9 +3,11 @@ package vfs
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The node changes a file's bytes only while the kernel has no page of them, because writeback replaces whole pages. The
@@ -15,6 +17,8 @@ const (
 	allocationReplyTimeout = 5 * time.Second
 	// zeroedFillTimeout ends a fill's wait for the reply to a fallocate, whose caller can be waiting for the page.
 	zeroedFillTimeout = 30 * time.Second
+	// unknownChangeTime is the changeTimeAtRelease of a node that has read another node's record before it learned of its fence.
+	unknownChangeTime = -1
 )
 
 var errUnappliedZeroing = errors.New("the kernel may yet zero the page for a fallocate that preceded another node's write")
@@ -79,29 +83,59 @@ func (s *session) lockForAllocation(ctx context.Context, n *inode, change conten
 }
 
 // lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply of lockForAllocation can reach a page. The
-// timeout ends a deadlock with the next holder of the kernel's lock, such as a rename that waits for the recalling node.
-// mayZeroNewerData then applies to the fills.
+// timeouts end a deadlock with a holder of the kernel's lock that no request has proven, such as a hidden caller's rename that
+// waits for the recalling node. mayZeroNewerData then applies to the fills.
 func (s *session) lockInodeAfterAllocation(n *inode) error {
-	isPending := func() bool {
-		reply := n.kernel.lastReply.Load()
-		return reply != nil && reply.kind == allocationReply && n.getMode() == exclusive && n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly })
-	}
-	for deadline := s.Now() + allocationReplyTimeout; ; n.mutex.Unlock() {
-		if isPending() {
-			ctx, cancel := context.WithTimeout(s.Lifetime, deadline-s.Now())
-			_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
-			cancel()
+	start := s.Now()
+	needsWait := func() bool {
+		reply, waitTime := n.kernel.lastReply.Load(), s.Now()-start
+		if reply == nil || reply.kind != allocationReply || n.getMode() != exclusive ||
+			waitTime >= allocationReplyTimeout || (waitTime >= fillStallTimeout && reply.isProbablyApplied.Load()) {
+			return false
 		}
-		if err := s.lockInodeForRelease(n); err != nil || !isPending() {
+		// A reader can open the file before the kernel has zeroed the range.
+		return n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly || n.kernel.zeroing.Load() != nil })
+	}
+	for ; ; n.mutex.Unlock() {
+		if needsWait() {
+			s.waitForAttributeReplyWhile(n, needsWait)
+		}
+		if err := s.lockInodeForRelease(n); err != nil {
 			return err
-		} else if s.Now() < deadline {
-			continue
+		} else if !needsWait() {
+			n.noteUnappliedZeroing(s.ID)
+			return nil
 		}
-		if pending := n.kernel.zeroing.Load(); pending != nil && pending.changeTimeAtRelease == 0 {
-			n.kernel.zeroing.CompareAndSwap(pending, &zeroing{pending.offset, pending.end, n.getWorkingRecord().ChangeTime})
-		}
-		return nil
 	}
+}
+
+// waitForAttributeReplyWhile is waitForAttributeReply, but also returns once condition reports false.
+func (s *session) waitForAttributeReplyWhile(n *inode, condition func() bool) {
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	ctx, cancel := context.WithCancel(s.Lifetime)
+	defer cancel()
+	poller.Go(func() {
+		for wait.Sleep(ctx, blockingPollInterval) == nil {
+			if !condition() {
+				cancel()
+			}
+		}
+	})
+	_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
+}
+
+// noteUnappliedZeroing requires the inode's mutex. It precedes the release or loss of the lock of incarnation.
+func (n *inode) noteUnappliedZeroing(incarnation uint64) {
+	pending := n.kernel.zeroing.Load()
+	if pending == nil || pending.changeTimeAtRelease != 0 || n.getMode() != exclusive || n.open.countHandles() == 0 {
+		return // A running fallocate keeps its handle open.
+	}
+	released := &zeroing{pending.offset, pending.end, unknownChangeTime}
+	if record := n.getWorkingRecord(); record.Writer == incarnation {
+		released.changeTimeAtRelease = record.ChangeTime
+	}
+	n.kernel.zeroing.CompareAndSwap(pending, released)
 }
 
 // mayZeroNewerData requires the inode's mutex and a lock. It reports whether the kernel may yet apply the reply to a

@@ -32,6 +32,8 @@ type attributeReply struct {
 	kind   replyKind
 	// size is 1 plus the size in the reply, or 0 until that is known.
 	size atomic.Uint64
+	// isProbablyApplied is set by noteProbableInodeLockHolder in an allocationReply.
+	isProbablyApplied atomic.Bool
 }
 
 var noAttributeReply = &attributeReply{}
@@ -110,8 +112,12 @@ func (n *inode) noteInodeLockHolder() {
 // noteProbableInodeLockHolder is for a request that holds the kernel's lock of the file, unless another node has just rebound
 // its name. No probe returns before it does, so an append of unknown length stops delaying a release if no piece arrives within
 // fillStallTimeout. As after splitAppendTimeout, a later piece fails if it would follow another node's data.
+// The reply to a fallocate also stops delaying a release after fillStallTimeout; see lockInodeAfterAllocation.
 // endProbableInodeLockHold must precede the request's reply.
 func (n *inode) noteProbableInodeLockHolder() {
+	if reply := n.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply {
+		reply.isProbablyApplied.Store(true)
+	}
 	if pending := n.open.splitAppend.Load(); pending != nil && pending.mayBeComplete && !pending.hasShortTimeout && !pending.isProbablyComplete {
 		noted := *pending
 		noted.isProbablyComplete = true

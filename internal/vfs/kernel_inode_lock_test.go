@@ -81,3 +81,55 @@ func TestFillWaitsForAHolePunchThatOutlastedItsLock(t *testing.T) {
 		require.Equal(t, "new", string(page[:3]))
 	})
 }
+
+func TestFillWaitsForAHolePunchAfterAnyEndOfItsLock(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		options           vfs.OpenOptions
+		isFenced          bool
+		isRenamed         bool
+		maxRecallDuration time.Duration
+	}{
+		"fence":             {options: writable, isFenced: true, maxRecallDuration: time.Second},
+		"rename":            {options: writable, isRenamed: true, maxRecallDuration: time.Second},
+		"write-only handle": {options: writeOnly, maxRecallDuration: 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+				fs, page := startNodeWithKernel(t, v, nil, kernel), make([]byte, 4096)
+				attributes, err := fs.Make(ctx, describeFile("file"))
+				require.NoError(t, err)
+				local, err := fs.Open(ctx, attributes.Inode, c.options)
+				require.NoError(t, err)
+				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
+				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+				if c.isFenced {
+					revokeAllLeases(t, v)
+					time.Sleep(10 * time.Second)
+				} else if c.isRenamed {
+					require.NoError(t, fs.Rename(ctx, meta.RootInode, "file", meta.RootInode, "file", vfs.RenameReplace))
+				}
+				remote := startNode(t, v, nil)
+				remoteReader, err := remote.Open(ctx, attributes.Inode, vfs.OpenOptions{})
+				require.NoError(t, err)
+				start := time.Now()
+				_, err = remoteReader.ReadPages(ctx, 0, page)
+				require.NoError(t, err)
+				require.Less(t, time.Since(start), c.maxRecallDuration)
+
+				reader, err := fs.Open(ctx, attributes.Inode, writable)
+				require.NoError(t, err)
+				remoteWriter, err := remote.Open(ctx, attributes.Inode, writeOnly)
+				require.NoError(t, err)
+				require.NoError(t, remoteWriter.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
+				_, err = reader.ReadPages(ctx, 0, page)
+				require.ErrorContains(t, err, "may yet zero the page")
+				close(kernel.unlocked)
+				_, err = reader.ReadPages(ctx, 0, page)
+				require.NoError(t, err)
+				require.Equal(t, "new", string(page[:3]))
+			})
+		})
+	}
+}

@@ -248,6 +248,7 @@ func (s *session) dropInodeState(n *inode) {
 		n.kernel.mayBeStale.Store(true)
 	}
 	s.noteLostLock(n)
+	n.noteUnappliedZeroing(s.ID)
 	s.setMode(n, unlocked)
 	n.mutex.Unlock()
 	n.appends.publishing.Unlock()

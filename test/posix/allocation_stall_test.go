@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -17,7 +16,7 @@ import (
 func TestRenameDoesNotStallBesideFallocateAndRemoteAppends(t *testing.T) {
 	t.Parallel()
 	const stallTimeout, loadDuration = 4 * time.Second, 10 * time.Second
-	testfs.NewSuite(t, 2).Run("buffered appends", func(t *testing.T, a, b string) {
+	runCase := func(t *testing.T, a, b string) {
 		testfs.WriteFile(t, a+"/name0", make([]byte, 256*kib))
 		file, appender := testfs.OpenFile(t, a+"/name0", unix.O_RDWR), testfs.OpenFile(t, b+"/name0", unix.O_WRONLY|unix.O_APPEND)
 		var violation error
@@ -38,6 +37,7 @@ func TestRenameDoesNotStallBesideFallocateAndRemoteAppends(t *testing.T) {
 			return ignoreLength(appender.WriteString("record\n"))
 		})
 		require.NoError(t, appender.Sync())
-		knownbug.ExpectIntermittentFailure(t, violation)
-	})
+		require.NoError(t, violation)
+	}
+	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) { suite.Run("buffered appends", runCase) })
 }

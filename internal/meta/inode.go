@@ -54,8 +54,10 @@ type Inode struct {
 	WriterIsClean bool
 	// SharedAppend excludes all locks, and means that the file may continue in Append records.
 	SharedAppend bool
-	// AttributeVersion counts the changes of the size, the permissions and SharedAppend.
+	// AttributeVersion counts the changes of the size, the permissions, SharedAppend and AnnouncedTruncationCount.
 	AttributeVersion uint32
+	// AnnouncedTruncationCount counts the truncations that also remove the appends which other nodes had buffered.
+	AnnouncedTruncationCount uint64
 	// LostWrites does not include the loss that a revoked Writer implies.
 	LostWrites LostWrites
 
@@ -128,10 +130,11 @@ func (i *Inode) GetMappedWriter() uint64 {
 const (
 	flagSharedAppend = 1 << iota
 	flagWriterHasPages
-	flagCount         = iota
-	flagPreallocation = 1 << (32 + flagCount)
-	flagWriterIsClean = 2 * flagPreallocation
-	flagSpilledRanges = 2 * flagWriterIsClean
+	flagCount                = iota
+	flagPreallocation        = 1 << (32 + flagCount)
+	flagWriterIsClean        = 2 * flagPreallocation
+	flagSpilledRanges        = 2 * flagWriterIsClean
+	flagAnnouncedTruncations = 2 * flagSpilledRanges
 )
 
 func (i *Inode) getFlags() (flags uint64) {
@@ -149,6 +152,9 @@ func (i *Inode) getFlags() (flags uint64) {
 	}
 	if i.Preallocation.HasSpilledRanges {
 		flags |= flagSpilledRanges
+	}
+	if i.AnnouncedTruncationCount > 0 {
+		flags |= flagAnnouncedTruncations
 	}
 	return flags | uint64(i.AttributeVersion)<<flagCount
 }
@@ -170,6 +176,9 @@ func (i *Inode) appendTo(e encoder) []byte {
 	e.writeInt(i.ChangeTime - i.AccessTime)
 	if e.writeUint(i.getFlags()); !i.Preallocation.IsEmpty() {
 		e.writePreallocation(i.Preallocation)
+	}
+	if i.AnnouncedTruncationCount > 0 {
+		e.writeUint(i.AnnouncedTruncationCount)
 	}
 	e.writeString(i.Name)
 	e.writeString(i.Target)
@@ -227,10 +236,13 @@ func (d *decoder) readInode(i *Inode) error {
 	}
 	i.ModifyTime = i.ChangeTime - d.readInt()
 	i.AccessTime = i.ChangeTime - d.readInt()
-	flags := d.readBounded(2*flagSpilledRanges - 1)
+	flags := d.readBounded(2*flagAnnouncedTruncations - 1)
 	i.SharedAppend, i.WriterHasPages, i.AttributeVersion = flags&flagSharedAppend != 0, flags&flagWriterHasPages != 0, uint32(flags>>flagCount)
 	if i.WriterIsClean = flags&flagWriterIsClean != 0; flags&flagPreallocation != 0 {
 		i.Preallocation = d.readPreallocation(flags&flagSpilledRanges != 0)
+	}
+	if flags&flagAnnouncedTruncations != 0 {
+		i.AnnouncedTruncationCount = d.readUint()
 	}
 	i.Name = d.readString()
 	i.Target = d.readString()

@@ -44,15 +44,24 @@ type appendBuffer struct {
 	syncCount atomic.Int32
 	// lockWait is written under publishing.
 	lockWait atomic.Pointer[appendLockWait]
+	// isAnnouncingTruncation is set while a truncation on this node waits for the acknowledgements of the appenders.
+	isAnnouncingTruncation atomic.Bool
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
 	// These two are guarded by publishing.
 	uncheckedChunks int
 	gateOpenUntil   time.Duration
+	// committingRecord orders the commit of an append record with the addition of a checkpoint. It is taken after publishing,
+	// and its holder waits only for the store.
+	committingRecord wait.Mutex
 
 	mutex sync.Mutex
 	data  []byte
+	// endOffset counts all bytes that were ever buffered, and startOffset those that were published or discarded.
+	startOffset, endOffset uint64
+	// checkpoints are in order of their endOffset, which exceeds startOffset.
+	checkpoints []appendCheckpoint
 }
 
 // prefersSharedAppend reports whether an append should skip the lock. A wrong guess only costs time.
@@ -78,6 +87,7 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) erro
 		return cmp.Or(h.getFailure(), kv.ErrFenced)
 	}
 	a.data = append(a.data, data...)
+	a.endOffset += uint64(len(data))
 	a.isPending.Store(true)
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
@@ -126,7 +136,7 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isPending.Store(len(a.data) > 0)
+	a.finishPublication()
 	return nil
 }
 
@@ -141,7 +151,7 @@ func (s *session) discardAppends(n *inode, cause error) {
 	}
 	s.fs.dirtyBytes.Add(-int64(len(a.data)))
 	a.data = nil
-	a.isPending.Store(false)
+	a.finishPublication()
 }
 
 // commitAppends adds data to the end of the file: as an append record while the gate is open, and
@@ -155,7 +165,7 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 	defer func() { s.allocator.FinishAllocation(chunks) }()
 	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
-		mayShare := !hasPrivileges(n.record.Load())
+		mayShare := !hasPrivileges(n.record.Load()) && !n.appends.hasCheckpoint()
 		if mayShare && isGateOpen {
 			var err error
 			if chunks == nil {
@@ -187,8 +197,13 @@ func (s *session) isGateLikelyOpen(ctx context.Context, n *inode) bool {
 	return err == nil && gate.Exists()
 }
 
-// commitAppendRecord requires publishing. It returns kv.ErrConflict if the gate is closed.
+// commitAppendRecord requires publishing. It returns kv.ErrConflict if the gate is closed, or the buffer has a checkpoint.
 func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
+	n.appends.committingRecord.MustLock()
+	defer n.appends.committingRecord.Unlock()
+	if n.appends.hasCheckpoint() {
+		return kv.ErrConflict
+	}
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
 	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
@@ -216,6 +231,9 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 		return err
 	}
 	defer n.mutex.Unlock()
+	if data = n.trimTruncatedAppends(data); len(data) == 0 {
+		return nil
+	}
 	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true, IsSynchronous: true}); err != nil || n.buffer == nil {
 		return err
 	}

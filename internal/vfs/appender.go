@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -161,20 +162,20 @@ func (t *transaction) requireNoBufferedAppends(n *inode) error {
 	return err
 }
 
-// waitForEarlierAppends precedes a truncation, which must remove the appends that other nodes have buffered. It gives up
-// if a release waits for the writeback that the truncation suspends, because their publication may need that release.
-func (s *session) waitForEarlierAppends(ctx context.Context, n *inode) error {
+// waitForEarlierAppends precedes a truncation, which must remove the appends that other nodes have buffered. It announces the
+// truncation instead if a release waits for the writeback that the truncation suspends, because their publication may need that release.
+func (s *session) waitForEarlierAppends(ctx context.Context, n *inode) (isAnnounced bool, _ error) {
 	if n.mutex.TryLock() { // Otherwise the lock's release may have committed, although its reply has not arrived.
 		hasCreationLock := n.hasCreationLock.Load()
 		if n.mutex.Unlock(); hasCreationLock {
-			return nil // The file has never been in shared append mode.
+			return false, nil // The file has never been in shared append mode.
 		}
 	}
 	err := s.waitForAppenders(ctx, n.number, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
 	if errors.Is(err, ErrStalled) {
-		return ctx.Err()
+		return true, cmp.Or(s.announceTruncation(ctx, n), ctx.Err())
 	}
-	return err
+	return false, err
 }
 
 // sweepAppenders marks the files of all revoked appenders.

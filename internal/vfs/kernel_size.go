@@ -156,7 +156,7 @@ func (s *session) lockWithLatestSize(ctx context.Context, n *inode, file *Attrib
 		return err
 	}
 	if latest := n.getWorkingRecord(); latest != nil && !latest.SharedAppend {
-		if size := latest.Size + n.appends.countBlockedBytes(); size != file.Size {
+		if size := latest.Size + n.appends.countBlockedBytes(latest); size != file.Size {
 			*file = getAttributesOf(latest)
 			file.Size = size
 			n.addWritablePages(file)

@@ -23,6 +23,8 @@ type AttributeChange struct {
 	Handle *Handle
 	// OwnerCheck does not apply if Size is set.
 	OwnerCheck OwnerCheck
+	// isAnnounced means that announceTruncation has preceded the change of Size.
+	isAnnounced bool
 }
 
 // SetAttributes changes attributes, and returns the result.

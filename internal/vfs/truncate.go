@@ -68,7 +68,8 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 	} else if size == 0 {
 		n.open.noteTruncatingOpen(change.Caller.PID)
 	}
-	if err := s.waitForEarlierAppends(ctx, n); err != nil {
+	var err error
+	if change.isAnnounced, err = s.waitForEarlierAppends(ctx, n); err != nil {
 		return err
 	}
 	setSize := func() error {
@@ -77,6 +78,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		}
 		b := s.getBuffer(n)
 		n.kernel.size.noteTruncation(b.Record.Size, size)
+		change.countAnnouncedTruncation(b.Record, b.Record.Size)
 		if err := b.SetSize(ctx, size); err != nil {
 			return err
 		}
@@ -90,7 +92,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		}
 		return s.modify(ctx, n, setSize)
 	}
-	err := resize()
+	err = resize()
 	// This must free space on a full volume. An empty file does not depend on the lost writes, and a shorter one does
 	// not depend on the failed compaction of appends.
 	if hasLostWrites := errors.Is(err, errLostWrites); (hasLostWrites && size == 0) || (!hasLostWrites && errors.Is(err, syscall.ENOSPC) && n.prefersSharedAppend()) {

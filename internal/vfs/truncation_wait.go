@@ -57,9 +57,15 @@ const suspendedWritebackTimeout = time.Second
 func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error {
 	k := &n.kernel
 	if answered := k.truncationAnswered.Load(); answered != nil {
-		select {
-		case <-*answered:
-		case <-time.After(suspendedWritebackTimeout):
+		// An announcement waits for no release, so the timeout starts again after it.
+		for isWaiting := true; isWaiting; {
+			wasAnnouncing := n.appends.isAnnouncingTruncation.Load()
+			select {
+			case <-*answered:
+				isWaiting = false
+			case <-time.After(suspendedWritebackTimeout):
+				isWaiting = wasAnnouncing || n.appends.isAnnouncingTruncation.Load()
+			}
 		}
 	}
 	if reply := k.lastReply.Load(); reply != nil && reply.kind == truncationReply {

@@ -3,8 +3,10 @@ package posix
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -32,19 +34,67 @@ func TestTruncationWithADirtyPageWaitsForASlowReader(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
-// The test is not parallel, because another test's exec would close a copy of the descriptor, and so publish the append.
-func TestTruncationWithADirtyPageRemovesBufferedAppends(t *testing.T) {
+// truncateBesideBufferedAppend has node 1 buffer the append "old". Node 0 then stores "x" to its mapping of that file and
+// truncates it to size. The test must not be parallel, because another test's exec would close a copy of the descriptor, and so
+// publish the append.
+func truncateBesideBufferedAppend(t *testing.T, size int) (truncator, appender *os.File) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	files := openSharedAppenders(t, cluster.GetMount(0), cluster.GetMount(1))
 	mapping := testfs.MapFile(t, files[0], 1, unix.MAP_SHARED)
 	_, err := files[1].WriteString("old")
-	require.NoError(t, errors.Join(err, testfs.CopyInKernel(mapping, []byte("x")), files[0].Truncate(1), files[1].Sync()))
-	content, err := os.ReadFile(files[1].Name())
+	require.NoError(t, errors.Join(err, testfs.CopyInKernel(mapping, []byte("x")), files[0].Truncate(int64(size))))
+	return files[0], files[1]
+}
+
+func TestTruncationWithADirtyPageRemovesBufferedAppends(t *testing.T) {
+	for _, size := range []int{1, len(sharedAppendContent)} {
+		for _, laterAppend := range []string{"", "new"} {
+			t.Run(fmt.Sprintf("size %d, then %d bytes", size, len(laterAppend)), func(t *testing.T) {
+				_, appender := truncateBesideBufferedAppend(t, size)
+				require.NoError(t, errors.Join(ignoreLength(appender.WriteString(laterAppend)), appender.Sync()))
+				testfs.RequireContent(t, appender.Name(), "x"+sharedAppendContent[1:size]+laterAppend)
+			})
+		}
+	}
+}
+
+func TestTruncationWithADirtyPageLowersTheKernelSizeOfAnAppender(t *testing.T) {
+	truncator, appender := truncateBesideBufferedAppend(t, len(sharedAppendContent))
+	_, err := appender.Seek(0, io.SeekStart)
+	require.NoError(t, errors.Join(err, truncator.Sync()))
+	kernelSize, err := unix.IoctlGetInt(int(appender.Fd()), unix.TIOCINQ)
+	require.NoError(t, err)
+	require.Len(t, sharedAppendContent, kernelSize, "FIONREAD")
+}
+
+func TestExtensionWithADirtyPageIncludesBufferedAppends(t *testing.T) {
+	_, appender := truncateBesideBufferedAppend(t, len(sharedAppendContent)+4)
+	require.NoError(t, appender.Sync())
+	content, err := os.ReadFile(appender.Name())
 	require.NoError(t, err)
 	var violation error
-	if string(content) != "x" {
-		require.Equal(t, "xold", string(content))
-		violation = errors.New("an append that preceded the truncation follows it")
+	if prefix := "x" + sharedAppendContent[1:]; string(content) != prefix+"old\x00" {
+		require.Equal(t, prefix+"\x00\x00\x00\x00old", string(content))
+		violation = errors.New("an append that preceded the extension follows it")
 	}
 	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+// The release for the reader must outlast the truncation's wait for the lease of the appender.
+func TestTruncationWithADirtyPageBesideAPausedAppender(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	files := openSharedAppenders(t, cluster.GetMount(0), cluster.GetMount(1))
+	mapping := testfs.MapFile(t, files[0], 1, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(ignoreLength(files[1].WriteString("old")), testfs.CopyInKernel(mapping, []byte("x"))))
+	cluster.GetNode(1).Pause()
+	defer cluster.GetNode(1).Resume()
+	testfs.RunConcurrently(t, 2, func(index int) error {
+		if index == 0 {
+			return files[0].Truncate(1)
+		}
+		time.Sleep(100 * time.Millisecond)
+		_, err := os.Stat(cluster.GetMount(2, "f"))
+		return err
+	})
+	testfs.RequireContent(t, cluster.GetMount(2, "f"), "x")
 }

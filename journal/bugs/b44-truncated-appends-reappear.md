@@ -6,6 +6,17 @@
 - **Fix:** it waits for the appenders, as `rename` and `link` do.
 - **Test:** `TestTruncationRemovesBufferedAppendsOfAnotherNode`. `TestBufferedSharedAppendFailsAfterAnExtensionToTheSizeLimit` relied on the old order, and now appends during the extension.
 - **Cost:** one read of the store for each truncation, up to 2 s beside another node's shared appends, and a wait for the fence of a dead appender.
-- **Open:** the wait ends if a recall needs the writeback that the truncation suspends, which takes a writable mapping of the log. The append then follows the truncation.
-  `TestTruncationWithADirtyPageRemovesBufferedAppends` shows that. A longer wait is a deadlock, and `EINTR` would fail `ftruncate` in plain use. A fix needs a new message that makes the appender discard its buffer, which was not built.
+
+## With a dirty mapped page
+
+- **Cause:** the wait must end if a recall needs the writeback that the truncation suspends. The append then followed the truncation.
+- **Fix:** the truncation announces itself to the appenders, whose acknowledgements need only the store, and its commit increments a count in the inode.
+  An appender discards what it had buffered before its acknowledgement, once it sees that increment under the exclusive lock. A failed truncation discards nothing.
+- **Tests:** `TestTruncationWithADirtyPageRemovesBufferedAppends`, `TestTruncationWithADirtyPageLowersTheKernelSizeOfAnAppender` and `TestAnnouncedTruncation*`.
+  `TestTruncationWithADirtyPageBesideAPausedAppender` checks that the new wait ends, and loses no store.
+- **Result:** with 4 appending nodes, of which 2 also stored and truncated, a record reappeared in 0 of 107 logs instead of 84 of 121, and in 0 of 53 on Linux 6.12. No later record was lost.
+- **Cost:** such a truncation exchanges one message with each appender, and waits for a dead one until its lease ends. The inode has a new optional field.
+  The appender's next publication takes the exclusive lock.
 - **Failed attempt:** a drop of the pages before the truncation passed that test, but [had to be undone](b17-truncation-deadlock.md#open-that-truncation-returns-before-other-kernels-have-the-size).
+- **Open:** if that `ftruncate` extends the file, the append is kept, but follows the new end. `TestExtensionWithADirtyPageIncludesBufferedAppends` shows that.
+  The append belongs in the page that the truncating kernel may hold dirty, whose writeback would replace it with zeros. No fix was built.

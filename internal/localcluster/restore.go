@@ -9,11 +9,13 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 const restoreCheckTimeout = 2 * time.Second
 
-// needsRecovery reports whether the replicas run, and nodes refuse the volume because its store was restored.
+// needsRecovery reports whether the replicas run, and nodes refuse the volume because its store was restored
+// or the restore of a snapshot is incomplete.
 func (l *launcher) needsRecovery(ctx context.Context) bool {
 	if l.state.FormatPending {
 		return false
@@ -30,5 +32,6 @@ func (l *launcher) needsRecovery(ctx context.Context) bool {
 		return false
 	}
 	defer client.Close()
-	return errors.Is(admin.CheckNotRestored(ctx, client, device), membership.ErrStoreRestored)
+	err = admin.CheckNotRestored(ctx, client, device)
+	return errors.Is(err, membership.ErrStoreRestored) || errors.Is(err, meta.ErrRestoreIncomplete)
 }

@@ -52,7 +52,7 @@ type daemon struct {
 
 // Up creates the cluster if necessary, starts its missing processes and returns when all serve, except for
 // those that are stopped by a signal. If it fails on a cluster that was down, it leaves the cluster down,
-// except for replicas that the recover command needs.
+// except for replicas that the recover or snapshot restore command needs.
 func Up(ctx context.Context, options Options) (*State, error) {
 	if _, err := ReadState(options.Directory); errors.Is(err, ErrNoCluster) {
 		if err := options.Settings.validate(); err != nil {
@@ -85,7 +85,7 @@ func Up(ctx context.Context, options Options) (*State, error) {
 	wasRunning := l.state.IsRunning()
 	if err := l.startCluster(ctx); err != nil {
 		if !wasRunning && l.needsRecovery(ctx) {
-			err = fmt.Errorf("%w\nthe replicas keep running for 'leasefs recover' with --dir %q", err, directory)
+			err = fmt.Errorf("%w\nthe replicas keep running for that command with --dir %q", err, directory)
 		} else if !wasRunning {
 			err = errors.Join(err, stopCluster(directory, l.state, DefaultShutdownTimeout))
 		}

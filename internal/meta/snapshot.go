@@ -3,6 +3,7 @@ package meta
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -90,12 +91,15 @@ func PartitionSnapshots(pairs, creators []kv.Pair) (active, abandoned []Snapshot
 	return active, abandoned
 }
 
-// CheckRestoreComplete fails while the files of the volume are being replaced by those of a snapshot.
+// ErrRestoreIncomplete means that the files of the volume are being replaced by those of a snapshot.
+var ErrRestoreIncomplete = errors.New("the restore of a snapshot has not finished")
+
+// CheckRestoreComplete returns ErrRestoreIncomplete if RestoringSnapshot is set.
 func (v Volume) CheckRestoreComplete() error {
 	if v.RestoringSnapshot == "" {
 		return nil
 	}
-	return fmt.Errorf("the restore of a snapshot has not finished; wait for it, or run 'leasefs snapshot restore %s' again", v.RestoringSnapshot)
+	return fmt.Errorf("%w; wait for it, or run 'leasefs snapshot restore %s' again", ErrRestoreIncomplete, v.RestoringSnapshot)
 }
 
 // The constructors fail only for invalid options.

@@ -48,12 +48,16 @@ func (v sampleVolume) runCommand(arguments ...string) harness.Result {
 
 // startUntilPoint returns a command that has stopped itself at point.
 func (v sampleVolume) startUntilPoint(point hook.Name, arguments ...string) *harness.Process {
-	directory := v.t.TempDir()
-	testfs.WriteFile(v.t, filepath.Join(testfs.MakeDirectory(v.t, directory+"/all"), string(point)), "stop")
-	temporaryDirectory := v.t.TempDir()
-	process := harness.StartProcess(v.t, []string{"LEASEFS_HOOK_DIR=" + directory, "TMPDIR=" + temporaryDirectory}, append(arguments, getVolumeFlags(v.Volume)...)...)
-	harness.WaitUntil(v.t, "the pause point "+string(point), process.IsStopped)
-	require.Empty(v.t, testfs.ListNames(v.t, temporaryDirectory))
+	return startCommandUntilPoint(v.t, point, append(arguments, getVolumeFlags(v.Volume)...)...)
+}
+
+func startCommandUntilPoint(t testing.TB, point hook.Name, arguments ...string) *harness.Process {
+	directory := t.TempDir()
+	testfs.WriteFile(t, filepath.Join(testfs.MakeDirectory(t, directory+"/all"), string(point)), "stop")
+	temporaryDirectory := t.TempDir()
+	process := harness.StartProcess(t, []string{"LEASEFS_HOOK_DIR=" + directory, "TMPDIR=" + temporaryDirectory}, arguments...)
+	harness.WaitUntil(t, "the pause point "+string(point), process.IsStopped)
+	require.Empty(t, testfs.ListNames(t, temporaryDirectory))
 	return process
 }
 

@@ -127,6 +127,8 @@ type Operation struct {
 	Section uint64 `json:"section,omitempty"`
 	// IsBlocking marks a request that waits for an advisory lock.
 	IsBlocking bool `json:"blocking,omitempty"`
+	// HasAdvisoryLock marks a call through a descriptor that has taken an advisory lock.
+	HasAdvisoryLock bool `json:"advisory_lock,omitempty"`
 	// IsSynced marks an fsync, and a write with one or with O_SYNC.
 	IsSynced bool `json:"synced,omitempty"`
 	// HasNoExit marks a fault during which no process of its nodes ended.

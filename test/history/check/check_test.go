@@ -274,6 +274,10 @@ func TestCheckErrors(t *testing.T) {
 	shortAppend := operation{Workload: history.SplitAppends, Error: io.ErrShortWrite.Error()}
 	retained := failure
 	retained.OpenedAt = 50 * second
+	change := operation{Action: history.Mkdir, Error: "EIO"}
+	lostLock := operation{Action: history.Close, OpenedAt: 50 * second, HasAdvisoryLock: true, Error: "EIO"}
+	keptLock := lostLock
+	keptLock.Error = ""
 	runScenarios(t, func(operations []operation) *Violation {
 		if violations := checkErrors(operations, Options{}); len(violations) > 0 {
 			return &violations[0]
@@ -282,6 +286,12 @@ func TestCheckErrors(t *testing.T) {
 	}, map[string]scenario{
 		"after a fault":                    {[]operation{fault, failure}, ""},
 		"descriptor of a fault":            {[]operation{fault, {}, retained}, ""},
+		"change with a lost lock":          {[]operation{fault, {}, change, lostLock}, ""},
+		"change after its close":           {[]operation{fault, lostLock, change}, "no such fault"},
+		"read with a lost lock":            {[]operation{fault, {}, {Action: history.Read, Error: "EIO"}, lostLock}, "no such fault"},
+		"lost lock of another node":        {[]operation{fault, {}, withNode(change, 1), lostLock}, "no such fault"},
+		"change with a kept lock":          {[]operation{fault, {}, change, keptLock}, "no such fault"},
+		"failed descriptor without a lock": {[]operation{fault, {}, change, retained}, "no such fault"},
 		"long after a fault":               {[]operation{fault, {}, failure}, "no such fault"},
 		"fault of another node":            {[]operation{fault, withNode(failure, 1)}, "no such fault"},
 		"ENOSPC with free space":           {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},

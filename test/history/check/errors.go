@@ -80,7 +80,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		} else if reason != "" && options.HasHiddenCallers && isStaleOpenBesideRebinding(o, operations) {
 			reason = besideRebinding
 		}
-		if reason != "" && !mayReportMark(o, faults) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, failed, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}
@@ -138,6 +138,30 @@ func mayReportMark(failure operation, faults []operation) bool {
 		slices.ContainsFunc(faults, func(fault operation) bool { return fault.Node != history.NoNode && fault.Call <= failure.Return })
 }
 
+// isRefusedForLostLock reports whether failure is a change that began while its node's recorder still had a descriptor whose
+// advisory lock an earlier fault had ended. A later EIO from that descriptor shows both. Other faults can delay its close beyond recoveryTimeout.
+func isRefusedForLostLock(failure operation, failed, faults []operation) bool {
+	changes := []history.Action{
+		history.Create, history.CreateExclusive, history.CreateChild, history.UnlinkChild, history.Mkdir, history.Rmdir, history.Unlink,
+		history.Link, history.Rename, history.RenameNoReplace, history.RenameExchange, history.Write, history.WriteTemporary,
+		history.Truncate, history.Allocate, history.Zero, history.Chmod,
+	}
+	return failure.Error == "EIO" && !failure.IsAudit && slices.Contains(changes, failure.Action) && slices.ContainsFunc(failed, func(holder operation) bool {
+		isOpen := holder.HasAdvisoryLock && holder.Error == "EIO" && holder.Node == failure.Node && failure.Call <= holder.Return
+		return isOpen && holder.GetStart() < failure.GetStart() && slices.ContainsFunc(faults, func(fault operation) bool {
+			return MayFailCalls(fault, holder.Node, holder.GetStart()) && mayCauseError(fault, failure)
+		})
+	})
+}
+
+// mayCauseError reports whether fault has begun before the return of failure, and is of a kind that can cause its error.
+func mayCauseError(fault, failure operation) bool {
+	return (!fault.HasNoExit || failure.Error != "ENOTCONN" && failure.Error != "ECONNABORTED") &&
+		(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
+		(failure.Error == quotaExceeded) == (fault.Action == QuotaLimit) &&
+		fault.Call <= failure.Return
+}
+
 // MayFailCalls reports whether fault may still fail calls of node at the time start, or later.
 func MayFailCalls(fault history.Operation, node int, start int64) bool {
 	return affectsNode(fault, node) && start <= fault.Return+int64(recoveryTimeout)
@@ -151,11 +175,7 @@ func affectsNode(fault operation, node int) bool {
 func explainFailure(failure operation, faults []operation, options Options) string {
 	followsFault := func(start int64) bool {
 		return options.HasUnrecordedFaults || slices.ContainsFunc(faults, func(fault operation) bool {
-			return MayFailCalls(fault, failure.Node, start) &&
-				(!fault.HasNoExit || failure.Error != "ENOTCONN" && failure.Error != "ECONNABORTED") &&
-				(failure.Error == "ENOSPC") == (fault.Action == FullVolume) &&
-				(failure.Error == quotaExceeded) == (fault.Action == QuotaLimit) &&
-				fault.Call <= failure.Return
+			return MayFailCalls(fault, failure.Node, start) && mayCauseError(fault, failure)
 		})
 	}
 	switch {

@@ -36,8 +36,9 @@ type client struct {
 
 // descriptor is an open file.
 type descriptor struct {
-	fd       int
-	openedAt int64
+	fd              int
+	openedAt        int64
+	hasAdvisoryLock bool
 }
 
 func (c *client) newStamp() uint64 {
@@ -112,7 +113,7 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 			return err
 		}
 		if isRetained {
-			c.retainDescriptor(key, descriptor{fd, result.Call})
+			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call, hasAdvisoryLock: request.HasAdvisoryLock})
 			return call(fd, result)
 		}
 		return cmp.Or(call(fd, result), unix.Close(fd))
@@ -132,7 +133,7 @@ func (c *client) openPath(path string, flags int) (int, error) {
 
 // recordClose closes file in an operation of its own.
 func (c *client) recordClose(request operation, file descriptor) {
-	request.Action, request.OpenedAt = history.Close, file.openedAt
+	request.Action, request.OpenedAt, request.HasAdvisoryLock = history.Close, file.openedAt, file.hasAdvisoryLock
 	c.record(request, func(*operation) error { return unix.Close(file.fd) })
 }
 

@@ -103,13 +103,13 @@ func (c *client) runSection(group string, kind lockKind, action history.Action, 
 	if fd < 0 {
 		return
 	}
-	request.IsBlocking = false
+	request.IsBlocking, request.HasAdvisoryLock = false, !locked.HasFailed() && locked.Answer == ""
 	defer func(request operation) {
 		if fd >= 0 {
-			c.recordClose(request, descriptor{fd, locked.Call})
+			c.recordClose(request, descriptor{fd: fd, openedAt: locked.Call, hasAdvisoryLock: request.HasAdvisoryLock})
 		}
 	}(request)
-	if locked.HasFailed() || locked.Answer != "" {
+	if !request.HasAdvisoryLock {
 		return
 	}
 

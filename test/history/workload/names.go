@@ -79,7 +79,7 @@ func (c *client) openName(request operation, target string) {
 	if fd < 0 {
 		return
 	}
-	defer c.recordClose(operation{Object: request.Object}, descriptor{fd, opened.Call})
+	defer c.recordClose(operation{Object: request.Object}, descriptor{fd: fd, openedAt: opened.Call})
 	if opened.HasFailed() || request.Action != history.Open {
 		return
 	}

@@ -36,7 +36,7 @@ func newPublishStep(c *client) func() {
 				if err != nil {
 					return err
 				}
-				c.retainDescriptor(retainedKey, descriptor{fd, result.Call})
+				c.retainDescriptor(retainedKey, descriptor{fd: fd, openedAt: result.Call})
 				return statSize(fd, result)
 			})
 		case c.chooseOneIn(30):

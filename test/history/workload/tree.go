@@ -52,7 +52,7 @@ func (c *client) recordParent(group, directory string) {
 		c.record(operation{Object: group, Action: history.Open, Name: directory}, func(result *operation) error {
 			fd, err := c.openPath(path.Join(group, directory), unix.O_PATH)
 			if err == nil {
-				c.retainDescriptor(key, descriptor{fd, result.Call})
+				c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call})
 			}
 			return acceptAnswer(result, err, unix.ENOENT)
 		})

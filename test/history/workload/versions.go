@@ -126,7 +126,7 @@ func (w *versionsWriter) openFile() {
 	w.recordTransfer(request, func(result *operation) error {
 		fd, err := w.openPath(w.path, flags)
 		if err == nil {
-			w.retainDescriptor(versionsWriterKey, descriptor{fd, result.Call})
+			w.retainDescriptor(versionsWriterKey, descriptor{fd: fd, openedAt: result.Call})
 		}
 		return err
 	})

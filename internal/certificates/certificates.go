@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/leasefs/leasefs/internal/symlink"
 )
 
 // AuthorityName is the base name of the authority's files.
@@ -127,6 +129,13 @@ func writeCertificate(directory string, template *x509.Certificate, authority *t
 		return err
 	}
 	certificatePath, keyPath := GetPaths(directory, template.Subject.CommonName)
+	certificatePath, certificateErr := symlink.ResolveOutputPath(certificatePath)
+	keyPath, keyErr := symlink.ResolveOutputPath(keyPath)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return err
+	} else if certificatePath == keyPath {
+		return fmt.Errorf("the certificate and its key both resolve to %q, expected two files", keyPath)
+	}
 	if err := writePEM(keyPath, "PRIVATE KEY", encodedKey, 0o600); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/leasefs/leasefs/internal/store/durable"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/state"
+	"github.com/leasefs/leasefs/internal/symlink"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -107,6 +108,10 @@ func DownloadBackup(ctx context.Context, connection *grpc.ClientConn, file *os.F
 // SaveBackup writes a backup from the leader among endpoints to path. It replaces path only with a complete, verified
 // backup that also passes checkBackup. If the leader fails during the transfer, it starts again with the next one.
 func SaveBackup(ctx context.Context, endpoints []string, tlsConfig *tls.Config, path string, checkBackup func(*os.File) error) error {
+	path, err := symlink.ResolveOutputPath(path)
+	if err != nil {
+		return err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err

@@ -34,3 +34,22 @@ func TestBackupIsReplacedOnlyByOneOfTheSameLiveVolume(t *testing.T) {
 		harness.Run(t, "store", "backup", path, "--endpoints", target).RequireSuccess(t)
 	})
 }
+
+func TestBackupFollowsOnlyTheCallersSymbolicLink(t *testing.T) {
+	runOnEachStore(t, func(t *testing.T, store string) {
+		cluster, link, target := startSmallCluster(t, store), t.TempDir()+"/link", t.TempDir()+"/target"
+		testfs.WriteFile(t, target, "no backup")
+		require.NoError(t, os.Symlink(target, link))
+		cluster.Run("store", "backup", link).RequireSuccess(t)
+		expected, err := os.ReadFile(link)
+		require.NoError(t, err)
+		require.NotEqual(t, "no backup", string(expected))
+		requireContent(t, target, expected)
+
+		testfs.SkipUnlessRoot(t)
+		testfs.WriteFile(t, target, "no backup")
+		require.NoError(t, os.Lchown(link, 1000, 1000))
+		cluster.Run("store", "backup", link).RequireFailure(t, "belongs to uid 1000")
+		requireContent(t, target, []byte("no backup"))
+	})
+}

@@ -118,3 +118,19 @@ func TestCertsKeepsKeysPrivateAndRejectsBadInput(t *testing.T) {
 	require.NoError(t, os.Remove(authorityKey))
 	harness.Run(t, "certs", directory, "other").RequireFailure(t, "ca.key")
 }
+
+func TestCertsReplacesTheTargetsOfSymbolicLinks(t *testing.T) {
+	t.Parallel()
+	directory, targetDirectory := t.TempDir(), t.TempDir()
+	for _, name := range []string{"/host.crt", "/host.key"} {
+		require.NoError(t, os.WriteFile(targetDirectory+name, nil, 0o600))
+		require.NoError(t, os.Symlink(targetDirectory+name, directory+name))
+	}
+	harness.Run(t, "certs", directory, "host", "--force").RequireSuccess(t)
+	require.NoError(t, os.Remove(directory+"/host.crt"))
+	require.NoError(t, os.Symlink("host.key", directory+"/host.crt"))
+	result := harness.Run(t, "certs", directory, "host", "--force")
+	_, err := tls.LoadX509KeyPair(targetDirectory+"/host.crt", targetDirectory+"/host.key")
+	require.NoError(t, err)
+	result.RequireFailure(t, "expected two files")
+}

@@ -45,7 +45,7 @@ type creditKey struct {
 	account  meta.Account
 	resource Resource
 	// These are set only with the account of the volume.
-	isRoot, isPartialChunkCopy bool
+	isRoot, isPartialChunkCopy, isPreallocated bool
 }
 
 // getLimit returns 0 for no limit. It requires mutex.
@@ -64,7 +64,7 @@ func (t *Tracker) getLimit(key creditKey, usage meta.AccountUsage) int64 {
 
 // isEnforced requires mutex.
 func (t *Tracker) isEnforced(key creditKey) bool {
-	if key.account.Kind == meta.AccountVolume && (!t.volume.isEnforced || (key.isRoot && !t.volume.hasPreallocations)) {
+	if key.account.Kind == meta.AccountVolume && (!t.volume.isEnforced || (key.isRoot && !t.volume.hasPreallocations && !t.volume.mayBeOvercommitted)) {
 		return false
 	}
 	return t.getLimit(key, meta.AccountUsage{}) != 0
@@ -102,6 +102,8 @@ type Request struct {
 	ReplacedBlocks int64
 	// IsPartialChunkCopy means that Amount is 0, and that meta.BlockRanges.IsPartialChunk holds for the replaced chunks.
 	IsPartialChunkCopy bool
+	// IsPreallocated means that the usage already includes Amount. It is charged only if the volume may be overcommitted.
+	IsPreallocated bool
 	// Inode is the file that will buffer the blocks, or 0.
 	Inode uint64
 	// PreviousOwner is set for a change of owner. Its accounts already include Amount.
@@ -110,7 +112,7 @@ type Request struct {
 
 func (r Request) getCreditKey(account meta.Account) creditKey {
 	isVolume := account.Kind == meta.AccountVolume
-	return creditKey{account, r.Resource, isVolume && r.Owner.UID == 0, isVolume && r.IsPartialChunkCopy}
+	return creditKey{account, r.Resource, isVolume && r.Owner.UID == 0, isVolume && r.IsPartialChunkCopy, isVolume && r.IsPreallocated}
 }
 
 // charge is the part of a Request that one credit pays.
@@ -122,6 +124,9 @@ type charge struct {
 
 // HasLimits reports whether any owner may have a limit.
 func (t *Tracker) HasLimits() bool { return t.hasLimits.Load() }
+
+// MayBeOvercommitted reports whether the volume may lack the space for its preallocated blocks.
+func (t *Tracker) MayBeOvercommitted() bool { return t.getVolumeLimit().mayBeOvercommitted }
 
 // IsLimited reports whether Admit can refuse a resource to owner.
 func (t *Tracker) IsLimited(owner meta.Owner, resource Resource) bool {

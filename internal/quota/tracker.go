@@ -113,6 +113,8 @@ func (t *Tracker) poll(ctx context.Context) error {
 	}
 	limit := t.getVolumeLimit()
 	limit.totalBlocks, limit.hasPreallocations = volume.CountBlocks(), announcement.Exists() || usage.UnwrittenBlocks > 0
+	limit.mayBeOvercommitted = (usage.UnwrittenBlocks > 0 && usage.Blocks > int64(limit.totalBlocks)) ||
+		(limit.hasSnapshots && t.cursor.Load() != meta.CountComplete)
 	limit.isEnforced = limit.isNearlyFull(usage) || t.incarnation.Now() < t.announcedUntil
 	if t.updateLimits(changedLimits, limit); changedLimits != nil || isAnnounced {
 		t.expireCredits(t.incarnation.Now())

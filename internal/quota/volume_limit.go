@@ -27,8 +27,11 @@ func GetReservedBlocks(totalBlocks uint64) uint64 { return totalBlocks / reserve
 // volumeLimit keeps the reserve of root and the preallocated blocks free.
 type volumeLimit struct {
 	totalBlocks uint64
-	// isEnforced applies to root only with hasPreallocations.
+	// isEnforced applies to root only with hasPreallocations or mayBeOvercommitted.
 	isEnforced, hasPreallocations bool
+	// mayBeOvercommitted means that the stored, held and preallocated blocks exceed totalBlocks, or are not yet counted.
+	// The restore of a snapshot causes that if other snapshots hold the space of its preallocations.
+	mayBeOvercommitted bool
 	snapshotState
 }
 
@@ -73,7 +76,9 @@ func (v volumeLimit) isNearlyFull(usage meta.AccountUsage) bool {
 
 // getChargedAmount returns the part of request that counts against account.
 func (v volumeLimit) getChargedAmount(request Request, account meta.Account) int64 {
-	if account.Kind == meta.AccountVolume && v.hasSnapshots {
+	if request.IsPreallocated && (account.Kind != meta.AccountVolume || !v.mayBeOvercommitted) {
+		return 0
+	} else if account.Kind == meta.AccountVolume && v.hasSnapshots {
 		return request.Amount + request.ReplacedBlocks
 	}
 	return request.Amount
@@ -89,6 +94,9 @@ func (v volumeLimit) getKeptBlocks() int64 {
 // getBlockLimit returns the limit of the volume for key. Copies of partial chunks have at least half of the slack to
 // themselves, because a snapshot can be taken when the other writes have reached their limit.
 func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64 {
+	if key.isPreallocated {
+		return v.getPreallocatedWriteLimit(usage)
+	}
 	var keptBlocks int64
 	if !key.isRoot {
 		keptBlocks = int64(GetReservedBlocks(v.totalBlocks))
@@ -99,6 +107,15 @@ func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64
 		keptBlocks = max(keptBlocks+v.getSlackBlocks()/2, v.getKeptBlocks()) + v.getCopyBlocks(usage)
 	}
 	return max(int64(v.totalBlocks)-keptBlocks, 1)
+}
+
+// getPreallocatedWriteLimit bounds only the stored and held blocks. It admits every unwritten block unless the volume is overcommitted.
+func (v volumeLimit) getPreallocatedWriteLimit(usage meta.AccountUsage) int64 {
+	limit := int64(v.totalBlocks) + max(usage.UnwrittenBlocks, 0)
+	if usage.Blocks-usage.OrphanBlocks > int64(v.totalBlocks) {
+		return limit - v.getKeptBlocks()
+	}
+	return limit
 }
 
 // exactUsage is the usage of accounts at one revision. That of the volume includes the blocks of snapshots.

@@ -159,6 +159,10 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 			return err
 		}
 	}
+	reserved := quota.Request{Owner: request.Owner, Resource: quota.Blocks, Amount: written.preallocatedCount, Inode: n.number, IsPreallocated: true}
+	if err := s.quotas.Admit(ctx, reserved); err != nil {
+		return err
+	}
 	request.Amount = written.addedCount
 	return s.admitReplacement(ctx, request, written.replaced)
 }
@@ -203,10 +207,14 @@ func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, l
 		return nil
 	}
 	written, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
-	if written.addedCount == 0 {
+	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number}
+	if request.Amount == 0 && s.quotas.MayBeOvercommitted() {
+		request.Amount, request.IsPreallocated = written.preallocatedCount, true
+	}
+	if request.Amount == 0 {
 		return err
 	}
-	err = s.quotas.AdmitPageFill(ctx, quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number})
+	err = s.quotas.AdmitPageFill(ctx, request)
 	if isLimitError(err) && isSpliceFill(ctx) {
 		return nil
 	}
@@ -231,8 +239,8 @@ func isLimitError(err error) bool {
 
 // writtenBlocks is the effect of a write on the blocks of its file.
 type writtenBlocks struct {
-	// addedCount excludes preallocated blocks. rewrittenCount blocks, published or not, get a second copy.
-	addedCount, rewrittenCount int64
+	// addedCount excludes preallocatedCount. rewrittenCount blocks, published or not, get a second copy.
+	addedCount, preallocatedCount, rewrittenCount int64
 	// replaced and partial are the published blocks, which count against the volume if a snapshot holds them. The
 	// latter are those of the chunks for which meta.BlockRanges.IsPartialChunk holds.
 	replaced, partial []meta.Run
@@ -261,7 +269,9 @@ func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint6
 		_, to := meta.GetChunkBounds(index, offset, offset+uint64(length))
 		start := index * meta.BlocksPerChunk
 		added := meta.BlockRange{Start: start + meta.CountBlocks(oldLength), End: start + meta.CountBlocks(max(to, oldLength))}
-		written.addedCount += int64(added.End - added.Start - preallocated.CountOverlap(added))
+		overlapCount := preallocated.CountOverlap(added)
+		written.addedCount += int64(added.End - added.Start - overlapCount)
+		written.preallocatedCount += int64(overlapCount)
 		if preallocated.IsPartialChunk(index, published) {
 			written.partial = append(written.partial, published.Runs...)
 		} else {

@@ -1,10 +1,12 @@
 package promises
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -143,6 +145,32 @@ func TestDescriptorIsReadableAfterARefusedHolePunch(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 64 * testfs.MiB})
 	testfs.WriteFile(t, cluster.GetMount(0, "punched"), testfs.GenerateBytes(1, testfs.MiB))
 	cluster.Run("snapshot", "create", "held").RequireSuccess(t)
+	fillVolumeSynchronously(t, cluster)
+	file := testfs.OpenFile(t, cluster.GetMount(0, "punched"), unix.O_RDWR)
+	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 100, testfs.MiB/2)
+	require.Contains(t, []error{nil, unix.ENOSPC}, err)
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+}
+
+func TestFirstWritesUseAPreallocationAfterWritesToChunkEnds(t *testing.T) {
+	t.Parallel()
+	cluster, file := createPartlyWrittenPreallocation(t)
+	for end := int64(meta.ChunkSize); end <= preallocatedBytes; end += meta.ChunkSize {
+		testfs.WriteAt(t, file, end-1, "x")
+	}
+	require.NoError(t, file.Sync())
+	fillVolumeSynchronously(t, cluster)
+	_, err := file.WriteAt([]byte("y"), 0)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+	knownbug.ExpectIntermittentFailure(t, err)
+}
+
+// fillVolumeSynchronously leaves less than a chunk for the caller.
+func fillVolumeSynchronously(t *testing.T, cluster *harness.Cluster) {
 	for _, length := range []int{testfs.MiB, meta.ChunkSize / 2} {
 		filler := testfs.OpenFile(t, cluster.GetMount(0, fmt.Sprint("filler", length)), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC)
 		var err error
@@ -151,10 +179,60 @@ func TestDescriptorIsReadableAfterARefusedHolePunch(t *testing.T) {
 		}
 		require.ErrorIs(t, err, unix.ENOSPC)
 	}
-	file := testfs.OpenFile(t, cluster.GetMount(0, "punched"), unix.O_RDWR)
-	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 100, testfs.MiB/2)
-	require.Contains(t, []error{nil, unix.ENOSPC}, err)
-	_, err = file.ReadAt(make([]byte, 1), 0)
-	require.NoError(t, err)
-	require.NoError(t, file.Sync())
+}
+
+func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
+	t.Parallel()
+	const size = 272 * testfs.MiB
+	for _, method := range []string{"write", "mapping"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 512 * testfs.MiB})
+			file := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
+			require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
+			cluster.Run("snapshot", "create", "unwritten").RequireSuccess(t)
+			data := testfs.GenerateBytes(1, testfs.MiB)
+			for offset := int64(0); offset < size; offset += testfs.MiB {
+				testfs.WriteAt(t, file, offset, data)
+			}
+			require.NoError(t, file.Close())
+			cluster.Run("snapshot", "create", "written").RequireSuccess(t)
+			cluster.GetNode(0).Terminate()
+			cluster.Run("snapshot", "restore", "unwritten").RequireSuccess(t)
+			cluster.Up()
+
+			file = testfs.OpenFile(t, file.Name(), unix.O_RDWR)
+			writeData := func(offset int64) error {
+				_, err := file.WriteAt(data, offset)
+				return err
+			}
+			storeData, expected := writeData, unix.ENOSPC
+			if method == "mapping" {
+				mapping := testfs.MapFile(t, file, size, unix.MAP_SHARED)
+				storeData, expected = func(offset int64) error { return testfs.CopyInKernel(mapping[offset:], data) }, unix.EFAULT
+			}
+			var end int64
+			for ; end < size; end += testfs.MiB {
+				if err := storeData(end); err != nil {
+					require.ErrorIs(t, err, expected)
+					break
+				}
+			}
+			require.NoError(t, file.Sync())
+			require.InDelta(t, 220, end/testfs.MiB, 20)
+			actual := make([]byte, len(data))
+			for offset := int64(0); offset < end; offset += testfs.MiB {
+				_, err := file.ReadAt(actual, offset)
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(data, actual), "offset %d", offset)
+			}
+
+			cluster.Run("snapshot", "delete", "written").RequireSuccess(t)
+			for offset := end; offset < size; offset += testfs.MiB {
+				require.Eventually(t, func() bool { return writeData(offset) == nil }, time.Minute, 10*time.Millisecond, "offset %d", offset)
+			}
+			require.NoError(t, file.Sync())
+			cluster.Fsck()
+		})
+	}
 }

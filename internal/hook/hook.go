@@ -25,6 +25,7 @@ const (
 	BeforeCachingReply   Name = "before-caching-reply"
 	BeforeEarlyReadReply Name = "before-early-read-reply"
 	BeforeRecall         Name = "before-recall"
+	BeforeHandleClose    Name = "before-handle-close"
 	BeforeFence          Name = "before-fence"
 	AfterFence           Name = "after-fence"
 	BeforeFenceRecord    Name = "before-fence-record"

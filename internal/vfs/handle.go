@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -191,6 +192,7 @@ func (h *Handle) syncInterruptibly(ctx context.Context, release lockRelease) err
 
 // Close publishes pages that were written back after the last Flush, and releases the handle's locks.
 func (h *Handle) Close() {
+	hook.Pause(hook.BeforeHandleClose)
 	n, s := h.inode, h.fs.session.Load()
 	h.endOwnAppend()
 	_ = s.waitForCreation(n)

@@ -13,7 +13,8 @@ import (
 // To save the key's deletion, noteFlush makes one exception, which a maintenance pass corrects if the handle stays open.
 
 // noteFlush clears isUnflushed, and reports that, only at the first Flush by the opening process, unless another process wrote last.
-// A child's exit is no such Flush. Nor is any after a shell's redirection, which closes a duplicate before the first write.
+// A child's exit is no such Flush. Nor is any after a shell has moved the descriptor with dup2(2) and close(2), as for "> out".
+// A shell omits those calls if open(2) returns the requested descriptor, as it usually does for "exec 3> out".
 func (h *Handle) noteFlush(owner uint64, hasThread func(thread uint32) bool) (endsChanges bool) {
 	if h.isFlushedByOpener.Load() || !hasThread(h.options.PID) || h.isFlushedByOpener.Swap(true) {
 		return false

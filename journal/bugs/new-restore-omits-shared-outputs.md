@@ -4,7 +4,8 @@
 - **How it showed:** a snapshot within 1 s after the exit of `a` restored half of the file without a mark.
 - **Cause:** each FLUSH by the last writer counted as the last close, and ended the lock without a `v` key. So did a nested redirection, such as `echo >&2`.
 - **Fix:** a changed file has the lock or the key until its RELEASE. The one exception is the main job's close: the first FLUSH by the opening process,
-  unless another process wrote last. A shell's redirection spends that FLUSH before the first write. A rename or link on the writer's node
+  unless another process wrote last. A shell's `> out` sends that FLUSH before the first write, when it moves the descriptor to 1.
+  `exec 3> out` does not if `open` returns 3, so it can meet the open case below. A rename or link on the writer's node
   waits for the deletion of a released file's key, so that no snapshot has the key with the new name.
 - **Tests:** `TestRestoreMarksAnOutputRightAfterItsWritersExit`, `TestOnlyTheOpenersFirstFlushOmitsTheOpenWriterKey` and `TestNewNameFollowsTheDeletionOfTheOpenWriterKey`.
   In 20 snapshots beside ten looping jobs, 87 of 138 incomplete files lacked a mark before the fix, and 0 of 138 after it. Neither build marked a renamed file, or one closed before the snapshot began.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -25,6 +27,14 @@ func connectToStore(t *testing.T, cluster *harness.Cluster) *kv.Client {
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
+}
+
+func waitUntilNoNodeIsAlive(t *testing.T, cluster *harness.Cluster) {
+	client := connectToStore(t, cluster)
+	harness.WaitUntil(t, "all nodes have lost their leases", func() bool {
+		keys, err := client.Read(t.Context(), kv.List(meta.ClassAlive.Key()))
+		return err == nil && len(keys.Results[0].Pairs) == 0
+	})
 }
 
 func TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall(t *testing.T) {
@@ -89,10 +99,7 @@ func TestRestoreMarksNoFileThatWasSyncedBeforeAnEarlierCrash(t *testing.T) {
 		cluster.Up()
 	}
 	cluster.GetNode(0).Kill()
-	harness.WaitUntil(t, "the killed node has lost its lease", func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassAlive.Key()))
-		return err == nil && len(keys.Results[0].Pairs) == 0
-	})
+	waitUntilNoNodeIsAlive(t, cluster)
 	runOffline("recover")
 	cluster.Run("snapshot", "create", "second").RequireSuccess(t)
 	for _, name := range []string{"first", "second"} {
@@ -189,10 +196,20 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	require.Equal(t, expected, restoreAndListLosses(t, cluster))
 }
 
+// runUntilPause runs script with path as $0, and returns when it calls pause, which reports to descriptor 4 and then blocks until the end of the test.
+func runUntilPause(t *testing.T, script, path string) {
+	shell := exec.Command("sh", "-ec", "exec 4>&1; pause() { echo >&4; read line; }; "+script, path)
+	input, inputErr := shell.StdinPipe()
+	output, outputErr := shell.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, shell.Start()))
+	t.Cleanup(func() { _, _ = input.Close(), shell.Wait() })
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(t, err, script)
+}
+
 func TestRestoreMarksAnOutputRightAfterItsWritersExit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	// Each script calls pause, which reports to descriptor 4 and then blocks until the end of the test.
 	for name, script := range map[string]string{
 		"subshell":           `(env printf half; pause) > "$0"`,
 		"append":             `{ env printf half; pause; } >> "$0"`,
@@ -200,13 +217,7 @@ func TestRestoreMarksAnOutputRightAfterItsWritersExit(t *testing.T) {
 		"closed":             `(env printf half; env printf half) > "$0"; pause`,
 		"renamed":            `(env printf half; env printf half) > "$0.tmp"; mv "$0.tmp" "$0"; pause`,
 	} {
-		shell := exec.Command("sh", "-ec", "exec 4>&1; pause() { echo >&4; read line; }; "+script, cluster.GetMount(0, name))
-		input, inputErr := shell.StdinPipe()
-		output, outputErr := shell.StdoutPipe()
-		require.NoError(t, errors.Join(inputErr, outputErr, shell.Start()))
-		t.Cleanup(func() { _, _ = input.Close(), shell.Wait() })
-		_, err := output.Read(make([]byte, 1))
-		require.NoError(t, err, name)
+		runUntilPause(t, script, cluster.GetMount(0, name))
 	}
 	writeThroughChild(t, testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY), "first half")
 	expected := map[string]string{"/subshell": "writer-died", "/append": "writer-died", "/nested redirection": "writer-died", "/output": "writer-died"}
@@ -223,6 +234,40 @@ func TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate(t *testing.T) {
 	var violation error
 	if len(restoreAndListLosses(t, cluster)) == 0 {
 		violation = errors.New("lost-writes omits a file that was open for further output")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+func TestRestoreMarksAnOpenOutputOfAKilledNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	writeThroughChild(t, testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY), "first half")
+	cluster.GetNode(0).Kill()
+	waitUntilNoNodeIsAlive(t, cluster)
+	cluster.Run("snapshot", "create", "killed").RequireSuccess(t)
+	cluster.Run("snapshot", "restore", "killed").RequireSuccess(t)
+	require.Equal(t, map[string]string{"/output": "writer-died"}, listLossCauses(t, cluster))
+}
+
+// Node 0 dies between the last FLUSH and the RELEASE, which leaves the same keys as TestRestoreMarksAnOpenOutputOfAKilledNode.
+func TestRestoreMarksNoClosedOutputOfAKilledNode(t *testing.T) {
+	t.Parallel()
+	hookDirectory := t.TempDir()
+	hookPath := filepath.Join(hookDirectory, "all", string(hook.BeforeHandleClose))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o755))
+	testfs.WriteFile(t, hookPath, "block")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	require.NoError(t, exec.Command("sh", "-ec", `echo complete > "$0"`, cluster.GetMount(0, "temporary")).Run())
+	cluster.GetNode(0).Kill()
+	require.NoError(t, os.Remove(hookPath))
+	require.NoError(t, unix.Rename(cluster.GetMount(1, "temporary"), cluster.GetMount(1, "output")))
+	cluster.Run("snapshot", "create", "killed").RequireSuccess(t)
+	cluster.GetNode(1).Terminate()
+	waitUntilNoNodeIsAlive(t, cluster)
+	cluster.Run("snapshot", "restore", "killed").RequireSuccess(t)
+	var violation error
+	if causes := listLossCauses(t, cluster); len(causes) > 0 {
+		violation = fmt.Errorf("lost-writes lists a closed and renamed file: %v", causes)
 	}
 	knownbug.ExpectIntermittentFailure(t, violation)
 }

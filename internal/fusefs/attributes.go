@@ -36,6 +36,9 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	}
 	inode := o.getInode(in.NodeId)
 	if stat := ownStats.Get(in.Pid); stat != nil && stat.ignoredReply != nil {
+		if stat.ignoredReply.Inode != inode { // The caller has reused the descriptor. Another file type would make the kernel's inode unusable.
+			return fuse.EINTR
+		}
 		o.server.device.InvalidateInode(in.NodeId)
 		out.Attr = convertAttributes(stat.ignoredReply)
 		return fuse.OK

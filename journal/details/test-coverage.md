@@ -19,6 +19,7 @@ Four more properties are checked with them:
 - A call fails with EIO, ENOTCONN or ECONNABORTED (the kernel's errors for a dead daemon) only during a
   fault of its own node or a loss of the quorum, within 15 s after one, or on a descriptor that was open
   then. The same holds for ESTALE, on an open file that others can remove, and for ENOSPC and a full volume.
+  A change may also fail with EIO until the recorder has closed each file whose advisory lock such a fault has ended.
   The loss of a store minority or of another node, a clock jump and a watch fault cause no error, except that each write that a fault
   has failed may fail one later `fsync` of its file on any node. Every call returns.
 - EINTR comes only from a wait for a lock, or from a call that was blocked for 20 s, or for 3 s during such a fault.

@@ -106,3 +106,33 @@ func TestNewNameFollowsTheDeletionOfTheOpenWriterKey(t *testing.T) {
 		}
 	}
 }
+
+// A shell's redirection closes a duplicate long before a slow job's first write. Either the exclusive lock or the key
+// must record the file as open at all times.
+func TestUnwrittenOutputStaysRecordedAsOpenAfterItsLockIsIdle(t *testing.T) {
+	t.Parallel()
+	for name, truncates := range map[string]bool{"created": false, "truncated": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				fs := startNode(t, v, nil)
+				handle, file := createFile(t, fs, "output")
+				if truncates {
+					writeAsOwner(t, handle, openerOwner)
+					handle.Close()
+					var err error
+					handle, err = fs.Open(t.Context(), file, vfs.OpenOptions{IsWritable: true, Truncates: true})
+					require.NoError(t, err)
+				}
+				flushAsOwner(t, handle, openerOwner)
+				for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(100 * time.Millisecond) {
+					synctest.Wait()
+					require.True(t, v.CountKeys(meta.ClassOpenWriter) == 1 || readRecord(t, v, file).Writer != 0, "no key and no exclusive lock after %v", time.Since(start))
+				}
+				require.Zero(t, readRecord(t, v, file).Writer, "the idle lock is still held")
+				handle.Close()
+				require.Zero(t, v.CountKeys(meta.ClassOpenWriter))
+			})
+		})
+	}
+}

@@ -125,7 +125,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 		in, out := getArguments[fuse.WriteIn](e), makeResult[fuse.WriteOut](e)
 		out.Size, status = o.Write(cancel, in, e.payload)
 	case transport.OpFlush:
-		return o.Flush(cancel, getArguments[fuse.FlushIn](e))
+		return o.Flush(cancel, e.claim, getArguments[fuse.FlushIn](e))
 	case transport.OpFsync:
 		return o.Fsync(cancel, getArguments[fuse.FsyncIn](e))
 	case transport.OpRelease:

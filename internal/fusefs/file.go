@@ -1,10 +1,8 @@
 package fusefs
 
 import (
-	"errors"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -90,24 +88,6 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	}
 	o.server.noteRead(ctx, &handle.history, in, seriesStart, length)
 	return length, toStatus(err)
-}
-
-// closeInterruptDelay outlasts a wait for space and the fence of another node. A close cannot be
-// repeated, so EINTR from it hides whether the data was saved.
-const closeInterruptDelay = 27 * time.Second
-
-func (o *operations) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	handle := o.files.get(in.Fh)
-	handle.history.descriptorWriter.Store(0)
-	o.noteFlush(&in.InHeader, handle)
-	hasThread := func(thread uint32) bool { return thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread) }
-	err := handle.FlushForProcess(interruption(cancel), in.LockOwner, hasThread)
-	if errors.Is(err, errInterrupted) {
-		expired := make(chan struct{})
-		defer time.AfterFunc(closeInterruptDelay, func() { close(expired) }).Stop()
-		err = handle.FlushForProcess(interruption(expired), in.LockOwner, hasThread)
-	}
-	return toStatus(err)
 }
 
 func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

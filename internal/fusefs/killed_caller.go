@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The kernel keeps a killed thread until its request has a reply, and a handler whose commit is in flight cannot
@@ -54,14 +55,33 @@ func (a *abandonedRequests) listRunning() []<-chan struct{} {
 
 // watchForKill polls until a request ends, because the kernel reports only the first signal to its thread.
 func (s *Server) watchForKill(unique uint64) {
-	thread, opcode, isRunning := s.device.FindCaller(unique)
-	switch {
-	case !isRunning:
-	case s.operations.fs.CheckHealth() != nil && mayAbandon(thread, opcode):
-		s.device.Abandon(unique, s.abandoned.add)
-	default:
+	if s.abandonIfKilled(unique) {
 		time.AfterFunc(killPollInterval, func() { s.watchForKill(unique) })
 	}
+}
+
+// abandonKilledFlushes covers the exit of a thread that has dequeued its fatal signal, such as SIGABRT. No signal is
+// pending then, so the kernel sends no INTERRUPT.
+func (s *Server) abandonKilledFlushes(ctx context.Context) {
+	for wait.Sleep(ctx, killPollInterval) == nil {
+		if s.operations.fs.CheckHealth() != nil {
+			for _, unique := range s.device.ListRequests(transport.OpFlush) {
+				if thread, _, _ := s.device.FindCaller(unique); procinfo.Host.IsExitingBySignal(thread) {
+					s.abandonIfKilled(unique)
+				}
+			}
+		}
+	}
+}
+
+// abandonIfKilled abandons the request with the id unique if the node has no quorum, and mayAbandon.
+func (s *Server) abandonIfKilled(unique uint64) (isCallerWaiting bool) {
+	thread, opcode, isRunning := s.device.FindCaller(unique)
+	if isRunning && s.operations.fs.CheckHealth() != nil && mayAbandon(thread, opcode) {
+		s.device.Abandon(unique, s.abandoned.add)
+		return false
+	}
+	return isRunning
 }
 
 // mayAbandon keeps the FLUSH of a thread that exit_group(2) or execve(2) of its own process has killed, because the

@@ -111,6 +111,7 @@ func (s *Server) Serve() error {
 	defer cancel()
 	go s.operations.warnOfLocalLocks(ctx)
 	go s.interruptOwnLookups(ctx)
+	go s.abandonKilledFlushes(ctx)
 	runOnDisposableThread(func() {
 		if err := s.RunWalker(detachDescriptors); err != nil {
 			slog.Warn("the kernel will not cache directories", "error", err)

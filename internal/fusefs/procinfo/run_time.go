@@ -45,7 +45,11 @@ func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 
 // readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
 func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
-	content, _ := r.readThreadFile(thread, "stat")
+	return r.readStatFileField(thread, "stat", indexAfterName)
+}
+
+func (r *Reader) readStatFileField(thread uint32, file string, indexAfterName int) string {
+	content, _ := r.readThreadFile(thread, file)
 	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > indexAfterName {
 		return fields[indexAfterName]
 	}

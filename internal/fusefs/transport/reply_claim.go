@@ -25,6 +25,9 @@ func (c *ReplyClaim) TryAcquire() bool {
 	return c.state.CompareAndSwap(unclaimed, claimedByHandler) || c.state.Load() == claimedByHandler
 }
 
+// IsAbandoned reports whether Device.Abandon has answered the request.
+func (c *ReplyClaim) IsAbandoned() bool { return c.state.Load() == abandoned }
+
 // Abandon cancels the running request with the id unique and answers it with EIO, unless its handler has acquired the
 // ReplyClaim. Before the reply, it passes register the Finished channel.
 func (d *Device) Abandon(unique uint64, register func(finished <-chan struct{})) {

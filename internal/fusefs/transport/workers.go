@@ -138,6 +138,20 @@ func (d *Device) FindCaller(unique uint64) (thread, opcode uint32, isRunning boo
 	return 0, 0, false
 }
 
+// ListRequests returns the ids of the running requests that have opcode.
+func (d *Device) ListRequests(opcode uint32) (requestIDs []uint64) {
+	d.workers.mutex.Lock()
+	defer d.workers.mutex.Unlock()
+	for _, w := range d.workers.busy {
+		for ; w != nil; w = w.nextInBucket {
+			if w.opcode == opcode {
+				requestIDs = append(requestIDs, w.unique)
+			}
+		}
+	}
+	return requestIDs
+}
+
 // InterruptMatching closes the cancel channel of each running request that matches accepts. matches must not block.
 func (d *Device) InterruptMatching(matches func(opcode, thread uint32) bool) {
 	d.workers.mutex.Lock()

@@ -1,0 +1,59 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// closeInterruptDelay outlasts a wait for space and the fence of another node.
+const closeInterruptDelay = 27 * time.Second
+
+// Flush continues after an interrupt. A close cannot be repeated, and the kernel discards the result of a FLUSH for
+// dup2(2), execve(2) and an exit, so the program would take EINTR for success.
+func (o *operations) Flush(cancel <-chan struct{}, claim *transport.ReplyClaim, in *fuse.FlushIn) fuse.Status {
+	handle := o.files.get(in.Fh)
+	handle.history.descriptorWriter.Store(0)
+	o.noteFlush(&in.InHeader, handle)
+	hasThread := func(thread uint32) bool { return thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread) }
+	err := handle.FlushForProcess(interruption(cancel), in.LockOwner, hasThread)
+	if errors.Is(err, errInterrupted) {
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		expired := make(chan struct{})
+		go o.expireFlush(ctx, claim, in.Pid, expired)
+		err = handle.FlushForProcess(interruption(expired), in.LockOwner, hasThread)
+	}
+	return toStatus(err)
+}
+
+// expireFlush closes expired once mayExpireFlush has been true throughout closeInterruptDelay, unless ctx ends first.
+func (o *operations) expireFlush(ctx context.Context, claim *transport.ReplyClaim, thread uint32, expired chan<- struct{}) {
+	for elapsed := time.Duration(0); elapsed < closeInterruptDelay; {
+		if wait.Sleep(ctx, killPollInterval) != nil {
+			return
+		} else if elapsed += killPollInterval; !o.mayExpireFlush(claim, thread) {
+			elapsed = 0
+		}
+	}
+	close(expired)
+}
+
+// mayExpireFlush is false if the process of thread is known to continue, or to exit without a signal.
+func (o *operations) mayExpireFlush(claim *transport.ReplyClaim, thread uint32) bool {
+	switch {
+	case claim.IsAbandoned():
+		// The release of the caller's locks waits for the handler. So do all other calls, which need a quorum anyway.
+		return o.fs.CheckHealth() == nil
+	case procinfo.Host.IsKilled(thread):
+		return procinfo.Host.HasSignalInExitStatus(thread) || !procinfo.Host.CanReadExitStatus(thread)
+	}
+	// An INTERRUPT does not name its signal, so a thread without an entry in /proc may have been killed.
+	return procinfo.Host.ReadName(thread) == ""
+}

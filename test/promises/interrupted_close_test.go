@@ -1,0 +1,165 @@
+package promises
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// longOutageDuration exceeds the 30 s after which the interrupted close of a hidden caller returns.
+const longOutageDuration = 37 * time.Second
+
+// outputJobPrologue buffers a write to its output, and waits for the end of its input.
+const outputJobPrologue = `
+import os, resource, signal, sys, threading, time
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+signal.signal(signal.SIGALRM, lambda *arguments: None)
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+print(flush=True)
+sys.stdin.readline()
+os.write(descriptor, b"data")
+print(flush=True)
+sys.stdin.read()
+`
+
+// interruptedRedirection closes the output as a shell ends a redirection, and gets a handled signal meanwhile.
+const interruptedRedirection = "signal.alarm(1); os.dup2(0, descriptor)"
+
+type outputJob struct {
+	*exec.Cmd
+	input  io.WriteCloser
+	output *bufio.Reader
+}
+
+// startOutputJobs maps output paths to Python statements. Each job runs them at the end of its input, with a buffered write.
+func startOutputJobs(t *testing.T, statements map[string]string) map[string]outputJob {
+	testfs.SkipWithoutPrograms(t, "python3")
+	jobs := map[string]outputJob{}
+	for path, statement := range statements {
+		command := exec.CommandContext(t.Context(), "python3", "-c", outputJobPrologue+statement, path)
+		input, inputErr := command.StdinPipe()
+		output, outputErr := command.StdoutPipe()
+		require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+		jobs[path] = outputJob{command, input, bufio.NewReader(output)}
+		_, err := jobs[path].output.ReadByte()
+		require.NoError(t, err)
+	}
+	for _, job := range jobs { // The writes follow all starts, because the node publishes a buffer after 5 s.
+		_, writeErr := fmt.Fprintln(job.input)
+		_, readErr := job.output.ReadByte()
+		require.NoError(t, errors.Join(writeErr, readErr))
+	}
+	return jobs
+}
+
+func (j outputJob) hasExited() bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_PID, j.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
+}
+
+// No job sees the result of its FLUSH.
+func TestInterruptedCloseOutlastsALongOutage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "builtin"})
+	jobs := startOutputJobs(t, map[string]string{
+		cluster.GetMount(0, "dup2"): interruptedRedirection,
+		cluster.GetMount(0, "exit"): "threading.Thread(target=os.close, args=(descriptor,)).start(); time.sleep(0.5); os._exit(0)",
+	})
+	replica := cluster.GetReplica(0)
+	replica.Pause()
+	for _, job := range jobs {
+		assert.NoError(t, job.input.Close())
+	}
+	time.Sleep(longOutageDuration)
+	for path, job := range jobs {
+		assert.False(t, job.hasExited(), "job %q has exited before its output could be published", path)
+	}
+	replica.Resume()
+	for path, job := range jobs {
+		require.NoError(t, job.Wait())
+		testfs.RequireContent(t, cluster.GetMount(1, filepath.Base(path)), "data")
+	}
+}
+
+// Each case has a node of its own, because one abandoned request changes the handling of all later ones.
+func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cases := []struct {
+		name, statement string
+		signal          syscall.Signal
+	}{
+		{"SIGABRT outside a call", "time.sleep(100)", unix.SIGABRT},
+		{"SIGABRT in close", "os.close(descriptor)", unix.SIGABRT},
+		{"SIGTERM after a handled signal", interruptedRedirection, unix.SIGTERM},
+		{"SIGTERM in execve", "os.execvp('sleep', ['sleep', '100'])", unix.SIGTERM},
+	}
+	cluster := harness.StartCluster(t, harness.Options{Nodes: len(cases), Replicas: 1})
+	statements := map[string]string{}
+	for index, testCase := range cases {
+		statements[cluster.GetMount(index, testCase.name)] = testCase.statement + "; time.sleep(100)"
+	}
+	jobs := startOutputJobs(t, statements)
+	cluster.GetReplica(0).Pause()
+	defer cluster.GetReplica(0).Resume()
+	for _, job := range jobs {
+		require.NoError(t, job.input.Close())
+	}
+	time.Sleep(validityTimeout)
+	for index, testCase := range cases {
+		require.NoError(t, jobs[cluster.GetMount(index, testCase.name)].Process.Signal(testCase.signal))
+	}
+	for index, testCase := range cases {
+		if job := jobs[cluster.GetMount(index, testCase.name)]; assert.Eventually(t, job.hasExited, killedExitTimeout, 10*time.Millisecond, testCase.name) {
+			assert.ErrorContains(t, job.Wait(), testCase.signal.String())
+		}
+	}
+}
+
+// pausableClusterScript runs a cluster, and sends its replica each signal that is named in the FIFO $2.
+const pausableClusterScript = `"$0" up --detach --dir "$1" --nodes 1 --replicas 1 >/dev/null || exit
+replica=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["replicas"][0]["pid"])' < "$1/cluster.json")
+while read name; do kill -s "$name" "$replica" && mkdir "$2.$name"; done 0<> "$2" &
+echo; read line; kill -s CONT "$replica"; "$0" down --dir "$1" >/dev/null`
+
+// The node cannot tell the two jobs apart, because an INTERRUPT does not name its signal.
+func TestInterruptedCloseOfAHiddenCallerOutlastsALongOutage(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "python3")
+	directory, signalPath := harness.CreateDirectory(t), t.TempDir()+"/signal"
+	require.NoError(t, unix.Mkfifo(signalPath, 0o600))
+	pid := testfs.StartInNamespaces(t, pausableClusterScript, harness.GetBinary(t), directory, signalPath)
+	signalReplica := func(name string) {
+		require.NoError(t, os.WriteFile(signalPath, []byte(name+"\n"), 0o600))
+		harness.WaitUntil(t, "the replica has got SIG"+name, func() bool { return unix.Access(signalPath+"."+name, 0) == nil })
+	}
+	mount := fmt.Sprintf("/proc/%d/root%s/mnt/0", pid, directory)
+	killedPath, redirectedPath := mount+"/killed", mount+"/redirected"
+	jobs := startOutputJobs(t, map[string]string{redirectedPath: interruptedRedirection, killedPath: ""})
+	signalReplica("STOP")
+	require.NoError(t, errors.Join(jobs[redirectedPath].input.Close(), jobs[killedPath].Process.Kill()))
+	time.Sleep(longOutageDuration)
+	require.Eventually(t, jobs[killedPath].hasExited, killedExitTimeout, 10*time.Millisecond, "the killed job has not exited")
+	var violation error
+	if jobs[redirectedPath].hasExited() {
+		violation = errors.New("the job has exited before its output could be published")
+	}
+	signalReplica("CONT")
+	require.NoError(t, jobs[redirectedPath].Wait())
+	require.ErrorContains(t, jobs[killedPath].Wait(), "signal")
+	knownbug.ExpectIntermittentFailure(t, violation) // Load can delay the timeout.
+}

@@ -45,15 +45,11 @@ func (o *operations) expireFlush(ctx context.Context, claim *transport.ReplyClai
 	close(expired)
 }
 
-// mayExpireFlush is false if the process of thread is known to continue, or to exit without a signal.
+// mayExpireFlush is true only if the exit status of the process of thread is known to show a signal.
 func (o *operations) mayExpireFlush(claim *transport.ReplyClaim, thread uint32) bool {
-	switch {
-	case claim.IsAbandoned():
+	if claim.IsAbandoned() {
 		// The release of the caller's locks waits for the handler. So do all other calls, which need a quorum anyway.
 		return o.fs.CheckHealth() == nil
-	case procinfo.Host.IsKilled(thread):
-		return procinfo.Host.HasSignalInExitStatus(thread) || !procinfo.Host.CanReadExitStatus(thread)
 	}
-	// An INTERRUPT does not name its signal, so a thread without an entry in /proc may have been killed.
-	return procinfo.Host.ReadName(thread) == ""
+	return mayAbandon(thread, transport.OpFlush)
 }

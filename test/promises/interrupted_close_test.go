@@ -17,11 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// longOutageDuration exceeds the 30 s after which the interrupted close of a hidden caller returns.
+// longOutageDuration exceeds the 30 s after which the close of a killed caller expires.
 const longOutageDuration = 37 * time.Second
 
 // outputJobPrologue buffers a write to its output, and waits for the end of its input.
@@ -131,7 +130,7 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 }
 
 // pausableClusterScript runs a cluster, and sends its replica each signal that is named in the FIFO $2.
-const pausableClusterScript = `"$0" up --detach --dir "$1" --nodes 1 --replicas 1 >/dev/null || exit
+const pausableClusterScript = `"$0" up --detach --dir "$1" --nodes 1 --replicas 1 --store builtin >/dev/null || exit
 replica=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["replicas"][0]["pid"])' < "$1/cluster.json")
 while read name; do kill -s "$name" "$replica" && mkdir "$2.$name"; done 0<> "$2" &
 echo; read line; kill -s CONT "$replica"; "$0" down --dir "$1" >/dev/null`
@@ -153,13 +152,9 @@ func TestInterruptedCloseOfAHiddenCallerOutlastsALongOutage(t *testing.T) {
 	signalReplica("STOP")
 	require.NoError(t, errors.Join(jobs[redirectedPath].input.Close(), jobs[killedPath].Process.Kill()))
 	time.Sleep(longOutageDuration)
-	require.Eventually(t, jobs[killedPath].hasExited, killedExitTimeout, 10*time.Millisecond, "the killed job has not exited")
-	var violation error
-	if jobs[redirectedPath].hasExited() {
-		violation = errors.New("the job has exited before its output could be published")
-	}
+	assert.False(t, jobs[redirectedPath].hasExited(), "the job has exited before its output could be published")
 	signalReplica("CONT")
 	require.NoError(t, jobs[redirectedPath].Wait())
 	require.ErrorContains(t, jobs[killedPath].Wait(), "signal")
-	knownbug.ExpectIntermittentFailure(t, violation) // Load can delay the timeout.
+	testfs.RequireContent(t, redirectedPath, "data")
 }

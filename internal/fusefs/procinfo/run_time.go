@@ -45,11 +45,7 @@ func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 
 // readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
 func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
-	return r.readStatFileField(thread, "stat", indexAfterName)
-}
-
-func (r *Reader) readStatFileField(thread uint32, file string, indexAfterName int) string {
-	content, _ := r.readThreadFile(thread, file)
+	content, _ := r.readThreadFile(thread, "stat")
 	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > indexAfterName {
 		return fields[indexAfterName]
 	}

@@ -1,7 +1,6 @@
 package procinfo
 
 import (
-	"fmt"
 	"strconv"
 	"syscall"
 )
@@ -45,12 +44,6 @@ func (r *Reader) HasSignalInExitStatus(thread uint32) bool {
 	}
 	status, _ := strconv.ParseUint(r.readStatField(thread, exitCodeIndex), 10, 32)
 	return syscall.WaitStatus(status).Signaled()
-}
-
-// CanReadExitStatus requires a blocked thread. Its wchan field is then 1, under the permission check of the exit status.
-func (r *Reader) CanReadExitStatus(thread uint32) bool {
-	const waitChannelIndex = 35 - 3
-	return r.readStatFileField(thread, fmt.Sprintf("task/%d/stat", thread), waitChannelIndex) == "1"
 }
 
 // hasPendingFatalSignal reports whether a signal that was sent to the process of a blocked thread will end it when the

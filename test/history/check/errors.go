@@ -35,12 +35,12 @@ const interrupted = "EINTR"
 
 // mayBeInterrupted reports whether failure lasted as long as docs/consistency.md requires for EINTR.
 func mayBeInterrupted(failure operation, mayLackQuorum bool) bool {
+	if failure.Action == history.Close || failure.Action == history.Commit && failure.Name == "close" {
+		return false
+	}
 	minDuration := 20 * time.Second
 	if mayLackQuorum {
 		minDuration = 3 * time.Second
-	}
-	if failure.Action == history.Close || failure.Action == history.Commit && failure.Name == "close" {
-		minDuration += 27 * time.Second
 	}
 	return failure.IsBlocking || failure.Return-failure.Call >= int64(minDuration)
 }

@@ -21,7 +21,9 @@ func (o *operations) Flush(cancel <-chan struct{}, claim *transport.ReplyClaim, 
 	handle := o.files.get(in.Fh)
 	handle.history.descriptorWriter.Store(0)
 	o.noteFlush(&in.InHeader, handle)
-	hasThread := func(thread uint32) bool { return thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread) }
+	hasThread := func(thread uint32) bool { // All threads outside the node's PID namespace have the id 0.
+		return thread != 0 && (thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread))
+	}
 	err := handle.FlushForProcess(interruption(cancel), in.LockOwner, hasThread)
 	if errors.Is(err, errInterrupted) {
 		ctx, stop := context.WithCancel(context.Background())

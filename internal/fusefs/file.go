@@ -71,7 +71,8 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 	// Only reads on behalf of a process carry a lock owner. The others fill the page cache.
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		isSplice := func() bool { return isFillForSplice(ctx, handle, in.Pid) }
-		length, err := handle.ReadPages(vfs.WithSpliceCheck(o.withFillAdmission(ctx, in), isSplice), in.Offset, buffer)
+		fillContext := o.server.withInodeLockCheck(o.withFillAdmission(ctx, in), in.Pid, in.NodeId)
+		length, err := handle.ReadPages(vfs.WithSpliceCheck(fillContext, isSplice), in.Offset, buffer)
 		o.server.expireSplicedPages(ctx, handle, in)
 		return length, toStatus(err)
 	}

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // lockProbeXattr is in a namespace for which the kernel checks no permission, and which the volume does not store.
@@ -42,4 +45,13 @@ func (s *Server) tryTakeInodeLock(ctx context.Context, thread uint32, inode uint
 	exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(filePath, lockProbeXattr, nil, 0) })
 	exit()
 	return errors.Is(err, unix.EOPNOTSUPP) && s.isPathOf(filePath, inode) // Other errors, such as EROFS, can precede the lock.
+}
+
+// withInodeLockCheck lets a fill learn that thread holds the kernel's lock of the file for a write. A write takes that lock
+// before it faults on its buffer, and so before its first request.
+func (s *Server) withInodeLockCheck(ctx context.Context, thread uint32, inode uint64) context.Context {
+	return vfs.WithInodeLockCheck(ctx, func(ctx context.Context) bool {
+		call, isTransferring := procinfo.Host.ReadDirectWrite(ctx, thread)
+		return isTransferring && s.isPathOf(procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor()), inode)
+	})
 }

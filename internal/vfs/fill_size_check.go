@@ -133,6 +133,7 @@ func (c *fillSizeCheck) waitForZeroing(ctx context.Context) error {
 	}
 	limited, cancel := context.WithTimeout(ctx, zeroedFillTimeout)
 	defer cancel()
+	go c.inode.pollInodeLockCheck(limited) // The check can block during its thread's execve, so the fill does not wait for it.
 	if c.session.waitForAttributeReply(limited, c.inode, c.inode.kernel.subscription.getOpener()) != nil {
 		return cmp.Or(ctx.Err(), errUnappliedZeroing)
 	}

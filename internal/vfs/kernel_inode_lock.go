@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The kernel holds its lock of a file from a SETATTR, LINK, FALLOCATE or WRITE until the caller has run again and copied the reply's size over any
@@ -11,8 +13,9 @@ import (
 // lock's next holder proves it. Kernel.ProbeInodeLock causes such a request.
 
 const (
-	inodeLockPollInterval = time.Millisecond
-	resumptionTimeout     = 2 * time.Second
+	inodeLockPollInterval  = time.Millisecond
+	inodeLockCheckInterval = 20 * time.Millisecond
+	resumptionTimeout      = 2 * time.Second
 )
 
 type replyKind uint8
@@ -171,4 +174,24 @@ func (s *session) waitForAttributeReply(ctx context.Context, n *inode, opener ui
 		}
 	}
 	return nil
+}
+
+type inodeLockCheckKey struct{}
+
+// WithInodeLockCheck returns a context for ReadPages. holdsLock must report true only if the thread of the fill holds the
+// kernel's lock of the file, in another call than a fallocate.
+func WithInodeLockCheck(ctx context.Context, holdsLock func(context.Context) bool) context.Context {
+	return context.WithValue(ctx, inodeLockCheckKey{}, holdsLock)
+}
+
+// pollInodeLockCheck notes that the reply to a fallocate is applied once the check of WithInodeLockCheck succeeds. No probe
+// can prove that, because the lock's holder waits for the fill. It returns when ctx ends.
+func (n *inode) pollInodeLockCheck(ctx context.Context) {
+	holdsLock, isSet := ctx.Value(inodeLockCheckKey{}).(func(context.Context) bool)
+	for isSet && wait.Sleep(ctx, inodeLockCheckInterval) == nil {
+		// The reply is loaded first, because the check proves nothing about a later one.
+		if reply := n.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply && holdsLock(ctx) {
+			n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -127,6 +128,35 @@ func TestFillWaitsForAHolePunchAfterAnyEndOfItsLock(t *testing.T) {
 				require.ErrorContains(t, err, "may yet zero the page")
 				close(kernel.unlocked)
 				_, err = reader.ReadPages(ctx, 0, page)
+				require.NoError(t, err)
+				require.Equal(t, "new", string(page[:3]))
+			})
+		})
+	}
+}
+
+// The holder of the kernel's lock waits for the fill. If it is the fallocate itself, or a hidden caller's write from a mapping
+// of the page, the check of WithInodeLockCheck fails.
+func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
+	t.Parallel()
+	for name, isProvenHolder := range map[string]bool{"visible write": true, "fallocate or hidden write": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+				defer close(kernel.unlocked)
+				local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
+				page := make([]byte, 4096)
+				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
+				remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
+				require.NoError(t, err)
+				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+				require.NoError(t, remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
+
+				_, err = local.ReadPages(vfs.WithInodeLockCheck(ctx, func(context.Context) bool { return isProvenHolder }), 0, page)
+				if !isProvenHolder {
+					knownbug.ExpectFailure(t, err)
+					return
+				}
 				require.NoError(t, err)
 				require.Equal(t, "new", string(page[:3]))
 			})

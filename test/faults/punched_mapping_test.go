@@ -1,0 +1,56 @@
+package faults
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// The write's first buffer is on a paused volume, so it holds the kernel's lock of the file while another node writes to the
+// punched range. Its second buffer then needs a fill of that range.
+func TestWriteFromItsOwnMappingAfterAHolePunch(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	if _, err := os.ReadFile("/proc/self/stack"); err != nil {
+		t.Skipf("cannot read kernel stacks: %v", err)
+	} else if runInOwnProcess(t) {
+		return
+	}
+	const fileBytes, targetOffset, writeTimeout = 64 << 10, 32 << 10, 25 * time.Second
+	target := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	content := testfs.GenerateBytes(1, fileBytes)
+	testfs.WriteFile(t, source.GetMount(0, "file"), content)
+	testfs.WriteFile(t, target.GetMount(0, "file"), content)
+	local, remote := testfs.OpenFile(t, target.GetMount(0, "file"), unix.O_RDWR), testfs.OpenFile(t, target.GetMount(1, "file"), unix.O_WRONLY)
+	buffers := [][]byte{
+		testfs.MapFile(t, testfs.OpenFile(t, source.GetMount(0, "file"), unix.O_RDONLY), fileBytes, unix.MAP_PRIVATE)[:3],
+		testfs.MapFile(t, local, fileBytes, unix.MAP_PRIVATE)[:3],
+	}
+	sourceNode := source.GetNode(0)
+	sourceNode.Pause()
+	punchResult, writeResult := make(chan error, 1), make(chan error, 1)
+	go func() {
+		punchResult <- unix.Fallocate(int(local.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 3)
+		_, err := unix.Pwritev(int(local.Fd()), buffers, targetOffset)
+		writeResult <- err
+	}()
+	err := <-punchResult
+	if err == nil {
+		_, err = remote.WriteAt([]byte("new"), 0)
+	}
+	sourceNode.Resume()
+	start := time.Now()
+	require.NoError(t, err)
+	require.NoError(t, <-writeResult)
+	require.Less(t, time.Since(start), writeTimeout)
+
+	copy(content[targetOffset:], string(content[:3])+"new")
+	copy(content, "new")
+	testfs.RequireContent(t, target.GetMount(0, "file"), content)
+}

@@ -6,4 +6,6 @@
   which took 20 s beside faults of the three other nodes. The refusals ended with the close of the locked descriptor.
 - **Fix:** the records mark descriptors with a lock. The checker accepts `EIO` from a change until such a descriptor from before the fault has itself given `EIO` for the last time.
   Reads, other nodes and later changes keep the 15 s. The workload, the timing and the seeds are unchanged.
-- **Test:** six cases of `TestCheckErrors`. The recorded history passes once its locking descriptors have the mark.
+- **First version:** an independent review showed that it also excused changes between a fault that the lock survived and one that ended it, and trusted a failed `flock`. Both are corrected.
+  The rule still compares nodes, not processes.
+- **Test:** seven cases of `TestCheckErrors`. The recorded history passes once its locking descriptors have the mark.

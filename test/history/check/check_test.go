@@ -277,7 +277,7 @@ func TestCheckErrors(t *testing.T) {
 	change := operation{Action: history.Mkdir, Error: "EIO"}
 	lostLock := operation{Action: history.Close, OpenedAt: 50 * second, HasAdvisoryLock: true, Error: "EIO"}
 	keptLock := lostLock
-	keptLock.Error = ""
+	keptLock.Action, keptLock.Error = history.Stat, ""
 	runScenarios(t, func(operations []operation) *Violation {
 		if violations := checkErrors(operations, Options{}); len(violations) > 0 {
 			return &violations[0]
@@ -290,6 +290,7 @@ func TestCheckErrors(t *testing.T) {
 		"change after its close":           {[]operation{fault, lostLock, change}, "no such fault"},
 		"read with a lost lock":            {[]operation{fault, {}, {Action: history.Read, Error: "EIO"}, lostLock}, "no such fault"},
 		"lost lock of another node":        {[]operation{fault, {}, withNode(change, 1), lostLock}, "no such fault"},
+		"lock that a later fault ends":     {[]operation{fault, {}, keptLock, change, {Workload: history.Faults, Action: "kill_node"}, lostLock}, "no such fault"},
 		"change with a kept lock":          {[]operation{fault, {}, change, keptLock}, "no such fault"},
 		"failed descriptor without a lock": {[]operation{fault, {}, change, retained}, "no such fault"},
 		"long after a fault":               {[]operation{fault, {}, failure}, "no such fault"},

@@ -104,7 +104,7 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 	key := fmt.Sprintf("%s:%o", path, flags)
 	file, isOpen := c.retained[key]
 	if isRetained && isOpen {
-		request.OpenedAt = file.openedAt
+		request.OpenedAt, request.HasAdvisoryLock = file.openedAt, file.hasAdvisoryLock
 		return c.recordTransfer(request, func(result *operation) error { return call(file.fd, result) })
 	}
 	return c.recordTransfer(request, func(result *operation) error {
@@ -113,8 +113,9 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 			return err
 		}
 		if isRetained {
-			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call, hasAdvisoryLock: request.HasAdvisoryLock})
-			return call(fd, result)
+			err = call(fd, result)
+			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call, hasAdvisoryLock: result.HasAdvisoryLock})
+			return err
 		}
 		return cmp.Or(call(fd, result), unix.Close(fd))
 	})

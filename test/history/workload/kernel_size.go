@@ -15,10 +15,12 @@ import (
 // read that follows.
 func (c *client) recordKernelSize(path string) {
 	const flags = unix.O_RDONLY | unix.O_NOCTTY // The extra flag selects a descriptor whose position no other call moves.
-	request := operation{Object: path, Action: history.Stat, Name: "FIONREAD", HasAdvisoryLock: true}
+	request := operation{Object: path, Action: history.Stat, Name: "FIONREAD"}
 	c.recordFileCall(request, path, flags, true, func(fd int, result *operation) error {
 		if result.OpenedAt == 0 {
-			return cmp.Or(unix.Flock(fd, unix.LOCK_SH), statSize(fd, result))
+			err := unix.Flock(fd, unix.LOCK_SH)
+			result.HasAdvisoryLock = err == nil
+			return cmp.Or(err, statSize(fd, result))
 		}
 		size, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
 		result.Size = int64(size)

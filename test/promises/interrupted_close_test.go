@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -78,6 +79,10 @@ func TestInterruptedCloseOutlastsALongOutage(t *testing.T) {
 	jobs := startOutputJobs(t, map[string]string{
 		cluster.GetMount(0, "dup2"): interruptedRedirection,
 		cluster.GetMount(0, "exit"): "threading.Thread(target=os.close, args=(descriptor,)).start(); time.sleep(0.5); os._exit(0)",
+		// The exit precedes the delivery of a fatal signal, which is pending behind a handled one.
+		cluster.GetMount(0, "handler"): "thread = threading.Thread(target=os.close, args=(descriptor,)); thread.start(); time.sleep(0.5); " +
+			"signal.pthread_kill(thread.ident, signal.SIGALRM); signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); " +
+			"os.kill(os.getpid(), signal.SIGTERM); time.sleep(0.5); os._exit(0)",
 	})
 	replica := cluster.GetReplica(0)
 	replica.Pause()
@@ -101,11 +106,14 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 	cases := []struct {
 		name, statement string
 		signal          syscall.Signal
+		// isKnownBug means that the kernel only queues the signal, and adds no SIGKILL.
+		isKnownBug bool
 	}{
-		{"SIGABRT outside a call", "time.sleep(100)", unix.SIGABRT},
-		{"SIGABRT in close", "os.close(descriptor)", unix.SIGABRT},
-		{"SIGTERM after a handled signal", interruptedRedirection, unix.SIGTERM},
-		{"SIGTERM in execve", "os.execvp('sleep', ['sleep', '100'])", unix.SIGTERM},
+		{"SIGABRT outside a call", "time.sleep(100)", unix.SIGABRT, false},
+		{"SIGABRT in close", "os.close(descriptor)", unix.SIGABRT, true},
+		{"SIGTERM after a handled signal", interruptedRedirection, unix.SIGTERM, true},
+		{"SIGKILL after a handled signal", interruptedRedirection, unix.SIGKILL, false},
+		{"SIGTERM in execve", "os.execvp('sleep', ['sleep', '100'])", unix.SIGTERM, false},
 	}
 	cluster := harness.StartCluster(t, harness.Options{Nodes: len(cases), Replicas: 1})
 	statements := map[string]string{}
@@ -123,7 +131,11 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 		require.NoError(t, jobs[cluster.GetMount(index, testCase.name)].Process.Signal(testCase.signal))
 	}
 	for index, testCase := range cases {
-		if job := jobs[cluster.GetMount(index, testCase.name)]; assert.Eventually(t, job.hasExited, killedExitTimeout, 10*time.Millisecond, testCase.name) {
+		if job := jobs[cluster.GetMount(index, testCase.name)]; testCase.isKnownBug {
+			if time.Sleep(killedExitTimeout); !job.hasExited() {
+				knownbug.ExpectIntermittentFailure(t, fmt.Errorf("%s: the job has not exited", testCase.name))
+			}
+		} else if assert.Eventually(t, job.hasExited, killedExitTimeout, 10*time.Millisecond, testCase.name) {
 			assert.ErrorContains(t, job.Wait(), testCase.signal.String())
 		}
 	}

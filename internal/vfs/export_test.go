@@ -29,3 +29,16 @@ func (h *Handle) BlockCloses() (unblock func()) {
 
 // StartTruncationWait acts as a release of the file's lock that waits for writeback.
 func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.startTruncationWait() }
+
+// StartTruncationRequest acts as a truncating SETATTR that lasts until answer is called.
+func (h *Handle) StartTruncationRequest() (answer func()) {
+	answered := make(chan struct{})
+	h.inode.kernel.truncationAnswered.Store(&answered)
+	return func() { close(answered) }
+}
+
+// BlockAnnouncements delays this node's acknowledgements of the file's announced truncations.
+func (h *Handle) BlockAnnouncements() (unblock func()) {
+	h.inode.appends.committingRecord.MustLock()
+	return h.inode.appends.committingRecord.Unlock
+}

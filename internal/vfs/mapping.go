@@ -178,16 +178,31 @@ func (s *session) waitForPageUse(n *inode) {
 // lockInodeWithoutPages returns with the inode's mutex held and none of the pages of dropped in the
 // kernel. The lock is still held during the invalidation, so dirty pages are written back as usual.
 func (s *session) lockInodeWithoutPages(ctx context.Context, n *inode, dropped pageset.Range) error {
-	return s.dropPagesAndLockInode(ctx, n, dropped, false)
+	return s.dropPagesAndLockInode(ctx, n, dropped, nil)
 }
 
 // lockInodeWithoutAnyPages is lockInodeWithoutPages for the whole file, and also covers suspended writeback. A truncation, which
 // suspends it, must not call it.
 func (s *session) lockInodeWithoutAnyPages(n *inode) error {
-	return s.dropPagesAndLockInode(s.Lifetime, n, pageset.RangeFrom(0), true)
+	var retry dropRetry
+	err := s.dropPagesAndLockInode(s.Lifetime, n, pageset.RangeFrom(0), &retry)
+	if errors.Is(err, errWritebackSuspended) {
+		defer n.startTruncationWait()()
+	}
+	for errors.Is(err, errWritebackSuspended) {
+		s.noteProgress(n)
+		select {
+		case <-*retry.truncationAnswered:
+		case <-time.After(suspendedWritebackTimeout):
+		}
+		err = s.dropPagesAndLockInode(s.Lifetime, n, pageset.RangeFrom(0), &retry)
+	}
+	return err
 }
 
-func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped pageset.Range, coversSuspendedWriteback bool) error {
+// dropPagesAndLockInode covers suspended writeback unless retry is nil. It then returns errWritebackSuspended if it must be called
+// again, which admits the fills and other drops that the truncation may be waiting for.
+func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped pageset.Range, retry *dropRetry) error {
 	if err := n.kernel.dropping.Lock(ctx); err != nil {
 		return err
 	}
@@ -210,11 +225,8 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 		})
 		if err == nil && n.getMode() == exclusive {
 			err = s.waitForInvalidatedPages(ctx, n, pages)
-			if err == nil && coversSuspendedWriteback {
-				if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
-					err = s.waitForSuspendedWriteback(ctx, n)
-				}
-				mayHaveLateWriteback = !s.fs.config.Kernel.WaitForSuspendedWriteback(ctx, n.number, pages.ListFilledRegions())
+			if err == nil && retry != nil {
+				mayHaveLateWriteback, err = s.probeSuspendedWriteback(ctx, n, pages, retry)
 			}
 		}
 		if err == nil {
@@ -226,7 +238,10 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 			n.mutex.Unlock()
 			continue
 		}
-		if mayHaveLateWriteback {
+		if mayHaveLateWriteback && retry.isDue() {
+			n.mutex.Unlock()
+			return errWritebackSuspended
+		} else if mayHaveLateWriteback {
 			s.rejectLateWriteback(n, pages)
 		}
 		if dropped == pageset.RangeFrom(0) {

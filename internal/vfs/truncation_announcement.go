@@ -7,6 +7,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // A truncation that cannot wait for the publication of other nodes' buffered appends has those nodes discard them:
@@ -22,9 +23,17 @@ import (
 // exceeded truncationCount. endOffset is a value of appendBuffer.endOffset.
 type appendCheckpoint struct{ endOffset, truncationCount uint64 }
 
+// announceTruncation extends the deadline of the file's recalls, whose release waits for the truncation and so for other nodes.
 func (s *session) announceTruncation(ctx context.Context, n *inode) error {
 	n.appends.isAnnouncingTruncation.Store(true)
 	defer n.appends.isAnnouncingTruncation.Store(false)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, blockingPollInterval) == nil {
+			s.noteProgress(n)
+		}
+	}()
 	return s.locks.AnnounceTruncation(ctx, n.number)
 }
 

@@ -76,3 +76,59 @@ func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error
 	}
 	return s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
 }
+
+// dropRetryTimeout limits dropRetry.waitTime, and so ends a deadlock with a truncation that waits for the release of the lock.
+const dropRetryTimeout = 30 * time.Second
+
+var errWritebackSuspended = errors.New("a truncation has suspended the writeback of the dropped pages")
+
+// dropRetry is the state of a drop of all pages that is repeated because a truncation has outlasted its probe.
+type dropRetry struct {
+	// truncationAnswered belongs to the truncation that overlapped the latest probe, and is nil if none did.
+	truncationAnswered *chan struct{}
+	// waitTime omits announcements, and the waits for a valid lease and the inode's mutex. None of those depends on the drop.
+	waitTime time.Duration
+}
+
+func (r *dropRetry) isDue() bool { return r.truncationAnswered != nil && r.waitTime < dropRetryTimeout }
+
+// addAttempt counts at least suspendedWritebackTimeout, which limits the number of probes that fail at once.
+func (r *dropRetry) addAttempt(n *inode, duration time.Duration) {
+	if !n.appends.isAnnouncingTruncation.Load() {
+		r.waitTime += max(duration, suspendedWritebackTimeout)
+	}
+}
+
+// probeSuspendedWriteback waits for the writeback of the invalidated pages, and updates retry. It probes only once during each
+// truncation, because a probe's threads stay blocked until that ends.
+func (s *session) probeSuspendedWriteback(ctx context.Context, n *inode, pages *kernelPages, retry *dropRetry) (mayHaveLateWriteback bool, _ error) {
+	if isTruncationRunning(retry.truncationAnswered) {
+		retry.addAttempt(n, suspendedWritebackTimeout)
+		return true, nil
+	}
+	if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
+		if err := s.waitForSuspendedWriteback(ctx, n); err != nil {
+			return true, err
+		}
+	}
+	start, previous := s.Now(), n.kernel.truncationAnswered.Load()
+	wasRunning := isTruncationRunning(previous)
+	isComplete := s.fs.config.Kernel.WaitForSuspendedWriteback(ctx, n.number, pages.ListFilledRegions())
+	if retry.truncationAnswered = n.kernel.truncationAnswered.Load(); retry.truncationAnswered == previous && !wasRunning {
+		retry.truncationAnswered = nil
+	}
+	retry.addAttempt(n, s.Now()-start)
+	return !isComplete, nil
+}
+
+func isTruncationRunning(answered *chan struct{}) bool {
+	if answered == nil {
+		return false
+	}
+	select {
+	case <-*answered:
+		return false
+	default:
+		return true
+	}
+}

@@ -98,3 +98,30 @@ func TestTruncationWithADirtyPageBesideAPausedAppender(t *testing.T) {
 	})
 	testfs.RequireContent(t, cluster.GetMount(2, "f"), "x")
 }
+
+// Before Linux 6.16, the close leaves the page in the queue that the truncation has suspended, and the outage makes the node drop it.
+func TestTruncationDuringAnOutageKeepsMappedStores(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "builtin"})
+	file, err := os.Create(cluster.GetMount(0, "f"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, errors.Join(ignoreLength(file.WriteString("aaaa")), file.Sync()))
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, errors.Join(err, testfs.CopyInKernel(testfs.MapFile(t, file, 1, unix.MAP_SHARED), []byte("x"))))
+	replica := cluster.GetReplica(0)
+	replica.Pause()
+	testfs.RunConcurrently(t, 3, func(index int) error {
+		switch index {
+		case 0:
+			return file.Truncate(2)
+		case 1:
+			time.Sleep(200 * time.Millisecond)
+			return unix.Close(duplicate)
+		}
+		time.Sleep(10 * time.Second)
+		replica.Resume()
+		return nil
+	})
+	require.NoError(t, file.Sync())
+	testfs.RequireContent(t, cluster.GetMount(1, "f"), "xa")
+}

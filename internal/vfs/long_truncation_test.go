@@ -1,0 +1,127 @@
+package vfs_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// truncatingKernel has the writeback of one page suspended until resumed is closed.
+type truncatingKernel struct {
+	cachelessKernel
+	resumed chan struct{}
+	// copiesPages selects the behavior before Linux 6.16, where only the probe waits for that page.
+	copiesPages bool
+}
+
+func (k truncatingKernel) InvalidatePages(_, _, _ uint64) {
+	if !k.copiesPages {
+		<-k.resumed
+	}
+}
+
+func (k truncatingKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool {
+	select {
+	case <-k.resumed:
+		return true
+	case <-time.After(5 * time.Second):
+		return false
+	}
+}
+
+// storeToPage changes the first byte of the file to "x" in the page cache.
+func (k truncatingKernel) storeToPage(t *testing.T, handle *vfs.Handle) (resumeWriteback func() error) {
+	page := make([]byte, 4096)
+	_, err := handle.ReadPages(t.Context(), 0, page)
+	require.NoError(t, err)
+	page[0] = 'x'
+	return func() error {
+		defer close(k.resumed)
+		return handle.WritePages(t.Context(), 0, page)
+	}
+}
+
+// dropPagesDuringTruncation drops a dirty page for a recall or an unlock, while a truncation runs truncate. It returns the
+// error of the page's writeback.
+func dropPagesDuringTruncation(t *testing.T, isRecall bool, truncate func(mapped *vfs.Handle)) (writebackError error) {
+	synctest.Test(t, func(t *testing.T) {
+		v, kernel := memvolume.Format(t, 4), truncatingKernel{resumed: make(chan struct{}), copiesPages: true}
+		mapped, inode := createLog(t, startNodeWithKernel(t, v, nil, kernel))
+		reader, request := openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{}), meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true}
+		if !isRecall {
+			require.NoError(t, mapped.Lock(t.Context(), request, false))
+		}
+		resumeWriteback, answer := kernel.storeToPage(t, mapped), mapped.StartTruncationRequest()
+		var calls errgroup.Group
+		calls.Go(func() error {
+			if !isRecall {
+				return mapped.Unlock(request)
+			}
+			_, err := reader.Read(t.Context(), 0, make([]byte, 1))
+			return err
+		})
+		truncate(mapped)
+		answer()
+		writebackError = resumeWriteback()
+		if err := calls.Wait(); writebackError == nil {
+			require.NoError(t, err)
+			require.Equal(t, "xaved", string(readLog(t, reader)))
+		}
+	})
+	return writebackError
+}
+
+func TestLongTruncationKeepsQueuedWriteback(t *testing.T) {
+	t.Parallel()
+	for _, isRecall := range []bool{false, true} {
+		assert.NoError(t, dropPagesDuringTruncation(t, isRecall, func(*vfs.Handle) { time.Sleep(25 * time.Second) }), "isRecall=%t", isRecall)
+	}
+}
+
+func TestDropAdmitsFillsDuringALongTruncation(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, dropPagesDuringTruncation(t, false, func(mapped *vfs.Handle) {
+		time.Sleep(time.Second)
+		_, err := mapped.ReadPages(context.Background(), 4096, make([]byte, 4096))
+		assert.NoError(t, err)
+	}))
+}
+
+func TestTruncationBeyondTheRetryTimeoutKeepsQueuedWriteback(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, dropPagesDuringTruncation(t, true, func(*vfs.Handle) { time.Sleep(time.Minute) }))
+}
+
+func TestLongAnnouncementExtendsTheRecall(t *testing.T) {
+	t.Parallel()
+	for name, copiesPages := range map[string]bool{"blocked invalidation": false, "blocked probe": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				v, kernel := memvolume.Format(t, 8), truncatingKernel{resumed: make(chan struct{}), copiesPages: copiesPages}
+				truncator := startNodeWithKernel(t, v, nil, kernel)
+				mapped, inode := createLog(t, truncator)
+				appender := openAndAppend(t, startNode(t, v, nil), inode, "old") // Its publication sends the recall.
+				resumeWriteback := kernel.storeToPage(t, mapped)
+				time.AfterFunc(2*time.Minute, appender.BlockAnnouncements())
+				start := time.Now()
+				_, err := truncator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64(2)), Handle: mapped})
+				assert.NoError(t, resumeWriteback())
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, time.Since(start), 2*time.Minute)
+				require.NoError(t, appender.Sync(t.Context()))
+				require.Equal(t, "xa", string(readLog(t, mapped)))
+			})
+		})
+	}
+}

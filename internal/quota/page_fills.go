@@ -35,11 +35,14 @@ type fillCredit struct {
 }
 
 // AdmitPageFill fails like Admit if the linked files of the owner are beyond a limit on blocks, or with ErrFillsPaused.
-// It waits only for the store.
+// With request.IsPreallocated, only the limit of the volume applies. It waits only for the store.
 func (t *Tracker) AdmitPageFill(ctx context.Context, request Request) error {
-	if err := t.CheckNotExceeded(ctx, request.Owner); err != nil {
-		return err
-	} else if isDebited, err := t.tryDebitFill(request); isDebited || err != nil {
+	if !request.IsPreallocated {
+		if err := t.CheckNotExceeded(ctx, request.Owner); err != nil {
+			return err
+		}
+	}
+	if isDebited, err := t.tryDebitFill(request); isDebited || err != nil {
 		return err
 	}
 	accounts := request.Owner.ListAccounts()

@@ -61,7 +61,11 @@ func (t *Tracker) tryRenewRewriteCredit(debited charge, exact exactUsage, isForc
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	keptBlocks := t.volume.getKeptBlocks()
-	remaining := max(exact.unreservedBlocks/rewriteShare, exact.unreservedBlocks-keptBlocks) - exact.unmergedFreeBlocks
+	availableBlocks := exact.unreservedBlocks
+	if usage := exact.counters[meta.Account{}].AccountUsage; t.volume.mayBeOvercommitted && t.volume.staysOvercommitted(usage) {
+		availableBlocks += max(usage.UnwrittenBlocks, 0) // Writes to them need admission, which leaves keptBlocks free.
+	}
+	remaining := max(availableBlocks/rewriteShare, availableBlocks-keptBlocks) - exact.unmergedFreeBlocks
 	if remaining < debited.amount && exact.unmergedFreeBlocks > 0 && !isForced {
 		return false
 	}

@@ -99,6 +99,9 @@ func (t *Tracker) poll(ctx context.Context) error {
 	if err := t.updateSnapshotState(ctx, snapshot.Revision, space, usage); err != nil {
 		return err
 	}
+	if usage, err = t.confirmUsage(ctx, usage, volume.CountBlocks()); err != nil {
+		return err
+	}
 	var changedLimits map[meta.Account]meta.Limits
 	if revision := snapshot.Results[1].GetFirst().ModRevision; revision != t.limitsRevision {
 		if changedLimits, err = readLimits(ctx, client); err != nil {
@@ -113,8 +116,7 @@ func (t *Tracker) poll(ctx context.Context) error {
 	}
 	limit := t.getVolumeLimit()
 	limit.totalBlocks, limit.hasPreallocations = volume.CountBlocks(), announcement.Exists() || usage.UnwrittenBlocks > 0
-	limit.mayBeOvercommitted = (usage.UnwrittenBlocks > 0 && usage.Blocks > int64(limit.totalBlocks)) ||
-		(limit.hasSnapshots && t.cursor.Load() != meta.CountComplete)
+	limit.mayBeOvercommitted = isOvercommitted(usage, limit.totalBlocks) || (limit.hasSnapshots && t.cursor.Load() != meta.CountComplete)
 	limit.isEnforced = limit.isNearlyFull(usage) || t.incarnation.Now() < t.announcedUntil
 	if t.updateLimits(changedLimits, limit); changedLimits != nil || isAnnounced {
 		t.expireCredits(t.incarnation.Now())
@@ -124,6 +126,22 @@ func (t *Tracker) poll(ctx context.Context) error {
 	}
 	t.hasPolled = true
 	return t.reduceCredits(ctx, usage)
+}
+
+// confirmUsage replaces the merged usage of the volume with the exact one if it would clear mayBeOvercommitted, or
+// leave it unset in the first poll. A count completes before its usage logs are merged.
+func (t *Tracker) confirmUsage(ctx context.Context, merged meta.AccountUsage, totalBlocks uint64) (meta.AccountUsage, error) {
+	limit := t.getVolumeLimit()
+	isConfirmed := t.hasPolled && !limit.mayBeOvercommitted
+	if isConfirmed || !limit.hasSnapshots || t.cursor.Load() != meta.CountComplete || isOvercommitted(merged, totalBlocks) {
+		return merged, nil
+	}
+	logs, err := readLogs(ctx, t.incarnation.Client, getCounterQuery(meta.Account{}), kv.Get(meta.ClassMergeState.Key()))
+	if err != nil {
+		return meta.AccountUsage{}, err
+	}
+	space, _ := meta.DecodeMergeState(logs.results[1].GetFirst())
+	return logs.sumCounters(logs.results[0])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)}), nil
 }
 
 // updateLimits keeps the limits of users and groups if changedLimits is nil.

@@ -74,6 +74,15 @@ func (v volumeLimit) isNearlyFull(usage meta.AccountUsage) bool {
 	return int64(v.totalBlocks)-usage.Blocks-v.getCopyBlocks(usage) < max(int64(v.totalBlocks)/marginShare, minMarginBlocks)
 }
 
+func isOvercommitted(usage meta.AccountUsage, totalBlocks uint64) bool {
+	return usage.UnwrittenBlocks > 0 && usage.Blocks > int64(totalBlocks)
+}
+
+// staysOvercommitted reports whether usage exceeds totalBlocks even after the reclamation of orphans.
+func (v volumeLimit) staysOvercommitted(usage meta.AccountUsage) bool {
+	return usage.Blocks-usage.OrphanBlocks > int64(v.totalBlocks)
+}
+
 // getChargedAmount returns the part of request that counts against account.
 func (v volumeLimit) getChargedAmount(request Request, account meta.Account) int64 {
 	if request.IsPreallocated && (account.Kind != meta.AccountVolume || !v.mayBeOvercommitted) {
@@ -112,7 +121,7 @@ func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64
 // getPreallocatedWriteLimit bounds only the stored and held blocks. It admits every unwritten block unless the volume is overcommitted.
 func (v volumeLimit) getPreallocatedWriteLimit(usage meta.AccountUsage) int64 {
 	limit := int64(v.totalBlocks) + max(usage.UnwrittenBlocks, 0)
-	if usage.Blocks-usage.OrphanBlocks > int64(v.totalBlocks) {
+	if v.staysOvercommitted(usage) {
 		return limit - v.getKeptBlocks()
 	}
 	return limit

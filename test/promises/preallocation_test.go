@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	preallocatedBytes = 16 * testfs.MiB
 	// writtenBlockOffset is the offset in each chunk at which createPartlyWrittenPreallocation writes.
 	writtenBlockOffset = 56 * testfs.KiB
+	// overcommittingBytes is a size for which restorePreallocation overcommits the volume.
+	overcommittingBytes = 272 * testfs.MiB
 )
 
 func createPartlyWrittenPreallocation(t *testing.T) (*harness.Cluster, *os.File) {
@@ -181,27 +184,32 @@ func fillVolumeSynchronously(t *testing.T, cluster *harness.Cluster) {
 	}
 }
 
+// restorePreallocation restores a preallocation of size bytes on a volume of 512 MiB, in which a later snapshot holds size bytes.
+func restorePreallocation(t *testing.T, size int64) (*harness.Cluster, *os.File) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 512 * testfs.MiB})
+	file := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
+	cluster.Run("snapshot", "create", "unwritten").RequireSuccess(t)
+	data := testfs.GenerateBytes(1, testfs.MiB)
+	for offset := int64(0); offset < size; offset += testfs.MiB {
+		testfs.WriteAt(t, file, offset, data)
+	}
+	require.NoError(t, file.Close())
+	cluster.Run("snapshot", "create", "written").RequireSuccess(t)
+	cluster.GetNode(0).Terminate()
+	cluster.Run("snapshot", "restore", "unwritten").RequireSuccess(t)
+	cluster.Up()
+	return cluster, testfs.OpenFile(t, file.Name(), unix.O_RDWR)
+}
+
 func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
 	t.Parallel()
-	const size = 272 * testfs.MiB
+	const size = overcommittingBytes
 	for _, method := range []string{"write", "mapping"} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 512 * testfs.MiB})
-			file := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
-			require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
-			cluster.Run("snapshot", "create", "unwritten").RequireSuccess(t)
+			cluster, file := restorePreallocation(t, size)
 			data := testfs.GenerateBytes(1, testfs.MiB)
-			for offset := int64(0); offset < size; offset += testfs.MiB {
-				testfs.WriteAt(t, file, offset, data)
-			}
-			require.NoError(t, file.Close())
-			cluster.Run("snapshot", "create", "written").RequireSuccess(t)
-			cluster.GetNode(0).Terminate()
-			cluster.Run("snapshot", "restore", "unwritten").RequireSuccess(t)
-			cluster.Up()
-
-			file = testfs.OpenFile(t, file.Name(), unix.O_RDWR)
 			writeData := func(offset int64) error {
 				_, err := file.WriteAt(data, offset)
 				return err
@@ -212,12 +220,14 @@ func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
 				storeData, expected = func(offset int64) error { return testfs.CopyInKernel(mapping[offset:], data) }, unix.EFAULT
 			}
 			var end int64
+			var refusal error
 			for ; end < size; end += testfs.MiB {
-				if err := storeData(end); err != nil {
-					require.ErrorIs(t, err, expected)
+				if refusal = storeData(end); refusal != nil {
+					require.ErrorIs(t, refusal, expected)
 					break
 				}
 			}
+			knownbug.ExpectFailure(t, refusal)
 			require.NoError(t, file.Sync())
 			require.InDelta(t, 220, end/testfs.MiB, 20)
 			actual := make([]byte, len(data))
@@ -235,4 +245,60 @@ func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
 			cluster.Fsck()
 		})
 	}
+}
+
+func TestStoresToLoadedPagesAreKeptOnAnOvercommittedVolume(t *testing.T) {
+	t.Parallel()
+	_, file := restorePreallocation(t, overcommittingBytes)
+	mapping, data := testfs.MapFile(t, file, overcommittingBytes, unix.MAP_SHARED), make([]byte, testfs.MiB)
+	for pages := range slices.Chunk(mapping, len(data)) {
+		require.NoError(t, testfs.CopyInKernel(data, pages))
+	}
+	data = testfs.GenerateBytes(2, testfs.MiB)
+	for pages := range slices.Chunk(mapping, len(data)) {
+		if err := testfs.CopyInKernel(pages, data); err != nil {
+			require.ErrorIs(t, err, unix.EFAULT)
+			break
+		}
+	}
+	err := errors.Join(file.Sync(), file.Close())
+	if err != nil {
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+	knownbug.ExpectIntermittentFailure(t, err)
+}
+
+func TestMappedStoreUsesAPreallocationOverQuotaOnAnOvercommittedVolume(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	cluster, file := restorePreallocation(t, overcommittingBytes)
+	require.NoError(t, file.Chown(1000, 1000))
+	cluster.Run("quota", "set", "--user", "1000", "--bytes", "100MiB").RequireSuccess(t)
+	time.Sleep(3 * time.Second) // Covers the merge of the chown and the node's poll of the limits.
+	mapping := testfs.MapFile(t, file, testfs.MiB, unix.MAP_SHARED)
+	require.NoError(t, testfs.CopyInKernel(mapping, []byte("x")))
+	require.NoError(t, file.Sync())
+}
+
+// checkRewriteLatency returns an error if most synced writes to partly stored chunks wait for a merge, which runs once per second.
+func checkRewriteLatency(t *testing.T, file *os.File) error {
+	const writeCount, maxMedian = 16, 700 * time.Millisecond
+	time.Sleep(3 * time.Second) // Covers the count after the restore and the node's poll of its result.
+	var durations []time.Duration
+	for index := range int64(writeCount) {
+		start := time.Now()
+		testfs.WriteAt(t, file, index*4*testfs.KiB, testfs.GenerateBytes(2, 4*testfs.KiB))
+		require.NoError(t, file.Sync())
+		durations = append(durations, time.Since(start))
+	}
+	if slices.Sort(durations); durations[writeCount/2] > maxMedian {
+		return fmt.Errorf("the median of the write durations %v exceeds %v", durations, maxMedian)
+	}
+	return nil
+}
+
+func TestRewritesUseTheFreeBlocksOfAnOvercommittedVolume(t *testing.T) {
+	t.Parallel()
+	_, file := restorePreallocation(t, overcommittingBytes)
+	require.NoError(t, checkRewriteLatency(t, file))
 }

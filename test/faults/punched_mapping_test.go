@@ -1,7 +1,10 @@
 package faults
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -53,4 +57,62 @@ func TestWriteFromItsOwnMappingAfterAHolePunch(t *testing.T) {
 	copy(content[targetOffset:], string(content[:3])+"new")
 	copy(content, "new")
 	testfs.RequireContent(t, target.GetMount(0, "file"), content)
+}
+
+// As in TestWriteFromItsOwnMappingAfterAHolePunch, but each of two writes needs a fill of the file whose kernel lock the other holds.
+func TestWritesFromEachOthersMappingAfterHolePunches(t *testing.T) {
+	testfs.SkipUnlessRoot(t)
+	if runInOwnProcess(t) {
+		return
+	}
+	const fileCount, fileBytes, targetOffset, writeTimeout = 2, 64 << 10, 32 << 10, 15 * time.Second
+	target := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	var localFiles, remoteFiles [fileCount]*os.File
+	var sourceBuffers, targetBuffers [fileCount][]byte
+	for index := range fileCount {
+		name, content := fmt.Sprint(index), testfs.GenerateBytes(index, fileBytes)
+		testfs.WriteFile(t, source.GetMount(0, name), content)
+		testfs.WriteFile(t, target.GetMount(0, name), content)
+		localFiles[index] = testfs.OpenFile(t, target.GetMount(0, name), unix.O_RDWR)
+		remoteFiles[index] = testfs.OpenFile(t, target.GetMount(1, name), unix.O_WRONLY)
+		sourceBuffers[index] = testfs.MapFile(t, testfs.OpenFile(t, source.GetMount(0, name), unix.O_RDONLY), fileBytes, unix.MAP_PRIVATE)[:3]
+		targetBuffers[index] = testfs.MapFile(t, localFiles[index], fileBytes, unix.MAP_PRIVATE)[:3]
+	}
+	sourceNode, targetNode := source.GetNode(0), target.GetNode(0)
+	sourceNode.Pause()
+	localResults, remoteResults := make(chan error, fileCount), make(chan error, fileCount)
+	var writers sync.WaitGroup
+	for index, file := range localFiles {
+		writers.Go(func() {
+			punchErr := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 3)
+			writers.Go(func() {
+				_, err := remoteFiles[index].WriteAt([]byte("new"), 0)
+				remoteResults <- err
+			})
+			_, writeErr := unix.Pwritev(int(file.Fd()), [][]byte{sourceBuffers[index], targetBuffers[1-index]}, targetOffset)
+			localResults <- errors.Join(punchErr, writeErr)
+		})
+	}
+	waitForWrites := func(nodeIndex int, results <-chan error) (err error) {
+		timeout := time.After(writeTimeout)
+		for range fileCount {
+			select {
+			case result := <-results:
+				err = errors.Join(err, result)
+			case <-timeout:
+				return fmt.Errorf("a write on node %d has not returned within %v", nodeIndex, writeTimeout)
+			}
+		}
+		return err
+	}
+	remoteErr := waitForWrites(1, remoteResults)
+	sourceNode.Resume()
+	violation := waitForWrites(0, localResults)
+	targetNode.Kill() // The deadlock otherwise lasts for 120 s.
+	writers.Wait()
+	if remoteErr != nil {
+		t.Skipf("node 1 has not changed both punched ranges during the pause: %v", remoteErr)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
 }

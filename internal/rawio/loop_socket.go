@@ -38,6 +38,8 @@ type direction struct {
 	timer *time.Timer
 	// deadline is a monotonic time, or 0.
 	deadline atomic.Int64
+	// deadlineMutex makes the change of deadline and timer atomic.
+	deadlineMutex sync.Mutex
 }
 
 func (d *direction) initialize() {
@@ -49,6 +51,8 @@ func (d *direction) initialize() {
 func (d *direction) wake() { wait.Signal(d.ready) }
 
 func (d *direction) setDeadline(deadline time.Time) {
+	d.deadlineMutex.Lock()
+	defer d.deadlineMutex.Unlock()
 	if deadline.IsZero() {
 		d.deadline.Store(0)
 		d.timer.Stop()

@@ -36,7 +36,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	}
 	inode := o.getInode(in.NodeId)
 	if stat := ownStats.Get(in.Pid); stat != nil && stat.ignoredReply != nil {
-		if stat.ignoredReply.Inode != inode { // The caller has reused the descriptor. Another file type would make the kernel's inode unusable.
+		if stat.ignoredReply.Inode != inode { // A cancelled stat can outlive its descriptor. Another file type would make the kernel's inode unusable.
 			return fuse.EINTR
 		}
 		o.server.device.InvalidateInode(in.NodeId)
@@ -47,7 +47,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		if err == nil && inode == in.NodeId {
 			err = o.fs.PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {
 				current := readKernelCopy(stat.path)
-				return current.size, current.inode == inode
+				return current.size, current.device == o.server.device.Number && current.inode == inode
 			}, stat.returned)
 		}
 		out.Attr = convertAttributes(&attributes)

@@ -19,7 +19,7 @@ func (s *Server) ProbeInodeLock(ctx context.Context, thread uint32, inode uint64
 	defer s.device.SuspendMemoryLimit()()
 	done := make(chan struct{}, 2)
 	probe := func(thread uint32) {
-		// A descriptor of thread can be closed during the call, or be on a read-only mount.
+		// A descriptor of thread can be on a read-only mount.
 		if !s.tryTakeInodeLock(ctx, thread, inode) && thread != 0 && ctx.Err() == nil {
 			s.tryTakeInodeLock(ctx, 0, inode)
 		}
@@ -44,7 +44,7 @@ func (s *Server) tryTakeInodeLock(ctx context.Context, thread uint32, inode uint
 	}
 	exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(filePath, lockProbeXattr, nil, 0) })
 	exit()
-	return errors.Is(err, unix.EOPNOTSUPP) && s.isPathOf(filePath, inode) // Other errors, such as EROFS, can precede the lock.
+	return errors.Is(err, unix.EOPNOTSUPP) // Other errors, such as EROFS, can precede the lock.
 }
 
 // withInodeLockCheck lets a fill learn that thread holds the kernel's lock of the file for a write. A write takes that lock

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -22,10 +23,11 @@ func (s *Server) isPathOf(path string, inode uint64) bool {
 }
 
 // findInodePath returns a path in /proc to an open file, or "" if there is none. Unlike a name, it needs
-// no directory's lock. It is a descriptor of thread if possible, and otherwise valid until release is called.
+// no directory's lock. It names a descriptor of this process, so it leads to inode until release is called, even if
+// thread, whose descriptors are searched first, closes or reuses those.
 func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
-	if path := s.findDescriptorPath(thread, inode); path != "" {
-		return path, func() {}
+	if path, release = s.reopenPath(s.findDescriptorPath(thread, inode), inode); path != "" {
+		return path, release
 	}
 	if !s.operations.isDeniedHandles.Load() {
 		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
@@ -35,6 +37,22 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 		release()
 	}
 	return s.openInInodeDirectory(ctx, inode)
+}
+
+// reopenPath is findInodePath for source, the path of a descriptor that its owner can reuse at any time.
+//
+// It needs no isolated thread: neither the open nor the close of an O_PATH descriptor in /proc waits for a reply.
+func (s *Server) reopenPath(source string, inode uint64) (path string, release func()) {
+	descriptor, err := unix.Open(source, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", func() {}
+	}
+	path, release = procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor), func() { _ = unix.Close(descriptor) }
+	if !s.isPathOf(path, inode) {
+		release()
+		return "", func() {}
+	}
+	return path, release
 }
 
 // descriptorHints has the number at which a search has last seen each inode. Without it, the searches for all files of one

@@ -35,16 +35,19 @@ func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, fi
 	file.StartInvalidatingCall(thread)
 	inode, _ := file.Identify()
 	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	var path string
 	if !isKnown || call.Number == unix.SYS_LSEEK {
 		file.NoteInodeLockHolder()
-	}
-	path := procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor())
-	if !isKnown {
 		var release func()
-		path, release = o.server.findInodePath(ctx, thread, inode)
+		if isKnown {
+			path, release = o.server.reopenPath(procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor()), inode)
+		}
+		if path == "" {
+			path, release = o.server.findInodePath(ctx, thread, inode)
+		}
 		defer release()
 	}
-	isSeek := (!isKnown || call.Number == unix.SYS_LSEEK) && o.server.isPathOf(path, inode)
+	isSeek := path != ""
 	if isSeek {
 		o.server.device.InvalidateInode(inode)
 	}

@@ -67,7 +67,7 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 	if current = readKernelCopy(path); min(file.Size, reply.size) <= current.size && current.size <= max(file.Size, reply.size) {
 		reply.size = current.size
 	}
-	return err == nil && current == reply && s.isPathOf(path, file.Inode)
+	return err == nil && current == reply
 }
 
 // raiseKernelSize needs no path to the file, and also works while the kernel ignores replies.

@@ -3,12 +3,10 @@ package fusefs
 import (
 	"context"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
@@ -19,11 +17,11 @@ const sizePollInterval = 100 * time.Microsecond
 
 // openSize implements vfs.KernelSize with an O_PATH descriptor, which no program can close.
 type openSize struct {
-	server     *Server
-	inode      uint64
-	descriptor int
-	path       string
-	// stats keeps descriptor open.
+	server  *Server
+	inode   uint64
+	release func()
+	path    string
+	// stats keeps path valid.
 	stats sync.WaitGroup
 }
 
@@ -61,13 +59,8 @@ func (s *Server) openSizeThroughThread(ctx context.Context, thread uint32, inode
 	defer s.device.SuspendMemoryLimit()()
 	path, release := s.findInodePath(ctx, thread, inode)
 	defer release()
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil
-	}
-	size := &openSize{server: s, inode: inode, descriptor: descriptor, path: procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor)}
-	if !s.isPathOf(size.path, inode) {
-		size.Close()
+	size := &openSize{server: s, inode: inode}
+	if size.path, size.release = s.reopenPath(path, inode); size.path == "" { // path can occupy an isolated thread.
 		return nil
 	}
 	return size
@@ -80,7 +73,7 @@ func (o *openSize) DiscardReplies() { o.server.device.InvalidateInode(o.inode) }
 func (o *openSize) Close() {
 	go func() {
 		o.stats.Wait()
-		_ = unix.Close(o.descriptor)
+		o.release()
 	}()
 }
 

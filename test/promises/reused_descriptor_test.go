@@ -56,3 +56,36 @@ func TestStatBesideATruncationKeepsAReusedDescriptorsDirectory(t *testing.T) {
 	})
 	require.Equal(t, []string{"saved"}, testfs.ListNames(t, directory))
 }
+
+// The node refreshes the kernel's attributes through a descriptor of the opener. Here each of those alternates with another file.
+func TestReusedDescriptorDoesNotHideARemoteChange(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(1, "file"), "")
+	openPath := func(path string) int { return int(testfs.OpenFile(t, path, unix.O_PATH).Fd()) }
+	path, other := cluster.GetMount(0, "file"), openPath(os.DevNull)
+	first, second := openPath(path), openPath(path)
+	reader := testfs.OpenFile(t, path, os.O_RDONLY)
+	mapping, err := unix.Mmap(int(reader.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE) // It keeps the file open without a stable descriptor.
+	require.NoError(t, cmp.Or(err, reader.Close()))
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	writer := testfs.OpenFile(t, cluster.GetMount(1, "file"), os.O_WRONLY)
+	for round := range 1000 {
+		mode := os.FileMode(0o600 + round%0o100)
+		var isChanged atomic.Bool
+		testfs.RunConcurrently(t, 2, func(index int) (err error) {
+			if index == 0 {
+				defer isChanged.Store(true)
+				return cmp.Or(writer.Chmod(mode), writer.Sync())
+			}
+			for err == nil && !isChanged.Load() {
+				err = cmp.Or(unix.Dup3(first, second, unix.O_CLOEXEC), unix.Dup3(other, first, unix.O_CLOEXEC))
+				first, second = second, first
+			}
+			return err
+		})
+		var cached unix.Statx_t
+		require.NoError(t, unix.Statx(first, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MODE, &cached))
+		require.Equal(t, mode, os.FileMode(cached.Mode).Perm(), "the kernel's mode in round %d", round)
+	}
+}

@@ -104,6 +104,9 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
 	}
+	if change.Size != nil {
+		defer o.fs.StartTruncationRequest(o.getInode(in.NodeId))()
+	}
 	if change.Size != nil && in.Valid&fuse.FATTR_FH == 0 {
 		if err := o.fs.CheckNotExecuting(interruption(cancel), o.getInode(in.NodeId)); err != nil {
 			return toStatus(err)

@@ -35,9 +35,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	}
 	defer fs.table.release(n)
 	if change.Size != nil {
-		answered := make(chan struct{})
-		n.kernel.truncationAnswered.Store(&answered)
-		defer close(answered)
+		defer fs.StartTruncationRequest(number)()
 	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err

@@ -17,6 +17,16 @@ const (
 	blockingPollInterval = 50 * time.Millisecond
 )
 
+// StartTruncationRequest must precede each wait of a truncating SETATTR, because the kernel has already suspended writeback.
+func (fs *FileSystem) StartTruncationRequest(number uint64) (finish func()) {
+	n, answered := fs.table.acquire(number), make(chan struct{})
+	n.kernel.truncationAnswered.Store(&answered)
+	return func() {
+		close(answered)
+		fs.table.release(n)
+	}
+}
+
 // startTruncationWait precedes a wait that needs writeback, or a smaller size in the kernel.
 func (n *inode) startTruncationWait() (finish func()) {
 	n.kernel.truncationWaiterCount.Add(1)

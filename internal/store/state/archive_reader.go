@@ -86,8 +86,8 @@ func OpenArchive(input *io.SectionReader) (*ArchiveReader, error) {
 
 // IsArchive reports whether input starts like the output of WriteArchive, and not like a backup of etcd.
 func IsArchive(input *io.SectionReader) bool {
-	_, err := tar.NewReader(io.NewSectionReader(input, 0, input.Size())).Next()
-	return err == nil
+	header, err := tar.NewReader(io.NewSectionReader(input, 0, input.Size())).Next()
+	return err == nil && header.Name != "" // A backup of etcd starts with zeros, and can match the header's checksum by chance.
 }
 
 // VerifyTables checks all block checksums.

@@ -99,10 +99,12 @@ func TestTruncationWithADirtyPageBesideAPausedAppender(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(2, "f"), "x")
 }
 
+// truncateDuringOutage stores "x" to a mapping of the content "aaaa", and calls truncate while the store is paused. It returns
+// the content on another node, and the errors of a concurrent close and a later fsync.
 // Before Linux 6.16, the close leaves the page in the queue that the truncation has suspended, and the outage makes the node drop it.
-func TestTruncationDuringAnOutageKeepsMappedStores(t *testing.T) {
+func truncateDuringOutage(t *testing.T, mode os.FileMode, truncate func(*os.File) error) (string, error) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "builtin"})
-	file, err := os.Create(cluster.GetMount(0, "f"))
+	file, err := os.OpenFile(cluster.GetMount(0, "f"), os.O_RDWR|os.O_CREATE|os.O_TRUNC, mode)
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, errors.Join(ignoreLength(file.WriteString("aaaa")), file.Sync()))
@@ -110,18 +112,40 @@ func TestTruncationDuringAnOutageKeepsMappedStores(t *testing.T) {
 	require.NoError(t, errors.Join(err, testfs.CopyInKernel(testfs.MapFile(t, file, 1, unix.MAP_SHARED), []byte("x"))))
 	replica := cluster.GetReplica(0)
 	replica.Pause()
+	var closeErr error
 	testfs.RunConcurrently(t, 3, func(index int) error {
 		switch index {
 		case 0:
-			return file.Truncate(2)
+			return truncate(file)
 		case 1:
 			time.Sleep(200 * time.Millisecond)
-			return unix.Close(duplicate)
+			closeErr = unix.Close(duplicate)
+			return nil
 		}
 		time.Sleep(10 * time.Second)
 		replica.Resume()
 		return nil
 	})
-	require.NoError(t, file.Sync())
-	testfs.RequireContent(t, cluster.GetMount(1, "f"), "xa")
+	syncErr := file.Sync()
+	content, err := os.ReadFile(cluster.GetMount(1, "f"))
+	require.NoError(t, err)
+	return string(content), errors.Join(closeErr, syncErr)
+}
+
+func TestTruncationDuringAnOutageKeepsMappedStores(t *testing.T) {
+	content, err := truncateDuringOutage(t, 0o666, func(file *os.File) error { return file.Truncate(2) })
+	require.NoError(t, err)
+	require.Equal(t, "xa", content)
+}
+
+// With an execute bit, truncate(2) waits for the store before the node has recorded the truncation.
+func TestTruncationOfAnExecutableByPathDuringAnOutageKeepsMappedStores(t *testing.T) {
+	content, err := truncateDuringOutage(t, 0o755, func(file *os.File) error { return os.Truncate(file.Name(), 2) })
+	if err == nil {
+		require.Equal(t, "xa", content)
+	} else {
+		require.ErrorIs(t, err, unix.EIO)
+		err = fmt.Errorf("content %q, expected \"xa\": %w", content, err)
+	}
+	knownbug.ExpectIntermittentFailure(t, err)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -301,4 +302,110 @@ func TestRewritesUseTheFreeBlocksOfAnOvercommittedVolume(t *testing.T) {
 	t.Parallel()
 	_, file := restorePreallocation(t, overcommittingBytes)
 	require.NoError(t, checkRewriteLatency(t, file))
+}
+
+// openFileOnEachNode opens a separate file on each of nodeCount nodes, and creates it if it is missing.
+func openFileOnEachNode(t *testing.T, cluster *harness.Cluster, nodeCount int) (files []*os.File) {
+	for index := range nodeCount {
+		files = append(files, testfs.OpenFile(t, cluster.GetMount(index, fmt.Sprint("preallocated", index)), unix.O_RDWR|unix.O_CREAT))
+	}
+	return files
+}
+
+// restoreAndReopenFiles restores the snapshot "unwritten", and returns the files of openFileOnEachNode.
+func restoreAndReopenFiles(t *testing.T, cluster *harness.Cluster, nodeCount int) []*os.File {
+	for index := range nodeCount {
+		cluster.GetNode(index).Terminate()
+	}
+	cluster.Run("snapshot", "restore", "unwritten").RequireSuccess(t)
+	cluster.Up()
+	return openFileOnEachNode(t, cluster, nodeCount)
+}
+
+// syncAndCloseFiles returns the joined errors of all files, each of which must be ENOSPC.
+func syncAndCloseFiles(t *testing.T, files []*os.File) error {
+	errs := make([]error, len(files))
+	testfs.RunConcurrently(t, len(files), func(index int) error {
+		errs[index] = errors.Join(files[index].Sync(), files[index].Close())
+		return ignoreErrno(errs[index], unix.ENOSPC)
+	})
+	return errors.Join(errs...)
+}
+
+func ignoreErrno(err error, errno unix.Errno) error {
+	if errors.Is(err, errno) {
+		return nil
+	}
+	return err
+}
+
+// The minimum fill credits of the nodes, 8 MiB each, exceed the 16 MiB that the volume keeps for the overshoot.
+func TestMappedStoresOfSeveralNodesAreKeptOnAnOvercommittedVolume(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 4
+	const size = overcommittingBytes / nodeCount
+	cluster := harness.StartCluster(t, harness.Options{Nodes: nodeCount, Replicas: 1, DiskSize: 512 * testfs.MiB})
+	files, data := openFileOnEachNode(t, cluster, nodeCount), testfs.GenerateBytes(1, size)
+	for _, file := range files {
+		require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
+	}
+	cluster.Run("snapshot", "create", "unwritten").RequireSuccess(t)
+	for _, file := range files {
+		testfs.WriteAt(t, file, 0, data)
+		require.NoError(t, file.Close())
+	}
+	cluster.Run("snapshot", "create", "written").RequireSuccess(t)
+	files = restoreAndReopenFiles(t, cluster, nodeCount)
+	var mappings [][]byte
+	for _, file := range files {
+		mappings = append(mappings, testfs.MapFile(t, file, size, unix.MAP_SHARED))
+	}
+	time.Sleep(3 * time.Second) // Covers the count after the restore and the nodes' polls of its result.
+	testfs.RunConcurrently(t, nodeCount, func(index int) error {
+		for pages := range slices.Chunk(mappings[index], meta.ChunkSize) {
+			if err := testfs.CopyInKernel(pages, data[:len(pages)]); err != nil {
+				return ignoreErrno(err, unix.EFAULT)
+			}
+		}
+		return nil
+	})
+	knownbug.ExpectIntermittentFailure(t, syncAndCloseFiles(t, files))
+}
+
+// The restore deletes the announcement key of preallocations, which otherwise keeps the rewrite credit in force.
+func TestRewritesAreKeptAfterTheLastReservedBlockIsStored(t *testing.T) {
+	t.Parallel()
+	const nodeCount, size = 4, 26 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: nodeCount, Replicas: 1, DiskSize: 128 * testfs.MiB})
+	files, data := openFileOnEachNode(t, cluster, nodeCount), testfs.GenerateBytes(1, size)
+	for _, file := range files {
+		require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
+		require.NoError(t, file.Close())
+	}
+	cluster.Run("snapshot", "create", "unwritten").RequireSuccess(t)
+	files = restoreAndReopenFiles(t, cluster, nodeCount)
+	for _, file := range files {
+		testfs.WriteAt(t, file, 0, data)
+		require.NoError(t, file.Sync())
+	}
+	time.Sleep(3 * time.Second) // Covers the merge of the usage and the nodes' polls of it.
+	errs, deadline := make([]error, nodeCount), time.Now().Add(10*time.Second)
+	testfs.RunConcurrently(t, nodeCount, func(index int) error {
+		for errs[index] == nil && time.Now().Before(deadline) {
+			errs[index] = errors.Join(rewriteRandomRanges(files[index], data, deadline), files[index].Sync())
+		}
+		return ignoreErrno(errs[index], unix.ENOSPC)
+	})
+	knownbug.ExpectIntermittentFailure(t, errors.Join(errs...))
+}
+
+// rewriteRandomRanges writes up to 64 unaligned ranges of content to their offsets in file, and starts none after deadline.
+func rewriteRandomRanges(file *os.File, content []byte, deadline time.Time) (err error) {
+	lengths := []int{100, 4 * testfs.KiB, 70000, testfs.MiB}
+	for index := 0; index < 64 && err == nil && time.Now().Before(deadline); index++ {
+		length := lengths[index%len(lengths)]
+		offset := rand.IntN(len(content) - length)
+		_, err = file.WriteAt(content[offset:offset+length], int64(offset))
+	}
+	return err
 }

@@ -9,3 +9,4 @@
 - **First version:** an independent review showed that it also excused changes between a fault that the lock survived and one that ended it, and trusted a failed `flock`. Both are corrected.
   The rule still compares nodes, not processes.
 - **Test:** seven cases of `TestCheckErrors`. The recorded history passes once its locking descriptors have the mark.
+- **Remaining gaps,** from a second review with synthetic histories: the rule ignores successful changes, which also prove that the lock was intact. It does not excuse a refused `Commit`, or a holder that gets `ENOTCONN`.

@@ -7,3 +7,5 @@
 - **Fix:** `findInodePath` returns only descriptors of the node. `reopenPath` opens the program's with `O_PATH`, and then checks device and inode.
 - **Cost:** an `open`, a `statx` and a `close` for each search and each `lseek` that asks for the size. They send no request. The time was not measured.
 - **Test:** `TestReusedDescriptorDoesNotHideARemoteChange` failed 5 of 5 runs before the fix.
+- **Leads,** from an independent reading: a cancelled refresh closes the descriptor while its stat still runs, so `PrepareRefreshReply` can skip the size limit. The descriptor could stay open until the stat returns.
+  The node also holds a descriptor of its own mount more often, so `fuser -km` is likelier to kill it.

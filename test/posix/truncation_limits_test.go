@@ -138,14 +138,9 @@ func TestTruncationDuringAnOutageKeepsMappedStores(t *testing.T) {
 	require.Equal(t, "xa", content)
 }
 
-// With an execute bit, truncate(2) waits for the store before the node has recorded the truncation.
+// With an execute bit, truncate(2) first waits for the store to exclude a running program.
 func TestTruncationOfAnExecutableByPathDuringAnOutageKeepsMappedStores(t *testing.T) {
 	content, err := truncateDuringOutage(t, 0o755, func(file *os.File) error { return os.Truncate(file.Name(), 2) })
-	if err == nil {
-		require.Equal(t, "xa", content)
-	} else {
-		require.ErrorIs(t, err, unix.EIO)
-		err = fmt.Errorf("content %q, expected \"xa\": %w", content, err)
-	}
-	knownbug.ExpectIntermittentFailure(t, err)
+	require.NoError(t, err)
+	require.Equal(t, "xa", content)
 }

@@ -46,6 +46,7 @@ func (c *client) watchKernelSize() {
 			continue
 		}
 		from, resize := writer.getOrigin(), &model.FileOperation{Kind: model.Truncate, Offset: size}
+		c.addWriter(inode, from, false)
 		resize.Call = c.advanceTime()
 		_, err := writer.fs.SetAttributes(context.Background(), inode, vfs.AttributeChange{Size: &size})
 		resize.Return = c.advanceTime()

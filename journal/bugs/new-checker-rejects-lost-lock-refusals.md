@@ -7,6 +7,8 @@
 - **Fix:** the records mark descriptors with a lock. The checker accepts `EIO` from a change until such a descriptor from before the fault has itself given `EIO` for the last time.
   Reads, other nodes and later changes keep the 15 s. The workload, the timing and the seeds are unchanged.
 - **First version:** an independent review showed that it also excused changes between a fault that the lock survived and one that ended it, and trusted a failed `flock`. Both are corrected.
-  The rule still compares nodes, not processes.
-- **Test:** seven cases of `TestCheckErrors`. The recorded history passes once its locking descriptors have the mark.
-- **Remaining gaps,** from a second review with synthetic histories: the rule ignores successful changes, which also prove that the lock was intact. It does not excuse a refused `Commit`, or a holder that gets `ENOTCONN`.
+- **Second version:** another review showed that it ignored successful changes, which prove that the lock was intact, and that it compared nodes. Records now name their process.
+  Another process is excused only if it is hidden, or had the locked file open since the fault. A holder that gets `ENOTCONN` counts too, even if it only requested a lock.
+  A failed `Commit` stays a violation: the node refuses no `fsync` or `close` for the lock of another file.
+- **Limit:** a success proves nothing if it may have needed no request: an open with `O_CREAT`, a rename that may be between links of one file, or a write of the workload with mappings.
+- **Tests:** `TestRefusalsForALostLock`, and seven cases of `TestCheckErrors`. The original history was checked only against the first version.

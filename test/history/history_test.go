@@ -39,8 +39,8 @@ func TestMergeWidensReturnsAndKeepsCallsInFlight(t *testing.T) {
 	operations, err := history.MergeRecords(paths, 5)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []history.Operation{
-		{ID: 1, Action: history.Write, Call: 100, Return: 107, Error: "EIO"},
-		{ID: 1, Action: history.Write, Call: 100, Return: history.Never, Error: history.NoReturn},
+		{ID: 1, Process: os.Getpid(), Action: history.Write, Call: 100, Return: 107, Error: "EIO"},
+		{ID: 1, Process: os.Getpid(), Action: history.Write, Call: 100, Return: history.Never, Error: history.NoReturn},
 	}, operations)
 }
 

@@ -108,6 +108,8 @@ type Operation struct {
 	ID       uint64   `json:"id"`
 	Node     int      `json:"node"`
 	Workload Workload `json:"workload"`
+	// Process is the process id of the recorder.
+	Process int `json:"process,omitempty"`
 	// Object names the unit that is checked independently of all others.
 	Object string `json:"object,omitempty"`
 	Action Action `json:"action"`

@@ -15,7 +15,8 @@ import (
 //
 // It is safe for concurrent use. The mutex is never held during a recorded call.
 type Recorder struct {
-	clock Clock
+	clock   Clock
+	process int
 
 	mutex    sync.Mutex
 	file     *os.File
@@ -29,13 +30,13 @@ func NewRecorder(path string, clock Clock) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Recorder{clock: clock, file: file}, nil
+	return &Recorder{clock: clock, process: os.Getpid(), file: file}, nil
 }
 
 // Record runs call, which fills in the results of operation, and returns the completed operation.
 // An error from call is recorded as an unknown outcome.
 func (r *Recorder) Record(operation Operation, call func(*Operation) error) Operation {
-	operation.ID = r.allocateID()
+	operation.ID, operation.Process = r.allocateID(), r.process
 	operation.Return, operation.Error = Never, NoReturn
 	operation.Call, _ = r.clock()
 	r.writeLine(operation)

@@ -69,7 +69,6 @@ func checkErrors(operations []operation, options Options) []Violation {
 	failures := map[string][]operation{}
 	failed := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.HasFailed() || o.Workload == history.Faults })
 	slices.SortStableFunc(failed, func(x, y operation) int { return cmp.Compare(x.Return, y.Return) })
-	lockedCalls := slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return !o.HasAdvisoryLock || o.OpenedAt == 0 })
 	losses := listPossibleLosses(operations, faults, options)
 	for _, o := range failed {
 		reason := explainFailure(o, faults, options)
@@ -81,7 +80,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		} else if reason != "" && options.HasHiddenCallers && isStaleOpenBesideRebinding(o, operations) {
 			reason = besideRebinding
 		}
-		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, lockedCalls, faults) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, operations, faults, options) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}
@@ -137,36 +136,6 @@ func mayFollowRemoval(failure operation, operations []operation) bool {
 func mayReportMark(failure operation, faults []operation) bool {
 	return failure.Workload == history.Mixed && failure.Action == history.Link && failure.Error == "EIO" &&
 		slices.ContainsFunc(faults, func(fault operation) bool { return fault.Node != history.NoNode && fault.Call <= failure.Return })
-}
-
-// isRefusedForLostLock reports whether failure is a change that began while its node's recorder still had a descriptor whose
-// advisory lock an earlier fault had ended. A later EIO from that descriptor shows both. Other faults can delay its close beyond recoveryTimeout.
-func isRefusedForLostLock(failure operation, lockedCalls, faults []operation) bool {
-	changes := []history.Action{
-		history.Create, history.CreateExclusive, history.CreateChild, history.UnlinkChild, history.Mkdir, history.Rmdir, history.Unlink,
-		history.Link, history.Rename, history.RenameNoReplace, history.RenameExchange, history.Write, history.WriteTemporary,
-		history.Truncate, history.Allocate, history.Zero, history.Chmod,
-	}
-	return failure.Error == "EIO" && !failure.IsAudit && slices.Contains(changes, failure.Action) && slices.ContainsFunc(lockedCalls, func(holder operation) bool {
-		if holder.Error != "EIO" || holder.Node != failure.Node || holder.Return < failure.Call {
-			return false
-		}
-		heldTime := findLastSuccessTime(holder, lockedCalls)
-		return heldTime < failure.Return && slices.ContainsFunc(faults, func(fault operation) bool {
-			return MayFailCalls(fault, holder.Node, heldTime) && mayCauseError(fault, failure)
-		})
-	})
-}
-
-// findLastSuccessTime returns the start of the last successful call through the descriptor of holder, including its open.
-func findLastSuccessTime(holder operation, lockedCalls []operation) int64 {
-	latest := holder.OpenedAt
-	for _, o := range lockedCalls {
-		if o.Node == holder.Node && o.OpenedAt == holder.OpenedAt && !o.HasFailed() {
-			latest = max(latest, o.Call)
-		}
-	}
-	return latest
 }
 
 // mayCauseError reports whether fault has begun before the return of failure, and is of a kind that can cause its error.

@@ -77,17 +77,26 @@ func (s *Server) abandonKilledFlushes(ctx context.Context) {
 // abandonIfKilled abandons the request with the id unique if the node has no quorum, and mayAbandon.
 func (s *Server) abandonIfKilled(unique uint64) (isCallerWaiting bool) {
 	thread, opcode, isRunning := s.device.FindCaller(unique)
-	if isRunning && s.operations.fs.CheckHealth() != nil && mayAbandon(thread, opcode) {
-		s.device.Abandon(unique, s.abandoned.add)
-		return false
+	if !isRunning || s.operations.fs.CheckHealth() == nil {
+		return isRunning
 	}
-	return isRunning
+	if opcode == transport.OpFlush { // Other calls can run under a temporary signal mask.
+		procinfo.Host.ForwardFatalSignal(thread)
+	}
+	if !mayAbandon(thread, opcode) {
+		return true
+	}
+	s.device.Abandon(unique, s.abandoned.add)
+	return false
 }
 
 // mayAbandon keeps the FLUSH of a thread that exit_group(2) or execve(2) of its own process has killed, because the
 // process's exit status does not show that its files are unpublished.
 func mayAbandon(thread, opcode uint32) bool {
-	return procinfo.Host.IsKilled(thread) && (opcode != transport.OpFlush || procinfo.Host.HasSignalInExitStatus(thread))
+	if opcode != transport.OpFlush {
+		return procinfo.Host.IsKilled(thread)
+	}
+	return procinfo.Host.IsKilled(thread) && procinfo.Host.HasSignalInExitStatus(thread) || procinfo.Host.IsFatalSignalNext(thread)
 }
 
 // mayOvertakeAbandoned reports whether an abandoned request can be waiting for r, or r does not depend on any.
@@ -103,7 +112,7 @@ func mayOvertakeAbandoned(r transport.Request) bool {
 			return true
 		}
 	case transport.OpFlush:
-		return !procinfo.Host.IsKilled(header.Pid)
+		return !procinfo.Host.IsKilled(header.Pid) && !procinfo.Host.IsFatalSignalNext(header.Pid)
 	case transport.OpRead:
 		return transport.CastPrefix[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -26,9 +28,19 @@ const longOutageDuration = 37 * time.Second
 
 // outputJobPrologue buffers a write to its output, and waits for the end of its input.
 const outputJobPrologue = `
-import os, resource, signal, sys, threading, time
+import os, pathlib, resource, signal, sys, threading, time
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 signal.signal(signal.SIGALRM, lambda *arguments: None)
+def wait_until_blocked_in_close(thread, states):
+    directory = pathlib.Path(f"/proc/self/task/{thread.native_id}")
+    while ((directory / "stat").read_text().rsplit(")", 1)[1].split()[0] not in states
+           or (directory / "syscall").read_text().split()[:2] != [sys.argv[2], hex(descriptor)]):
+        time.sleep(0.01)
+def start_close_thread():
+    thread = threading.Thread(target=os.close, args=(descriptor,))
+    thread.start()
+    wait_until_blocked_in_close(thread, "SD")
+    return thread
 descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
 print(flush=True)
 sys.stdin.readline()
@@ -51,7 +63,7 @@ func startOutputJobs(t *testing.T, statements map[string]string) map[string]outp
 	testfs.SkipWithoutPrograms(t, "python3")
 	jobs := map[string]outputJob{}
 	for path, statement := range statements {
-		command := exec.CommandContext(t.Context(), "python3", "-c", outputJobPrologue+statement, path)
+		command := exec.CommandContext(t.Context(), "python3", "-c", outputJobPrologue+statement, path, fmt.Sprint(unix.SYS_CLOSE))
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
@@ -78,11 +90,12 @@ func TestInterruptedCloseOutlastsALongOutage(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "builtin"})
 	jobs := startOutputJobs(t, map[string]string{
 		cluster.GetMount(0, "dup2"): interruptedRedirection,
-		cluster.GetMount(0, "exit"): "threading.Thread(target=os.close, args=(descriptor,)).start(); time.sleep(0.5); os._exit(0)",
-		// The exit precedes the delivery of a fatal signal, which is pending behind a handled one.
-		cluster.GetMount(0, "handler"): "thread = threading.Thread(target=os.close, args=(descriptor,)); thread.start(); time.sleep(0.5); " +
-			"signal.pthread_kill(thread.ident, signal.SIGALRM); signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); " +
-			"os.kill(os.getpid(), signal.SIGTERM); time.sleep(0.5); os._exit(0)",
+		cluster.GetMount(0, "exit"): "start_close_thread(); os._exit(0)",
+		// The exit precedes the delivery of a fatal signal, which is pending behind a handled one. SIGALRM wakes the thread,
+		// and the kernel delivers SIGTERM at once to a running thread. So SIGTERM follows its uninterruptible wait, in state D.
+		cluster.GetMount(0, "handler"): "thread = start_close_thread(); signal.pthread_kill(thread.ident, signal.SIGALRM); " +
+			"wait_until_blocked_in_close(thread, 'D'); signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]); " +
+			"os.kill(os.getpid(), signal.SIGTERM); time.sleep(10); os._exit(0)",
 	})
 	replica := cluster.GetReplica(0)
 	replica.Pause()
@@ -91,10 +104,7 @@ func TestInterruptedCloseOutlastsALongOutage(t *testing.T) {
 	}
 	time.Sleep(longOutageDuration)
 	for path, job := range jobs {
-		if job.hasExited() { // The SIGTERM of "handler" is fatal if its thread has no pending signal.
-			assert.ErrorContains(t, job.Wait(), "signal: terminated", "job %q has exited before its output could be published", path)
-			delete(jobs, path)
-		}
+		assert.False(t, job.hasExited(), "job %q has exited before its output could be published", path)
 	}
 	replica.Resume()
 	for path, job := range jobs {
@@ -109,14 +119,17 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 	cases := []struct {
 		name, statement string
 		signal          syscall.Signal
-		// isKnownBug means that the kernel only queues the signal, and adds no SIGKILL.
+		// isKnownBug means that the job could still exit without the signal.
 		isKnownBug bool
 	}{
 		{"SIGABRT outside a call", "time.sleep(100)", unix.SIGABRT, false},
-		{"SIGABRT in close", "os.close(descriptor)", unix.SIGABRT, true},
-		{"SIGTERM after a handled signal", interruptedRedirection, unix.SIGTERM, true},
+		{"SIGABRT in close", "os.close(descriptor)", unix.SIGABRT, false},
+		{"SIGABRT in close beside a thread", "threading.Thread(target=time.sleep, args=(100,)).start(); os.close(descriptor)", unix.SIGABRT, false},
+		{"SIGTERM after a handled signal", interruptedRedirection, unix.SIGTERM, false},
 		{"SIGKILL after a handled signal", interruptedRedirection, unix.SIGKILL, false},
 		{"SIGTERM in execve", "os.execvp('sleep', ['sleep', '100'])", unix.SIGTERM, false},
+		{"SIGTERM that all other threads block", "thread = start_close_thread(); signal.pthread_kill(thread.ident, signal.SIGALRM); " +
+			"signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])", unix.SIGTERM, true},
 	}
 	cluster := harness.StartCluster(t, harness.Options{Nodes: len(cases), Replicas: 1})
 	statements := map[string]string{}
@@ -142,6 +155,44 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 			assert.ErrorContains(t, job.Wait(), testCase.signal.String())
 		}
 	}
+}
+
+// The handler of an abandoned FLUSH must not time out during the outage, because it delays the release of its caller's locks.
+func TestAbandonedCloseKeepsItsLocksThroughALongOutage(t *testing.T) {
+	t.Parallel()
+	hookDirectory := t.TempDir()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "builtin", Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	lockCall := testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX}
+	testfs.WriteFile(t, cluster.GetMount(1, "lock"), "")
+	successor := testfs.OpenInProcess(t, cluster.GetMount(1, "lock"), unix.O_RDONLY)
+	testfs.SkipWithoutPrograms(t, "perl")
+	holder := testfs.StartShell(t, cluster.GetMount(0))
+
+	// The hook stalls the publication beyond the outage, so a premature release always overtakes it.
+	nodeDirectory := filepath.Join(hookDirectory, fmt.Sprint(cluster.GetNode(0).PID))
+	hookPath := filepath.Join(testfs.MakeDirectory(t, nodeDirectory), string(hook.BeforeDiskWrite))
+	testfs.WriteFile(t, hookPath, "block")
+	defer os.Remove(hookPath)
+	requestPath := filepath.Join(testfs.MakeDirectory(t, nodeDirectory+".sync"), "request")
+	testfs.WriteFile(t, requestPath, "")
+	harness.WaitUntil(t, "the node has read its hook", func() bool { return unix.Access(requestPath, unix.F_OK) != nil })
+	require.Equal(t, "ready", holder.Execute(`cd "$1"; coproc perl -e '$| = 1; open(L, "<", "lock"); flock(L, 2); open(O, ">", "output");
+		syswrite(O, "data" x 25000); print "ready\n"; close(O)'; head -n 1 <&"${COPROC[0]}"`))
+	harness.WaitUntil(t, "the close has reached the hook", func() bool {
+		return unix.Access(nodeDirectory+"."+string(hook.BeforeDiskWrite)+".reached", unix.F_OK) == nil
+	})
+	successor.Start(lockCall)
+
+	replica := cluster.GetReplica(0)
+	replica.Pause()
+	time.Sleep(validityTimeout)
+	holder.Execute(`kill -9 "$COPROC_PID"; wait`)
+	time.Sleep(longOutageDuration - validityTimeout)
+	replica.Resume()
+	successor.RequireBlocked(5 * time.Second)
+	require.NoError(t, os.Remove(hookPath))
+	require.Zero(t, successor.WaitResult().Errno)
+	testfs.RequireContent(t, cluster.GetMount(1, "output"), strings.Repeat("data", 25000))
 }
 
 // pausableClusterScript runs a cluster, and sends its replica each signal that is named in the FIFO $2.

@@ -57,6 +57,10 @@ func (r *Reader) readThreadFile(thread uint32, name string) (content string, isK
 // readField scans the value after "name:", on any line of a thread's file, with the fmt verb.
 func (r *Reader) readField(thread uint32, file, name, verb string) (value uint64, isKnown bool) {
 	content, _ := r.readThreadFile(thread, file)
+	return parseField(content, name, verb)
+}
+
+func parseField(content, name, verb string) (value uint64, isKnown bool) {
 	_, rest, _ := strings.Cut("\n"+content, "\n"+name+":")
 	_, err := fmt.Sscanf(rest, verb, &value)
 	return value, err == nil

@@ -99,6 +99,59 @@ func TestDeathMarksNoFileThatWasClosedOrSyncedWithoutAWrite(t *testing.T) {
 	}
 }
 
+// Each case starts with a closed file, and ends with the exclusive lock.
+func TestDeathMarksNoFileThatWasOnlyCopiedOrTruncatedByPath(t *testing.T) {
+	t.Parallel()
+	type step func(t *testing.T, fs *vfs.FileSystem, inode uint64)
+	open := func(options vfs.OpenOptions) step {
+		return func(t *testing.T, fs *vfs.FileSystem, inode uint64) { openFile(t, fs, inode, options) }
+	}
+	write := func(isSynchronous bool) step {
+		return func(t *testing.T, fs *vfs.FileSystem, inode uint64) {
+			options := vfs.WriteOptions{IsSynchronous: isSynchronous}
+			require.NoError(t, openFile(t, fs, inode, writeOnly).Write(t.Context(), 0, []byte("x"), options))
+		}
+	}
+	fill := func(t *testing.T, fs *vfs.FileSystem, inode uint64) {
+		_, err := openFile(t, fs, inode, vfs.OpenOptions{}).ReadPages(t.Context(), 0, make([]byte, 4096))
+		require.NoError(t, err)
+	}
+	truncate := func(t *testing.T, fs *vfs.FileSystem, inode uint64) {
+		_, err := fs.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64), Caller: vfs.Caller{PID: 1}})
+		require.NoError(t, err)
+	}
+	for name, testCase := range map[string]struct {
+		steps    []step
+		expected error
+	}{
+		"fill after a synchronous write":      {[]step{write(true), fill}, nil},
+		"fill beside an idle writer":          {[]step{open(writeOnly), fill}, nil},
+		"truncation with read-only pages":     {[]step{fill, truncate}, nil},
+		"truncation beside an idle writer":    {[]step{open(writeOnly), truncate}, nil},
+		"buffered write before a fill":        {[]step{write(false), fill}, vfs.ErrIncompleteFile},
+		"buffered write after a fill":         {[]step{open(writeOnly), fill, write(false)}, vfs.ErrIncompleteFile},
+		"buffered write after a truncation":   {[]step{fill, truncate, write(false)}, vfs.ErrIncompleteFile},
+		"O_RDWR after a fill":                 {[]step{write(true), fill, open(writable)}, vfs.ErrIncompleteFile},
+		"O_RDWR after a fill and truncation":  {[]step{fill, truncate, open(writable)}, vfs.ErrIncompleteFile},
+		"O_TRUNC as a truncation by its path": {[]step{open(vfs.OpenOptions{IsWritable: true, PID: 1}), truncate}, vfs.ErrIncompleteFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				renamer := startNode(t, v, nil)
+				writer, partition := startPartitionableNode(t, v)
+				inode := publishSmallFile(t, writer, "log")
+				for _, runStep := range testCase.steps {
+					runStep(t, writer, inode)
+				}
+				require.NotZero(t, readRecord(t, v, inode).Writer)
+				partition()
+				require.ErrorIs(t, renameLog(t, renamer), testCase.expected)
+			})
+		})
+	}
+}
+
 func TestFenceKeepsAWriteOnlyHandleWhoseFileHasPages(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

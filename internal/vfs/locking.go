@@ -245,7 +245,10 @@ func (s *session) acquireExclusive(ctx context.Context, n *inode, isForAppend bo
 		if n.isContested.Store(t.wasContested()); t.tickets[n] != nil {
 			n.ticketWaits.successor.Store(t.tickets[n].Successor)
 		}
-		record.WriterHasPages = n.isLockingForFill.Load() || n.hasKernelPages()
+		if isForFill := n.isLockingForFill.Load(); n.getMode() != exclusive { // Another call can have taken the lock, and buffered writes.
+			record.WriterHasPages = (isForFill || n.hasKernelPages()) && n.allowsWritableMapping()
+			record.WriterIsClean = isForFill || n.open.countWriters() == 0 // Otherwise a buffered write is likely to follow.
+		}
 		record.Writer, t.keepsMutex = s.ID, true
 		return nil
 	})

@@ -12,23 +12,31 @@ import (
 
 // A store to a mapping sends no request, and munmap and exit wait for none that publishes it. So the published
 // version does not answer for a file whose writer has pages in its kernel. That writer sets meta.Inode.WriterHasPages
-// before its first fill, and a read, stat or seek on another node then recalls its lock.
+// once it has both a page and a handle that allows a writable mapping, and a read, stat or seek on another node then recalls its lock.
 
-// lockForWritablePages returns with the inode's mutex and the exclusive lock held, and WriterHasPages committed.
+// lockForWritablePages returns with the inode's mutex and the exclusive lock held, after commitWriterHasPages.
 func (s *session) lockForWritablePages(ctx context.Context, n *inode) error {
 	n.isLockingForFill.Store(true)
 	defer n.isLockingForFill.Store(false)
 	if err := s.waitForAppends(ctx, n); err != nil {
 		return err
 	}
-	if err := s.lockExclusive(ctx, n, false); err != nil || n.record.Load().WriterHasPages {
+	if err := s.lockExclusive(ctx, n, false); err != nil {
 		return err
 	}
-	err := s.commitWriterState(n, func(record *meta.Inode) { record.WriterHasPages = true })
+	err := s.commitWriterHasPages(n)
 	if err != nil {
 		n.mutex.Unlock()
 	}
 	return err
+}
+
+// commitWriterHasPages requires the inode's mutex and the exclusive lock. It does nothing unless n.allowsWritableMapping.
+func (s *session) commitWriterHasPages(n *inode) error {
+	if n.record.Load().WriterHasPages || !n.allowsWritableMapping() {
+		return nil
+	}
+	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterHasPages = true })
 }
 
 // getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.

@@ -337,13 +337,19 @@ func (o *openState) hasIntactWriter() bool {
 	return slices.ContainsFunc(o.handles, func(h *Handle) bool { return h.options.IsWritable && h.getFailure() == nil })
 }
 
-// dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied.
+// dropReadOnlyPages runs when a file is opened for writing, after which its pages can be dirtied. Under the exclusive lock
+// it keeps them, and calls commitWriterHasPages. The handle is registered, so each later fill sees it.
 func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
-	if n.getMode() != shared && !n.hasPageLock() {
+	hasPageLock, mode := n.hasPageLock(), n.getMode() // setMode changes them in the opposite order.
+	mayLackFlag := mode == exclusive && n.kernel.size.hasRequestedFill.Load() && !n.record.Load().WriterHasPages && n.allowsWritableMapping()
+	if !mayLackFlag && mode != shared && !hasPageLock {
 		return nil
 	}
 	if err := s.lockInode(ctx, n); err != nil {
 		return err
+	} else if n.getMode() == exclusive && n.hasKernelPages() {
+		defer n.mutex.Unlock()
+		return s.commitWriterHasPages(n)
 	}
 	hasReadOnlyPages := (n.getMode() == shared || n.hasPageLock()) && n.hasKernelPages()
 	n.mutex.Unlock()

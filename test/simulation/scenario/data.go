@@ -170,7 +170,6 @@ func (c *client) saveWrites(f *openFile, writes []*model.FileOperation) outcome 
 
 func (c *client) truncateFile(f *openFile, previous *model.FileOperation) *model.FileOperation {
 	operation := &model.FileOperation{Kind: model.Truncate, Offset: c.drawOffset(), Previous: previous}
-	c.addWriter(f.inode, f.origin, false) // A truncation by path needs no writable handle.
 	c.callFile(f, operation, func(ctx context.Context) error {
 		_, err := f.fs.SetAttributes(ctx, f.inode, vfs.AttributeChange{Size: &operation.Offset})
 		return err

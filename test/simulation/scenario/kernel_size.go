@@ -46,7 +46,6 @@ func (c *client) watchKernelSize() {
 			continue
 		}
 		from, resize := writer.getOrigin(), &model.FileOperation{Kind: model.Truncate, Offset: size}
-		c.addWriter(inode, from, false)
 		resize.Call = c.advanceTime()
 		_, err := writer.fs.SetAttributes(context.Background(), inode, vfs.AttributeChange{Size: &size})
 		resize.Return = c.advanceTime()

@@ -9,7 +9,7 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/model"
 )
 
-// fileWriters holds the origins of the writable handles and truncations of one file.
+// fileWriters holds the origins of the writable handles of one file.
 type fileWriters struct {
 	origins []origin
 	// hasCreator is false if the create failed and yet took effect.

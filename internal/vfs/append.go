@@ -79,7 +79,7 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) erro
 	a := &n.appends
 	if err := s.WaitUntilValid(ctx); err != nil {
 		return err
-	} else if err := s.lockRegisteredAppends(ctx, n); err != nil {
+	} else if err := s.lockRegisteredAppends(ctx, h); err != nil {
 		return err
 	}
 	if s.Lifetime.Err() != nil || h.getFailure() != nil {

@@ -18,6 +18,8 @@ func (s *session) shrinkSharedAppend(ctx context.Context, n *inode, change Attri
 	}
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return err
+	} else if err := s.commitKeyForSharedChange(ctx, n, &kv.Operation{}); err != nil {
+		return err
 	}
 	err := s.transact(ctx, func(t *transaction) error {
 		t.ticketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive } // A page fill has ended shared append mode.

@@ -22,12 +22,12 @@ const (
 	renewalsPerWait = 2
 )
 
-// lockRegisteredAppends returns with appends.mutex held, once the session's appender key exists.
-func (s *session) lockRegisteredAppends(ctx context.Context, n *inode) error {
-	a := &n.appends
-	for a.mutex.Lock(); a.registeredSession.Load() != s; a.mutex.Lock() {
+// lockRegisteredAppends returns with appends.mutex held, once the session's appender key and meta.ClassOpenWriter key exist.
+func (s *session) lockRegisteredAppends(ctx context.Context, h *Handle) error {
+	a := &h.inode.appends
+	for a.mutex.Lock(); a.registeredSession.Load() != s || h.appenderSession.Load() != s; a.mutex.Lock() {
 		a.mutex.Unlock()
-		if err := s.registerAppender(ctx, n); err != nil {
+		if err := s.registerAppender(ctx, h); err != nil {
 			return err
 		}
 	}
@@ -35,22 +35,33 @@ func (s *session) lockRegisteredAppends(ctx context.Context, n *inode) error {
 	return nil
 }
 
-func (s *session) registerAppender(ctx context.Context, n *inode) error {
-	a := &n.appends
-	if err := a.publishing.Lock(ctx); err != nil {
+// registerAppender commits the missing keys together.
+func (s *session) registerAppender(ctx context.Context, h *Handle) (err error) {
+	n, a := h.inode, &h.inode.appends
+	var operation kv.Operation
+	isMissing := a.registeredSession.Load() != s
+	if isMissing {
+		if err := a.publishing.Lock(ctx); err != nil {
+			return err
+		}
+		defer a.publishing.Unlock()
+		a.isActive.Store(true)
+		if isMissing = a.registeredSession.Load() != s; isMissing {
+			operation.Put(meta.ClassAppender.Key(n.number, s.ID), nil)
+		}
+	}
+	if h.appenderSession.Load() != s {
+		err = s.commitKeyForSharedChange(ctx, n, &operation)
+	} else if isMissing {
+		_, err = s.Committer.Commit(&operation)
+	}
+	if err != nil {
 		return err
 	}
-	defer a.publishing.Unlock()
-	if a.isActive.Store(true); a.registeredSession.Load() == s {
-		return nil
-	}
-	var operation kv.Operation
-	operation.Put(meta.ClassAppender.Key(n.number, s.ID), nil)
-	_, err := s.Committer.Commit(&operation)
-	if err == nil {
+	if h.appenderSession.Store(s); isMissing {
 		a.registeredSession.Store(s)
 	}
-	return err
+	return nil
 }
 
 // maintainAppender publishes the appends and stores the outcome. It then renews or deletes the appender key, if any.

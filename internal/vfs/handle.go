@@ -35,6 +35,8 @@ type Handle struct {
 	// lastWriter is the WriteOptions.Owner of the last write, or 0.
 	lastWriter                    atomic.Uint64
 	isFlushedByOpener, isReleased atomic.Bool
+	// appenderSession has a meta.ClassOpenWriter key for the handle's shared appends, until Close.
+	appenderSession atomic.Pointer[session]
 	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
 	hasEmptiedFile bool
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.

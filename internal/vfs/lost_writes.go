@@ -105,7 +105,7 @@ func (s *session) admitBufferedWrite(n *inode) error {
 
 // markWriterClean follows a Sync or Flush, which may have had no write to publish. It keeps the lock, because a shell's
 // redirection causes a Flush before the first write.
-// It fails only with ctx, because the changes are saved. After another failure, a crash marks the file.
+// It fails if the store refuses the commit, because a crash or stop then marks the file. After a fence, noteLostLock applies.
 func (s *session) markWriterClean(ctx context.Context, n *inode) error {
 	isDue := func() bool {
 		record := n.record.Load()
@@ -119,8 +119,10 @@ func (s *session) markWriterClean(ctx context.Context, n *inode) error {
 			return nil
 		}
 		defer n.mutex.Unlock()
-		if isDue() {
-			_ = s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true })
+		if !isDue() {
+			return nil
+		} else if err := s.commitWriterState(n, func(record *meta.Inode) { record.WriterIsClean = true }); !errors.Is(err, kv.ErrFenced) {
+			return err
 		}
 		return nil
 	})

@@ -9,10 +9,12 @@ import (
 )
 
 // The exclusive lock tells a snapshot or backup that a file is being written. If that lock ends before the last close,
-// a meta.ClassOpenWriter key takes over that role in the same commit. Only the kernel's RELEASE proves the last close.
+// a meta.ClassOpenWriter key takes over that role in the same commit. In shared append mode, the key precedes the change.
+// Only the kernel's RELEASE proves the last close.
 // To save the key's deletion, noteFlush makes one exception, which a maintenance pass corrects if the handle stays open.
 
-// noteFlush clears isUnflushed, and reports that, only at the first Flush by the opening process, unless another process wrote last.
+// noteFlush clears isUnflushed, and reports that, only at the first Flush by the opening process, unless another process wrote last
+// or the handle has made a shared append.
 // A child's exit is no such Flush. Nor is any after a shell has moved the descriptor with dup2(2) and close(2), as for "> out".
 // A shell omits those calls if open(2) returns the requested descriptor, as it usually does for "exec 3> out".
 func (h *Handle) noteFlush(owner uint64, hasThread func(thread uint32) bool) (endsChanges bool) {
@@ -20,7 +22,7 @@ func (h *Handle) noteFlush(owner uint64, hasThread func(thread uint32) bool) (en
 		return false
 	}
 	writer := h.lastWriter.Load()
-	return (writer == owner || writer == 0) && h.isUnflushed.Swap(false)
+	return (writer == owner || writer == 0) && h.appenderSession.Load() == nil && h.isUnflushed.Swap(false)
 }
 
 // NoteRelease announces Close, which later requests can overtake. It does not block.
@@ -68,20 +70,31 @@ func (s *session) keepOpenWriterKey(n *inode) {
 	} else if n.open.countWriters() == 0 || !isDue() {
 		return
 	}
-	s.runInBackground(n, &n.open.isWritingWriterKey, func() {
-		if s.lockInode(s.Lifetime, n) != nil {
-			return
-		}
-		defer n.mutex.Unlock()
-		var operation kv.Operation
-		if !s.planOpenWriterKey(n, &operation, isDue) {
-			return
-		} else if revision, err := s.Committer.Commit(&operation); err == nil {
-			n.open.writerKeyRevision = revision
-		} else {
-			n.open.writerKeySession.Store(nil)
-		}
-	})
+	s.runInBackground(n, &n.open.isWritingWriterKey, func() { _ = s.commitOpenWriterKey(s.Lifetime, n, &kv.Operation{}, isDue) })
+}
+
+// commitOpenWriterKey commits operation, which may be empty, after planOpenWriterKey.
+func (s *session) commitOpenWriterKey(ctx context.Context, n *inode, operation *kv.Operation, isDue func() bool) error {
+	if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	addsKey := s.planOpenWriterKey(n, operation, isDue)
+	if operation.GetWidth() == 0 {
+		return nil
+	}
+	revision, err := s.Committer.Commit(operation)
+	if addsKey && err == nil {
+		n.open.writerKeyRevision = revision
+	} else if addsKey {
+		n.open.writerKeySession.Store(nil)
+	}
+	return err
+}
+
+// commitKeyForSharedChange precedes a change in shared append mode, which takes no exclusive lock.
+func (s *session) commitKeyForSharedChange(ctx context.Context, n *inode, operation *kv.Operation) error {
+	return s.commitOpenWriterKey(ctx, n, operation, func() bool { return n.open.hasOutputHandle(nil) })
 }
 
 // planOpenWriterKey reports whether it has added the key to operation, which it does if isDue. The caller
@@ -103,13 +116,19 @@ func (s *session) publishBeforeNewName(ctx context.Context, n *inode) error {
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return err
 	}
-	if n.open.writerKeySession.Load() != s && n.open.removingWriterKey.TryLock() {
-		n.open.removingWriterKey.Unlock()
-		return nil
-	} else if n.open.hasOutputHandle(nil) {
+	if !s.mayHaveOpenWriterKey(n) || n.open.hasOutputHandle(nil) {
 		return nil
 	}
 	return s.removeOpenWriterKeyDetached(ctx, n, nil)
+}
+
+// mayHaveOpenWriterKey also reports true during the key's deletion.
+func (s *session) mayHaveOpenWriterKey(n *inode) bool {
+	if n.open.writerKeySession.Load() == s || !n.open.removingWriterKey.TryLock() {
+		return true
+	}
+	n.open.removingWriterKey.Unlock()
+	return false
 }
 
 // removeOpenWriterKeyDetached is removeOpenWriterKey, except that it returns when ctx ends.
@@ -137,7 +156,12 @@ func (n *inode) removeOpenWriterKey(flushed *Handle) {
 	var operation kv.Operation
 	operation.RequireRevision(key, revision) // A later release may have written it again.
 	operation.Delete(key)
-	if _, err := s.Committer.Commit(operation.Clone()); errors.Is(err, kv.ErrStoreFull) {
+	if _, err := s.Committer.Commit(operation.Clone()); !errors.Is(err, kv.ErrStoreFull) {
+		return
+	}
+	// A full store refuses only transactions with a put, such as that of the committer's sequence key.
+	operation.RequirePresent(meta.ClassAlive.Key(s.ID))
+	if _, err := s.Client.Apply(s.Lifetime, &operation); errors.Is(err, kv.ErrStoreFull) {
 		s.Committer.DeferRelease(&operation)
 	}
 }

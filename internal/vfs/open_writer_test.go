@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -135,4 +136,83 @@ func TestUnwrittenOutputStaysRecordedAsOpenAfterItsLockIsIdle(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSharedChangeHasTheOpenWriterKeyUntilClose(t *testing.T) {
+	t.Parallel()
+	for name, changeFile := range map[string]func(*testing.T, *vfs.FileSystem, *vfs.Handle){
+		"append and flush": func(t *testing.T, _ *vfs.FileSystem, handle *vfs.Handle) {
+			require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{IsAppend: true, Owner: openerOwner}))
+			flushAsOwner(t, handle, openerOwner)
+		},
+		"truncation": func(t *testing.T, fs *vfs.FileSystem, handle *vfs.Handle) {
+			inode, _ := handle.Identify()
+			_, err := fs.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64(1)), Handle: handle})
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v := memvolume.Format(t, 8)
+				creator, fs := startNode(t, v, nil), startNode(t, v, nil)
+				first, inode := bufferSharedAppend(t, v, creator, fs)
+				first.Close()
+				otherKeyCount := v.CountKeys(meta.ClassOpenWriter)
+				handle := openFile(t, fs, inode, writeOnly)
+				changeFile(t, fs, handle)
+				require.Equal(t, otherKeyCount+1, v.CountKeys(meta.ClassOpenWriter))
+				handle.Close()
+				require.Equal(t, otherKeyCount, v.CountKeys(meta.ClassOpenWriter))
+			})
+		})
+	}
+}
+
+func TestCloseDeletesTheOpenWriterKeyFromAFullStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		handle, _ := createFile(t, startNode(t, v, nil), "output")
+		writeAsOwner(t, handle, childOwner)
+		flushAsOwner(t, handle, childOwner)
+		v.Store.SetFull(true)
+		defer v.Store.SetFull(false)
+		handle.Close()
+		require.Zero(t, v.CountKeys(meta.ClassOpenWriter))
+	})
+}
+
+func TestStopDeletesOnlyTheOpenWriterKeyOfAReleasedHandle(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs, err := vfs.Start(t.Context(), vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+		require.NoError(t, err)
+		released, _ := createFile(t, fs, "released")
+		open, openInode := createFile(t, fs, "open")
+		for _, handle := range []*vfs.Handle{released, open} {
+			writeAsOwner(t, handle, childOwner)
+			flushAsOwner(t, handle, childOwner)
+		}
+		released.NoteRelease()
+		require.NoError(t, fs.Close(t.Context()))
+		keys, err := v.Client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
+		require.NoError(t, err)
+		require.Len(t, keys.Results[0].Pairs, 1)
+		require.Equal(t, openInode, meta.GetKeyNumber(keys.Results[0].Pairs[0].Key, 0))
+	})
+}
+
+func TestFlushFailsIfAFullStoreKeepsTheWriterUnclean(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		handle, inode := createFile(t, startNode(t, v, nil), "empty")
+		v.Store.SetFull(true)
+		err := handle.Flush(t.Context(), 0)
+		v.Store.SetFull(false)
+		require.ErrorIs(t, err, kv.ErrStoreFull)
+		require.NoError(t, handle.Flush(t.Context(), 0))
+		require.True(t, readRecord(t, v, inode).WriterIsClean)
+	})
 }

@@ -188,16 +188,19 @@ func (s *session) maintainInodes(ctx context.Context) error {
 
 // publishAll publishes every buffer and dirty page before a clean leave. It releases the exclusive locks, which
 // would otherwise mark their files with meta.PossibleLoss, and drops the pages that the dead mount would keep serving.
+// It also deletes the meta.ClassOpenWriter keys of released handles, which a restore would turn into marks.
 func (s *session) publishAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
-		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.hasKernelPages() || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s {
+		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.hasKernelPages() || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s ||
+			s.mayHaveOpenWriterKey(n) {
 			group.Go(func() error {
 				err := s.sync(ctx, n, n.dropLockIf(true))
 				_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.
 				n.appends.isActive.Store(false)
 				s.maintainAppender(ctx, n)
+				n.removeOpenWriterKey(nil)
 				return err
 			})
 		}

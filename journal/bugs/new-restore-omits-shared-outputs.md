@@ -13,8 +13,10 @@
   and one lookup in `/proc` if another thread closes. If that lookup fails, as after the opening thread's exit, they take four.
   A snapshot between such an output's last close and that commit marks a complete file, as it already did for a file that was synced and then closed.
 - **Rejected:** to let each FLUSH by the opener count misses nested redirections. A search of `/proc` for other descriptors misses hidden callers and descriptors in a socket, and would slow every close.
-- **Open:** after a write, the opener's first close may be that of a duplicate. The key then follows within two maintenance passes, as it does for shared appends, which have no lock.
+- **Open:** after a write, the opener's first close may be that of a duplicate. The key then follows within two maintenance passes.
   `TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate` is expected to fail.
 - **Why no rule is exact:** FLUSH has no count of descriptors, and the kernel sends RELEASE only after the reply to the last FLUSH. When `close` returns, the node has thus seen
   the same requests for a duplicate as for the last descriptor, and a backup of that moment has the same keys. It marks both files or neither. To mark both
   adds a key and its deletion to every file.
+- **Attempt:** without the exception, each FLUSH leaves the key. A small file then takes 4 store requests instead of 3, and 15.9 key writes instead of 12.9. That exceeds the limits of
+  `TestCreateCloseAndRenameTakeOneStoreRequestEach` and `TestKeyWritesAndComparesOfASmallFile`, and exposes every file to `open-restore-marks-closed-output.md`.

@@ -1,4 +1,4 @@
-# A clean stop at etcd's quota marks closed files (open)
+# A clean stop at etcd's quota marked closed files (partly open)
 
 - **Found by:** an independent test of closes at etcd's quota.
 - **How it showed:** 24 writers created, wrote, closed and renamed files until the quota. For 1 to 8 files whose `close` had succeeded, `fsync` of a read-only descriptor on another node gave `ENOSPC`.
@@ -11,11 +11,11 @@
 | Up to 70,000 bytes, from there too | By the restore | 4 of 4 | 4 of 4 before that change. 0.4.0 was not run | Probably the exclusive lock, which stays until RELEASE |
 | Empty, from a visible caller | Also without a restore | 4 of 4 | 4 of 4 on 0.4.0 | `markWriterClean` discards the error of its commit, so `close` succeeds while the record has an unclean writer |
 
-**No fix was tried**, because no time was left to test one independently. The change behind the first row stays: without it, a restore silently omits the mark of a half-written file. These could be tried:
-
-- Return the error of `markWriterClean`, so that `close` gives `ENOSPC` and the third row's mark is correct.
-- Let a stop wait for its refused releases, as it does for buffered writes. It would then last until the quota is raised.
-- Send releases in transactions that only delete keys, since etcd's quota refuses only those with a put.
-
-**Test:** `TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile` is expected to fail, on real processes. It closes an empty file and a redirected output, whose `v` key also stays until RELEASE.
-It showed both marks in 24 of 24 runs. It has no hidden caller, and does not check the `fsync`.
+- **Fix:** a refused deletion of the `v` key is repeated in a transaction without a put, which etcd accepts at its quota. A stop deletes the keys of released handles, and waits
+  for running deletions. `close` and `fsync` return the error of `markWriterClean`, so the third row's file gets `ENOSPC` before its mark.
+- **Tests:** `TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile`, on real processes without a hidden caller; `TestCloseDeletesTheOpenWriterKeyFromAFullStore`,
+  `TestStopDeletesOnlyTheOpenWriterKeyOfAReleasedHandle` and `TestFlushFailsIfAFullStoreKeepsTheWriterUnclean`.
+- **Open:** a file that still has the exclusive lock at its RELEASE, as after an `fsync`, needs a put to end it. The restore of a snapshot from before the next mount marks that file,
+  as in 0.4.0. The live volume does not. `TestRestoreMarksNoSyncedFileThatWasClosedAtTheQuotaOfEtcd` is expected to fail.
+- **Rejected:** to ignore the clean locks of a stopped node would omit the marks of files that were still open, whose `v` keys etcd refuses too.
+  To end the lock in FLUSH would fail the `close` of a synced file. A stop that waits for its releases would last until the quota is raised.

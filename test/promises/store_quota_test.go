@@ -38,34 +38,73 @@ func raiseEtcdQuota(t *testing.T, cluster *harness.Cluster) *harness.Process {
 	return replica
 }
 
-func TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: "etcd", Env: []string{"LEASEFS_ETCD_QUOTA=1MiB"}})
-	shell := testfs.StartShell(t, cluster.GetMount(0, "redirected"))
-	shellOutput := shell.Execute(`exec 3> "$1"; env printf complete >&3`)
-	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "empty"), unix.O_CREAT|unix.O_WRONLY)
-	var fillErr error
-	for index := 0; fillErr == nil; index++ {
-		fillErr = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
+// startSmallEtcd returns a cluster for fillEtcd.
+func startSmallEtcd(t *testing.T) *harness.Cluster {
+	return harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: "etcd", Env: []string{"LEASEFS_ETCD_QUOTA=1MiB"}})
+}
+
+func fillEtcd(t *testing.T, cluster *harness.Cluster) {
+	var err error
+	for index := 0; err == nil; index++ {
+		err = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
 	}
-	closeErrno := writer.Run(closeCall).Errno
-	shellOutput += shell.Execute("exec 3>&-")
-	if !errors.Is(fillErr, unix.ENOSPC) || closeErrno != 0 || shellOutput != "" { // A stall of etcd can end the node's lease.
-		t.Skipf("no successful close at the quota: %v, errno %d from close, shell output %q", fillErr, closeErrno, shellOutput)
+	if !errors.Is(err, unix.ENOSPC) {
+		t.Skipf("a stall of etcd has ended the node's lease: %v", err)
 	}
+}
+
+// stopAndListLosses stops the node at the quota, and returns listLossCauses before and after the restore of a snapshot of that state.
+func stopAndListLosses(t *testing.T, cluster *harness.Cluster) (liveCauses, restoredCauses map[string]string) {
+	require.NoError(t, unix.Statfs(cluster.GetMount(0), &unix.Statfs_t{})) // The request follows each queued RELEASE.
 	cluster.GetNode(0).Terminate()
 	replica := raiseEtcdQuota(t, cluster)
 	waitUntilNoNodeIsAlive(t, cluster)
 	cluster.Run("snapshot", "create", "stopped").RequireSuccess(t)
 	replica.Terminate()
 	cluster.Up(raisedQuotaSetting)
-	knownbug.ExpectIntermittentFailure(t, os.Rename(cluster.GetMount(0, "empty"), cluster.GetMount(0, "published")))
+	liveCauses = listLossCauses(t, cluster)
 	cluster.GetNode(0).Terminate()
 	waitUntilNoNodeIsAlive(t, cluster)
 	cluster.Run("snapshot", "restore", "stopped").RequireSuccess(t)
+	return liveCauses, listLossCauses(t, cluster)
+}
+
+func TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallEtcd(t)
+	shell := testfs.StartShell(t, cluster.GetMount(0, "redirected"))
+	shellOutput := shell.Execute(`exec 3> "$1"; env printf complete >&3`)
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "empty"), unix.O_CREAT|unix.O_WRONLY)
+	fillEtcd(t, cluster)
+	closeErrno := writer.Run(closeCall).Errno
+	if shellOutput += shell.Execute("exec 3>&-"); shellOutput != "" || closeErrno == unix.EIO {
+		t.Skipf("a stall of etcd has ended the node's lease: errno %d from close, shell output %q", closeErrno, shellOutput)
+	}
+	liveCauses, restoredCauses := stopAndListLosses(t, cluster)
+	if closeErrno != 0 { // The close succeeds if the lock has become idle before the quota.
+		require.Equal(t, unix.ENOSPC, closeErrno)
+		delete(liveCauses, "/empty")
+		delete(restoredCauses, "/empty")
+	}
+	require.Empty(t, liveCauses)
+	require.Empty(t, restoredCauses)
+}
+
+// The fsync keeps the exclusive lock, whose release needs a put.
+func TestRestoreMarksNoSyncedFileThatWasClosedAtTheQuotaOfEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallEtcd(t)
+	writer := startBufferedWriter(t, cluster.GetMount(0, "synced"))
+	writer.Require(fsyncCall)
+	fillEtcd(t, cluster)
+	if errno := writer.Run(closeCall).Errno; errno != 0 {
+		t.Skipf("a stall of etcd has ended the node's lease: errno %d from close", errno)
+	}
+	liveCauses, restoredCauses := stopAndListLosses(t, cluster)
+	require.Empty(t, liveCauses)
 	var violation error
-	if causes := listLossCauses(t, cluster); len(causes) > 0 {
-		violation = fmt.Errorf("lost-writes lists closed files after the restore: %v", causes)
+	if len(restoredCauses) > 0 {
+		violation = fmt.Errorf("lost-writes lists a closed file after the restore: %v", restoredCauses)
 	}
 	knownbug.ExpectIntermittentFailure(t, violation)
 }

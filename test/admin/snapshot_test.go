@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -121,7 +122,7 @@ func TestSnapshotUnderLoadIsOneInstant(t *testing.T) {
 		writeFile(t, paths[0], nil)
 		var fileCount atomic.Int64
 		var isStopped atomic.Bool
-		var load errgroup.Group
+		load, loadContext := errgroup.WithContext(t.Context())
 		for _, step := range []func(int) error{
 			func(index int) error { return os.Rename(paths[index%2], paths[1-index%2]) },
 			func(index int) error {
@@ -139,7 +140,8 @@ func TestSnapshotUnderLoadIsOneInstant(t *testing.T) {
 		defer isStopped.Store(true)
 		minFileCounts := map[string]int{}
 		for index := range int64(4) {
-			harness.WaitUntil(t, "more files", func() bool { return fileCount.Load() > 200*index })
+			harness.WaitUntil(t, "more files", func() bool { return fileCount.Load() > 200*index || loadContext.Err() != nil })
+			require.NoError(t, context.Cause(loadContext))
 			minFileCounts[fmt.Sprint(index)] = int(fileCount.Load())
 			cluster.Run("snapshot", "create", fmt.Sprint(index)).RequireSuccess(t)
 		}

@@ -101,12 +101,12 @@ func (d *Device) LabelStripes(volume uuid.UUID, volumeBytes int64) error {
 	return d.remote.WriteLabels(volume, volumeBytes)
 }
 
-// AddMissingStripeLabels is LabelStripes for a member of a volume that was formatted without labels.
-func (d *Device) AddMissingStripeLabels(volume uuid.UUID, volumeBytes int64) error {
+// AddMissingStripeLabels is LabelStripes for a member of a volume that was formatted without labels. It writes only through write.
+func (d *Device) AddMissingStripeLabels(volume uuid.UUID, volumeBytes int64, write func(offset int64, segments [][]byte) error) error {
 	if !d.IsRemote() {
 		return nil
 	}
-	err := d.remote.WriteMissingLabels(volume, volumeBytes)
+	err := d.remote.WriteMissingLabels(volume, volumeBytes, write)
 	if errors.Is(err, nbdclient.ErrNoLabelRow) {
 		slog.Warn("exchanged stripes cannot be detected", "disk", d.path, "error", err)
 		return nil

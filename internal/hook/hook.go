@@ -29,6 +29,7 @@ const (
 	BeforeFence          Name = "before-fence"
 	AfterFence           Name = "after-fence"
 	BeforeFenceRecord    Name = "before-fence-record"
+	BeforeStripeLabels   Name = "before-stripe-labels"
 )
 
 // Faults. DiskDelay and ClockOffset hold a duration such as "50ms" or "-1h".

@@ -5,11 +5,13 @@ import (
 	"fmt"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// SetDiskBytes sets DiskBytes and ReadDiskBytes for a member of volume that uses device.
+// SetDiskBytes sets DiskBytes and ReadDiskBytes for a member of volume that uses device. It makes each join add missing stripe labels.
 func (c *Config) SetDiskBytes(device *disk.Device, volume meta.Volume) (err error) {
+	c.addStripeLabels = func(writer fence.Writer) error { return volume.AddMissingStripeLabels(device, writer) }
 	if device.IsBlockDevice() || device.LacksStripeLabels() {
 		c.ReadDiskBytes = func() (int64, error) { return volume.GetReachableBytes(device) }
 	}

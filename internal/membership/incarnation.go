@@ -44,6 +44,9 @@ type Config struct {
 	AssumesFenced bool
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
+
+	// addStripeLabels is nil without SetDiskBytes.
+	addStripeLabels func(fence.Writer) error
 }
 
 // Incarnation is one membership of a node, from its join until it is fenced or leaves.

@@ -90,6 +90,11 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := incarnation.checkNewPeers(ctx, peers); err != nil {
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
+	if config.addStripeLabels != nil {
+		if err := config.addStripeLabels(incarnation.Writer); err != nil {
+			return nil, errors.Join(err, incarnation.Close(ctx))
+		}
+	}
 	slog.Info("joined the volume", "node", config.NodeName, "incarnation", id)
 	return incarnation, nil
 }

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/hook"
 )
 
 // MayHaveBeenLarger reports whether a backup of v may span more of device than v does. That requires a restore of the
@@ -18,8 +20,8 @@ func (v Volume) MayHaveBeenLarger(device *disk.Device) (bool, error) {
 }
 
 // AddMissingStripeLabels labels the stripes of device after the end of v, unless a backup may refer to the blocks that this
-// overwrites and shifts. The caller must be a member that reports GetReachableBytes, so that the volume cannot grow meanwhile.
-func (v Volume) AddMissingStripeLabels(device *disk.Device) error {
+// overwrites and shifts. writer must be that of a member that reports GetReachableBytes, so that the volume cannot grow until it is fenced.
+func (v Volume) AddMissingStripeLabels(device *disk.Device, writer fence.Writer) error {
 	if !device.LacksStripeLabels() {
 		return nil
 	}
@@ -30,7 +32,8 @@ func (v Volume) AddMissingStripeLabels(device *disk.Device) error {
 			"error", "labels could overwrite the data of a backup in which the volume is larger: unmount all nodes, and run leasefs grow")
 		return nil
 	}
-	return device.AddMissingStripeLabels(v.UUID, v.GetDiskBytes())
+	hook.Pause(hook.BeforeStripeLabels)
+	return device.AddMissingStripeLabels(v.UUID, v.GetDiskBytes(), writer.Write)
 }
 
 // GetReachableBytes returns the size up to which v may grow while a member uses device. Without stripe labels that is the

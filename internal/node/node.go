@@ -125,9 +125,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := volume.AddMissingStripeLabels(device); err != nil {
-		return errors.Join(err, leaveVolume(fs))
-	}
 	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
 		return errors.Join(err, leaveVolume(fs))
 	}

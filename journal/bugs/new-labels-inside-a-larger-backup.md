@@ -9,6 +9,6 @@
 - **Rejected:** labels in the last row of the stripes, because a later backup can end in that row. A refusal of the mount, because the volume is intact.
 - **Test:** `TestLabelsPreserveBlocksOfALargerBackup`. The original script finds 0 of 100 files unreadable.
 - **Changed test:** `TestUnlabeledStripesAreLabeledAndGrow` grows both while the labeling node is mounted and after it has unmounted.
-- **Open, from reading only:** a node pauses between its join and its label write, is fenced, the stripes are enlarged without a server restart, and the volume grows. The node then has an outdated end of the volume. No run has shown it.
+- **Related:** [a fenced node's labels](new-fenced-node-labels-a-grown-volume.md).
 - **Cost:** such a volume has no check for exchanged stripes until it has labels, and grows only without members. If its areas are no larger than a row, it never gets labels.
   `grow` waits 5 s before it refuses a size that an NBD node cannot reach.

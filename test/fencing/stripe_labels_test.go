@@ -3,12 +3,15 @@ package fencing
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -156,8 +159,57 @@ func TestLabelsPreserveBlocksOfALargerBackup(t *testing.T) {
 	}
 }
 
-func TestReconnectDoesNotReachAFutureLabelRow(t *testing.T) {
+// The node has found no room for another area, so it labels. After the enlargement there is room, so grow needs no labels.
+func TestFencedNodeWritesNoLabelsIntoAGrownVolume(t *testing.T) {
 	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 2)
+	paths := volume.listDiskPaths()
+	resizeStripes := func(size int64) {
+		for _, path := range paths {
+			require.NoError(t, os.Truncate(path, size))
+		}
+	}
+	// This size gives areas of 1 MiB, so that a label row fits into the remainder after the last area.
+	const formatStripeBytes, grownStripeBytes = 1<<30 + nbdclient.StripeUnit, 1<<30 + 2<<20
+	resizeStripes(formatStripeBytes)
+	volume.run("format", "--force").RequireSuccess(t)
+	testfs.Overwrite(t, paths[0], disk.BlockSize, make([]byte, disk.BlockSize))
+	volume.run(append([]string{"recover"}, volume.listFenceFlags()...)...).RequireSuccess(t)
+
+	hookDirectory := t.TempDir()
+	hookPath := hookDirectory + "/all/" + string(hook.BeforeStripeLabels)
+	require.NoError(t, os.Mkdir(hookDirectory+"/all", 0o700))
+	testfs.WriteFile(t, hookPath, "block")
+	node := harness.StartProcess(t, []string{"LEASEFS_HOOK_DIR=" + hookDirectory},
+		slices.Concat([]string{"mount", harness.CreateDirectory(t)}, volume.listNodeFlags("a"))...)
+	waitForFile(t, fmt.Sprintf("%s/%d.%s.reached", hookDirectory, node.PID, hook.BeforeStripeLabels))
+	node.Pause()
+	volume.run(append([]string{"fence", "a"}, volume.listFenceFlags()...)...).RequireSuccess(t)
+	resizeStripes(grownStripeBytes)
+	volume.run("grow").RequireSuccess(t)
+	require.Zero(t, volume.runAgent("on", "admin"))
+	content := testfs.GenerateBytes(4, 5<<20)
+	contentOffset := int64(2*grownStripeBytes - len(content))
+	device := openDisk(t, volume.getDiskURL("admin"))
+	require.NoError(t, device.WriteAt(content, contentOffset))
+
+	node.Resume()
+	waitForLogText(t, node, "failing pending calls", 1)
+	// An attempt to join again switches the node on. None can start before the first join has returned.
+	if strings.Contains(node.ReadLog(), "joined the volume") {
+		waitForLogText(t, node, "cannot join the volume again", 1)
+	}
+	require.NoError(t, os.Remove(hookPath))
+	harness.WaitUntil(t, "the node serves or has exited", func() bool { return !node.IsAlive() || strings.Contains(node.ReadLog(), "msg=serving") })
+	actual := disk.AllocateAligned(len(content))
+	require.NoError(t, device.ReadAt(actual, contentOffset))
+	testfs.RequireBytes(t, content, actual, "the blocks that grow has added")
+	require.True(t, openDisk(t, volume.getDiskURL("b")).LacksStripeLabels())
+	require.Contains(t, node.ReadLog(), "disk access is fenced")
+}
+
+// It is not parallel, because a child that another test forks keeps the claim on the export until its execve.
+func TestReconnectDoesNotReachAFutureLabelRow(t *testing.T) {
 	volume := createNBDSite(t).createVolume("volume", 2)
 	paths := volume.listDiskPaths()
 	testfs.Overwrite(t, paths[0], disk.BlockSize, make([]byte, disk.BlockSize))

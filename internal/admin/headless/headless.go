@@ -58,9 +58,6 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 	if err != nil {
 		return errors.Join(err, n.method.Close())
 	}
-	if err := volume.AddMissingStripeLabels(device); err != nil {
-		return errors.Join(err, n.Leave())
-	}
 	return nil
 }
 

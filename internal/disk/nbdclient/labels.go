@@ -38,11 +38,14 @@ func readLabel(stripe *connection, offset int64) (stored label, err error) {
 	return stored, err
 }
 
-func writeLabel(stripe *connection, offset int64, stored label) error {
+// blockWriter durably writes block at an offset of one stripe.
+type blockWriter func(stripeIndex int, offset int64, block []byte) error
+
+func writeLabel(write blockWriter, stripeIndex int, offset int64, stored label) error {
 	block := make([]byte, labelBlockBytes)
 	_, err := binary.Encode(block, binary.LittleEndian, stored)
 	if err == nil {
-		err = stripe.sendRequest(commandDurableWrite, block, offset).waitForReply()
+		err = write(stripeIndex, offset, block)
 	}
 	if err != nil {
 		return fmt.Errorf("write a stripe's label: %w", err)
@@ -92,8 +95,8 @@ func (d *Disk) LacksLabels() bool {
 }
 
 // WriteMissingLabels is WriteLabels, unless any node has labeled the disk by now. A volume cannot grow while a member
-// finds no labels, so all such callers pass the same usedBytes.
-func (d *Disk) WriteMissingLabels(diskID [16]byte, usedBytes int64) error {
+// finds no labels, so all such callers pass the same usedBytes. write takes offsets of the disk without labels.
+func (d *Disk) WriteMissingLabels(diskID [16]byte, usedBytes int64, write func(offset int64, segments [][]byte) error) error {
 	if !d.LacksLabels() {
 		return nil
 	}
@@ -102,7 +105,9 @@ func (d *Disk) WriteMissingLabels(diskID [16]byte, usedBytes int64) error {
 	if err := set.readLabels(); err != nil || set.labelErr != nil {
 		return errors.Join(err, set.labelErr)
 	} else if set.labelRow == 0 {
-		return d.WriteLabels(diskID, usedBytes)
+		return d.writeLabels(diskID, usedBytes, func(stripeIndex int, offset int64, block []byte) error {
+			return write(offset/StripeUnit*set.getRowBytes()+int64(stripeIndex)*StripeUnit+offset%StripeUnit, [][]byte{block})
+		})
 	}
 	d.current.CompareAndSwap(previous, &set) // A concurrent Reconnect reads the labels itself.
 	return nil
@@ -118,6 +123,12 @@ func (d *Disk) GetFormatSize() int64 {
 // WriteLabels labels the stripes after the first usedBytes of the disk, which keep their offsets unless the disk had
 // labels. Calls with equal arguments write equal bytes, so several nodes may make them at once.
 func (d *Disk) WriteLabels(diskID [16]byte, usedBytes int64) error {
+	return d.writeLabels(diskID, usedBytes, func(stripeIndex int, offset int64, block []byte) error {
+		return d.current.Load().stripes[stripeIndex].sendRequest(commandDurableWrite, block, offset).waitForReply()
+	})
+}
+
+func (d *Disk) writeLabels(diskID [16]byte, usedBytes int64, write blockWriter) error {
 	previous := d.current.Load()
 	set := *previous
 	set.labelRow, set.labelErr = 0, nil
@@ -127,15 +138,15 @@ func (d *Disk) WriteLabels(diskID [16]byte, usedBytes int64) error {
 			return ErrNoLabelRow
 		}
 		locator = label{Magic: [len(labelMagic)]byte([]byte(labelMagic)), DiskID: diskID, StripeCount: uint32(len(set.stripes)), Row: set.labelRow}
-		for index, stripe := range set.stripes {
+		for index := range set.stripes {
 			own := locator
 			own.StripeIndex = uint32(index)
-			if err := writeLabel(stripe, set.labelRow*StripeUnit, own); err != nil {
+			if err := writeLabel(write, index, set.labelRow*StripeUnit, own); err != nil {
 				return err
 			}
 		}
 	}
-	if err := writeLabel(set.stripes[0], locatorOffset, locator); err != nil {
+	if err := writeLabel(write, 0, locatorOffset, locator); err != nil {
 		return err
 	}
 	d.current.CompareAndSwap(previous, &set) // A concurrent Reconnect reads the labels itself.

@@ -26,7 +26,7 @@ const (
 )
 
 // leaseDeadlines is the leader's record of when client leases expire. A lease without an entry has
-// its whole TTL left, so an election renews all leases. So does a pause of the leader without an
+// its whole TTL left, so an election renews all leases but those of an overdueReport. So does a pause of the leader without an
 // election, during which no client could renew. A deadline that had passed at a check is final for the rest
 // of the term, because the revocation may be in the log.
 type leaseDeadlines struct {
@@ -34,6 +34,9 @@ type leaseDeadlines struct {
 	term      uint64
 	usedAt    time.Time
 	deadlines map[int64]time.Time
+	// report is the last one that this replica got as a follower.
+	report     overdueReport
+	reportedAt time.Time
 }
 
 // getRemaining returns the time until lease id expires, after renewing it if renew is set.
@@ -42,7 +45,7 @@ func (leases *leaseDeadlines) getRemaining(term uint64, id, ttl int64, renew boo
 	defer leases.mutex.Unlock()
 	now := time.Now()
 	if term > leases.term {
-		leases.term, leases.deadlines = term, map[int64]time.Time{}
+		leases.term, leases.deadlines = term, leases.inheritDeadlines(now)
 	} else if now.Sub(leases.usedAt) > maxLeaseCheckGap {
 		maps.DeleteFunc(leases.deadlines, func(_ int64, deadline time.Time) bool { return deadline.After(leases.usedAt) })
 	}

@@ -164,6 +164,7 @@ func serveReplica(ctx context.Context, config Config) error {
 	rpcServer := rpc.NewServer(newCodec(), maxRequestBytes)
 	current.registerKVService(rpcServer)
 	current.registerFrameProtocol(rpcServer)
+	current.registerOverdueService(rpcServer)
 	pb.RegisterClusterServer(rpcServer, current)
 	pb.RegisterLeaseServer(rpcServer, current)
 	pb.RegisterMaintenanceServer(rpcServer, current)
@@ -171,6 +172,7 @@ func serveReplica(ctx context.Context, config Config) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { rpcServer.Serve(ctx, clientListener) })
 	workers.Go(func() { current.expireLeases(ctx) })
+	workers.Go(func() { current.pollOverdueLeases(ctx) })
 	workers.Go(func() {
 		select {
 		case <-stopRequested:

@@ -12,13 +12,22 @@ import (
 	"github.com/leasefs/leasefs/test/knownbug"
 )
 
-// A new leader does not know when its predecessor last renewed a lease, so it grants each one its full time again.
 func TestTakeoverBesideALeaderFailure(t *testing.T) {
-	if runInOwnProcess(t) {
-		return
+	if !runInOwnProcess(t) {
+		require.NoError(t, checkTakeoverDuration(t, "builtin"))
 	}
+}
+
+// A new leader of etcd does not know when its predecessor last renewed a lease, so it grants each one its full time again.
+func TestTakeoverBesideALeaderFailureOfEtcd(t *testing.T) {
+	if !runInOwnProcess(t) {
+		knownbug.ExpectIntermittentFailure(t, checkTakeoverDuration(t, "etcd"))
+	}
+}
+
+func checkTakeoverDuration(t *testing.T, store string) error {
 	const promisedDuration, leaderFailureDelay = 10 * time.Second, 3500 * time.Millisecond
-	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c := startCluster(t, clusterOptions{nodeCount: 2, store: store})
 	dead, survivor := c.nodes[0], c.nodes[1]
 	holder := exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; exec 3>locked; flock 3; : > ready; exec sleep 1000`, dead.mount)
 	require.NoError(t, holder.Start())
@@ -36,9 +45,9 @@ func TestTakeoverBesideALeaderFailure(t *testing.T) {
 	require.NoError(t, c.replicas[leader].kill())
 	require.NoError(t, takeover.wait())
 
-	var violation error
-	if duration := time.Since(killedAt); duration > promisedDuration {
-		violation = fmt.Errorf("the lock passed on after %v, expected at most %v", duration, promisedDuration)
+	duration := time.Since(killedAt)
+	if t.Logf("the lock passed on after %v", duration); duration > promisedDuration {
+		return fmt.Errorf("the lock passed on after %v, expected at most %v", duration, promisedDuration)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	return nil
 }

@@ -147,6 +147,9 @@ func (i *Incarnation) start() {
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
 	i.Repeat("check members", 0, (&monitor{Incarnation: i}).checkAfterHeartbeat)
+	if i.leases.isLong {
+		i.Repeat("check leases", HeartbeatInterval, (&leaseWatcher{Incarnation: i}).revokeExpiredLeases)
+	}
 	i.startQuiescing()
 	i.startWriteProbes()
 	metrics.Incarnations.Inc()

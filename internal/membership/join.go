@@ -24,7 +24,7 @@ const (
 	maxIssueBackoff = 4 * time.Second
 )
 
-// Member is a member record and whether its lease still exists.
+// Member is a member record and whether its lease is unexpired. Only the deletion of the alive key is final.
 type Member struct {
 	meta.Member
 	IsAlive bool
@@ -32,7 +32,16 @@ type Member struct {
 
 // ListMembers returns the members that are not yet recorded as fenced, oldest first.
 func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
-	snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassAlive.Key()))
+	members, err := readMembers(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	return members, markExpiredMembers(ctx, client, members)
+}
+
+// readMembers returns all members, or the one with id. IsAlive is the presence of the alive key.
+func readMembers(ctx context.Context, client *kv.Client, id ...uint64) ([]Member, error) {
+	snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key(id...)), kv.List(meta.ClassAlive.Key(id...)))
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +85,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
-	incarnation := &Incarnation{Config: config, ID: id, volume: volume}
+	incarnation := &Incarnation{Config: config, ID: id, volume: volume, leases: leaseSet{isLong: needsLongLease(config.Client, peers)}}
 	if incarnation.Writer, err = attachToDisk(ctx, config, id); err != nil {
 		return nil, fmt.Errorf("attach to the disk: %w", err)
 	}
@@ -113,10 +122,10 @@ func waitForPredecessors(ctx context.Context, config Config, members []Member, f
 				return err
 			}
 			for deadline := config.Now() + predecessorTimeout; config.Now() < deadline; {
-				alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation))
+				isAlive, err := readIsAlive(ctx, config.Client, member.Incarnation)
 				if err != nil {
 					return err
-				} else if !alive.Exists() {
+				} else if !isAlive {
 					return FenceMember(ctx, config, member.Member)
 				} else if err := wait.Sleep(ctx, HeartbeatInterval); err != nil {
 					return err
@@ -227,7 +236,7 @@ func (i *Incarnation) refreshJoinLease(ctx context.Context) error {
 		return i.Client.RenewLease(ctx, i.leases.joinLease)
 	}
 	i.leases.term = i.Client.GetTerm()
-	lease, err := i.Client.GrantLease(ctx, leaseTTL)
+	lease, err := i.Client.GrantLease(ctx, i.leases.getTTL())
 	if err == nil {
 		i.leases.joinLease = lease
 		i.leases.set(lease)

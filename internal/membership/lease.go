@@ -17,6 +17,8 @@ type leaseSet struct {
 	term uint64
 	// joinLease is the first lease, which is no longer renewed once it is replaced.
 	joinLease int64
+	// isLong is meta.Member.HasLongLease.
+	isLong bool
 
 	mutex sync.Mutex
 	ids   []int64
@@ -60,7 +62,7 @@ func (i *Incarnation) replaceLease(ctx context.Context) error {
 	if err != nil || !alive.Exists() {
 		return err
 	}
-	lease, err := i.Client.GrantLease(ctx, leaseTTL)
+	lease, err := i.Client.GrantLease(ctx, i.leases.getTTL())
 	if err != nil {
 		return err
 	}
@@ -81,7 +83,7 @@ func (i *Incarnation) putMemberKeys(operation *kv.Operation, lease int64) {
 	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, lease)
 	operation.Put(meta.ClassMember.Key(i.ID), meta.Member{
 		NodeName: i.NodeName, Version: i.Version, Lease: lease, JoinLease: i.leases.joinLease, FenceIdentity: i.Writer.Identity(), HasMarker: true,
-		DiskBytes: i.DiskBytes,
+		DiskBytes: i.DiskBytes, HasLongLease: i.leases.isLong,
 	}.Encode())
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/fence"
-	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -54,9 +53,9 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 
 func waitForLeaseEnd(ctx context.Context, config Config, member Member, timeout time.Duration) (hasEnded bool, err error) {
 	for deadline := config.Now() + timeout; ; {
-		alive, err := config.Client.ReadKey(ctx, meta.ClassAlive.Key(member.Incarnation))
-		if err != nil || !alive.Exists() || config.Now() >= deadline {
-			return !alive.Exists(), err
+		isAlive, err := readIsAlive(ctx, config.Client, member.Incarnation)
+		if err != nil || !isAlive || config.Now() >= deadline {
+			return !isAlive, err
 		}
 		if err := wait.Sleep(ctx, HeartbeatInterval); err != nil {
 			return false, err

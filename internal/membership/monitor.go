@@ -69,7 +69,7 @@ func (m *monitor) checkAfterHeartbeat(ctx context.Context) error {
 // startRecoveries handles each member without a lease in the background. Close does not wait for
 // that: a fence can block behind the victim's hung write.
 func (m *monitor) startRecoveries(ctx context.Context) error {
-	members, err := ListMembers(ctx, m.Client)
+	members, err := readMembers(ctx, m.Client)
 	observedAt, isCoordinator := m.Now(), m.IsCoordinator()
 	for _, member := range members {
 		switch id := member.Incarnation; {

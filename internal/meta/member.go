@@ -20,6 +20,8 @@ type Member struct {
 	Version string `json:"version,omitempty"`
 	// JoinLease is the first lease. While it exists, a late duplicate of the join can commit.
 	JoinLease int64 `json:"join_lease,omitempty"`
+	// HasLongLease means that the store does not expire Lease in time, so the other members revoke it.
+	HasLongLease bool `json:"long_lease,omitempty"`
 	// DiskBytes is Volume.GetReachableBytes of the node's block device or NBD disk, or 0 for a file.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.

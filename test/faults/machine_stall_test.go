@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -20,7 +19,7 @@ func TestStallOfAllProcessesKeepsTheLease(t *testing.T) {
 			if runInOwnProcess(t) {
 				return
 			}
-			c := startCluster(t, clusterOptions{nodeCount: 1, store: store})
+			c := startCluster(t, clusterOptions{nodeCount: 2, store: store})
 			file := testfs.OpenFile(t, c.nodes[0].getPath("locked"), unix.O_RDWR|unix.O_CREAT)
 			require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 			resumeStore, err := stopReplicas(c, []int{0, 1, 2})
@@ -30,12 +29,7 @@ func TestStallOfAllProcessesKeepsTheLease(t *testing.T) {
 			time.Sleep(2 * time.Second) // A revocation can follow the first heartbeat.
 
 			_, err = file.WriteString("data")
-			if err = cmp.Or(err, file.Close()); store == "etcd" && err != nil {
-				require.ErrorIs(t, err, unix.EIO)
-				knownbug.ExpectIntermittentFailure(t, err)
-			} else {
-				require.NoError(t, err)
-			}
+			require.NoError(t, cmp.Or(err, file.Close()))
 		})
 	}
 }

@@ -38,6 +38,16 @@ func (s *Store) expireLease(id int64) {
 	}
 }
 
+// GetLeaseAge returns the time since the last renewal of a lease.
+func (s *Store) GetLeaseAge(id int64) (age time.Duration, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if l := s.leases[id]; l != nil {
+		return l.ttl - time.Until(l.expiry), true
+	}
+	return 0, false
+}
+
 // RevokeLease deletes a lease and its keys.
 func (s *Store) RevokeLease(id int64) {
 	s.mutex.Lock()

@@ -1,0 +1,52 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// MissingLeaseAge is the age of a lease that does not exist.
+const MissingLeaseAge = time.Duration(math.MaxInt64)
+
+// LeaseAgeReader is a Backend that implements the Client methods of the same names.
+type LeaseAgeReader interface {
+	ExpiresLeasesInStalls() bool
+	ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error)
+}
+
+// ExpiresLeasesInStalls reports whether the store counts its own stalls against each lease, as etcd does.
+func (c *Client) ExpiresLeasesInStalls() bool {
+	reader, isReader := c.backend.(LeaseAgeReader)
+	return isReader && reader.ExpiresLeasesInStalls()
+}
+
+// ReadLeaseAge returns the time since the last renewal of lease or the last election, rounded up to whole seconds.
+func (c *Client) ReadLeaseAge(ctx context.Context, lease int64) (age time.Duration, err error) {
+	reader, isReader := c.backend.(LeaseAgeReader)
+	if !isReader {
+		return 0, errors.ErrUnsupported
+	}
+	err = c.retryCall(ctx, func(ctx context.Context) error {
+		age, err = reader.ReadLeaseAge(ctx, lease)
+		return err
+	})
+	return age, err
+}
+
+func (b *grpcBackend) ExpiresLeasesInStalls() bool {
+	return b.transports[b.route.Load().connection].framesFrom.Load() == math.MaxInt64
+}
+
+func (b *grpcBackend) ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error) {
+	response, err := pb.NewLeaseClient(b.route.Load().connection).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: lease})
+	if err := b.checkResponse(response.GetHeader().GetClusterId(), err); err != nil {
+		return 0, err
+	} else if response.GetGrantedTTL() == 0 {
+		return MissingLeaseAge, nil
+	}
+	return time.Duration(response.GetGrantedTTL()-response.GetTTL()) * time.Second, nil
+}

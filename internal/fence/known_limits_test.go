@@ -53,7 +53,7 @@ func TestKnownBugPathUnderAnotherHostsNameEscapesAFence(t *testing.T) {
 }
 
 // A fence with skipReset relies on the preemption to drain the victim's writes, as one on an NVMe disk does.
-func TestKnownBugSecondFenceEndsBeforeThePreemptionHasDrained(t *testing.T) {
+func TestSecondFenceReportsThatThePreemptionMayNotHaveDrained(t *testing.T) {
 	target := &fakeTarget{keys: map[string]reservationKey{}}
 	methods, writers := map[string]Method{}, map[string]Writer{}
 	for index, name := range []string{"victim", "first", "second"} {
@@ -61,14 +61,15 @@ func TestKnownBugSecondFenceEndsBeforeThePreemptionHasDrained(t *testing.T) {
 		methods[name].(*reservationMethod).skipReset = true
 		writers[name] = attachWriter(t, methods[name], uint64(index+1))
 	}
-	var violation error
-	target.mutex.Lock()
-	target.drainWrites = func() {
-		if methods["second"].Fence(t.Context(), writers["victim"].Identity()) == nil {
-			violation = errors.New("the second fence has succeeded while the first one's preemption was draining")
-		}
+	var drainReports []bool
+	fenceVictim := func(name string) {
+		isDrained, err := methods[name].(DrainReporter).FenceAndReportDrain(t.Context(), writers["victim"].Identity())
+		require.NoError(t, err)
+		drainReports = append(drainReports, isDrained)
 	}
+	target.mutex.Lock()
+	target.drainWrites = func() { fenceVictim("second") }
 	target.mutex.Unlock()
-	require.NoError(t, methods["first"].Fence(t.Context(), writers["victim"].Identity()))
-	knownbug.ExpectFailure(t, violation)
+	fenceVictim("first")
+	require.Equal(t, []bool{false, true}, drainReports)
 }

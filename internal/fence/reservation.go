@@ -29,6 +29,12 @@ type Quiescer interface {
 	RunQuiesced(operation func() error) error
 }
 
+// DrainReporter is a Method whose Fence can succeed while a concurrent fence of the same victim still waits for its writes.
+type DrainReporter interface {
+	// FenceAndReportDrain is Fence. If isDrained is false, the caller must wait for the victim's other fences to end.
+	FenceAndReportDrain(ctx context.Context, victim Identity) (isDrained bool, err error)
+}
+
 // reservationMethod fences with a SCSI or NVMe persistent reservation of type "write exclusive, all
 // registrants". Each Writer registers a new key, and a fencer preempts that key, so a late fencer
 // cannot affect a later incarnation.
@@ -128,20 +134,25 @@ func (m *reservationMethod) checkDistinct(peer reservationTarget) error {
 	return local.checkDistinct(peer)
 }
 
-func (m *reservationMethod) Fence(ctx context.Context, victim Identity) (err error) {
+func (m *reservationMethod) Fence(ctx context.Context, victim Identity) error {
+	_, err := m.FenceAndReportDrain(ctx, victim)
+	return err
+}
+
+func (m *reservationMethod) FenceAndReportDrain(ctx context.Context, victim Identity) (isDrained bool, err error) {
 	target, err := decodeIdentity[reservationTarget](MethodReservation, victim)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if target.Key == 0 {
-		return fmt.Errorf("malformed fence identity %q: preempting key 0 would fence every host", []byte(victim))
+		return false, fmt.Errorf("malformed fence identity %q: preempting key 0 would fence every host", []byte(victim))
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	w := m.attached
 	if w != nil && target.Key == w.key {
 		if err := w.Close(); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if w == nil || w.isClosed() {
@@ -149,44 +160,50 @@ func (m *reservationMethod) Fence(ctx context.Context, victim Identity) (err err
 		if err := m.checkDistinct(target); errors.Is(err, ErrIdentityInUse) {
 			predecessorKey = target.Key
 		} else if err != nil {
-			return err
+			return false, err
 		}
 		if w, err = m.createWriter(ctx, 0, predecessorKey); err != nil {
-			return err
+			return false, err
 		}
 		defer func() { err = errors.Join(err, w.Close()) }()
 	}
 	w.registerNewPaths()
-	return m.runOnAnyPath(func(path openPath) error {
-		if err := removeVictimKeys(path, w.key, target); err != nil {
+	err = m.runOnAnyPath(func(path openPath) error {
+		hasPreempted, err := removeVictimKeys(path, w.key, target)
+		if err != nil {
 			return err
 		}
+		isDrained = hasPreempted || m.needsReset(path)
 		return m.drainWrites(ctx, path)
 	})
+	return isDrained, err
 }
 
-// removeVictimKeys returns nil if the disk has a reservation, and no key with which victim can write.
-func removeVictimKeys(path openPath, ownKey reservationKey, victim reservationTarget) error {
-	err := path.removeKeys(ownKey, func(key reservationKey) bool {
+// removeVictimKeys succeeds if the disk has a reservation, and no key with which victim can write. hasPreempted is false
+// if victim's key was already gone.
+func removeVictimKeys(path openPath, ownKey reservationKey, victim reservationTarget) (hasPreempted bool, err error) {
+	preempted, err := path.removeKeys(ownKey, func(key reservationKey) bool {
 		// A check may run while nodes of leasefs 0.3.0 have the volume mounted.
 		return key == victim.Key || (!key.isWriterKey() && !victim.IsCheck)
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := path.acquireReservation(ownKey); err != nil {
-		return fmt.Errorf("confirm the fence (this node may itself be fenced): %w", err)
+		return false, fmt.Errorf("confirm the fence (this node may itself be fenced): %w", err)
 	}
 	keys, err := path.readKeys()
 	if err == nil && slices.Contains(keys, victim.Key) {
-		return fmt.Errorf("%q still lists the key of %s after its preemption", path.getDeviceNode(), victim)
+		return false, fmt.Errorf("%q still lists the key of %s after its preemption", path.getDeviceNode(), victim)
 	}
-	return err
+	return slices.Contains(preempted, victim.Key), err
 }
+
+func (m *reservationMethod) needsReset(path openPath) bool { return !m.skipReset && !path.isNVMe }
 
 // drainWrites resets a SCSI disk. NVMe has no such request, and its preemption drains.
 func (m *reservationMethod) drainWrites(ctx context.Context, path openPath) error {
-	if m.skipReset || path.isNVMe {
+	if !m.needsReset(path) {
 		return nil
 	}
 	// A reset can fail while other hosts are busy or resetting too.

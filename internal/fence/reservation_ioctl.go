@@ -71,11 +71,11 @@ func (p openPath) acquireReservation(key reservationKey) error {
 }
 
 // removeKeys preempts the keys other than ownKey that isSelected accepts, and aborts their commands.
-// It does nothing if the path does not have ownKey.
-func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationKey) bool) error {
+// It does nothing if the path does not have ownKey. It returns the keys that its own commands have preempted.
+func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationKey) bool) (preempted []reservationKey, err error) {
 	keys, err := p.readKeys()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, key := range slices.Compact(keys) {
 		// NVMe can register key 0, but preempting it removes all keys.
@@ -83,11 +83,13 @@ func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationK
 			continue
 		}
 		// A conflict means that key is already gone, or that ownKey is.
-		if err := p.preemptKey(ownKey, key); err != nil && !errors.Is(err, errReservationConflict) {
-			return err
+		if err := p.preemptKey(ownKey, key); err == nil {
+			preempted = append(preempted, key)
+		} else if !errors.Is(err, errReservationConflict) {
+			return nil, err
 		}
 	}
-	return nil
+	return preempted, nil
 }
 
 func (p openPath) preemptKey(ownKey, victimKey reservationKey) error {

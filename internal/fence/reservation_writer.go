@@ -104,7 +104,8 @@ func (w *reservationWriter) registerInitialPaths() error {
 			return err
 		}
 		w.method.reportsAborts.Store(path.isNVMe || path.hasTaskAbortedStatus())
-		return path.removeKeys(w.key, w.key.hasSameHost)
+		_, err := path.removeKeys(w.key, w.key.hasSameHost)
+		return err
 	})
 	for _, path := range paths {
 		if err == nil && w.registeredPaths[path.id] {

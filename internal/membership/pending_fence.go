@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -12,38 +13,99 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
+const pendingFencePollInterval = HeartbeatInterval / 4
+
 // applyFence cuts a member's access to the disk.
 //
 // A fence of a reusable identity would also cut off the member's successor, if another node recorded
 // the tombstone meanwhile. That is safe, but fails the successor's writes. So such a fence starts only
 // while the member exists, and has a key while it runs, for which a successor waits before it attaches.
-// The same key tells the other nodes to quiesce, if the fence method needs that.
-func applyFence(ctx context.Context, config Config, member meta.Member) error {
+// The same key tells the other nodes to quiesce, if the fence method needs that, and orders the fences of a reservation.
+func applyFence(ctx context.Context, config Config, member meta.Member, observedAt time.Duration) error {
 	_, needsQuiescence := getQuiescer(config.Fence)
-	if !member.FenceIdentity.IsReusable() && !needsQuiescence {
+	reporter, isReporter := config.Fence.(fence.DrainReporter)
+	blocksSuccessor := member.FenceIdentity.IsReusable() || needsQuiescence
+	if !blocksSuccessor && !isReporter {
 		return config.Fence.Fence(ctx, member.FenceIdentity)
 	}
-	lease, err := config.Client.GrantLease(ctx, leaseTTL)
+	pending := pendingFence{Config: config, victimID: member.Incarnation}
+	if blocksSuccessor {
+		pending.identity = member.FenceIdentity
+	}
+	if isReporter {
+		// A takeover has already waited that long, so a hung fencer does not delay it further.
+		pending.exclusiveUntil = observedAt + takeoverDelay
+	}
+	isDrained := true
+	err := pending.runWithKey(ctx, func() (err error) {
+		if needsQuiescence && wait.Sleep(ctx, quiesceDelay) != nil {
+			return ctx.Err()
+		} else if !isReporter {
+			return config.Fence.Fence(ctx, member.FenceIdentity)
+		}
+		isDrained, err = reporter.FenceAndReportDrain(ctx, member.FenceIdentity)
+		return err
+	})
+	if err != nil || isDrained {
+		return err
+	}
+	// This fence's key is gone, so two fencers cannot wait for each other.
+	return pending.waitForOtherFences(ctx)
+}
+
+// pendingFence is a fence that has a key of meta.ClassPendingFence while it runs.
+type pendingFence struct {
+	Config
+	victimID uint64
+	// identity is the key's value, or nil if the victim's successor need not wait.
+	identity fence.Identity
+	// exclusiveUntil is the time before which it does not start beside another fence of the victim. Concurrent resets stall a disk.
+	exclusiveUntil time.Duration
+}
+
+// runWithKey returns nil without a call of apply if the victim is no longer a member.
+func (p pendingFence) runWithKey(ctx context.Context, apply func() error) error {
+	lease, err := p.Client.GrantLease(ctx, leaseTTL)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = config.Client.RevokeLease(ctx, lease) }() // After a failure the lease expires.
+	defer func() { _ = p.Client.RevokeLease(ctx, lease) }() // After a failure the lease expires.
 	renewal, stopRenewal := context.WithCancel(ctx)
 	defer stopRenewal()
-	go wait.Repeat(renewal, HeartbeatInterval, func() { _ = renewLeases(renewal, config.Client, lease) })
+	go wait.Repeat(renewal, HeartbeatInterval, func() { _ = renewLeases(renewal, p.Client, lease) })
 
-	var operation kv.Operation
-	operation.RequirePresent(meta.ClassMember.Key(member.Incarnation))
-	operation.PutWithLease(meta.ClassPendingFence.Key(member.Incarnation, uint64(lease)), member.FenceIdentity, lease)
-	if _, err := config.Client.Apply(ctx, &operation); errors.Is(err, kv.ErrConflict) {
-		return nil
-	} else if err != nil {
-		return err
+	for {
+		var operation kv.Operation
+		operation.RequirePresent(meta.ClassMember.Key(p.victimID))
+		isExclusive := p.Now() < p.exclusiveUntil
+		if isExclusive {
+			operation.RequireEmpty(meta.ClassPendingFence.GetSpan(p.victimID))
+		}
+		operation.PutWithLease(meta.ClassPendingFence.Key(p.victimID, uint64(lease)), p.identity, lease)
+		if _, err := p.Client.Apply(ctx, &operation); err == nil {
+			return apply()
+		} else if !errors.Is(err, kv.ErrConflict) || !isExclusive {
+			return ignoreConflict(err)
+		}
+		if member, err := p.Client.ReadKey(ctx, meta.ClassMember.Key(p.victimID)); err != nil || !member.Exists() {
+			return err
+		} else if err := wait.Sleep(ctx, pendingFencePollInterval); err != nil {
+			return err
+		}
 	}
-	if needsQuiescence && wait.Sleep(ctx, quiesceDelay) != nil {
-		return ctx.Err()
+}
+
+// waitForOtherFences returns once the victim has no pending fence, or its fence is recorded.
+func (p pendingFence) waitForOtherFences(ctx context.Context) error {
+	for {
+		snapshot, err := p.Client.Read(ctx, kv.Get(meta.ClassMember.Key(p.victimID)), kv.List(meta.ClassPendingFence.Key(p.victimID)))
+		if err != nil || !snapshot.Results[0].GetFirst().Exists() || len(snapshot.Results[1].Pairs) == 0 {
+			return err
+		}
+		if err := wait.Sleep(ctx, pendingFencePollInterval); err != nil {
+			return err
+		}
 	}
-	return config.Fence.Fence(ctx, member.FenceIdentity)
 }
 
 // waitForPendingFences requires that no member has this node's fence identity, so that no further
@@ -63,7 +125,7 @@ func waitForMatchingFences(ctx context.Context, client *kv.Client, isMatch func(
 		if err != nil || !slices.ContainsFunc(snapshot.Results[0].Pairs, isMatch) {
 			return err
 		}
-		if err := wait.Sleep(ctx, HeartbeatInterval/4); err != nil {
+		if err := wait.Sleep(ctx, pendingFencePollInterval); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	log := slog.With("node", member.NodeName, "incarnation", member.Incarnation)
 	hook.Pause(hook.BeforeFence)
 	if !hook.IsSet(hook.SkipFence) {
-		if err := applyFence(ctx, config, member); err != nil {
+		if err := applyFence(ctx, config, member, observedAt); err != nil {
 			metrics.FenceFailures.Inc()
 			log.Error("fence failed; the member keeps its locks and areas", "error", err)
 			return errors.Join(fmt.Errorf("fence node %q: %w", member.NodeName, err), recordFenceError(ctx, config.Client, member.Incarnation, err))

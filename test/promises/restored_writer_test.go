@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -32,8 +34,8 @@ func connectToStore(t *testing.T, cluster *harness.Cluster) *kv.Client {
 func waitUntilNoNodeIsAlive(t *testing.T, cluster *harness.Cluster) {
 	client := connectToStore(t, cluster)
 	harness.WaitUntil(t, "all nodes have lost their leases", func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassAlive.Key()))
-		return err == nil && len(keys.Results[0].Pairs) == 0
+		members, err := membership.ListMembers(t.Context(), client)
+		return err == nil && !slices.ContainsFunc(members, func(member membership.Member) bool { return member.IsAlive })
 	})
 }
 

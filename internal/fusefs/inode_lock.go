@@ -42,8 +42,7 @@ func (s *Server) tryTakeInodeLock(ctx context.Context, thread uint32, inode uint
 	if filePath == "" {
 		return false
 	}
-	exit, err := runOnIsolatedThread(ctx, func() error { return unix.Setxattr(filePath, lockProbeXattr, nil, 0) })
-	exit()
+	err := runOnPath(ctx, filePath, func(path string) error { return unix.Setxattr(path, lockProbeXattr, nil, 0) })
 	return errors.Is(err, unix.EOPNOTSUPP) // Other errors, such as EROFS, can precede the lock.
 }
 

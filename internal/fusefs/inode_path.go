@@ -40,19 +40,48 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 }
 
 // reopenPath is findInodePath for source, the path of a descriptor that its owner can reuse at any time.
-//
-// It needs no isolated thread: neither the open nor the close of an O_PATH descriptor in /proc waits for a reply.
 func (s *Server) reopenPath(source string, inode uint64) (path string, release func()) {
-	descriptor, err := unix.Open(source, unix.O_PATH|unix.O_CLOEXEC, 0)
+	path, release, err := duplicatePath(source)
 	if err != nil {
 		return "", func() {}
-	}
-	path, release = procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor), func() { _ = unix.Close(descriptor) }
-	if !s.isPathOf(path, inode) {
+	} else if !s.isPathOf(path, inode) {
 		release()
 		return "", func() {}
 	}
 	return path, release
+}
+
+// duplicatePath returns the path of a new descriptor of the file to which source, a path in /proc, leads.
+//
+// It needs no isolated thread: neither the open nor the close of an O_PATH descriptor in /proc waits for a reply.
+func duplicatePath(source string) (path string, release func(), _ error) {
+	descriptor, err := unix.Open(source, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", nil, err
+	}
+	return procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor), func() { _ = unix.Close(descriptor) }, nil
+}
+
+// runOnPath is runOnIsolatedThread for a task that uses a result of findInodePath. The task can outlast ctx, and so the release of
+// source. It therefore gets a duplicate, which leads to the same file until the task returns.
+func runOnPath(ctx context.Context, source string, task func(path string) error) error {
+	path, release, err := duplicatePath(source)
+	if err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() {
+		exit, err := runOnIsolatedThread(context.Background(), func() error { return task(path) })
+		exit()
+		release()
+		result <- err
+	}()
+	select {
+	case err = <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // descriptorHints has the number at which a search has last seen each inode. Without it, the searches for all files of one

@@ -154,7 +154,7 @@ func refreshKernelCopy(ctx context.Context, path string) (kernelCopy, error) {
 
 func runOwnStat(ctx context.Context, path string, ignoredReply *vfs.Attributes) (kernelCopy, error) {
 	var reply kernelCopy
-	exit, err := runOnIsolatedThread(ctx, func() (err error) {
+	err := runOnPath(ctx, path, func(path string) (err error) {
 		thread, stat := uint32(unix.Gettid()), &ownStat{path: path, returned: make(chan struct{}), ignoredReply: ignoredReply}
 		defer close(stat.returned)
 		ownStats.Set(thread, stat)
@@ -162,7 +162,7 @@ func runOwnStat(ctx context.Context, path string, ignoredReply *vfs.Attributes) 
 		reply, err = statPath(path, unix.AT_STATX_FORCE_SYNC)
 		return err
 	})
-	if exit(); err != nil {
+	if err != nil {
 		return kernelCopy{}, err
 	}
 	return reply, nil

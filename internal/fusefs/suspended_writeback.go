@@ -65,7 +65,7 @@ func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uin
 		return errors.New("the kernel's inode is not reachable")
 	}
 	stat := &ownStat{ignoredReply: &vfs.Attributes{Inode: inode, Mode: readKernelCopy(path).mode, Links: 1}, isWritebackProbe: true}
-	exit, err := runOnIsolatedThread(ctx, func() error {
+	return runOnPath(ctx, path, func(path string) error {
 		thread := uint32(unix.Gettid())
 		ownStats.Set(thread, stat)
 		defer ownStats.Remove(thread, stat)
@@ -85,8 +85,6 @@ func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uin
 		}
 		return ctx.Err()
 	})
-	exit()
-	return err
 }
 
 // tryAnswerWritebackProbe answers r if that opens or releases the descriptor of a probe, which vfs never sees.

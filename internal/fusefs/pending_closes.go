@@ -163,7 +163,15 @@ func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklo
 		p.removeMarker(marker)
 		return false, nil
 	}
-	err = waitForChannel(ctx, arrived)
+	select {
+	case <-arrived:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-s.device.Stopped():
+		// An ended connection has no queue, as when sendMarker fails. An error would discard a write that waits for a drop of pages.
+		p.removeMarker(marker)
+		return false, s.device.WaitForStop()
+	}
 	return p.startedCount.Load()-finishedCount >= minBackgroundLimit, err
 }
 

@@ -42,7 +42,9 @@ type Device struct {
 	memory     requestMemory
 	workers    workerPool
 	watchdog   watchdog
-	result     chan error
+	// stopped is closed under closing, after stopError is set.
+	stopped   chan struct{}
+	stopError error
 	// source is nil until Serve, and is guarded by closing.
 	source  *eventloop.Source
 	closing sync.Mutex
@@ -62,7 +64,7 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{descriptor: rawio.NewDescriptor(descriptor), result: make(chan error, 1)}
+	d := &Device{descriptor: rawio.NewDescriptor(descriptor), stopped: make(chan struct{})}
 	d.memory.limitBytes, d.memory.changed, d.workers.memory = memoryLimit, make(chan struct{}, 1), &d.memory
 	if err = d.answerInit(descriptor); err == nil {
 		err = unix.SetNonblock(descriptor, true)
@@ -95,10 +97,28 @@ func (d *Device) stop(err error) {
 		d.source.Remove()
 	}
 	d.detector.relay.stop()
-	select {
-	case d.result <- err:
-	default:
+	if !d.isStopped() {
+		d.stopError = err
+		close(d.stopped)
 	}
+}
+
+func (d *Device) isStopped() bool {
+	select {
+	case <-d.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
+// Stopped is closed once the device reads no more requests.
+func (d *Device) Stopped() <-chan struct{} { return d.stopped }
+
+// WaitForStop returns nil if the connection has ended, and otherwise the error that has stopped the device.
+func (d *Device) WaitForStop() error {
+	<-d.stopped
+	return d.stopError
 }
 
 // Serve passes requests to handler until the mount is removed or the device is closed.
@@ -107,7 +127,7 @@ func (d *Device) Serve(handler Handler) (err error) {
 	d.workers.poll = d.pollOnWorker
 	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
 	d.closing.Lock()
-	if len(d.result) == 0 {
+	if !d.isStopped() {
 		d.descriptor.Use(func(number uintptr) {
 			if d.source, err = eventloop.Watch(int(number), 0, d.readRequest); err == nil {
 				d.source.SpinWhile(func() bool { return eventloop.HasOneProcessor() && d.yield() })
@@ -118,7 +138,7 @@ func (d *Device) Serve(handler Handler) (err error) {
 	if d.closing.Unlock(); err != nil {
 		return err
 	}
-	return <-d.result
+	return d.WaitForStop()
 }
 
 // RunRelay speeds up the replies to a serial caller, until Serve ends. It needs a locked thread that ends after it.

@@ -36,7 +36,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	}
 	inode := o.getInode(in.NodeId)
 	if stat := ownStats.Get(in.Pid); stat != nil && stat.ignoredReply != nil {
-		if stat.ignoredReply.Inode != inode { // A cancelled stat can outlive its descriptor. Another file type would make the kernel's inode unusable.
+		if stat.ignoredReply.Inode != inode { // The type of another file would make the kernel's inode unusable.
 			return fuse.EINTR
 		}
 		o.server.device.InvalidateInode(in.NodeId)
@@ -103,9 +103,6 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		AccessTime:       selectIf(in.Valid&fuse.FATTR_ATIME, joinTime(in.Atime, in.Atimensec, in.Valid&fuse.FATTR_ATIME_NOW != 0)),
 		ModifyTime:       selectIf(in.Valid&fuse.FATTR_MTIME, joinTime(in.Mtime, in.Mtimensec, in.Valid&fuse.FATTR_MTIME_NOW != 0)),
 		ClearsPrivileges: in.Valid&fuse.FATTR_KILL_SUIDGID != 0,
-	}
-	if change.Size != nil {
-		defer o.fs.StartTruncationRequest(o.getInode(in.NodeId))()
 	}
 	if change.Size != nil && in.Valid&fuse.FATTR_FH == 0 {
 		if err := o.fs.CheckNotExecuting(interruption(cancel), o.getInode(in.NodeId)); err != nil {

@@ -187,10 +187,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		defer chunkio.PutBuffer(reply)
 	}
 	e := exchange{request: r, claim: claim, content: reply[transport.ReplyHeaderBytes:transport.ReplyHeaderBytes]}
-	status := fuse.EINTR
-	if s.waitForAbandoned(interruption(cancel), r, claim) == nil {
-		status = s.runUnlessStopping(cancel, &e)
-	}
+	status := s.runRequest(cancel, &e)
 	if !claim.TryAcquire() {
 		if status.Ok() {
 			s.discardReply(header.Opcode, e.content)
@@ -210,6 +207,23 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		metrics.RequestFailures.Inc()
 	}
 	observeDuration(header.Opcode, wait.GetMonotonicTime()-start)
+}
+
+// runRequest contains every wait that precedes the reply.
+func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
+	if header := e.request.GetHeader(); isTruncation(e.request) {
+		unique := header.Unique
+		interrupt := func() { s.device.Interrupt(unique, func(uint32) bool { return true }) }
+		defer s.operations.fs.StartTruncationRequest(s.operations.getInode(header.NodeId), interrupt)()
+	}
+	if s.waitForAbandoned(interruption(cancel), e.request, e.claim) != nil {
+		return fuse.EINTR
+	}
+	return s.runUnlessStopping(cancel, e)
+}
+
+func isTruncation(r transport.Request) bool {
+	return r.GetHeader().Opcode == transport.OpSetAttributes && transport.CastPrefix[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0
 }
 
 // answeredEarly replaces the id of a request whose handler has written the reply.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,10 +32,14 @@ func (h *Handle) BlockCloses() (unblock func()) {
 func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.startTruncationWait() }
 
 // StartTruncationRequest acts as a truncating SETATTR that lasts until answer is called.
-func (h *Handle) StartTruncationRequest() (answer func()) {
-	answered := make(chan struct{})
-	h.inode.kernel.truncationAnswered.Store(&answered)
-	return func() { close(answered) }
+func (h *Handle) StartTruncationRequest(interrupt func()) (answer func()) {
+	return h.fs.StartTruncationRequest(h.inode.number, interrupt)
+}
+
+// Truncate is SetAttributes for the size of the handle's file.
+func (h *Handle) Truncate(ctx context.Context, size uint64) error {
+	_, err := h.fs.SetAttributes(ctx, h.inode.number, AttributeChange{Size: &size, Handle: h})
+	return err
 }
 
 // BlockAnnouncements delays this node's acknowledgements of the file's announced truncations.

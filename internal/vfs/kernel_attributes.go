@@ -32,8 +32,11 @@ type kernelAttributes struct {
 	appendEnd atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
-	// truncationAnswered is closed when the reply to the latest truncating SETATTR is ready. It is nil before the first.
+	// truncationAnswered is closed when the replies to all running truncating SETATTRs are ready. It is nil before the first.
 	truncationAnswered atomic.Pointer[chan struct{}]
+	// truncationRequestMutex is a leaf. It guards truncationRequestCount and the writes of truncationAnswered.
+	truncationRequestMutex sync.Mutex
+	truncationRequestCount int
 	// releaseStart is the time at which the latest release began to wait for the end of a split write.
 	releaseStart atomic.Int64
 	// shrinkCount advances before each reply that can lower the size.

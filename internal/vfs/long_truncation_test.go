@@ -12,7 +12,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -54,14 +53,21 @@ func (k truncatingKernel) storeToPage(t *testing.T, handle *vfs.Handle) (resumeW
 // dropPagesDuringTruncation drops a dirty page for a recall or an unlock, while a truncation runs truncate. It returns the
 // error of the page's writeback.
 func dropPagesDuringTruncation(t *testing.T, isRecall bool, truncate func(mapped *vfs.Handle)) (writebackError error) {
+	return dropPagesOfKernel(t, true, isRecall, func(_ context.Context, mapped *vfs.Handle) { truncate(mapped) })
+}
+
+// dropPagesOfKernel is dropPagesDuringTruncation for either kind of truncatingKernel. An interrupt of the request cancels ctx.
+func dropPagesOfKernel(t *testing.T, copiesPages, isRecall bool, truncate func(ctx context.Context, mapped *vfs.Handle)) (writebackError error) {
 	synctest.Test(t, func(t *testing.T) {
-		v, kernel := memvolume.Format(t, 4), truncatingKernel{resumed: make(chan struct{}), copiesPages: true}
+		v, kernel := memvolume.Format(t, 4), truncatingKernel{resumed: make(chan struct{}), copiesPages: copiesPages}
 		mapped, inode := createLog(t, startNodeWithKernel(t, v, nil, kernel))
 		reader, request := openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{}), meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true}
 		if !isRecall {
 			require.NoError(t, mapped.Lock(t.Context(), request, false))
 		}
-		resumeWriteback, answer := kernel.storeToPage(t, mapped), mapped.StartTruncationRequest()
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		resumeWriteback, answer := kernel.storeToPage(t, mapped), mapped.StartTruncationRequest(interrupt)
 		var calls errgroup.Group
 		calls.Go(func() error {
 			if !isRecall {
@@ -70,7 +76,7 @@ func dropPagesDuringTruncation(t *testing.T, isRecall bool, truncate func(mapped
 			_, err := reader.Read(t.Context(), 0, make([]byte, 1))
 			return err
 		})
-		truncate(mapped)
+		truncate(ctx, mapped)
 		answer()
 		writebackError = resumeWriteback()
 		if err := calls.Wait(); writebackError == nil {
@@ -99,7 +105,30 @@ func TestDropAdmitsFillsDuringALongTruncation(t *testing.T) {
 
 func TestTruncationBeyondTheRetryTimeoutKeepsQueuedWriteback(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, dropPagesDuringTruncation(t, true, func(*vfs.Handle) { time.Sleep(time.Minute) }))
+	require.NoError(t, dropPagesDuringTruncation(t, true, func(*vfs.Handle) { time.Sleep(time.Minute) }))
+}
+
+func TestTruncationThatWaitsForTheReleaseIsInterrupted(t *testing.T) {
+	t.Parallel()
+	for _, copiesPages := range []bool{false, true} {
+		assert.NoError(t, dropPagesOfKernel(t, copiesPages, true, func(ctx context.Context, _ *vfs.Handle) {
+			start := time.Now()
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Minute):
+			}
+			assert.InDelta(t, 21, time.Since(start).Seconds(), 2, "seconds until the interrupt")
+		}), "copiesPages=%t", copiesPages)
+	}
+}
+
+// The request continues after SetAttributes has returned, and so does the suspension of writeback.
+func TestTruncationRequestOutlastsSetAttributes(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, dropPagesDuringTruncation(t, false, func(mapped *vfs.Handle) {
+		assert.NoError(t, mapped.Truncate(context.Background(), uint64(len("saved"))))
+		time.Sleep(15 * time.Second)
+	}))
 }
 
 func TestLongAnnouncementExtendsTheRecall(t *testing.T) {

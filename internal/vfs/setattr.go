@@ -35,7 +35,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	}
 	defer fs.table.release(n)
 	if change.Size != nil {
-		defer fs.StartTruncationRequest(number)()
+		defer n.addTruncationRequest()()
 	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err

@@ -15,16 +15,64 @@ const (
 	// maxTruncationDelay is how long a truncation's wait for acknowledgements may block other work on its file.
 	maxTruncationDelay   = 100 * time.Millisecond
 	blockingPollInterval = 50 * time.Millisecond
+	// blockedWritebackTimeout is how long a truncation may block a drop of writable pages. It is below the deadline for a recall.
+	blockedWritebackTimeout = 20 * time.Second
 )
 
 // StartTruncationRequest must precede each wait of a truncating SETATTR, because the kernel has already suspended writeback.
-func (fs *FileSystem) StartTruncationRequest(number uint64) (finish func()) {
-	n, answered := fs.table.acquire(number), make(chan struct{})
-	n.kernel.truncationAnswered.Store(&answered)
+//
+// A drop of pages waits for the reply without a timeout, since it would otherwise discard stores. So it is the request that ends a
+// deadlock between them: interrupt must cancel its waits. That call can follow finish.
+func (fs *FileSystem) StartTruncationRequest(number uint64, interrupt func()) (finish func()) {
+	n, finished := fs.table.acquire(number), make(chan struct{})
+	removeRequest := n.addTruncationRequest()
+	timer := time.AfterFunc(suspendedWritebackTimeout, func() {
+		if fs.waitForBlockedWritebackTimeout(number, finished) {
+			interrupt()
+		}
+	})
 	return func() {
-		close(answered)
+		timer.Stop()
+		close(finished)
+		removeRequest()
 		fs.table.release(n)
 	}
+}
+
+// addTruncationRequest keeps truncationAnswered open until the call of remove. Nested and overlapping requests share that channel.
+func (n *inode) addTruncationRequest() (remove func()) {
+	k := &n.kernel
+	k.truncationRequestMutex.Lock()
+	defer k.truncationRequestMutex.Unlock()
+	if k.truncationRequestCount++; k.truncationRequestCount == 1 {
+		k.truncationAnswered.Store(new(make(chan struct{})))
+	}
+	return func() {
+		k.truncationRequestMutex.Lock()
+		defer k.truncationRequestMutex.Unlock()
+		if k.truncationRequestCount--; k.truncationRequestCount == 0 {
+			close(*k.truncationAnswered.Load())
+		}
+	}
+}
+
+// waitForBlockedWritebackTimeout reports false once finished is closed. It counts neither announcements nor the time without a valid
+// lease, because those waits do not depend on the drop.
+func (fs *FileSystem) waitForBlockedWritebackTimeout(number uint64, finished <-chan struct{}) (isExpired bool) {
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	for blockedTime := time.Duration(0); blockedTime < blockedWritebackTimeout; {
+		select {
+		case <-finished:
+			return false
+		case <-time.After(suspendedWritebackTimeout):
+		}
+		s, blocksDrop := fs.session.Load(), n.getMode() == exclusive && n.hasKernelPages() && n.kernel.truncationWaiterCount.Load() > 0
+		if blocksDrop && s.Now() < s.GetValidUntil() && !n.appends.isAnnouncingTruncation.Load() {
+			blockedTime += suspendedWritebackTimeout
+		}
+	}
+	return true
 }
 
 // startTruncationWait precedes a wait that needs writeback, or a smaller size in the kernel.
@@ -87,8 +135,8 @@ func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error
 	return s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
 }
 
-// dropRetryTimeout limits dropRetry.waitTime, and so ends a deadlock with a truncation that waits for the release of the lock.
-const dropRetryTimeout = 30 * time.Second
+// maxRefusedProbes limits the repetition of a drop whose probes cannot see the kernel's queue, while one truncation follows another.
+const maxRefusedProbes = 30
 
 var errWritebackSuspended = errors.New("a truncation has suspended the writeback of the dropped pages")
 
@@ -96,24 +144,18 @@ var errWritebackSuspended = errors.New("a truncation has suspended the writeback
 type dropRetry struct {
 	// truncationAnswered belongs to the truncation that overlapped the latest probe, and is nil if none did.
 	truncationAnswered *chan struct{}
-	// waitTime omits announcements, and the waits for a valid lease and the inode's mutex. None of those depends on the drop.
-	waitTime time.Duration
+	// refusedProbeCount counts the probes that have failed at once, and so not because of a truncation.
+	refusedProbeCount int
 }
 
-func (r *dropRetry) isDue() bool { return r.truncationAnswered != nil && r.waitTime < dropRetryTimeout }
-
-// addAttempt counts at least suspendedWritebackTimeout, which limits the number of probes that fail at once.
-func (r *dropRetry) addAttempt(n *inode, duration time.Duration) {
-	if !n.appends.isAnnouncingTruncation.Load() {
-		r.waitTime += max(duration, suspendedWritebackTimeout)
-	}
+func (r *dropRetry) isDue() bool {
+	return r.truncationAnswered != nil && r.refusedProbeCount < maxRefusedProbes
 }
 
 // probeSuspendedWriteback waits for the writeback of the invalidated pages, and updates retry. It probes only once during each
 // truncation, because a probe's threads stay blocked until that ends.
 func (s *session) probeSuspendedWriteback(ctx context.Context, n *inode, pages *kernelPages, retry *dropRetry) (mayHaveLateWriteback bool, _ error) {
 	if isTruncationRunning(retry.truncationAnswered) {
-		retry.addAttempt(n, suspendedWritebackTimeout)
 		return true, nil
 	}
 	if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
@@ -127,7 +169,9 @@ func (s *session) probeSuspendedWriteback(ctx context.Context, n *inode, pages *
 	if retry.truncationAnswered = n.kernel.truncationAnswered.Load(); retry.truncationAnswered == previous && !wasRunning {
 		retry.truncationAnswered = nil
 	}
-	retry.addAttempt(n, s.Now()-start)
+	if !isComplete && s.Now()-start < suspendedWritebackTimeout {
+		retry.refusedProbeCount++
+	}
 	return !isComplete, nil
 }
 

@@ -19,4 +19,11 @@
   The appender's next publication takes the exclusive lock.
 - **Failed attempt:** a drop of the pages before the truncation passed that test, but [had to be undone](b17-truncation-deadlock.md#open-that-truncation-returns-before-other-kernels-have-the-size).
 - **Open:** if that `ftruncate` extends the file, the append is kept, but follows the new end. `TestExtensionWithADirtyPageIncludesBufferedAppends` shows that.
-  The append belongs in the page that the truncating kernel may hold dirty, whose writeback would replace it with zeros. No fix was built.
+  The append belongs in the page that the truncating kernel may hold dirty, whose writeback would replace it with zeros.
+
+| Attempt for the extension | Result |
+|---|---|
+| Fail an announced extension with `EINTR`, without effect | Built and undone. That test passed, because Go repeats the call. But beside two appending nodes, 15 of 15 plain `ftruncate` calls failed at least once. With a second process that stored every 0.3 s, one call failed 66 times, for the whole 25 s of the load |
+| The appender writes at the old size later | Not built: it would replace a later, synced write to that range. Skipping the bytes that are not zero still replaces written zeros |
+| A writable fill first drains all appenders | Not built: their publication needs the lock for which that fill queues, and they can register again meanwhile |
+| The acknowledgement carries the buffered bytes, and the extension commits them | Not built, but the most promising. It needs a new key that the appender's own publication deletes, and a size limit on the dirty page |

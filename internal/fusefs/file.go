@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -114,6 +115,11 @@ func (o *operations) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fus
 	file.NoteInodeLockHolder()
 	file.TryStartInvalidatingCall(in.Pid) // The request has no fallback, so an update of permissions waits for it.
 	defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
+	if in.Mode&zeroingModes != 0 {
+		defer file.WatchAllocationCall(&vfs.AllocationCall{
+			HasReturned: dcache.WatchSystemCall(interruption(cancel), in.Pid), IsStarved: procinfo.Host.WatchStarvation(in.Pid, returnRunTime),
+		})
+	}
 	return toStatus(file.Allocate(interruption(cancel), in.Offset, in.Length, vfs.AllocateOptions{
 		KeepsSize: in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, Zeroes: in.Mode&zeroingModes != 0, ClearsPrivileges: in.Uid != 0,
 		Releases: in.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0,

@@ -85,13 +85,19 @@ func (s *session) lockForAllocation(ctx context.Context, n *inode, change conten
 // lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply of lockForAllocation can reach a page. The
 // timeouts end a deadlock with a holder of the kernel's lock that no request has proven, such as a hidden caller's rename that
 // waits for the recalling node. mayZeroNewerData then applies to the fills.
+//
+// They do not expire while the caller only lacks a CPU. That is no deadlock, but a fill whose page it has yet to lock would be one.
 func (s *session) lockInodeAfterAllocation(n *inode) error {
 	start := s.Now()
 	needsWait := func() bool {
 		reply, waitTime := n.kernel.lastReply.Load(), s.Now()-start
-		if reply == nil || reply.kind != allocationReply || n.getMode() != exclusive ||
-			waitTime >= allocationReplyTimeout || (waitTime >= fillStallTimeout && reply.isProbablyApplied.Load()) {
+		if reply == nil || reply.kind != allocationReply || n.getMode() != exclusive {
 			return false
+		} else if waitTime >= allocationReplyTimeout || (waitTime >= fillStallTimeout && reply.isProbablyApplied.Load()) {
+			if call := reply.call.Load(); call == nil || !call.IsStarved() {
+				return false
+			}
+			s.noteProgress(n)
 		}
 		// A reader can open the file before the kernel has zeroed the range.
 		return n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly || n.kernel.zeroing.Load() != nil })

@@ -37,6 +37,8 @@ type attributeReply struct {
 	size atomic.Uint64
 	// isProbablyApplied is set by noteProbableInodeLockHolder in an allocationReply.
 	isProbablyApplied atomic.Bool
+	// call is set by WatchAllocationCall in an allocationReply.
+	call atomic.Pointer[AllocationCall]
 }
 
 var noAttributeReply = &attributeReply{}
@@ -184,13 +186,32 @@ func WithInodeLockCheck(ctx context.Context, holdsLock func(context.Context) boo
 	return context.WithValue(ctx, inodeLockCheckKey{}, holdsLock)
 }
 
-// pollInodeLockCheck notes that the reply to a fallocate is applied once the check of WithInodeLockCheck succeeds. No probe
-// can prove that, because the lock's holder waits for the fill. It returns when ctx ends.
+// AllocationCall inspects the thread of a fallocate that zeroes a range.
+type AllocationCall struct {
+	// HasReturned must report true only once the system call has returned.
+	HasReturned func() bool
+	// IsStarved reports whether the thread waits only for a CPU, and may not have returned. It must not block.
+	IsStarved func() bool
+}
+
+// WatchAllocationCall follows Allocate, and precedes its reply.
+func (h *Handle) WatchAllocationCall(call *AllocationCall) {
+	if reply := h.inode.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply {
+		reply.call.CompareAndSwap(nil, call)
+	}
+}
+
+// pollInodeLockCheck notes that the reply to a fallocate is applied once AllocationCall.HasReturned or the check of WithInodeLockCheck
+// succeeds. No probe can prove that if the lock's holder waits for the fill, or for another fill that waits. It returns when ctx ends.
 func (n *inode) pollInodeLockCheck(ctx context.Context) {
 	holdsLock, isSet := ctx.Value(inodeLockCheckKey{}).(func(context.Context) bool)
-	for isSet && wait.Sleep(ctx, inodeLockCheckInterval) == nil {
-		// The reply is loaded first, because the check proves nothing about a later one.
-		if reply := n.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply && holdsLock(ctx) {
+	for wait.Sleep(ctx, inodeLockCheckInterval) == nil {
+		// The reply is loaded first, because the checks prove nothing about a later one.
+		reply := n.kernel.lastReply.Load()
+		if reply == nil || reply.kind != allocationReply {
+			continue
+		}
+		if call := reply.call.Load(); (call != nil && call.HasReturned()) || (isSet && holdsLock(ctx)) {
 			n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
 		}
 	}

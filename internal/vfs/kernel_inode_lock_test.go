@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,11 +136,39 @@ func TestFillWaitsForAHolePunchAfterAnyEndOfItsLock(t *testing.T) {
 	}
 }
 
-// The holder of the kernel's lock waits for the fill. If it is the fallocate itself, or a hidden caller's write from a mapping
-// of the page, the check of WithInodeLockCheck fails.
+// The caller of the fallocate locks the page once it gets a CPU, so the fill must not wait for that call.
+func TestReleaseWaitsForAStarvedHolePunch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+		local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
+		page := make([]byte, 4096)
+		require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
+		remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
+		require.NoError(t, err)
+		require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+		local.WatchAllocationCall(&vfs.AllocationCall{HasReturned: func() bool { return false }, IsStarved: func() bool { return true }})
+		remoteErrors := make(chan error, 1)
+		go func() { remoteErrors <- remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}) }()
+
+		time.Sleep(2 * time.Minute)
+		_, err = local.ReadPages(ctx, 0, page)
+		close(kernel.unlocked)
+		require.NoError(t, errors.Join(err, <-remoteErrors))
+		_, err = local.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		require.Equal(t, "new", string(page[:3]))
+		require.NoError(t, local.Sync(ctx), "the node must not have been fenced")
+	})
+}
+
+// The holder of the kernel's lock waits for the fill. If it is the fallocate itself after a fence, or if both calls are hidden,
+// neither AllocationCall nor WithInodeLockCheck helps.
 func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
 	t.Parallel()
-	for name, isProvenHolder := range map[string]bool{"visible write": true, "fallocate or hidden write": false} {
+	for name, c := range map[string]struct{ isProvenHolder, hasCallReturned bool }{
+		"visible write": {isProvenHolder: true}, "visible fallocate": {hasCallReturned: true}, "running fallocate or hidden calls": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
@@ -150,10 +179,11 @@ func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
 				remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
 				require.NoError(t, err)
 				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+				local.WatchAllocationCall(&vfs.AllocationCall{HasReturned: func() bool { return c.hasCallReturned }, IsStarved: func() bool { return false }})
 				require.NoError(t, remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
 
-				_, err = local.ReadPages(vfs.WithInodeLockCheck(ctx, func(context.Context) bool { return isProvenHolder }), 0, page)
-				if !isProvenHolder {
+				_, err = local.ReadPages(vfs.WithInodeLockCheck(ctx, func(context.Context) bool { return c.isProvenHolder }), 0, page)
+				if !c.isProvenHolder && !c.hasCallReturned {
 					knownbug.ExpectFailure(t, err)
 					return
 				}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -108,11 +107,19 @@ func TestWritesFromEachOthersMappingAfterHolePunches(t *testing.T) {
 	}
 	remoteErr := waitForWrites(1, remoteResults)
 	sourceNode.Resume()
-	violation := waitForWrites(0, localResults)
-	targetNode.Kill() // The deadlock otherwise lasts for 120 s.
+	localErr := waitForWrites(0, localResults)
+	if localErr != nil {
+		targetNode.Kill() // A deadlock otherwise lasts for 120 s.
+	}
 	writers.Wait()
+	require.NoError(t, localErr)
 	if remoteErr != nil {
 		t.Skipf("node 1 has not changed both punched ranges during the pause: %v", remoteErr)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	for index := range fileCount {
+		expected := testfs.GenerateBytes(index, fileBytes)
+		copy(expected[targetOffset:], string(expected[:3])+"new")
+		copy(expected, "new")
+		testfs.RequireContent(t, target.GetMount(0, fmt.Sprint(index)), expected)
+	}
 }

@@ -57,9 +57,20 @@ func (c *checker) checkMetadataAndUsage(ctx context.Context, report *Report) err
 	return nil
 }
 
-// recountUsage follows the quota.PlanRecount of issueIncarnation.
+// invalidateUsage precedes a repair, which does not log its usage changes.
+func (r *repairer) invalidateUsage(ctx context.Context) error {
+	if !r.isCounted {
+		return nil
+	}
+	r.isCounted = false
+	var operation kv.Operation
+	quota.PlanRecount(&operation)
+	return r.offline.Commit(ctx, &operation)
+}
+
+// recountUsage follows the quota.PlanRecount of issueIncarnation or invalidateUsage. A node would count too, but
+// meanwhile it would admit writes to blocks that uncounted files have reserved or stored.
 func (r *repairer) recountUsage(ctx context.Context, _ []Violation) error {
-	var sequence uint64
 	merger := quota.Merger{
 		Client: r.client,
 		Commit: func(operation *kv.Operation) (int64, error) {
@@ -70,9 +81,11 @@ func (r *repairer) recountUsage(ctx context.Context, _ []Violation) error {
 			return state.ModRevision, err
 		},
 		NewLogKey: func(class meta.Class) string {
-			sequence++
-			return class.Key(r.incarnation, sequence)
+			r.logSequence++
+			return class.Key(r.incarnation, r.logSequence)
 		},
 	}
-	return merger.Merge(ctx)
+	err := merger.Merge(ctx)
+	r.isCounted = err == nil
+	return err
 }

@@ -52,6 +52,10 @@ type repairer struct {
 	incarnation uint64
 	// inodeSequence counts the inodes that were created.
 	inodeSequence uint64
+	// logSequence counts the usage logs that were written.
+	logSequence uint64
+	// isCounted means that the usage is complete, and that no repair has run since the count.
+	isCounted bool
 	// lostAndFound is 0 until that directory is needed.
 	lostAndFound uint64
 	// isAttempted has each set of violations that a stage was given, so that Repair ends even if some remain.
@@ -97,6 +101,11 @@ func (r *repairer) repairAll(ctx context.Context, options Options) (Report, erro
 		} else if repaired = append(repaired, attempted...); len(attempted) > 0 {
 			continue
 		}
+		if r.incarnation != 0 && !r.isCounted {
+			if err := r.recountUsage(ctx, nil); err != nil {
+				return Report{}, err
+			}
+		}
 		if options.Checksums || r.incarnation != 0 {
 			report, err = Check(ctx, r.client, r.device, options)
 		}
@@ -124,6 +133,9 @@ func (r *repairer) runNextStage(ctx context.Context, violations []Violation) ([]
 		selected := selectViolations(violations, stage.kinds...)
 		if input := fmt.Sprint(collectIDs(selected)); len(selected) > 0 && !r.isAttempted[input] {
 			r.isAttempted[input] = true
+			if err := r.invalidateUsage(ctx); err != nil {
+				return nil, err
+			}
 			return selected, stage.repair(r, ctx, selected)
 		}
 	}

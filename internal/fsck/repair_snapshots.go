@@ -10,7 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
-// Rebuild derives the space records from files that offline has just replaced, calls complete, and then continues as Repair.
+// Rebuild derives the space records and the usage from files that offline has just replaced, calls complete, and then continues as Repair.
 func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offline *records.Offline, options Options, complete func() error) (Report, error) {
 	r := newRepairer(client, device, offline)
 	volume, _, err := meta.ReadVolume(ctx, r.client)
@@ -23,6 +23,8 @@ func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offlin
 	} else if err := r.rewriteBitmaps(ctx, used); err != nil {
 		return Report{}, err
 	} else if err := r.issueIncarnation(ctx); err != nil {
+		return Report{}, err
+	} else if err := r.recountUsage(ctx, nil); err != nil {
 		return Report{}, err
 	} else if err := complete(); err != nil {
 		return Report{}, err

@@ -10,10 +10,12 @@ import (
 
 	"github.com/leasefs/leasefs/internal/admin/headless"
 	"github.com/leasefs/leasefs/internal/fsck"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 func TestQuotaLimitsWritesOnAllMounts(t *testing.T) {
@@ -74,4 +76,39 @@ func TestRepairRecountsWrongUsage(t *testing.T) {
 	require.True(t, usage.IsComplete)
 	require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[owner].AccountUsage)
 	require.Zero(t, usage.Counters[unused])
+}
+
+func TestRepairOfAnInodeCompletesTheUsage(t *testing.T) {
+	t.Parallel()
+	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
+	v.EditInode("/", func(inode *meta.Inode) { inode.Blocks = 7 })
+	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+	require.NoError(t, err)
+	require.NotEmpty(t, report.Repaired)
+	usage, err := quota.ReadUsage(t.Context(), v.Client)
+	require.NoError(t, err)
+	require.True(t, usage.IsComplete)
+	require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[meta.Account{}].AccountUsage)
+}
+
+// A node admits writes by the usage, so it must include every preallocation before the volume can be mounted.
+func TestRestoreCountsPreallocationsBeforeItsCompletion(t *testing.T) {
+	t.Parallel()
+	const size = 8 * testfs.MiB
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	file := testfs.OpenFile(t, cluster.GetMount(0, "preallocated"), unix.O_RDWR|unix.O_CREAT)
+	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, size))
+	require.NoError(t, file.Close())
+	cluster.Run("snapshot", "create", "reserved").RequireSuccess(t)
+	cluster.GetNode(0).Terminate()
+	requireCompleteUsage := func() {
+		t.Helper()
+		report := runJSON[quota.Report](t, cluster, "quota", "list")
+		require.True(t, report.IsComplete)
+		require.Equal(t, []quota.AccountReport{{ID: uint32(os.Geteuid()), Bytes: size, Inodes: 2}}, report.Users)
+	}
+	cluster.Run("snapshot", "restore", "reserved").RequireSuccess(t)
+	requireCompleteUsage()
+	startCommandUntilPoint(t, hook.BeforeRestoreCompletion, "snapshot", "restore", "reserved", "--dir", cluster.Directory)
+	requireCompleteUsage()
 }

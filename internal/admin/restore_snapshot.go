@@ -24,7 +24,7 @@ const (
 
 // transientClasses refer to inodes, but are in no snapshot.
 var transientClasses = []meta.Class{
-	meta.ClassAppendGate, meta.ClassOrphanLog, meta.ClassSequence, meta.ClassPreallocation,
+	meta.ClassAppendGate, meta.ClassOrphanLog, meta.ClassSequence,
 	meta.ClassUsageState, meta.ClassUsageLog, meta.ClassAccountUsage,
 }
 

@@ -268,7 +268,7 @@ func (t *Tracker) applyRenewal(debited charge, usage meta.AccountUsage, memberCo
 	remaining := t.getLimit(key, usage) - key.resource.getUsed(usage)
 	if !t.isEnforced(key) {
 		return false, nil
-	} else if remaining >= debited.amount || (key.isRoot && usage.UnwrittenBlocks == 0) {
+	} else if remaining >= debited.amount || (key.isRoot && !t.volume.keepsBlocks(usage)) {
 		c.memberCount, c.renewedAt, c.awaitedOrphans = memberCount, now, 0
 		c.balance = max(t.computeCredit(key, usage), debited.amount)
 		c.debit(debited)

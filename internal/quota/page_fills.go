@@ -62,9 +62,18 @@ func (t *Tracker) AdmitPageFill(ctx context.Context, request Request) error {
 	}
 	c := t.fillCredits[request.Owner]
 	if !c.isRenewed && len(credits) > 0 {
-		c.balance, c.isRenewed = max(slices.Min(credits), minFillCredit), true
+		c.balance, c.isRenewed = max(slices.Min(credits), t.volume.getMinFillCredit(exact.memberCount)), true
 	}
 	return t.debitFill(c, request)
+}
+
+// getMinFillCredit keeps the sum of the minimum credits of memberCount nodes within the blocks that writes leave free
+// beside preallocations.
+func (v volumeLimit) getMinFillCredit(memberCount int64) int64 {
+	if !v.hasPreallocations {
+		return minFillCredit
+	}
+	return min(minFillCredit, v.getRewriteBlocks()/(rewriteShare*memberCount))
 }
 
 func (t *Tracker) tryDebitFill(request Request) (isDebited bool, _ error) {

@@ -12,6 +12,7 @@ import (
 // A small preallocation is admitted like a write. A large one can take all free space at once, while other nodes
 // have old credits or enforce no limit. So it is first published, and then confirmed by a read of the exact usage.
 // If it leaves little space, it rewrites the announcement key before that read, and waits for the next poll of each node.
+// The first preallocation of a volume always creates that key, and nothing deletes it.
 const (
 	// A preallocation is small up to 1/smallPreallocationShare of the volume, or up to smallPreallocationBlocks.
 	smallPreallocationShare  = 1 << 18
@@ -50,7 +51,7 @@ func (t *Tracker) NeedsConfirmation(request Request) bool {
 	volume := t.getVolumeLimit()
 	amount := volume.getChargedAmount(request, meta.Account{})
 	return amount > max(int64(volume.totalBlocks/smallPreallocationShare), smallPreallocationBlocks) ||
-		(amount > 0 && volume.isEnforced && !volume.hasPreallocations)
+		(amount > 0 && !volume.hasAnnouncementKey)
 }
 
 // AdmitPreallocation is Admit, except that a request that needs confirmation must fit the exact usage.
@@ -99,13 +100,14 @@ func (t *Tracker) checkPreallocation(request *Preallocation, exact exactUsage) (
 func (t *Tracker) ConfirmPreallocation(ctx context.Context, request Request) error {
 	usage, err := t.checkExactUsage(ctx, request)
 	volume := t.getVolumeLimit()
-	if err != nil || !volume.isNearlyFull(usage) ||
-		(volume.isEnforced && volume.hasPreallocations && volume.getChargedAmount(request, meta.Account{}) <= (int64(volume.totalBlocks)-usage.Blocks)/announcedShare) {
+	waitsForPolls := volume.isNearlyFull(usage) &&
+		(!volume.isEnforced || !volume.hasPreallocations || volume.getChargedAmount(request, meta.Account{}) > (int64(volume.totalBlocks)-usage.Blocks)/announcedShare)
+	if err != nil || (!waitsForPolls && volume.hasAnnouncementKey) {
 		return err
 	}
 	var operation kv.Operation
 	operation.Put(meta.ClassPreallocation.Key(), nil)
-	if _, err := t.incarnation.Committer.Commit(&operation); err != nil {
+	if _, err := t.incarnation.Committer.Commit(&operation); err != nil || !waitsForPolls {
 		return err
 	} else if err := t.incarnation.Committer.SpillInlineLogs(t.incarnation.Client.GetRevision()); err != nil {
 		return err

@@ -116,6 +116,7 @@ func (t *Tracker) poll(ctx context.Context) error {
 	}
 	limit := t.getVolumeLimit()
 	limit.totalBlocks, limit.hasPreallocations = volume.CountBlocks(), announcement.Exists() || usage.UnwrittenBlocks > 0
+	limit.hasAnnouncementKey = announcement.Exists()
 	limit.mayBeOvercommitted = isOvercommitted(usage, limit.totalBlocks) || (limit.hasSnapshots && t.cursor.Load() != meta.CountComplete)
 	limit.isEnforced = limit.isNearlyFull(usage) || t.incarnation.Now() < t.announcedUntil
 	if t.updateLimits(changedLimits, limit); changedLimits != nil || isAnnounced {

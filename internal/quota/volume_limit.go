@@ -28,7 +28,10 @@ func GetReservedBlocks(totalBlocks uint64) uint64 { return totalBlocks / reserve
 type volumeLimit struct {
 	totalBlocks uint64
 	// isEnforced applies to root only with hasPreallocations or mayBeOvercommitted.
-	isEnforced, hasPreallocations bool
+	isEnforced bool
+	// hasPreallocations stays set once the announcement key exists, because no usage shows the reserved bytes that a
+	// chunk stores as padding.
+	hasPreallocations, hasAnnouncementKey bool
 	// mayBeOvercommitted means that the stored, held and preallocated blocks exceed totalBlocks, or are not yet counted.
 	// The restore of a snapshot causes that if other snapshots hold the space of its preallocations.
 	mayBeOvercommitted bool
@@ -100,6 +103,15 @@ func (v volumeLimit) getKeptBlocks() int64 {
 	return max(int64(v.totalBlocks/creditShare), v.getSlackBlocks())
 }
 
+// getRewriteBlocks returns the part of getKeptBlocks that stays free after the last reserved block is stored. A first
+// write to the padding of a stored chunk needs it for the second copy of that chunk.
+func (v volumeLimit) getRewriteBlocks() int64 { return v.getKeptBlocks() / 2 }
+
+// keepsBlocks reports whether writes of root must leave blocks free.
+func (v volumeLimit) keepsBlocks(usage meta.AccountUsage) bool {
+	return v.hasPreallocations || usage.UnwrittenBlocks > 0
+}
+
 // getBlockLimit returns the limit of the volume for key. Copies of partial chunks have at least half of the slack to
 // themselves, because a snapshot can be taken when the other writes have reached their limit.
 func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64 {
@@ -110,10 +122,14 @@ func (v volumeLimit) getBlockLimit(key creditKey, usage meta.AccountUsage) int64
 	if !key.isRoot {
 		keptBlocks = int64(GetReservedBlocks(v.totalBlocks))
 	}
-	if usage.UnwrittenBlocks > 0 && key.isPartialChunkCopy {
-		keptBlocks = max(keptBlocks, v.getKeptBlocks()/2)
-	} else if usage.UnwrittenBlocks > 0 {
+	switch {
+	case !v.keepsBlocks(usage):
+	case key.isPartialChunkCopy:
+		keptBlocks = max(keptBlocks, v.getRewriteBlocks())
+	case usage.UnwrittenBlocks > 0:
 		keptBlocks = max(keptBlocks+v.getSlackBlocks()/2, v.getKeptBlocks()) + v.getCopyBlocks(usage)
+	default:
+		keptBlocks = max(keptBlocks+v.getSlackBlocks()/2, v.getRewriteBlocks())
 	}
 	return max(int64(v.totalBlocks)-keptBlocks, 1)
 }

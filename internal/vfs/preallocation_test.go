@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -334,5 +335,66 @@ func TestPartialChunksOfALateSnapshotLeaveOtherPreallocations(t *testing.T) {
 		require.NoError(t, partial.Sync(ctx))
 		require.NoError(t, unwritten.Write(ctx, 0, make([]byte, length), synchronousWrite))
 		checkVolume(t, v)
+	})
+}
+
+// createPaddedPreallocation stores every block of a preallocation of root by a write to the last byte of each chunk.
+func createPaddedPreallocation(t *testing.T, fs *vfs.FileSystem, name string, length uint64) *vfs.Handle {
+	handle, _ := createFile(t, fs, name)
+	require.NoError(t, handle.Allocate(t.Context(), 0, length, vfs.AllocateOptions{}))
+	for end := uint64(meta.ChunkSize); end <= length; end += meta.ChunkSize {
+		require.NoError(t, handle.Write(t.Context(), end-1, []byte("x"), vfs.WriteOptions{}))
+	}
+	require.NoError(t, handle.Sync(t.Context()))
+	return handle
+}
+
+func TestPaddingOfPreallocationsIsWrittenOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	const length = 15 * areaBytes
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 200), t.Context()
+		var handles []*vfs.Handle
+		for index := range 3 {
+			handles = append(handles, createPaddedPreallocation(t, startNode(t, v, delayByMillisecond), fmt.Sprint(index), length))
+		}
+		require.Zero(t, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+		filler, _ := createFile(t, startNode(t, v, nil), "filler")
+		writeUntilRefused(t, filler, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+		var writers sync.WaitGroup
+		for _, handle := range handles {
+			writers.Go(func() {
+				var err error
+				for offset := uint64(0); offset < length && err == nil; offset += meta.ChunkSize {
+					err = handle.Write(ctx, offset, make([]byte, meta.ChunkSize-1), vfs.WriteOptions{})
+				}
+				assert.NoError(t, errors.Join(err, handle.Sync(ctx)))
+			})
+		}
+		writers.Wait()
+		checkVolume(t, v)
+	})
+}
+
+func TestAcceptedWritesToPaddingThatASnapshotHoldsAreKept(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 100)
+		handle := createPaddedPreallocation(t, startNode(t, v, nil), "preallocated", 60*areaBytes)
+		createSnapshot(t, v)
+		time.Sleep(3 * time.Second)
+		require.Greater(t, writeUntilRefused(t, handle, meta.ChunkSize/2, vfs.WriteOptions{}, syscall.ENOSPC), uint64(30*areaBytes))
+		checkVolume(t, v)
+	})
+}
+
+func TestFirstPreallocationIsAnnouncedOnAnEmptyVolume(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.FormatWithAreaBlocks(t, 2048, 1024) // 8 GiB, so that no limit is enforced.
+		start := time.Now()
+		createPaddedPreallocation(t, startNode(t, v, nil), "preallocated", meta.ChunkSize)
+		require.Less(t, time.Since(start), time.Second, "the call must not wait for the polls of other nodes")
+		require.Equal(t, 1, v.CountKeys(meta.ClassPreallocation))
 	})
 }

@@ -167,10 +167,7 @@ func TestFirstWritesUseAPreallocationAfterWritesToChunkEnds(t *testing.T) {
 	require.NoError(t, file.Sync())
 	fillVolumeSynchronously(t, cluster)
 	_, err := file.WriteAt([]byte("y"), 0)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		require.ErrorIs(t, err, unix.ENOSPC)
-	}
-	knownbug.ExpectIntermittentFailure(t, err)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 // fillVolumeSynchronously leaves less than a chunk for the caller.
@@ -339,7 +336,7 @@ func ignoreErrno(err error, errno unix.Errno) error {
 	return err
 }
 
-// The minimum fill credits of the nodes, 8 MiB each, exceed the 16 MiB that the volume keeps for the overshoot.
+// The volume keeps 16 MiB for the overshoot, which four fill credits of 8 MiB would exceed.
 func TestMappedStoresOfSeveralNodesAreKeptOnAnOvercommittedVolume(t *testing.T) {
 	t.Parallel()
 	const nodeCount = 4
@@ -369,10 +366,10 @@ func TestMappedStoresOfSeveralNodesAreKeptOnAnOvercommittedVolume(t *testing.T) 
 		}
 		return nil
 	})
-	knownbug.ExpectIntermittentFailure(t, syncAndCloseFiles(t, files))
+	require.NoError(t, syncAndCloseFiles(t, files))
 }
 
-// The restore deletes the announcement key of preallocations, which otherwise keeps the rewrite credit in force.
+// The restore must keep the announcement key of preallocations, which keeps the rewrite credit in force.
 func TestRewritesAreKeptAfterTheLastReservedBlockIsStored(t *testing.T) {
 	t.Parallel()
 	const nodeCount, size = 4, 26 * testfs.MiB
@@ -396,7 +393,7 @@ func TestRewritesAreKeptAfterTheLastReservedBlockIsStored(t *testing.T) {
 		}
 		return ignoreErrno(errs[index], unix.ENOSPC)
 	})
-	knownbug.ExpectIntermittentFailure(t, errors.Join(errs...))
+	require.NoError(t, errors.Join(errs...))
 }
 
 // rewriteRandomRanges writes up to 64 unaligned ranges of content to their offsets in file, and starts none after deadline.

@@ -19,6 +19,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/snapshot"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -350,30 +351,47 @@ func createPaddedPreallocation(t *testing.T, fs *vfs.FileSystem, name string, le
 	return handle
 }
 
+// writePaddingOnAFullVolume returns the errors of three nodes that overwrite their padded preallocations in writes of
+// writeLength bytes, after root has filled the volume up to the 800 KiB that it keeps.
+func writePaddingOnAFullVolume(t *testing.T, writeLength uint64) error {
+	const nodeCount, length = 3, 15 * areaBytes
+	v, ctx := memvolume.Format(t, 200), t.Context()
+	var handles []*vfs.Handle
+	for index := range nodeCount {
+		handles = append(handles, createPaddedPreallocation(t, startNode(t, v, delayByMillisecond), fmt.Sprint(index), length))
+	}
+	require.Zero(t, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
+	filler, _ := createFile(t, startNode(t, v, nil), "filler")
+	writeUntilRefused(t, filler, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+	var writers sync.WaitGroup
+	errs := make([]error, nodeCount)
+	for index, handle := range handles {
+		writers.Go(func() {
+			var err error
+			for offset := uint64(0); offset < length && err == nil; offset += writeLength {
+				err = handle.Write(ctx, offset, make([]byte, writeLength-1), vfs.WriteOptions{})
+			}
+			errs[index] = errors.Join(err, handle.Sync(ctx))
+		})
+	}
+	writers.Wait()
+	checkVolume(t, v)
+	return errors.Join(errs...)
+}
+
 func TestPaddingOfPreallocationsIsWrittenOnAFullVolume(t *testing.T) {
 	t.Parallel()
-	const length = 15 * areaBytes
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, writePaddingOnAFullVolume(t, meta.ChunkSize)) })
+}
+
+func TestConcurrentRewritesBeyondTheKeptBlocksAreKept(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 200), t.Context()
-		var handles []*vfs.Handle
-		for index := range 3 {
-			handles = append(handles, createPaddedPreallocation(t, startNode(t, v, delayByMillisecond), fmt.Sprint(index), length))
+		err := writePaddingOnAFullVolume(t, 12*meta.ChunkSize)
+		if err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
 		}
-		require.Zero(t, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
-		filler, _ := createFile(t, startNode(t, v, nil), "filler")
-		writeUntilRefused(t, filler, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
-		var writers sync.WaitGroup
-		for _, handle := range handles {
-			writers.Go(func() {
-				var err error
-				for offset := uint64(0); offset < length && err == nil; offset += meta.ChunkSize {
-					err = handle.Write(ctx, offset, make([]byte, meta.ChunkSize-1), vfs.WriteOptions{})
-				}
-				assert.NoError(t, errors.Join(err, handle.Sync(ctx)))
-			})
-		}
-		writers.Wait()
-		checkVolume(t, v)
+		knownbug.ExpectIntermittentFailure(t, err)
 	})
 }
 

@@ -7,4 +7,4 @@
 - **Test.** `TestOtherWritesLeaveThePreallocatedSpace`.
 - **Same mistake.** A large call made other nodes publish their buffers, but not their stores to mapped holes. They now write those pages back; dropping them
   [lost the data of reads](new-quota-drops-pinned-pages.md). Test: `TestLargeFallocatePublishesTheMappedStoresOfOtherNodes`.
-- **Open.** [Writes after a snapshot](new-preallocated-writes-after-snapshot.md) can get ENOSPC in two cases, and so can those after [a later fallocate](open-preallocation-after-snapshot.md).
+- **Open.** [Writes after a snapshot](new-preallocated-writes-after-snapshot.md) can get ENOSPC in two cases.

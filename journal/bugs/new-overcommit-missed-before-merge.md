@@ -6,4 +6,4 @@
 - **Fix.** On a volume with snapshots, a node concludes that it is not overcommitted only from the counters plus the logs: at its first poll, and whenever it leaves that state.
 - **Test.** `TestOvercommitIsDetectedBeforeTheCountIsMerged`.
 - **Cost.** One read of the usage logs in those polls.
-- **Open.** During the count, the limit applies only to the counted files. That comes from reading the code; one run with 100,000 files did not show it.
+- **Later.** During the count, the limit applied only to the counted files, so [the restore now counts](new-writes-before-the-count-of-a-restore.md).

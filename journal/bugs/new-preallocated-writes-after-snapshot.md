@@ -9,5 +9,5 @@
 - **Test.** `TestFirstWritesUseAPreallocationAfterASnapshot`, `TestPartialChunksOfASnapshotAreCompletedOnAFullVolume`, `TestPartialChunksOfALateSnapshotLeaveOtherPreallocations`.
 - **Cost.** With a snapshot and unwritten blocks, each poll and renewal also reads the snapshot records. Users can write up to 32 MiB less beside preallocations.
 - **Open.** The `write` gets ENOSPC, and earlier ones are kept, in two cases. The volume can lack the room at the snapshot; refusing that snapshot would also refuse the one
-  before a restore. A chunk that is stored up to its end does not record which bytes are padding. Once every reserved block is stored, root has no limit, so that case is an ordinary
-  overwrite on a full volume, which can discard unsynced writes. `TestFirstWritesUseAPreallocationAfterASnapshotOfAFullVolume` and `TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds` are expected to fail.
+  before a restore. A chunk that is stored up to its end does not record which bytes are padding.
+  `TestFirstWritesUseAPreallocationAfterASnapshotOfAFullVolume` and `TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds` are expected to fail.

@@ -7,4 +7,4 @@
   Its limit applies to the stored and held blocks. Refusing the restore would withhold the files, and dropping the preallocation would lose it although deleting the later snapshot makes room.
 - **Test.** `TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume`.
 - **Cost.** In that state, such writes are published at each renewal of the credit.
-- **Open.** The `write` that does not fit gets ENOSPC, because the space does not exist. During the count, the limit applies only to the counted files, like every limit.
+- **Open.** The `write` that does not fit gets ENOSPC, because the space does not exist.

@@ -30,31 +30,25 @@ const (
 // lossOrder is the order in which states replace each other.
 var lossOrder = []LossState{NoLoss, PossibleLoss, FencedLoss, ConfirmedLoss, UnreportedLoss}
 
-// IsWriterFailure reports whether the loss came with the end of its writer's incarnation, and so of that node's advisory locks.
-func (s LossState) IsWriterFailure() bool { return s == PossibleLoss || s == FencedLoss }
-
 // LostWrites marks a file whose content may be incomplete. The zero value is no mark.
 type LostWrites struct {
 	State LossState
 	// Writer is the incarnation that buffered the writes, or 0 if there were several.
 	Writer uint64
-	// IsResumed means that writes were published after the failure of Writer, as by a database's recovery.
-	IsResumed bool
 }
 
-// resumedLossFlag is added to the stored state for IsResumed.
+// resumedLossFlag is ignored. Earlier builds added it to the stored state once the file had been written again.
 const resumedLossFlag = math.MaxUint8 + 1
 
 // Add combines the mark with a loss by writer.
 func (l *LostWrites) Add(state LossState, writer uint64) {
-	isResumed := l.IsResumed && l.Writer == writer
 	if l.State != NoLoss && l.Writer != writer {
 		writer = 0
 	}
 	if slices.Index(lossOrder, state) < slices.Index(lossOrder, l.State) {
 		state = l.State
 	}
-	*l = LostWrites{State: state, Writer: writer, IsResumed: isResumed}
+	*l = LostWrites{State: state, Writer: writer}
 }
 
 // RemoveRevokedWriter turns the exclusive lock, if any, into a mark, unless its holder had nothing to lose. The caller
@@ -82,11 +76,7 @@ func AddIncarnations(incarnations []uint64, keys iter.Seq2[kv.Pair, error]) ([]u
 // writeLostWrites ends an inode's value. It writes nothing for a file without a mark.
 func (e *encoder) writeLostWrites(mark LostWrites) {
 	if mark != (LostWrites{}) {
-		state := uint64(mark.State)
-		if mark.IsResumed {
-			state |= resumedLossFlag
-		}
-		e.writeUint(state)
+		e.writeUint(uint64(mark.State))
 		e.writeUint(mark.Writer)
 	}
 }
@@ -94,7 +84,7 @@ func (e *encoder) writeLostWrites(mark LostWrites) {
 func (d *decoder) readLostWrites() (mark LostWrites) {
 	if len(d.data) > 0 {
 		state := d.readBounded(resumedLossFlag | math.MaxUint8)
-		mark = LostWrites{State: LossState(state &^ resumedLossFlag), Writer: d.readUint(), IsResumed: state&resumedLossFlag != 0}
+		mark = LostWrites{State: LossState(state &^ resumedLossFlag), Writer: d.readUint()}
 		d.require(mark != LostWrites{})
 	}
 	return mark

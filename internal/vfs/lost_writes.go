@@ -206,7 +206,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 	}
 	switch mark := record.LostWrites; {
 	case mark.State == meta.NoLoss:
-	case !h.options.IsWritable || !mayBeRecovery(ctx, mark):
+	case !h.options.IsWritable || !h.mayBeRecovery(ctx, record):
 		return newIncompleteFileError(record)
 	case mark.State == meta.UnreportedLoss:
 		return cmp.Or(s.takeUnreportedLoss(ctx, h.inode), newIncompleteFileError(record))
@@ -224,18 +224,14 @@ func WithLockFinder(ctx context.Context, hasLock LockFinder) context.Context {
 	return context.WithValue(ctx, lockFinderKey{}, hasLock)
 }
 
-// mayBeRecovery reports whether the Sync of a writable handle may belong to a database that recovers from mark. That syncs
-// its journal before it writes, and some sync in another process than the one that has written.
-func mayBeRecovery(ctx context.Context, mark meta.LostWrites) bool {
-	hasLock, isSet := ctx.Value(lockFinderKey{}).(LockFinder)
-	switch mark.State {
-	case meta.PossibleLoss:
+// mayBeRecovery reports whether the Sync of a writable handle may succeed in spite of the mark in record. After a crash,
+// any database may be recovering. Once the loss is confirmed, only SQLite may, which syncs a hot journal before it writes.
+func (h *Handle) mayBeRecovery(ctx context.Context, record *meta.Inode) bool {
+	if record.LostWrites.State == meta.PossibleLoss {
 		return true
-	case meta.FencedLoss:
-		return mark.IsResumed || (isSet && hasLock(func(meta.AdvisoryLock) bool { return true }))
-	default: // The loss has failed the descriptors with which SQLite would have rolled back.
-		return isSet && hasLock(isSQLiteLock)
 	}
+	hasLock, isSet := ctx.Value(lockFinderKey{}).(LockFinder)
+	return isSet && (isSQLiteJournalName(record.Name) || h.inode.open.hasSQLiteLock()) && hasLock(isSQLiteLock)
 }
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.

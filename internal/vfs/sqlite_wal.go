@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/leasefs/leasefs/internal/meta"
@@ -14,7 +15,7 @@ import (
 //   - An index that may have lost stores gets the state in which a crashed writer leaves it. SQLite then rebuilds it from the log.
 
 const (
-	sqliteLogSuffix, sqliteIndexSuffix = "-wal", "-shm"
+	sqliteLogSuffix, sqliteIndexSuffix, sqliteJournalSuffix = "-wal", "-shm", "-journal"
 
 	// A frame's header has the page number, the database's size if the frame commits, two salts and a checksum.
 	sqliteFrameHeaderBytes                   = 24
@@ -30,6 +31,15 @@ const (
 
 func isSQLiteLock(lock meta.AdvisoryLock) bool {
 	return lock.Start >= sqliteLockOffset && lock.End < sqliteLockOffset+sqliteLockBytes
+}
+
+// hasSQLiteLock considers all handles, because the connections of one process share a lock.
+func (o *openState) hasSQLiteLock() bool {
+	return slices.ContainsFunc(o.appendLockingHandles(nil), func(held LostLock) bool { return slices.ContainsFunc(held.Ranges, isSQLiteLock) })
+}
+
+func isSQLiteJournalName(name string) bool {
+	return strings.HasSuffix(name, sqliteJournalSuffix) || strings.HasSuffix(name, sqliteLogSuffix)
 }
 
 func (n *inode) hasNameSuffix(suffix string) bool {

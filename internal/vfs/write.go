@@ -323,9 +323,6 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	}
 	if err == nil {
 		outcome := s.updateLostWrites(n, record)
-		if b != nil && b.HasWrites && record.LostWrites.State.IsWriterFailure() {
-			record.LostWrites.IsResumed = true
-		}
 		if release == dropLock {
 			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}

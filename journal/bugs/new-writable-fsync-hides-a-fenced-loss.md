@@ -3,9 +3,13 @@
 - **Found by:** comparison of the fix of [B49](b49-database-unreadable-after-pause.md) with promise FS-49. 0.4.0 gave `EIO`.
 - **How it showed:** a node was fenced with buffered writes, and rejoined. `fsync` through a new writable descriptor succeeded on every node.
 - **Cause:** the exception for a database's recovery applied to every caller.
-- **Fix:** that `fsync` gives `EIO` again, with two exceptions. A caller that holds an advisory lock may be recovering, as SQLite is when it syncs a hot journal.
-  And once the file has been written again, the call may belong to a database without locks that syncs in another process. The mark records that as `IsResumed`.
-- **Tests:** `TestWritableDescriptorReportsALossInAFence` was expected to fail, and now also covers both exceptions. `TestLostWritesAfterAFence` asserts the `EIO` again.
-- **Open:** the exceptions still break the promise, as `TestWritableDescriptorReportsALossInAFenceAfterLaterWrites` shows. The node gets the same request from a database.
-  A database that takes no lock and syncs before it writes gets `EIO` until `lost-writes accept`, as in 0.4.0.
+- **First fix:** that `fsync` gave `EIO` again, unless the caller held any advisory lock or the file had been written since. Both exceptions still broke the promise for ordinary programs.
+- **Fix:** after any confirmed loss, it succeeds only for SQLite's own files under SQLite's lock: a name that ends in `-journal` or `-wal`, or a file that has such a lock itself.
+  The stored flag for later writes is no longer set, and is ignored where it exists.
+- **Same mistake:** after a full volume or a disk error, a program with a SQLite connection, or its child, could sync any marked file.
+- **Tests:** `TestWritableDescriptorReportsALossInAFence` and `TestWritableDescriptorReportsALossInAFenceAfterLaterWrites` fail without the fix.
+  `TestSQLiteRecoversFromALossInAFence` runs the real program in four journal modes, and fails without the exception.
+- **Cost:** any other database that syncs a marked file through a descriptor that has not changed it gets `EIO` after a fence, until `lost-writes accept`, as in 0.4.0.
+  So does SQLite if it uses no byte-range locks, or if its journal has had a second link. Recovery after a crash is unchanged.
+- **Open:** SQLite's exception itself, as `TestJournalReportsALossUnderSQLitesLock` shows. Without it, [B49](b49-database-unreadable-after-pause.md) returns.
 - **Rejected:** a single `EIO` for each loss. Any other program could consume it, and SQLite's first query would fail.

@@ -65,16 +65,18 @@ func startClusterWithTarget(t *testing.T) (cluster *harness.Cluster, a, b string
 	return cluster, cluster.GetMount(0), cluster.GetMount(1)
 }
 
+const sqliteLockOffset, sqliteLockBytes = 1 << 30, 512
+
 // requireOnlySQLiteCanRecover syncs a marked journal through a writable descriptor, under two locks on database.
 func requireOnlySQLiteCanRecover(t *testing.T, database, journal string) {
 	locked := testfs.OpenFile(t, database, unix.O_RDWR)
 	syncUnderLock := func(start, length int64) error {
-		require.NoError(t, unix.FcntlFlock(locked.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}))
+		setWriteLock(t, locked, start, length)
 		return testfs.OpenFile(t, journal, unix.O_RDWR).Sync()
 	}
 	require.ErrorIs(t, syncUnderLock(0, 1), unix.EIO)
-	_ = syncUnderLock(1<<30, 512) // The first fsync reports a loss that none has reported.
-	require.NoError(t, syncUnderLock(1<<30, 512))
+	_ = syncUnderLock(sqliteLockOffset, sqliteLockBytes) // The first fsync reports a loss that none has reported.
+	require.NoError(t, syncUnderLock(sqliteLockOffset, sqliteLockBytes))
 	require.NoError(t, locked.Close())
 }
 
@@ -87,18 +89,18 @@ func TestLostWritesOnAFullVolume(t *testing.T) {
 			size /= 64
 		}
 	}
-	writer := startBufferedWriter(t, a+"/source")
-	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename whose recall loses the buffer")
-	requireUnpublishable(t, cluster, "/source")
+	writer := startBufferedWriter(t, a+"/target-journal")
+	require.Equal(t, unix.EIO, unix.Rename(b+"/target-journal", b+"/target"), "the rename whose recall loses the buffer")
+	requireUnpublishable(t, cluster, "/target-journal")
 	writer.RequireErrno(unix.ENOSPC, closeCall)
-	require.ErrorIs(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(), unix.EIO)
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/target-journal", unix.O_RDWR).Sync(), unix.EIO)
 	testfs.RunScript(t, a, "rm filler*")
-	requireOnlySQLiteCanRecover(t, b+"/target", b+"/source")
-	requireUnpublishable(t, cluster, "/source")
-	require.Equal(t, map[string]string{"/source": "writes-lost"}, listLossCauses(t, cluster))
+	requireOnlySQLiteCanRecover(t, b+"/target", b+"/target-journal")
+	requireUnpublishable(t, cluster, "/target-journal")
+	require.Equal(t, map[string]string{"/target-journal": "writes-lost"}, listLossCauses(t, cluster))
 
-	testfs.WriteFile(t, b+"/source", "rewritten")
-	require.NoError(t, os.Rename(a+"/source", a+"/target"))
+	testfs.WriteFile(t, b+"/target-journal", "rewritten")
+	require.NoError(t, os.Rename(a+"/target-journal", a+"/target"))
 	testfs.RequireContent(t, b+"/target", "rewritten")
 	require.Empty(t, listLossCauses(t, cluster))
 }
@@ -139,44 +141,61 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	cluster.Fsck()
 }
 
-// startClusterWithFencedLoss returns two mounts on which "source" has lost writes in a fence.
-func startClusterWithFencedLoss(t *testing.T) (a, b string) {
+// startClusterWithFencedLoss returns two mounts on which the file name has lost writes in a fence.
+func startClusterWithFencedLoss(t *testing.T, name string) (a, b string) {
 	cluster, a, b := startClusterWithTarget(t)
-	startBufferedWriter(t, a+"/source")
+	startBufferedWriter(t, a+name)
 	cluster.GetNode(0).Pause()
-	require.Equal(t, unix.EIO, unix.Rename(b+"/source", b+"/target"), "the rename that waits for the fence")
+	require.Equal(t, unix.EIO, unix.Rename(b+name, b+"/target"), "the rename that waits for the fence")
 	cluster.GetNode(0).Resume()
-	harness.WaitUntil(t, "the rejoined node's report", func() bool { return listLossCauses(t, cluster)["/source"] == "writes-lost" })
+	harness.WaitUntil(t, "the rejoined node's report", func() bool { return listLossCauses(t, cluster)[name] == "writes-lost" })
 	return a, b
+}
+
+func setWriteLock(t *testing.T, file *os.File, start, length int64) {
+	require.NoError(t, unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}))
 }
 
 func TestWritableDescriptorReportsALossInAFence(t *testing.T) {
 	t.Parallel()
-	a, b := startClusterWithFencedLoss(t)
-	syncSource := func(mount string, flags int) error { return testfs.OpenFile(t, mount+"/source", flags).Sync() }
+	a, b := startClusterWithFencedLoss(t, "/source")
+	syncSource := func(mount string) error { return testfs.OpenFile(t, mount+"/source", unix.O_RDWR).Sync() }
 	for _, mount := range []string{b, a, b} {
-		require.ErrorIs(t, syncSource(mount, unix.O_RDWR), unix.EIO)
+		require.ErrorIs(t, syncSource(mount), unix.EIO)
 	}
-
 	database := testfs.OpenFile(t, b+"/target", unix.O_RDWR)
-	require.NoError(t, unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
-	require.NoError(t, syncSource(b, unix.O_RDWR), "a database takes its lock, and syncs its journal before it recovers")
-	require.ErrorIs(t, syncSource(b, unix.O_RDONLY), unix.EIO)
-	require.NoError(t, database.Close())
-	require.ErrorIs(t, syncSource(b, unix.O_RDWR), unix.EIO)
-
-	testfs.Append(t, a+"/source", "redone")
-	require.NoError(t, syncSource(b, unix.O_RDWR), "a database without locks syncs what its other processes have written")
-	require.ErrorIs(t, syncSource(b, unix.O_RDONLY), unix.EIO)
+	setWriteLock(t, database, sqliteLockOffset, sqliteLockBytes)
+	require.ErrorIs(t, syncSource(b), unix.EIO, "under SQLite's lock of another file")
+	setWriteLock(t, database, 0, 0)
+	require.ErrorIs(t, syncSource(b), unix.EIO, "under a lock of another file")
+	source := testfs.OpenFile(t, b+"/source", unix.O_RDWR)
+	setWriteLock(t, source, 0, 0)
+	require.ErrorIs(t, source.Sync(), unix.EIO, "under a lock of the file")
+	require.NoError(t, source.Close())
+	setWriteLock(t, testfs.OpenFile(t, b+"/source", unix.O_RDWR), sqliteLockOffset, sqliteLockBytes)
+	require.NoError(t, syncSource(b), "SQLite syncs its database after a rollback of no page")
 }
 
-// The node cannot tell this fsync from that of a database, which must succeed.
 func TestWritableDescriptorReportsALossInAFenceAfterLaterWrites(t *testing.T) {
 	t.Parallel()
-	_, b := startClusterWithFencedLoss(t)
-	testfs.Append(t, b+"/source", "suffix")
+	a, b := startClusterWithFencedLoss(t, "/source")
+	writer := testfs.OpenFile(t, b+"/source", unix.O_WRONLY|unix.O_APPEND)
+	_, err := writer.WriteString("suffix")
+	require.NoError(t, errors.Join(err, writer.Sync(), writer.Close()))
+	for _, mount := range []string{b, a} {
+		require.ErrorIs(t, testfs.OpenFile(t, mount+"/source", unix.O_RDWR).Sync(), unix.EIO)
+	}
+}
+
+// The node cannot tell this fsync from that of SQLite's recovery, which must succeed.
+func TestJournalReportsALossUnderSQLitesLock(t *testing.T) {
+	t.Parallel()
+	_, b := startClusterWithFencedLoss(t, "/target-journal")
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/target-journal", unix.O_RDWR).Sync(), unix.EIO, "without a lock")
+	setWriteLock(t, testfs.OpenFile(t, b+"/target", unix.O_RDWR), sqliteLockOffset, sqliteLockBytes)
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/target-journal", unix.O_RDONLY).Sync(), unix.EIO)
 	var violation error
-	if err := testfs.OpenFile(t, b+"/source", unix.O_RDWR).Sync(); err == nil {
+	if err := testfs.OpenFile(t, b+"/target-journal", unix.O_RDWR).Sync(); err == nil {
 		violation = errors.New("fsync through a descriptor that has not changed the file succeeded after a confirmed loss")
 	} else {
 		require.ErrorIs(t, err, unix.EIO)

@@ -15,7 +15,7 @@ The same happened after a fence or a crash, because the next change of the inode
 | A dirty bit that `fsync` clears and the next write sets | Not built. It is exact after a crash, but doubles the commits of a database |
 | **A mark in the inode; the lock of a departed writer counts as one** | Chosen. The create already sets the lock, and the close clears it |
 
-Create, write, close and rename take 3 store requests before and after (`TestCreateCloseAndRenameTakeOneStoreRequestEach`).
+Create, write, close and rename took 3 store requests before and after. [A later fix](bugs/new-restore-omits-shared-outputs.md) added a fourth.
 The rename has one more condition, for shared appends.
 
 The price is false positives: a file that was synced but still open when its node crashed is marked too. They are removed where

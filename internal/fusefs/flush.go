@@ -7,7 +7,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -21,16 +20,13 @@ func (o *operations) Flush(cancel <-chan struct{}, claim *transport.ReplyClaim, 
 	handle := o.files.get(in.Fh)
 	handle.history.descriptorWriter.Store(0)
 	o.noteFlush(&in.InHeader, handle)
-	hasThread := func(thread uint32) bool { // All threads outside the node's PID namespace have the id 0.
-		return thread != 0 && (thread == in.Pid || procinfo.Host.IsSameProcess(in.Pid, thread))
-	}
-	err := handle.FlushForProcess(interruption(cancel), in.LockOwner, hasThread)
+	err := handle.Flush(interruption(cancel), in.LockOwner)
 	if errors.Is(err, errInterrupted) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
 		expired := make(chan struct{})
 		go o.expireFlush(ctx, claim, in.Pid, expired)
-		err = handle.FlushForProcess(interruption(expired), in.LockOwner, hasThread)
+		err = handle.Flush(interruption(expired), in.LockOwner)
 	}
 	return toStatus(err)
 }

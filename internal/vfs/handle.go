@@ -30,11 +30,9 @@ type Handle struct {
 	failure atomic.Pointer[error]
 	// hasChangedFile is set by the first write, ftruncate or fallocate.
 	hasChangedFile atomic.Bool
-	// isUnflushed is set from each change until a Flush that counts as the last close. See noteFlush.
-	isUnflushed atomic.Bool
-	// lastWriter is the WriteOptions.Owner of the last write, or 0.
-	lastWriter                    atomic.Uint64
-	isFlushedByOpener, isReleased atomic.Bool
+	// hasWrittenPages is set by the first writeback of mapped pages.
+	hasWrittenPages atomic.Bool
+	isReleased      atomic.Bool
 	// appenderSession has a meta.ClassOpenWriter key for the handle's shared appends, until Close.
 	appenderSession atomic.Pointer[session]
 	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
@@ -104,10 +102,7 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 // Identify returns the file's inode number and the thread that opened it.
 func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
 
-func (h *Handle) noteChange() {
-	h.hasChangedFile.Store(true)
-	h.isUnflushed.Store(true)
-}
+func (h *Handle) noteChange() { h.hasChangedFile.Store(true) }
 
 func (h *Handle) getFailure() error {
 	if failure := h.failure.Load(); failure != nil {
@@ -155,21 +150,12 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 	return h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.isContested.Load()))
 }
 
-// Flush is FlushForProcess for the process that has opened the handle.
-func (h *Handle) Flush(ctx context.Context, owner uint64) error {
-	return h.FlushForProcess(ctx, owner, func(uint32) bool { return true })
-}
-
-// FlushForProcess is called for each close of a descriptor. It publishes the file's buffered writes if the handle is
-// writable, and releases the fcntl locks of owner. hasThread reports whether the closing process is known to have a thread.
-func (h *Handle) FlushForProcess(ctx context.Context, owner uint64, hasThread func(thread uint32) bool) (err error) {
+// Flush is called for each close of a descriptor. It publishes the file's buffered writes if the handle is
+// writable, and releases the fcntl locks of owner.
+func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
-		endsChanges := h.noteFlush(owner, hasThread)
 		if err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1)); err == nil {
 			err = h.fs.session.Load().markWriterClean(ctx, h.inode)
-		}
-		if s := h.inode.open.writerKeySession.Load(); err == nil && endsChanges && s != nil && s.Lifetime.Err() == nil {
-			err = s.removeOpenWriterKeyDetached(ctx, h.inode, h)
 		}
 	}
 	return errors.Join(err, h.unlockProcess(owner), h.unmarkDescriptor())
@@ -207,7 +193,7 @@ func (h *Handle) Close() {
 		_ = s.releaseLock(n)
 	}
 	if h.options.IsWritable {
-		n.removeOpenWriterKey(h)
+		n.removeOpenWriterKey()
 	}
 	h.setStreaming(false)
 	if !h.options.IsWriteOnly {

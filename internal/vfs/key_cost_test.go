@@ -60,7 +60,7 @@ func TestKeyWritesAndComparesOfASmallFile(t *testing.T) {
 	for _, limits := range []struct {
 		workerCount            int
 		maxWrites, maxCompares float64
-	}{{1, 13, 21}, {16, 12, 19}} {
+	}{{1, 16.1, 24}, {16, 14, 20}} {
 		synctest.Test(t, func(t *testing.T) {
 			v := memvolume.FormatWithAreaBlocks(t, 8, 1024)
 			var writes, compares, rangeCompares classCounter

@@ -320,7 +320,7 @@ func (h *Handle) tryWritePages(ctx context.Context, offset uint64, data []byte) 
 		return errStalePage
 	}
 	pages.NoteWriteback()
-	h.isUnflushed.Store(true)
+	h.hasWrittenPages.Store(true)
 	for _, saved := range pages.listSavedRanges(offset, clampToSize(data, offset, n.getWorkingRecord().Size)) {
 		if err := s.bufferWrite(s.Lifetime, n, saved.Offset, data[saved.Offset-offset:][:saved.Length], WriteOptions{}); err != nil {
 			return err

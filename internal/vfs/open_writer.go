@@ -10,31 +10,13 @@ import (
 
 // The exclusive lock tells a snapshot or backup that a file is being written. If that lock ends before the last close,
 // a meta.ClassOpenWriter key takes over that role in the same commit. In shared append mode, the key precedes the change.
-// Only the kernel's RELEASE proves the last close.
-// To save the key's deletion, noteFlush makes one exception, which a maintenance pass corrects if the handle stays open.
-
-// noteFlush clears isUnflushed, and reports that, only at the first Flush by the opening process, unless another process wrote last
-// or the handle has made a shared append.
-// A child's exit is no such Flush. Nor is any after a shell has moved the descriptor with dup2(2) and close(2), as for "> out".
-// A shell omits those calls if open(2) returns the requested descriptor, as it usually does for "exec 3> out".
-func (h *Handle) noteFlush(owner uint64, hasThread func(thread uint32) bool) (endsChanges bool) {
-	if h.isFlushedByOpener.Load() || !hasThread(h.options.PID) || h.isFlushedByOpener.Swap(true) {
-		return false
-	}
-	writer := h.lastWriter.Load()
-	return (writer == owner || writer == 0) && h.appenderSession.Load() == nil && h.isUnflushed.Swap(false)
-}
+// Only the kernel's RELEASE proves the last close: a FLUSH can be that of a duplicate.
 
 // NoteRelease announces Close, which later requests can overtake. It does not block.
 func (h *Handle) NoteRelease() { h.isReleased.Store(true) }
 
 // isOpen requires inode.open.mutex.
 func (h *Handle) isOpen() bool { return !h.isClosing && !h.isReleased.Load() }
-
-// hasUnflushedHandle reports whether a handle isUnflushed, or has yet to make its first change to the file that it has emptied.
-func (o *openState) hasUnflushedHandle() bool {
-	return o.hasHandle(func(h *Handle) bool { return h.isOpen() && (h.isUnflushed.Load() || h.isAwaitingOutput()) })
-}
 
 // isAwaitingOutput requires inode.open.mutex. An advisory lock distinguishes a lock file from an output.
 func (h *Handle) isAwaitingOutput() bool {
@@ -52,19 +34,18 @@ func (o *openState) noteTruncatingOpen(thread uint32) {
 }
 
 // hasOutputHandle reports whether a handle has changed the file, or isAwaitingOutput.
-// flushed, which may be nil, counts only with a change since its Flush.
-func (o *openState) hasOutputHandle(flushed *Handle) bool {
+func (o *openState) hasOutputHandle() bool {
 	return o.hasHandle(func(h *Handle) bool {
-		return h.isOpen() && (h.isUnflushed.Load() || (h != flushed && (h.hasChangedFile.Load() || h.isAwaitingOutput())))
+		return h.isOpen() && (h.hasChangedFile.Load() || h.hasWrittenPages.Load() || h.isAwaitingOutput())
 	})
 }
 
 // keepOpenWriterKey is for a file that an earlier maintenance pass has seen open. After a failure, the next pass tries again.
 func (s *session) keepOpenWriterKey(n *inode) {
-	isDue := func() bool { return n.getMode() != exclusive && n.open.hasOutputHandle(nil) }
+	isDue := func() bool { return n.getMode() != exclusive && n.open.hasOutputHandle() }
 	if n.open.writerKeySession.Load() == s {
-		if !n.open.hasOutputHandle(nil) { // The handle has taken an advisory lock since.
-			s.runInBackground(n, &n.open.isWritingWriterKey, func() { n.removeOpenWriterKey(nil) })
+		if !n.open.hasOutputHandle() { // The handle has taken an advisory lock since.
+			s.runInBackground(n, &n.open.isWritingWriterKey, n.removeOpenWriterKey)
 		}
 		return
 	} else if n.open.countWriters() == 0 || !isDue() {
@@ -94,7 +75,7 @@ func (s *session) commitOpenWriterKey(ctx context.Context, n *inode, operation *
 
 // commitKeyForSharedChange precedes a change in shared append mode, which takes no exclusive lock.
 func (s *session) commitKeyForSharedChange(ctx context.Context, n *inode, operation *kv.Operation) error {
-	return s.commitOpenWriterKey(ctx, n, operation, func() bool { return n.open.hasOutputHandle(nil) })
+	return s.commitOpenWriterKey(ctx, n, operation, n.open.hasOutputHandle)
 }
 
 // planOpenWriterKey reports whether it has added the key to operation, which it does if isDue. The caller
@@ -116,10 +97,13 @@ func (s *session) publishBeforeNewName(ctx context.Context, n *inode) error {
 	if err := s.publishBeforeChange(ctx, n); err != nil {
 		return err
 	}
-	if !s.mayHaveOpenWriterKey(n) || n.open.hasOutputHandle(nil) {
+	if !s.mayHaveOpenWriterKey(n) || n.open.hasOutputHandle() {
 		return nil
 	}
-	return s.removeOpenWriterKeyDetached(ctx, n, nil)
+	return s.runDetached(ctx, n, func() error {
+		n.removeOpenWriterKey()
+		return nil
+	})
 }
 
 // mayHaveOpenWriterKey also reports true during the key's deletion.
@@ -131,16 +115,8 @@ func (s *session) mayHaveOpenWriterKey(n *inode) bool {
 	return false
 }
 
-// removeOpenWriterKeyDetached is removeOpenWriterKey, except that it returns when ctx ends.
-func (s *session) removeOpenWriterKeyDetached(ctx context.Context, n *inode, flushed *Handle) error {
-	return s.runDetached(ctx, n, func() error {
-		n.removeOpenWriterKey(flushed)
-		return nil
-	})
-}
-
-// removeOpenWriterKey deletes the key unless hasOutputHandle(flushed). It also waits for a concurrent deletion.
-func (n *inode) removeOpenWriterKey(flushed *Handle) {
+// removeOpenWriterKey deletes the key unless hasOutputHandle. It also waits for a concurrent deletion.
+func (n *inode) removeOpenWriterKey() {
 	n.open.removingWriterKey.MustLock()
 	defer n.open.removingWriterKey.Unlock()
 	s := n.open.writerKeySession.Load()
@@ -148,7 +124,7 @@ func (n *inode) removeOpenWriterKey(flushed *Handle) {
 		return
 	}
 	revision := n.open.writerKeyRevision
-	isUnused := !n.open.hasOutputHandle(flushed) && n.open.writerKeySession.CompareAndSwap(s, nil)
+	isUnused := !n.open.hasOutputHandle() && n.open.writerKeySession.CompareAndSwap(s, nil)
 	if n.mutex.Unlock(); !isUnused {
 		return
 	}

@@ -23,10 +23,10 @@ func writeAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
 }
 
 func flushAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
-	require.NoError(t, handle.FlushForProcess(t.Context(), owner, func(uint32) bool { return owner == openerOwner }))
+	require.NoError(t, handle.Flush(t.Context(), owner))
 }
 
-func TestOnlyTheOpenersFirstFlushOmitsTheOpenWriterKey(t *testing.T) {
+func TestOpenWriterKeyOutlastsEachFlush(t *testing.T) {
 	t.Parallel()
 	type request struct {
 		send  func(*testing.T, *vfs.Handle, uint64)
@@ -34,25 +34,22 @@ func TestOnlyTheOpenersFirstFlushOmitsTheOpenWriterKey(t *testing.T) {
 	}
 	write, flush := request{writeAsOwner, openerOwner}, request{flushAsOwner, openerOwner}
 	childWrite, childFlush := request{writeAsOwner, childOwner}, request{flushAsOwner, childOwner}
-	for name, testCase := range map[string]struct {
-		requests         []request
-		expectedKeyCount int
-	}{
-		"write and close":           {[]request{write, flush}, 0},
-		"close-on-exec in a child":  {[]request{childFlush, write, flush}, 0},
-		"child exits before close":  {[]request{write, childFlush, flush}, 0},
-		"redirection":               {[]request{flush, write, flush}, 1},
-		"writing child exits":       {[]request{childWrite, childFlush}, 1},
-		"opener closes before exit": {[]request{childWrite, flush, childFlush}, 1},
+	for name, requests := range map[string][]request{
+		"write and close":           {write, flush},
+		"close-on-exec in a child":  {childFlush, write, flush},
+		"child exits before close":  {write, childFlush, flush},
+		"redirection":               {flush, write, flush},
+		"writing child exits":       {childWrite, childFlush},
+		"opener closes before exit": {childWrite, flush, childFlush},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v := memvolume.Format(t, 8)
 				handle, _ := createFile(t, startNode(t, v, nil), "output")
-				for _, request := range testCase.requests {
+				for _, request := range requests {
 					request.send(t, handle, request.owner)
 				}
-				require.Equal(t, testCase.expectedKeyCount, v.CountKeys(meta.ClassOpenWriter))
+				require.Equal(t, 1, v.CountKeys(meta.ClassOpenWriter))
 				handle.Close()
 				require.Zero(t, v.CountKeys(meta.ClassOpenWriter))
 			})

@@ -200,7 +200,7 @@ func (s *session) publishAll(ctx context.Context) error {
 				_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.
 				n.appends.isActive.Store(false)
 				s.maintainAppender(ctx, n)
-				n.removeOpenWriterKey(nil)
+				n.removeOpenWriterKey()
 				return err
 			})
 		}

@@ -62,7 +62,6 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return err
 	}
 	h.noteChange()
-	h.lastWriter.Store(options.Owner)
 	s.writeOwners.add(h, options.Owner)
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
 		return ErrAmbiguousOffset
@@ -327,7 +326,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 			record.Writer, record.WriterHasPages, record.WriterIsClean = 0, false, false
 		}
 		s.markExcessExtentBlocks(operation, record)
-		addsWriterKey := release == dropLock && s.planOpenWriterKey(n, operation, n.open.hasUnflushedHandle)
+		addsWriterKey := release == dropLock && s.planOpenWriterKey(n, operation, n.open.hasOutputHandle)
 		if err = s.commitRecord(n, record, operation); err == nil {
 			if n.unstoredOutcome.CompareAndSwap(outcome, nil); addsWriterKey {
 				n.open.writerKeyRevision = record.Revision

@@ -233,11 +233,7 @@ func TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate(t *testing.T) {
 	file := testfs.OpenFile(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_WRONLY)
 	testfs.WriteAt(t, file, 0, []byte("first half"))
 	closeDuplicate(t, file)
-	var violation error
-	if len(restoreAndListLosses(t, cluster)) == 0 {
-		violation = errors.New("lost-writes omits a file that was open for further output")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.Equal(t, map[string]string{"/output": "writer-died"}, restoreAndListLosses(t, cluster))
 }
 
 // The node runs in its own PID namespace, so the requests of the test and of its children all have the thread id 0.

@@ -79,13 +79,6 @@ func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {
 	return lineage
 }
 
-// IsSameProcess reports whether thread and otherThread are known to belong to one process. It may run for a FLUSH,
-// because the lookup takes no lock that execve holds.
-func (r *Reader) IsSameProcess(thread, otherThread uint32) bool {
-	_, err := os.Lstat(r.getThreadPath(thread, fmt.Sprintf("task/%d", otherThread)))
-	return err == nil
-}
-
 // CanListDescriptors tells an unknown result of ListDescriptors from an empty one.
 func (r *Reader) CanListDescriptors(thread uint32) bool {
 	_, err := os.Readlink(r.getThreadPath(thread, "root")) // It needs the same permission as the link of a descriptor.

@@ -61,7 +61,9 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	advisory.WrapGrant = func(ctx context.Context, commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
 	if advisory.IsHolder = h.inode.open.isLockOwner(request); advisory.IsHolder {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
-		if !request.IsExclusive {
+		if err := h.publishOtherFiles(h.inode.open.listWeakenedRanges(request)); err != nil {
+			return err
+		} else if !request.IsExclusive {
 			s.writeBackLockedStores(h.inode, request)
 		}
 		if err = h.publishWrites(s.Lifetime); err == nil && request.IsFlock {
@@ -102,7 +104,7 @@ func (s *session) commitGrant(ctx context.Context, h *Handle, request meta.Advis
 	return nil
 }
 
-// Unlock publishes the file's buffered writes and the stores under an exclusive lock, then releases a range.
+// Unlock publishes the holder's buffered writes and the stores under an exclusive lock, then releases a range.
 func (h *Handle) Unlock(request meta.AdvisoryLock) error {
 	h.fs.session.Load().writeBackLockedStores(h.inode, request)
 	return h.unlockRange(request)
@@ -112,7 +114,8 @@ func (h *Handle) unlockRange(request meta.AdvisoryLock) error {
 	if !h.inode.open.isLockOwner(request) {
 		return h.getFailure()
 	}
-	return h.unlockRanges(func() meta.AdvisoryLocks { return meta.AdvisoryLocks{request} })
+	publicationErr := h.publishOtherFiles(h.inode.open.listHeldRanges(request))
+	return cmp.Or(h.unlockRanges(func() meta.AdvisoryLocks { return meta.AdvisoryLocks{request} }), publicationErr)
 }
 
 // unlockProcess releases the fcntl locks of owner, whichever handle took them.
@@ -128,8 +131,8 @@ func (h *Handle) unlockOwnRanges() {
 		defer h.inode.open.mutex.Unlock()
 		return h.lockedRanges
 	}
-	if len(listRanges()) > 0 {
-		_ = h.unlockRanges(listRanges) // Nobody is left to report a failure to.
+	if held := listRanges(); len(held) > 0 {
+		_, _ = h.publishOtherFiles(held), h.unlockRanges(listRanges) // Nobody is left to report a failure to.
 	}
 }
 

@@ -83,13 +83,7 @@ func (h *Handle) PublishEarlierWrites() error {
 }
 
 func (o *openState) hasExclusiveRange(request meta.AdvisoryLock) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return slices.ContainsFunc(o.lockingHandles[getLockOwner(request)], func(h *Handle) bool {
-		return slices.ContainsFunc(h.lockedRanges, func(held meta.AdvisoryLock) bool {
-			return held.IsExclusive && held.Start <= request.End && request.Start <= held.End
-		})
-	})
+	return slices.ContainsFunc(o.listHeldRanges(request), func(held meta.AdvisoryLock) bool { return held.IsExclusive })
 }
 
 // writeBackLockedStores precedes a request that releases or downgrades a range. The kernel does the same before a Flush.

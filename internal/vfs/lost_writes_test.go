@@ -21,8 +21,12 @@ import (
 )
 
 func startNodeWithFailingDisk(t *testing.T, v *memvolume.Volume, isFailing *atomic.Bool) *vfs.FileSystem {
+	return startNodeWithKernelAndFailingDisk(t, v, cachelessKernel{}, isFailing)
+}
+
+func startNodeWithKernelAndFailingDisk(t *testing.T, v *memvolume.Volume, kernel vfs.Kernel, isFailing *atomic.Bool) *vfs.FileSystem {
 	config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Fails: isFailing.Load()} })
-	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		isFailing.Store(false)

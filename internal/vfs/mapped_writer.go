@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -100,6 +101,38 @@ func (s *session) publishOwnStores(n *inode) error {
 		return nil
 	}
 	return s.releaseLock(n)
+}
+
+// publishStoresBeforeNewName is publishOwnStores for a rename or link, for which the kernel writes no page back. The release marks
+// the file if a writeback fails, and continues after ctx has ended.
+func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) error {
+	if !n.mayHaveDirtyPages() {
+		return nil
+	}
+	return s.runDetached(ctx, n, func() error { return s.publishOwnStores(n) })
+}
+
+// requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt, for which
+// resolveRemoval has noted the kernel's lock of the file. It leaves a long writeback to Reserve if the stall policy allows that.
+func (t *transaction) requirePublishedStores(n *inode) error {
+	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.number) }
+	if !n.mayHaveDirtyPages() || isPublished() {
+		return nil
+	} else if !t.isFresh {
+		return kv.ErrConflict
+	}
+	publishStores := func(ctx context.Context) error {
+		err := t.session.publishStoresBeforeNewName(ctx, n)
+		if err == nil {
+			t.awaitedStores = append(t.awaitedStores, n.number)
+		}
+		return err
+	}
+	t.releaseTickets()
+	if err := t.waitUntilStall(publishStores); err != nil || isPublished() {
+		return err
+	}
+	return publishStores(t.ctx)
 }
 
 // addWritablePages counts the pages that may be dirty in attributes.Blocks, or archivers would take them for holes.

@@ -182,7 +182,9 @@ func (fs *FileSystem) Link(ctx context.Context, number, parent uint64, name stri
 		if err := t.requireAbsent(nameKey{parent, name}); err != nil {
 			return err
 		}
-		if err := t.requireNoBufferedAppends(n); err != nil {
+		if err := t.requirePublishedStores(n); err != nil {
+			return err
+		} else if err := t.requireNoBufferedAppends(n); err != nil {
 			return err
 		} else if err := t.waitForOtherWriters(n); err != nil {
 			return err
@@ -268,6 +270,8 @@ func (fs *FileSystem) RenameWithOptions(ctx context.Context, oldParent uint64, o
 		for _, b := range moved {
 			if b.fileType == syscall.S_IFDIR {
 				err = t.requireCompleteTree(b.inode.number)
+			} else if err = t.requirePublishedStores(b.inode); err != nil {
+				return err
 			} else if err = t.requireNoBufferedAppends(b.inode); err == nil {
 				err = t.waitForOtherWriters(b.inode)
 			}

@@ -197,6 +197,8 @@ func (t *transaction) publishForReservation(n *inode, scope Scope) error {
 		return err
 	} else if err := t.requireNoBufferedAppends(n); err != nil || scope.Target.Name == "" {
 		return err
+	} else if err := t.requirePublishedStores(n); err != nil {
+		return err
 	}
 	return t.session.propagateSize(t.ctx, n)
 }

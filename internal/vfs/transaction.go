@@ -77,6 +77,8 @@ type transaction struct {
 	awaitedAppends []uint64
 	// awaitedWriters has those for which waitForOtherWriters has.
 	awaitedWriters []uint64
+	// awaitedStores has those for which requirePublishedStores has.
+	awaitedStores []uint64
 	// isReservation means that the transaction belongs to Reserve, during which the kernel holds no lock.
 	isReservation bool
 	// checkedTrees has the results of checkTree during this call.

@@ -72,7 +72,9 @@ func (s *session) checkTree(ctx context.Context, directory uint64, waitsForKerne
 func (s *session) checkFileInTree(ctx context.Context, number uint64, waitsForKernels bool) error {
 	n := s.fs.table.acquire(number)
 	defer s.fs.table.release(n)
-	if err := s.publishBeforeNewName(ctx, n); err != nil {
+	if err := s.publishStoresBeforeNewName(ctx, n); err != nil {
+		return err
+	} else if err := s.publishBeforeNewName(ctx, n); err != nil {
 		return err
 	}
 	record, err := s.getRecordWithLostWrites(ctx, n)

@@ -45,8 +45,13 @@ func (m transferMemory) countBytes() (total uint64) {
 	return min(total, maxCallBytes)
 }
 
-// mayBeCutByBuffers reports whether a request of the transfer can use all its pages with fewer than fullRequestBytes. Each
-// buffer can leave two pages almost empty.
+// mayBeCutByBuffers reports whether a request of the transfer can use all its pages with fewer than fullRequestBytes.
 func (m transferMemory) mayBeCutByBuffers() bool {
-	return m.isVector && m.length > 1 && m.countBytes()+2*m.length*uint64(unix.Getpagesize()) > transport.MaxTransferBytes
+	return m.isVector && m.length > 1 && mayExceedOneRequest(m.countBytes(), m.length)
+}
+
+// mayExceedOneRequest reports whether byteCount bytes in bufferCount buffers can use all pages of a request. Each buffer can
+// leave two pages almost empty.
+func mayExceedOneRequest(byteCount, bufferCount uint64) bool {
+	return byteCount+2*bufferCount*uint64(unix.Getpagesize()) > transport.MaxTransferBytes
 }

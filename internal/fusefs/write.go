@@ -29,6 +29,7 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 	err := o.writeForCaller(ctx, handle, in, data)
 	if handle.history.hasFailedWrite.Store(err != nil); err != nil {
 		handle.ClearPrivilegeChecks()
+		handle.EndSplitWrite(in.Offset)
 	}
 	return uint32(len(data)), toStatus(err)
 }
@@ -37,19 +38,25 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 // request has the flags of the descriptor but not RWF_APPEND or RWF_NOAPPEND, its offset for an
 // append is the size that the kernel last saw, and nothing marks the pieces of one call.
 func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
+	options, isLaterPiece, err := findLaterPieceOptions(ctx, handle, in)
+	if err != nil {
+		return err
+	}
 	if in.Flags&syscall.O_APPEND == 0 {
 		if _, err := o.server.checkPosition(ctx, &handle.history, transferRequest{&in.InHeader, writeSubmission, in.Offset, in.Size, in.Flags}); err != nil {
 			return err
 		}
 	}
 	handle.StartWriteRequest(in.Pid)
-	options := vfs.WriteOptions{
-		IsAppend: in.Flags&syscall.O_APPEND != 0, IsSynchronous: in.Flags&syscall.O_DSYNC != 0 || o.server.mayCloseWithoutFlush(ctx, &handle.history, in),
-		ClearsPrivileges: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, Owner: in.LockOwner,
-	}
+	options.ClearsPrivileges, options.Owner = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.LockOwner
 	if len(data) >= earlyReplyBytes {
 		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }
 	}
+	if isLaterPiece {
+		return handle.Write(ctx, in.Offset, data, options)
+	}
+	options.IsAppend = in.Flags&syscall.O_APPEND != 0
+	options.IsSynchronous = in.Flags&syscall.O_DSYNC != 0 || o.server.mayCloseWithoutFlush(ctx, &handle.history, in)
 	// The wait for the lock lets a refresh replace the kernel's size, so the call is inspected before that.
 	size, isLocked := handle.GetLockedSize(ctx)
 	if !options.IsAppend && isLocked && !mayBeCut(ctx, in, size == in.Offset) {

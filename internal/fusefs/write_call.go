@@ -24,28 +24,58 @@ var callSeed = maphash.MakeSeed()
 // errUnknownWriteFlags reports that a write of io_uring or a hidden caller may have a flag that overrides its descriptor's O_APPEND.
 var errUnknownWriteFlags = errors.New("the write may have RWF_APPEND or RWF_NOAPPEND")
 
-// applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call. Only the
-// arguments of the call in which the thread is blocked can change where the data goes. With wasAtEnd, the request's offset
-// was the file's size when it arrived.
-func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd bool, options *vfs.WriteOptions) (err error) {
+// readWriteCall returns the call that has sent in, without reading the caller's memory. If that call is unknown, the result only
+// identifies the writer.
+func readWriteCall(ctx context.Context, in *fuse.WriteIn) (_ procinfo.Call, isKnown bool) {
 	readCall := procinfo.Host.ReadCall
 	if in.Flags&unix.O_DIRECT != 0 { // The write can be asynchronous.
 		readCall = procinfo.Host.ReadLatestCall
 	}
-	call, isKnown := readCall(ctx, in.Pid)
+	if call, isKnown := readCall(ctx, in.Pid); isKnown && isWriteCall(call) {
+		return call, true
+	}
+	// Hidden threads all have the id 0, and the lock owner tells their processes apart.
+	return procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}, false
+}
+
+// findLaterPieceOptions returns the options of a WRITE that continues a call of known length. The node keeps the file's lock
+// for that call, so it uses the results of the first piece, and does not read the caller's memory.
+func findLaterPieceOptions(ctx context.Context, handle *openFile, in *fuse.WriteIn) (_ vfs.WriteOptions, isFound bool, err error) {
+	var call procinfo.Call
+	options, isFound := handle.FindSplitWrite(in.Offset, func() uint64 {
+		var isKnown bool
+		if call, isKnown = readWriteCall(ctx, in); !isKnown {
+			err = ctx.Err()
+		}
+		return maphash.Comparable(callSeed, call)
+	})
+	if !isFound {
+		return vfs.WriteOptions{}, false, err
+	}
+	// After a short write by EFAULT, a call with equal arguments can have a shorter vector.
+	if in.Size < minCutRequestBytes || (call.Number != unix.SYS_IO_SUBMIT && !mayExceedOneRequest(uint64(in.Size), call.Arguments[2])) {
+		options.Call.Length = uint64(in.Size)
+	}
+	options.Call.IsFullPiece = int(in.Size) >= fullRequestBytes
+	return options, true, nil
+}
+
+// applyWriteCall corrects options.IsAppend, which is the descriptor's O_APPEND, and sets options.Call. Only the
+// arguments of the call in which the thread is blocked can change where the data goes. With wasAtEnd, the request's offset
+// was the file's size when it arrived.
+func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd bool, options *vfs.WriteOptions) (err error) {
+	call, isKnown := readWriteCall(ctx, in)
 	var length uint64
 	if int(in.Size) >= fullRequestBytes {
 		length = vfs.UnboundedLength
 	}
 	switch {
-	case !isKnown || !isWriteCall(call):
+	case !isKnown:
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if s.mayHaveAppendFlags(ctx, in, wasAtEnd) {
 			err = errUnknownWriteFlags
 		}
-		// Hidden threads all have the id 0, and the lock owner tells their processes apart.
-		call = procinfo.Call{Thread: in.Pid, Arguments: [6]uint64{in.Fh, in.LockOwner}}
 		if options.IsAppend || err != nil {
 			length = getUnknownCallLength(in)
 		}

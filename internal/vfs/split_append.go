@@ -56,6 +56,7 @@ type splitAppend struct {
 	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
 	mayBeComplete bool
 	isAppend      bool
+	isSynchronous bool
 	// hasShortTimeout means that a release waits only for pieceNotificationTimeout.
 	hasShortTimeout bool
 	// isProbablyComplete is set by noteProbableInodeLockHolder.
@@ -71,6 +72,28 @@ func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *split
 	}
 	n.open.splitAppend.Store(nil)
 	return nil
+}
+
+// FindSplitWrite must precede any inspection of a writer's memory, whose mmap lock can be held by a thread that waits for another node.
+// If the write at offset is a later piece of a call of known length, it returns the options of that call, with the remaining bytes
+// as Call.Length. If the write cannot continue the last call, the node stops keeping the lock for it. readCallID returns AppendCall.ID.
+func (h *Handle) FindSplitWrite(offset uint64, readCallID func() uint64) (_ WriteOptions, isFound bool) {
+	pending := h.inode.open.splitAppend.Load()
+	if pending == nil {
+		return WriteOptions{}, false
+	} else if pending.nextOffset != offset || (!pending.mayBeComplete && pending.callID != readCallID()) {
+		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+		return WriteOptions{}, false
+	}
+	call := AppendCall{ID: pending.callID, Length: pending.remainingBytes}
+	return WriteOptions{IsAppend: pending.isAppend, IsSynchronous: pending.isSynchronous, Call: call}, !pending.mayBeComplete
+}
+
+// EndSplitWrite follows a write at offset that has failed, and so has ended its call.
+func (h *Handle) EndSplitWrite(offset uint64) {
+	if pending := h.inode.open.splitAppend.Load(); pending != nil && pending.nextOffset == offset {
+		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+	}
 }
 
 // continuesAdmittedAppend reports whether a write belongs to an append whose first piece was admitted with the whole length.
@@ -148,6 +171,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
 			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
+			isSynchronous:   options.IsSynchronous,
 			mayBeComplete:   remainingBytes == UnboundedLength,
 			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && !options.Call.IsFullPiece,
 		}

@@ -9,6 +9,7 @@ import (
 
 // A read of a caller's memory can fault in a page of this mount. So it must run neither on the goroutine that reads
 // requests, nor under a lock that a READ needs. The caller's other threads can change the memory at any time.
+// Such a read, like one of the maps file, also waits for the caller's mmap lock, whose holder can be waiting for another node.
 
 func readProcessMemory(thread uint32, address uint64, buffer []byte) int {
 	destination := unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))}

@@ -175,6 +175,9 @@ func (log *Log) takePreparedSegment() preparedSegment {
 
 func (log *Log) switchSegment() error {
 	prepared := log.takePreparedSegment()
+	if errors.Is(prepared.err, errZeroFill) { // Its cause, such as a full disk, may have ended since.
+		prepared.file, prepared.err = log.prepareSegment(log.current.number + 1)
+	}
 	if prepared.err != nil {
 		log.next <- prepared
 		return prepared.err
@@ -215,6 +218,9 @@ func (log *Log) takeReleased(keepCount int) (path string, found bool) {
 	return path, true
 }
 
+// errZeroFill marks the only failure of prepareSegment that leaves no segment half removed or renamed, and so allows a retry.
+var errZeroFill = errors.New("fill a new segment with zeros")
+
 // prepareSegment opens segment number, after creating it from a released segment or from zeros.
 func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	path := log.formatPath(number)
@@ -233,7 +239,7 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	if !found {
 		source = filepath.Join(log.directory, "zero-filled.tmp")
 		if err := log.writeZeroSegment(source); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errZeroFill, err)
 		}
 	}
 	if err := durable.Rename(source, path); err != nil {

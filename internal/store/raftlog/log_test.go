@@ -111,3 +111,29 @@ func TestSpareSegmentsOfAPeakAreDeletedLater(t *testing.T) {
 	log, _ = openLog(t, directory, index, buildEntry(index, 1, entrySize))
 	require.NoError(t, log.Close())
 }
+
+func TestSegmentSwitchRepeatsAFailedZeroFill(t *testing.T) {
+	directory := t.TempDir()
+	log, _ := openLog(t, directory, 0)
+	waitForPreparation := func() error {
+		prepared := log.takePreparedSegment()
+		log.next <- prepared
+		return prepared.err
+	}
+	var entries []*raftpb.Entry
+	appendUntilSwitch := func() {
+		for number := log.current.number; log.current.number == number; {
+			entries = append(entries, buildEntry(uint64(len(entries)+1), 1, 3<<20))
+			require.NoError(t, log.Append(HardState{Term: 1}, entries[len(entries)-1:]))
+		}
+	}
+	require.NoError(t, waitForPreparation())
+	require.NoError(t, os.Mkdir(directory+"/zero-filled.tmp", 0o700))
+	appendUntilSwitch()
+	require.Error(t, waitForPreparation())
+	require.NoError(t, os.Remove(directory+"/zero-filled.tmp"))
+	appendUntilSwitch()
+	require.NoError(t, log.Close())
+	log, _ = openLog(t, directory, 0, entries...)
+	require.NoError(t, log.Close())
+}

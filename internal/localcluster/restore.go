@@ -14,8 +14,8 @@ import (
 
 const restoreCheckTimeout = 2 * time.Second
 
-// needsRecovery reports whether the replicas run, and nodes refuse the volume because its store was restored
-// or the restore of a snapshot is incomplete.
+// needsRecovery reports whether the replicas run, and nodes refuse the volume because its store was restored,
+// the restore of a snapshot is incomplete, or a migration, which may need a repetition, has retired it.
 func (l *launcher) needsRecovery(ctx context.Context) bool {
 	if l.state.FormatPending {
 		return false
@@ -33,5 +33,5 @@ func (l *launcher) needsRecovery(ctx context.Context) bool {
 	}
 	defer client.Close()
 	err = admin.CheckNotRestored(ctx, client, device)
-	return errors.Is(err, membership.ErrStoreRestored) || errors.Is(err, meta.ErrRestoreIncomplete)
+	return errors.Is(err, membership.ErrStoreRestored) || errors.Is(err, meta.ErrRestoreIncomplete) || errors.Is(err, meta.ErrRetired)
 }

@@ -135,11 +135,34 @@ func writeCertificate(directory string, template *x509.Certificate, authority *t
 		return err
 	} else if certificatePath == keyPath {
 		return fmt.Errorf("the certificate and its key both resolve to %q, expected two files", keyPath)
+	} else if !template.IsCA {
+		if err := errors.Join(checkNotAuthorityFile(directory, certificatePath), checkNotAuthorityFile(directory, keyPath)); err != nil {
+			return err
+		}
 	}
 	if err := writePEM(keyPath, "PRIVATE KEY", encodedKey, 0o600); err != nil {
 		return err
 	}
 	return writePEM(certificatePath, "CERTIFICATE", certificate, 0o644)
+}
+
+// checkNotAuthorityFile fails if outputPath is the certificate or the key of the authority in directory, under any name.
+func checkNotAuthorityFile(directory, outputPath string) error {
+	output, err := os.Stat(outputPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	certificatePath, keyPath := GetPaths(directory, AuthorityName)
+	for _, path := range []string{certificatePath, keyPath} {
+		if authorityFile, err := os.Stat(path); err != nil {
+			return err
+		} else if os.SameFile(output, authorityFile) {
+			return fmt.Errorf("an output is a link to the file %q of the certificate authority; remove that link", path)
+		}
+	}
+	return nil
 }
 
 func writePEM(path, blockType string, content []byte, mode fs.FileMode) error {

@@ -134,3 +134,17 @@ func TestCertsReplacesTheTargetsOfSymbolicLinks(t *testing.T) {
 	require.NoError(t, err)
 	result.RequireFailure(t, "expected two files")
 }
+
+func TestCertsKeepsTheAuthorityBehindASymbolicLink(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	harness.Run(t, "certs", directory, "first").RequireSuccess(t)
+	for _, extension := range []string{".crt", ".key"} {
+		require.NoError(t, os.Symlink("ca"+extension, directory+"/host"+extension))
+		result := harness.Run(t, "certs", directory, "host", "--force")
+		_, err := tls.LoadX509KeyPair(directory+"/ca.crt", directory+"/ca.key")
+		require.NoError(t, err)
+		result.RequireFailure(t, "of the certificate authority")
+		require.NoError(t, os.Remove(directory+"/host"+extension))
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -115,10 +116,15 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
 	assumesFenced := command.Flags().Bool("assume-fenced", false, "the nodes of 0.4 or earlier that mounted after the backup are stopped or fenced")
+	nodeName := command.Flags().String("node-name", "", "`name` by which the fence agent knows this host (default: the host name)")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
-		fenceConfig, err := fenceSettings.buildConfig("")
+		hostname, err := os.Hostname()
+		if err != nil {
+			return err
+		}
+		fenceConfig, err := fenceSettings.buildConfig(cmp.Or(*nodeName, hostname))
 		if err != nil {
 			return err
 		}
@@ -131,7 +137,7 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 			if err != nil {
 				return err
 			}
-			config := membership.Config{Client: client, Fence: method, Disk: device, AssumesFenced: *assumesFenced, Now: wait.GetBootTime}
+			config := membership.Config{Client: client, Fence: method, Disk: device, RecoveryDisk: device, AssumesFenced: *assumesFenced, Now: wait.GetBootTime}
 			report, err := recoverVolume(ctx, config, device, *options)
 			progress.finish()
 			if err := errors.Join(err, method.Close()); err != nil {

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,13 +22,30 @@ const (
 	// unstampedIncarnations exceeds the number of ids that a store can lose while it keeps the disk's generation.
 	// Each node stamps the disk when it joins.
 	unstampedIncarnations = 1 << 9
+	// recoveryAttemptCount exceeds 2 for a node that wrote its slot late. No node joins after the stamp of the first attempt.
+	recoveryAttemptCount = 4
 )
 
 // RecoverVolume prepares a volume whose store was restored from a backup. It fences the members
 // that the backup or the disk records, and skips the incarnation ids that may have been issued since, so that no
-// inode number or fence key is used twice.
+// inode number or fence key is used twice. Afterwards no node of another copy of the store can write data.
 func RecoverVolume(ctx context.Context, config membership.Config) error {
-	offline, err := startRecovery(ctx, config, "recover")
+	return retryRecovery(func() error { return tryRecoverVolume(ctx, config) })
+}
+
+// retryRecovery repeats attempt to fence the nodes that have joined another copy of the store during it.
+func retryRecovery(attempt func() error) (err error) {
+	for range recoveryAttemptCount {
+		if err = attempt(); !errors.Is(err, membership.ErrConcurrentJoin) {
+			break
+		}
+		slog.Info("the recovery has to fence another node", "error", err)
+	}
+	return err
+}
+
+func tryRecoverVolume(ctx context.Context, config membership.Config) error {
+	offline, members, err := startRecovery(ctx, config, "recover")
 	if err != nil {
 		return err
 	}
@@ -36,37 +55,38 @@ func RecoverVolume(ctx context.Context, config membership.Config) error {
 	if offline.Volume.RecoveredIncarnations, err = meta.AddIncarnations(offline.Volume.RecoveredIncarnations, tombstones); err != nil {
 		return err
 	}
-	return commitRecovery(ctx, config, offline)
+	return commitRecovery(ctx, config, offline, members)
 }
 
-// startRecovery fences all members, and locks the volume for command.
-func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, error) {
+// startRecovery fences and returns all members, and locks the volume for command.
+func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, []membership.Member, error) {
 	if err := membership.RestoreLostMembers(ctx, config); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	members, err := membership.ListMembers(ctx, config.Client)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, member := range members {
 		if member.IsAlive {
-			return nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
+			return nil, nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
 		}
 	}
 	if err := membership.CheckNoUnrecordedNodes(ctx, config, members); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var fences errgroup.Group
 	for _, member := range members {
 		fences.Go(func() error { return membership.FenceMember(ctx, config, member.Member) })
 	}
 	if err := fences.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return records.StartOffline(ctx, config.Client, command)
+	offline, err := records.StartOffline(ctx, config.Client, command)
+	return offline, members, err
 }
 
-func commitRecovery(ctx context.Context, config membership.Config, offline *records.Offline) error {
+func commitRecovery(ctx context.Context, config membership.Config, offline *records.Offline, fenced []membership.Member) error {
 	stamp, err := membership.ReadStamp(ctx, config.Disk, offline.Volume)
 	if err != nil {
 		return err
@@ -85,6 +105,14 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if lastID >= meta.MaxIncarnation-skippedCount {
 		return fmt.Errorf("the volume has used %d of its %d incarnation ids, but a recovery skips %d", lastID, meta.MaxIncarnation, skippedCount)
 	}
+	// The stamp would also stop the nodes of this store, so a commit first confirms that it has none.
+	if err := offline.Commit(ctx, &kv.Operation{}); err != nil {
+		return err
+	}
+	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, offline.Volume, generation, fenced)
+	if err != nil {
+		return err
+	}
 	if err := membership.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
 		return err
 	}
@@ -95,7 +123,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	// Older nodes would ignore RecoveryID and the generation.
 	offline.Volume.RecoveryID, offline.Volume.FormatVersion = rand.Text(), meta.FormatVersion
 	var operation kv.Operation
-	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(max(stamp.Generation, generation)))
+	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(nextGeneration))
 	return offline.CommitVolume(ctx, &operation)
 }
 

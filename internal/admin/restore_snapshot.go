@@ -40,12 +40,20 @@ type restorer struct {
 
 // RestoreSnapshot replaces all files of a volume that has no live member by those of a snapshot, and returns
 // a check of the result. It includes RecoverVolume, and keeps all snapshots. It can be interrupted and run again.
-func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (fsck.Report, error) {
+func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (report fsck.Report, err error) {
+	err = retryRecovery(func() (err error) {
+		report, err = tryRestoreSnapshot(ctx, config, device, name, options)
+		return err
+	})
+	return report, err
+}
+
+func tryRestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (fsck.Report, error) {
 	reader, err := snapshot.Open(ctx, config.Client, name)
 	if err != nil {
 		return fsck.Report{}, err
 	}
-	offline, err := startRecovery(ctx, config, "snapshot restore")
+	offline, members, err := startRecovery(ctx, config, "snapshot restore")
 	if err != nil {
 		return fsck.Report{}, err
 	}
@@ -54,7 +62,7 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 		return fsck.Report{}, err
 	}
 	r := &restorer{client: config.Client, offline: offline, progress: options.Progress}
-	if err := r.prepareVolume(ctx, config, reader); err != nil {
+	if err := r.prepareVolume(ctx, config, reader, members); err != nil {
 		return fsck.Report{}, err
 	} else if err := r.deleteFiles(ctx); err != nil {
 		return fsck.Report{}, fmt.Errorf("delete the current files: %w", err)
@@ -84,13 +92,13 @@ func verifySnapshot(ctx context.Context, client *kv.Client, reader *snapshot.Rea
 	return err
 }
 
-func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) error {
+func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader, fenced []membership.Member) error {
 	// A later deletion fails the next offline commit, or is refused.
 	if err := reader.CheckExists(ctx); err != nil {
 		return err
 	}
 	r.offline.Volume.RestoringSnapshot, r.offline.Volume.RecoveredIncarnations = reader.Record.Name, reader.Record.RecoveredIncarnations
-	return commitRecovery(ctx, config, r.offline)
+	return commitRecovery(ctx, config, r.offline, fenced)
 }
 
 func (r *restorer) writeVolume(ctx context.Context) error {

@@ -77,7 +77,7 @@ func (a *Allocator) fillHoles() {
 		area.unfinishedBlocks += run.Count
 		a.mutex.Unlock()
 		// After an error the blocks stay holes, and the write of their data reports a lasting cause.
-		_ = a.incarnation.Writer.Write(int64(run.Block)*disk.BlockSize, [][]byte{zeros[:run.Count*disk.BlockSize]})
+		_ = a.incarnation.WriteData(int64(run.Block)*disk.BlockSize, [][]byte{zeros[:run.Count*disk.BlockSize]})
 		a.mutex.Lock()
 		close(f.done)
 		a.finishRunAllocation(run)

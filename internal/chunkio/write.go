@@ -155,7 +155,7 @@ func (w *Writer) writeSegments(block uint64, segments [][]byte) error {
 		return nil
 	}
 	hook.Trace(hook.DiskWriteStarted, w.incarnation.ID)
-	if err := w.incarnation.Writer.Write(offset, segments); err != nil {
+	if err := w.incarnation.WriteData(offset, segments); err != nil {
 		if errors.Is(err, fence.ErrFenced) {
 			w.incarnation.End()
 		}
@@ -174,5 +174,5 @@ func (w *Writer) writeLater(offset int64, segments [][]byte) {
 	for index, segment := range segments {
 		segments[index] = bytes.Clone(segment)
 	}
-	time.AfterFunc(time.Second, func() { _ = w.incarnation.Writer.Write(offset, segments) })
+	time.AfterFunc(time.Second, func() { _ = w.incarnation.WriteData(offset, segments) })
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -69,9 +70,9 @@ func CheckNotRestored(ctx context.Context, client *kv.Client, device DiskReader,
 
 // readGeneration returns the store's counters and the revision of the generation key, or ErrStoreRestored.
 //
-// A stamp is written only after its generation has committed, and is read here before the store. So a newer
-// stamp proves that the store has lost commits. Only a caller that has passed this check advances the
-// generation, so unlike the store's revision it cannot catch up.
+// A member writes a stamp only after its generation has committed, and it is read here before the store. So a newer
+// stamp proves that the store has lost commits, or that SupersedeStoreCopies has run. Only a caller that has passed
+// this check advances the generation, so unlike the store's revision it cannot catch up.
 func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, volume meta.Volume) (stored meta.GenerationStamp, revision int64, err error) {
 	if err := checkNotReformatted(ctx, device, volume); err != nil {
 		return stored, 0, err
@@ -101,11 +102,7 @@ func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
 		return err
 	}
 	defer i.advancing.Unlock()
-	stamp, revision, err := readGeneration(ctx, i.Client, i.Disk, i.volume)
-	if errors.Is(err, ErrStoreRestored) || errors.Is(err, ErrDiskReformatted) {
-		slog.Error("leaving the volume", "incarnation", i.ID, "error", err)
-		i.end()
-	}
+	stamp, revision, err := i.checkGeneration(ctx)
 	if err != nil {
 		return err
 	}
@@ -120,11 +117,37 @@ func (i *Incarnation) AdvanceGeneration(ctx context.Context) error {
 	if err := i.Writer.Write(stamp.GetOffset(), [][]byte{i.volume.EncodeStamp(stamp)}); err != nil {
 		return fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
 	}
-	if !i.hasSlot.Load() {
-		err = i.writeSlot(stamp.Generation)
-		i.hasSlot.Store(err == nil)
+	if i.hasSlot.Load() {
+		return nil
+	} else if err := i.writeSlot(stamp.Generation); err != nil {
+		return err
 	}
+	// A recovery writes its stamp and then reads the slots. So it finds this slot, or this check finds its stamp.
+	_, _, err = i.checkGeneration(ctx)
+	i.hasSlot.Store(err == nil)
 	return err
+}
+
+// checkGeneration is readGeneration that ends the incarnation if the disk no longer belongs to its store.
+func (i *Incarnation) checkGeneration(ctx context.Context) (stored meta.GenerationStamp, revision int64, err error) {
+	stored, revision, err = readGeneration(ctx, i.Client, i.Disk, i.volume)
+	if errors.Is(err, ErrStoreRestored) || errors.Is(err, ErrDiskReformatted) {
+		slog.Error("leaving the volume", "incarnation", i.ID, "error", err)
+		i.end()
+	}
+	return stored, revision, err
+}
+
+// WriteData is Writer.Write for data blocks. It first writes a deferred slot, without which a recovery could not fence the incarnation.
+func (i *Incarnation) WriteData(offset int64, segments [][]byte) error {
+	if i.isSlotDeferred.Load() && !i.hasSlot.Load() {
+		if err := i.AdvanceGeneration(i.Lifetime); i.Lifetime.Err() != nil {
+			return fmt.Errorf("%w: incarnation %d has ended", fence.ErrFenced, i.ID)
+		} else if err != nil {
+			return err
+		}
+	}
+	return i.Writer.Write(offset, segments)
 }
 
 // TryAdvanceGeneration is AdvanceGeneration after a join, which a disk that refuses writes must not prevent.
@@ -133,6 +156,7 @@ func (i *Incarnation) TryAdvanceGeneration(ctx context.Context) {
 	if i.advanceWithTimeout(ctx) {
 		return
 	}
+	i.isSlotDeferred.Store(true)
 	go func() {
 		for wait.Sleep(i.Lifetime, GenerationInterval) == nil && !i.hasSlot.Load() {
 			_ = i.AdvanceGeneration(i.Lifetime) // The first failure was logged.

@@ -42,6 +42,8 @@ type Config struct {
 	ReadDiskBytes func() (int64, error)
 	// AssumesFenced lets a recovery ignore nodes that neither the store nor the disk records.
 	AssumesFenced bool
+	// RecoveryDisk is Disk without a fence. Only a recovery writes to it.
+	RecoveryDisk DiskWriter
 	// Now reads CLOCK_BOOTTIME.
 	Now func() time.Duration
 
@@ -71,8 +73,10 @@ type Incarnation struct {
 	renewed atomic.Pointer[chan struct{}]
 	// advancing keeps a leave and a periodic AdvanceGeneration from conflicting. No other lock is held when it is taken.
 	advancing wait.Mutex
-	// hasSlot is set once the disk has a meta.MemberSlot of the incarnation.
+	// hasSlot is set once every later recovery finds the meta.MemberSlot of the incarnation.
 	hasSlot atomic.Bool
+	// isSlotDeferred is set if the incarnation has started to serve before that.
+	isSlotDeferred atomic.Bool
 	// revoked has the ids of members that are known to be gone.
 	revoked idSet
 

@@ -69,6 +69,15 @@ func (d *Disk) ReadAt(buffer []byte, offset int64) error {
 	return nil
 }
 
+// WriteAt writes as incarnation 0, which no member has.
+func (d *Disk) WriteAt(buffer []byte, offset int64) error {
+	err := d.startWrite(0)
+	if err == nil {
+		d.finishWrite(0, uint64(offset/disk.BlockSize), [][]byte{buffer})
+	}
+	return err
+}
+
 func (d *Disk) startWrite(incarnation uint64) error {
 	d.lock()
 	defer d.mutex.Unlock()

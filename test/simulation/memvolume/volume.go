@@ -55,7 +55,7 @@ func (v *Volume) NewConfig(planDelivery func() memstore.Delivery, planDiskReques
 	client := kv.NewClient(&memstore.Connection{Store: v.Store, PlanDelivery: planDelivery}, "")
 	v.t.Cleanup(client.Close)
 	return membership.Config{
-		Client: client, Disk: v.Disk, Fence: &memdisk.Port{Disk: v.Disk, PlanRequest: planDiskRequest},
+		Client: client, Disk: v.Disk, RecoveryDisk: v.Disk, Fence: &memdisk.Port{Disk: v.Disk, PlanRequest: planDiskRequest},
 		Now: func() time.Duration { return time.Since(v.start) },
 	}
 }

@@ -1,0 +1,105 @@
+package membership_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/simulation/memdisk"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// formatStoreCopies returns two equal stores of one disk.
+func formatStoreCopies(t *testing.T) (original, restored *memvolume.Volume) {
+	original, restored = memvolume.Format(t, 4), memvolume.Format(t, 4)
+	restored.Disk = original.Disk
+	return original, restored
+}
+
+func writeDataBlock(member *membership.Incarnation) error {
+	return member.WriteData(meta.FirstDataBlock*disk.BlockSize, [][]byte{{1}})
+}
+
+// interceptedDisk calls beforeWrite before each write, and fails with its error.
+type interceptedDisk struct {
+	*memdisk.Disk
+	beforeWrite func() error
+}
+
+func (d interceptedDisk) WriteAt(buffer []byte, offset int64) error {
+	if err := d.beforeWrite(); err != nil {
+		return err
+	}
+	return d.Disk.WriteAt(buffer, offset)
+}
+
+func TestFencedNodeCannotRejoinAnotherStoreCopy(t *testing.T) {
+	for name, directWriteErr := range map[string]error{"direct write": nil, "write after an attach": disk.ErrReservationConflict} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				original, restored := formatStoreCopies(t)
+				member := original.Join(original.NewConfig(nil, nil))
+				member.TryAdvanceGeneration(t.Context())
+				config := restored.NewConfig(nil, nil)
+				require.NoError(t, config.Fence.Fence(t.Context(), member.Writer.Identity()))
+				for range 100 { // The store's generation runs ahead of the disk's.
+					require.ErrorIs(t, member.AdvanceGeneration(t.Context()), fence.ErrFenced)
+				}
+				config.RecoveryDisk = interceptedDisk{restored.Disk, func() error { return directWriteErr }}
+				require.NoError(t, admin.RecoverVolume(t.Context(), config))
+				require.NoError(t, member.Close(t.Context()))
+				_, err := membership.Join(t.Context(), original.NewConfig(nil, nil), original.Volume)
+				require.ErrorIs(t, err, membership.ErrStoreRestored)
+				require.NoError(t, membership.CheckNotRestored(t.Context(), restored.Client, restored.Disk, restored.Volume))
+			})
+		})
+	}
+}
+
+func TestRecoveryFencesANodeThatJoinsAnotherStoreCopyBeforeItsStamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, restored := formatStoreCopies(t)
+		join := sync.OnceValue(func() *membership.Incarnation {
+			member := original.Join(original.NewConfig(nil, nil))
+			member.TryAdvanceGeneration(t.Context())
+			return member
+		})
+		config := restored.NewConfig(nil, nil)
+		config.RecoveryDisk = interceptedDisk{restored.Disk, func() error { join(); return nil }}
+		require.NoError(t, admin.RecoverVolume(t.Context(), config))
+		require.ErrorIs(t, writeDataBlock(join()), fence.ErrFenced)
+	})
+}
+
+func TestNodeWhoseSlotARecoveryHasMissedWritesNoData(t *testing.T) {
+	for name, plan := range map[string]memdisk.Plan{"delayed writes": {Latency: time.Minute}, "refused writes": {IsRefused: true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				original, restored := formatStoreCopies(t)
+				var isRecovered atomic.Bool
+				member := original.Join(original.NewConfig(nil, func(memdisk.Request) memdisk.Plan {
+					if isRecovered.Load() {
+						return memdisk.Plan{}
+					}
+					return plan
+				}))
+				var advance sync.WaitGroup
+				advance.Go(func() { member.TryAdvanceGeneration(t.Context()) })
+				time.Sleep(100 * time.Millisecond)
+				require.NoError(t, admin.RecoverVolume(t.Context(), restored.NewConfig(nil, nil)))
+				isRecovered.Store(true)
+				advance.Wait()
+				require.ErrorIs(t, writeDataBlock(member), fence.ErrFenced)
+			})
+		})
+	}
+}

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/localcluster"
+)
+
+func TestRecoverySupersedesTheOriginalStore(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"recover", "snapshot restore saved"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			cluster, backup := startSmallCluster(t, localcluster.StoreBuiltin), t.TempDir()+"/backup"
+			cluster.Run("snapshot", "create", "saved").RequireSuccess(t)
+			cluster.Run("store", "backup", backup).RequireSuccess(t)
+			cluster.Down()
+			dataDirectory, original := cluster.GetState().Replicas[0].DataDirectory, filepath.Join(t.TempDir(), "original")
+			require.NoError(t, os.CopyFS(original, os.DirFS(dataDirectory)))
+			stopReplicas := restoreReplicas(t, cluster.GetState(), backup)
+			cluster.Run(strings.Fields(command)...).RequireSuccess(t)
+			stopReplicas()
+
+			require.NoError(t, os.RemoveAll(dataDirectory))
+			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(original)))
+			cluster.Run("up", "--detach").RequireFailure(t, "leasefs recover")
+		})
+	}
+}

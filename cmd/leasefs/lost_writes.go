@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 )
 
 func init() {
@@ -22,17 +23,23 @@ func newLostWritesCommand() *cobra.Command {
 		Short: "List the files that lost buffered writes, or whose writer died",
 		Long: "List the files that lost buffered writes, or whose writer died.\n\n" +
 			"A rename or link of such a file fails with EIO. Remove the file, write it again with O_TRUNC, or keep it as it is\n" +
-			"with 'leasefs lost-writes accept'. The command reads every inode from the key store, and needs no mount.",
+			"with 'leasefs lost-writes accept'. The command reads every inode from the key store, and needs no mount.\n" +
+			"It first waits for the fences of dead nodes, and exits with 1 if one is missing.",
 		Args: cobra.NoArgs,
 	}
 	volume, isJSON := addVolumeFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithStore(command.Context(), volume, func(client *kv.Client) error {
+			// The list is printed also if it may be incomplete.
+			fenceErr := membership.WaitForFences(command.Context(), client)
 			files, err := admin.ListIncompleteFiles(command.Context(), client)
 			if err != nil {
 				return err
 			}
-			return printResult(command, *isJSON, files, printIncompleteFiles)
+			if fenceErr != nil {
+				fenceErr = fmt.Errorf("the list may be incomplete: %w", fenceErr)
+			}
+			return errors.Join(printResult(command, *isJSON, files, printIncompleteFiles), fenceErr)
 		})
 	}
 	command.AddCommand(&cobra.Command{

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -102,4 +104,19 @@ func TestNodeWhoseSlotARecoveryHasMissedWritesNoData(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node of 0.3 reads no stamp, which an empty Config.Disk stands for.
+func TestKnownBugNodeWithoutStampCheckRejoinsAnotherStoreCopy(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		original, restored := formatStoreCopies(t)
+		require.NoError(t, admin.RecoverVolume(t.Context(), restored.NewConfig(nil, nil)))
+		config := original.NewConfig(nil, nil)
+		config.Disk = &memdisk.Disk{}
+		if writeDataBlock(original.Join(config)) == nil {
+			violation = errors.New("a node of the original store has written data after the recovery")
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
 }

@@ -46,6 +46,9 @@ func (s *Server) noteRetry(header *fuse.InHeader, status fuse.Status) {
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
 // create is synchronous. A caller without a thread id is recognized by the name.
 func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, requestGroups []uint32, out *fuse.CreateOut) fuse.Status {
+	if err := o.checkCreationAfterMove(interruption(cancel), &in.InHeader, name); err != nil {
+		return toStatus(err)
+	}
 	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), nodeid.Entry{Parent: o.getInode(in.NodeId), Name: name}
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle

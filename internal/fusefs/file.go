@@ -51,6 +51,8 @@ func (o *operations) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 		o.server.lookups.hidden.noteRefusedOpen(in.NodeId)
 		// A second node would have its own page cache. The kernel walks the path again.
 		return fuse.Status(syscall.ESTALE)
+	} else if err := o.checkOpenAfterMove(interruption(cancel), in); err != nil {
+		return toStatus(err)
 	}
 	handle, err := o.openInode(interruption(cancel), in.NodeId, getOpenOptions(&in.InHeader, in.Flags, in.Mode))
 	if err != nil {

@@ -57,6 +57,9 @@ func (o *operations) describeNewInode(header *fuse.InHeader, name string, mode, 
 }
 
 func (o *operations) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	if err := o.checkCreationAfterMove(interruption(cancel), &in.InHeader, name); err != nil {
+		return toStatus(err)
+	}
 	attributes, err := o.fs.Make(interruption(cancel), o.describeNewInode(&in.InHeader, name, syscall.S_IFDIR|in.Mode, in.Umask))
 	return o.fillEntry(&in.InHeader, name, attributes, err, out)
 }
@@ -89,7 +92,9 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 		attributes, err = o.fs.Link(ctx, inode, parent, name)
 		return err
 	})
-	return o.fillEntry(&in.InHeader, name, attributes, err, out)
+	status := o.fillEntry(&in.InHeader, name, attributes, err, out)
+	o.failedMoves.noteResult(in.Pid, c.Scope, status)
+	return status
 }
 
 func (o *operations) Unlink(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
@@ -145,6 +150,7 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 		o.server.NoteRename(from, to)
 	}
 	status := toStatus(err)
+	o.failedMoves.noteResult(in.Pid, vfs.Scope{Source: vfs.Name(source), Target: vfs.Name(target)}, status)
 	finishSource(status, sourceInode)
 	finishTarget(status, targetInode)
 	return status

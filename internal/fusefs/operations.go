@@ -37,6 +37,7 @@ type operations struct {
 	parentLinks    parentLinks
 	cachedACLs     cachedACLs
 	lostLocks      lostLocks
+	failedMoves    failedMoves
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
 }

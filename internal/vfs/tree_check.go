@@ -57,6 +57,25 @@ func (t *transaction) requireCompleteTree(directory uint64) error {
 	return nil
 }
 
+// CheckComplete returns ErrIncompleteFile if a rename of the inode would. It waits for no kernel's size.
+func (fs *FileSystem) CheckComplete(ctx context.Context, number uint64) error {
+	s, n, err := fs.enter(ctx, number)
+	if err != nil {
+		return err
+	}
+	defer fs.table.release(n)
+	record, err := s.getRecord(ctx, n)
+	switch {
+	case isGone(err):
+		return nil
+	case err != nil:
+		return err
+	case record.IsDirectory():
+		return s.checkTree(ctx, number, false)
+	}
+	return s.checkFileInTree(ctx, number, false)
+}
+
 // checkTree returns once the writes that preceded the call are published for all files below directory, or with
 // ErrIncompleteFile. With waitsForKernels, all kernels then have their sizes.
 func (s *session) checkTree(ctx context.Context, directory uint64, waitsForKernels bool) error {

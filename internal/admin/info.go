@@ -88,7 +88,8 @@ func describeFile(ctx context.Context, client *kv.Client, number uint64, volumeP
 	})
 	for _, pair := range file.Appends {
 		appended, decodeErr := meta.DecodeAppend(pair)
-		err, inode.ModifyTime = errors.Join(err, decodeErr), max(inode.ModifyTime, appended.Time)
+		err = errors.Join(err, decodeErr)
+		inode.ModifyTime, inode.ChangeTime = appended.AdvanceTimes(inode.ModifyTime, inode.ChangeTime)
 		for _, chunk := range appended.Chunks {
 			info.addChunk(info.Size, chunk)
 			info.Size += uint64(chunk.ValidLength)

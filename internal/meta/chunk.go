@@ -91,6 +91,15 @@ type Append struct {
 	Chunks []Chunk
 }
 
+// AdvanceTimes returns a file's times after the append. They never decrease, because nodes' clocks differ, except that the
+// append replaces a modifyTime that was set to the future.
+func (a Append) AdvanceTimes(modifyTime, changeTime int64) (nextModifyTime, nextChangeTime int64) {
+	if modifyTime > changeTime {
+		modifyTime = a.Time
+	}
+	return max(modifyTime, a.Time), max(changeTime, a.Time)
+}
+
 // CountBytes returns the length of the append.
 func (a Append) CountBytes() (byteCount uint64) {
 	for _, chunk := range a.Chunks {

@@ -147,7 +147,7 @@ func (s *session) compactAppends(ctx context.Context, n *inode) (*view, error) {
 		return nil, err
 	}
 	for _, appended := range compacted {
-		b.Record.ModifyTime, b.Record.ChangeTime = max(b.Record.ModifyTime, appended.Time), max(b.Record.ChangeTime, appended.Time)
+		b.Record.ModifyTime, b.Record.ChangeTime = appended.AdvanceTimes(b.Record.ModifyTime, b.Record.ChangeTime)
 	}
 	if !v.isGateOpen && len(compacted) == len(v.appends) {
 		b.Record.SharedAppend = false

@@ -249,7 +249,7 @@ func (s *session) getViewAttributes(n *inode, v *view) Attributes {
 	attributes.Size = v.getSize()
 	for _, appended := range v.appends {
 		attributes.Blocks += meta.CountBlocks(int(appended.CountBytes()))
-		attributes.ModifyTime, attributes.ChangeTime = max(attributes.ModifyTime, appended.Time), max(attributes.ChangeTime, appended.Time)
+		attributes.ModifyTime, attributes.ChangeTime = appended.AdvanceTimes(attributes.ModifyTime, attributes.ChangeTime)
 	}
 	s.fs.clock.observe(attributes.ChangeTime)
 	return attributes

@@ -34,7 +34,7 @@ func (n *node) loadAppends(ctx context.Context) error {
 	}
 	slices.SortStableFunc(appends, func(x, y meta.Append) int { return cmp.Compare(x.Revision, y.Revision) })
 	for _, appended := range appends {
-		n.record.ModifyTime, n.record.ChangeTime = max(n.record.ModifyTime, appended.Time), max(n.record.ChangeTime, appended.Time)
+		n.record.ModifyTime, n.record.ChangeTime = appended.AdvanceTimes(n.record.ModifyTime, n.record.ChangeTime)
 		for _, chunk := range appended.Chunks {
 			n.appends = append(n.appends, extent{n.size, chunk})
 			n.size += uint64(chunk.ValidLength)

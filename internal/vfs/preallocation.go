@@ -3,10 +3,8 @@ package vfs
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 
-	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
@@ -120,27 +118,21 @@ func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64,
 	blocks := meta.BlockRange{Start: offset / meta.ChunkSize * meta.BlocksPerChunk, End: meta.CountBlocks(int(end))}
 	b := s.getBuffer(n)
 	previous := b.Record.Preallocation
-	next, partial, err := b.PlanPreallocation(ctx, blocks)
-	var zeroedCount, copyCount uint64
+	next, err := b.PlanPreallocation(ctx, blocks)
+	var zeroedCount uint64
 	if err == nil && options.Zeroes { // These blocks become reserved, although a snapshot may keep them.
 		zeroedCount, err = b.CountStored(ctx, meta.BlockRanges{blocks})
-	} else if err == nil {
-		copyCount, err = s.countHeldBlocks(ctx, n, partial)
 	}
 	if err == nil {
-		err = requireAdmitted(admitted, b.Record.GetOwner(), next.UnwrittenBlocks-previous.UnwrittenBlocks, zeroedCount+copyCount)
+		err = requireAdmitted(admitted, b.Record.GetOwner(), next.UnwrittenBlocks-previous.UnwrittenBlocks, zeroedCount)
 	}
 	if err != nil {
 		return err
 	}
-	if copyCount > 0 || s.quotas.NeedsConfirmation(quota.Request{Amount: admitted.Amount}) {
+	if s.quotas.NeedsConfirmation(quota.Request{Amount: admitted.Amount}) {
 		if err := s.commitPreallocation(n, next, admitted); err != nil {
 			return err
-		}
-		if err = s.quotas.ReservePartialChunkCopies(s.Lifetime, copyCount); err == nil {
-			err = s.quotas.ConfirmPreallocation(s.Lifetime, admitted.Request)
-		}
-		if err != nil {
+		} else if err := s.quotas.ConfirmPreallocation(s.Lifetime, admitted.Request); err != nil {
 			_ = s.publish(n, keepLock, &kv.Operation{}) // This restores previous. A failure leaves the space reserved.
 			return err
 		}
@@ -159,20 +151,6 @@ func (s *session) preallocate(ctx context.Context, n *inode, offset, end uint64,
 		_ = s.publish(n, keepLock, &kv.Operation{}) // A failure leaves the space reserved.
 	}
 	return err
-}
-
-// countHeldBlocks is alloc.CountHeldBlocks for any number of runs under the lock of n, whose recall it extends.
-func (s *session) countHeldBlocks(ctx context.Context, n *inode, runs []meta.Run) (blockCount uint64, _ error) {
-	const runsPerStep = 64 // Each run can take a read of the store.
-	for step := range slices.Chunk(runs, runsPerStep) {
-		heldCount, err := alloc.CountHeldBlocks(ctx, s.Client, s.fs.config.Volume, step)
-		if err != nil {
-			return 0, err
-		}
-		blockCount += heldCount
-		s.noteProgress(n)
-	}
-	return blockCount, nil
 }
 
 // commitPreallocation changes the published record, but not the preallocation in the inode's buffer. It returns

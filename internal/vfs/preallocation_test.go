@@ -17,7 +17,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/snapshot"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -415,53 +414,5 @@ func TestFirstPreallocationIsAnnouncedOnAnEmptyVolume(t *testing.T) {
 		createPaddedPreallocation(t, startNode(t, v, nil), "preallocated", meta.ChunkSize)
 		require.Less(t, time.Since(start), time.Second, "the call must not wait for the polls of other nodes")
 		require.Equal(t, 1, v.CountKeys(meta.ClassPreallocation))
-	})
-}
-
-func TestFallocateReservesCopiesOfHeldChunksOnce(t *testing.T) {
-	t.Parallel()
-	const length, halfChunk = 30 * areaBytes, meta.ChunkSize / 2
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 200), t.Context()
-		a, b := startNode(t, v, nil), startNode(t, v, nil)
-		handle, _ := createUserFile(t, a, "preallocated")
-		writeHalfChunks := func(firstOffset, end uint64) {
-			for offset := firstOffset; offset < end; offset += meta.ChunkSize {
-				require.NoError(t, handle.Write(ctx, offset, make([]byte, halfChunk), synchronousWrite), "offset %d", offset)
-			}
-		}
-		writeHalfChunks(0, length)
-		other, _ := createUserFile(t, a, "other")
-		require.NoError(t, other.Write(ctx, 0, make([]byte, length), synchronousWrite))
-		time.Sleep(3 * time.Second) // A held block counts twice until its allocation is merged.
-		createSnapshot(t, v)
-		writeHalfChunks(length, 2*length) // The snapshot does not hold these.
-		for range 2 {
-			require.NoError(t, handle.Allocate(ctx, 0, 2*length, vfs.AllocateOptions{}))
-			records, err := snapshot.List(ctx, v.Client)
-			require.NoError(t, err)
-			require.EqualValues(t, length/2/disk.BlockSize, records[0].PartialChunkBlocks)
-		}
-		fillUserSpace(t, b, syscall.ENOSPC)
-		writeHalfChunks(halfChunk, 2*length)
-		checkVolume(t, v)
-	})
-}
-
-func TestFallocateIsRefusedWithoutRoomForCopiesOfHeldChunks(t *testing.T) {
-	t.Parallel()
-	const length = 60 * areaBytes
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 100), t.Context()
-		handle, _ := createUserFile(t, startNode(t, v, nil), "held")
-		for offset := uint64(0); offset < length; offset += meta.ChunkSize {
-			require.NoError(t, handle.Write(ctx, offset, make([]byte, meta.ChunkSize-disk.BlockSize), synchronousWrite))
-		}
-		time.Sleep(3 * time.Second) // A held block counts twice until its allocation is merged.
-		createSnapshot(t, v)
-		require.Equal(t, syscall.ENOSPC, handle.Allocate(ctx, 0, length, vfs.AllocateOptions{}))
-		require.Zero(t, readUsage(t, v).Counters[meta.Account{}].UnwrittenBlocks)
-		require.NoError(t, handle.Allocate(ctx, 0, length/2, vfs.AllocateOptions{}))
-		checkVolume(t, v)
 	})
 }

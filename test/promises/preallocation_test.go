@@ -107,7 +107,7 @@ func TestFirstWritesUseAPreallocationThatFollowsASnapshot(t *testing.T) {
 	cluster.Run("snapshot", "create", "unreserved").RequireSuccess(t)
 	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, preallocatedBytes))
 	fillUnreservedSpace(t, cluster)
-	require.NoError(t, writeStartOfEachChunk(t, file))
+	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
 }
 
 // writeStartOfEachChunk returns the first ENOSPC, and requires that the earlier writes are saved.

@@ -23,23 +23,16 @@ func (s *Storage) ReadPreallocatedRanges(ctx context.Context, record *meta.Inode
 	return record.Preallocation.Ranges.Intersect(bounds).Merge(spilled.Intersect(bounds)), err
 }
 
-// PlanPreallocation returns the preallocation of Record with the blocks of added, and the runs of the published chunks for
-// which meta.BlockRanges.IsPartialChunk holds only with them. Record must have room for another range.
-func (b *Buffer) PlanPreallocation(ctx context.Context, added meta.BlockRange) (next meta.Preallocation, partial []meta.Run, _ error) {
-	next = b.Record.Preallocation
+// PlanPreallocation returns the preallocation of Record with the blocks of added. Record must have room for another range.
+func (b *Buffer) PlanPreallocation(ctx context.Context, added meta.BlockRange) (meta.Preallocation, error) {
+	next := b.Record.Preallocation
 	reserved, err := b.storage.ReadPreallocatedRanges(ctx, b.Record, added)
 	if err != nil {
-		return next, nil, err
+		return next, err
 	}
-	gaps := reserved.ListGaps(added)
-	next.Ranges, next.UnwrittenBlocks = next.Ranges.Add(added), next.UnwrittenBlocks+gaps.CountOverlap(added)
-	err = b.visitChunks(ctx, gaps, func(index uint64, chunk meta.Chunk) {
-		next.UnwrittenBlocks -= gaps.CountStored(index, chunk)
-		if gaps.IsPartialChunk(index, chunk) && !reserved.IsPartialChunk(index, chunk) {
-			partial = append(partial, chunk.Runs...)
-		}
-	})
-	return next, partial, err
+	blockCount, err := b.countUnwritten(ctx, reserved.ListGaps(added))
+	next.Ranges, next.UnwrittenBlocks = next.Ranges.Add(added), next.UnwrittenBlocks+blockCount
+	return next, err
 }
 
 // ReleasePreallocation removes blocks from the preallocation of Record, at most once for a buffer. Unless released
@@ -91,20 +84,13 @@ func (b *Buffer) countUnwritten(ctx context.Context, ranges meta.BlockRanges) (u
 
 // CountStored returns the number of blocks in ranges that the published version stores.
 func (b *Buffer) CountStored(ctx context.Context, ranges meta.BlockRanges) (blockCount uint64, _ error) {
-	err := b.visitChunks(ctx, ranges, func(index uint64, chunk meta.Chunk) { blockCount += ranges.CountStored(index, chunk) })
-	return blockCount, err
-}
-
-// visitChunks calls visit for the chunks of the published extent blocks from the first of ranges to the last.
-func (b *Buffer) visitChunks(ctx context.Context, ranges meta.BlockRanges, visit func(index uint64, chunk meta.Chunk)) error {
 	if len(ranges) == 0 {
-		return nil
+		return 0, nil
 	}
 	first, end := ranges[0].Start/blocksPerExtentBlock, (ranges[len(ranges)-1].End+blocksPerExtentBlock-1)/blocksPerExtentBlock
-	return b.storage.VisitExtentBlocks(ctx, b.Record, first, end, func(index uint64, extentBlock meta.ExtentBlock) error {
-		for position, chunk := range extentBlock {
-			visit(index*meta.ChunksPerExtentBlock+uint64(position), chunk)
-		}
+	err := b.storage.VisitExtentBlocks(ctx, b.Record, first, end, func(index uint64, extentBlock meta.ExtentBlock) error {
+		blockCount += ranges.CountStored(index*meta.ChunksPerExtentBlock, extentBlock...)
 		return nil
 	})
+	return blockCount, err
 }

@@ -91,6 +91,22 @@ func TestRepairOfAnInodeCompletesTheUsage(t *testing.T) {
 	require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[meta.Account{}].AccountUsage)
 }
 
+// A node of format 1 logs no usage, and can mount the volume again after the repair.
+func TestRepairLeavesTheUsageOfFormat1Uncounted(t *testing.T) {
+	t.Parallel()
+	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
+	volume, _, err := meta.ReadVolume(t.Context(), v.Client)
+	require.NoError(t, err)
+	volume.FormatVersion = 1
+	v.Put(meta.ClassVolume.Key(), volume.Encode())
+	v.EditInode("/", func(inode *meta.Inode) { inode.Blocks = 7 })
+	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+	require.NoError(t, err)
+	require.NotEmpty(t, report.Repaired)
+	require.Empty(t, report.Violations)
+	require.False(t, v.Get(meta.ClassUsageState.Key()).Exists())
+}
+
 // A node admits writes by the usage, so it must include every preallocation before the volume can be mounted.
 func TestRestoreCountsPreallocationsBeforeItsCompletion(t *testing.T) {
 	t.Parallel()

@@ -91,6 +91,9 @@ func TestInterruptedCloseOutlastsALongOutage(t *testing.T) {
 	jobs := startOutputJobs(t, map[string]string{
 		cluster.GetMount(0, "dup2"): interruptedRedirection,
 		cluster.GetMount(0, "exit"): "start_close_thread(); os._exit(0)",
+		// The exiting thread is reaped at once, which leaves a single thread with a pending SIGKILL.
+		cluster.GetMount(0, "main thread"): "threading.Thread(target=lambda: (wait_until_blocked_in_close(threading.main_thread(), 'SD'), " +
+			"os._exit(0))).start(); os.close(descriptor)",
 		// The exit precedes the delivery of a fatal signal, which is pending behind a handled one. SIGALRM wakes the thread,
 		// and the kernel delivers SIGTERM at once to a running thread. So SIGTERM follows its uninterruptible wait, in state D.
 		cluster.GetMount(0, "handler"): "thread = start_close_thread(); signal.pthread_kill(thread.ident, signal.SIGALRM); " +

@@ -48,9 +48,11 @@ func (r *Reader) readSignalState(thread uint32) signalState {
 
 // IsFatalSignalNext reports whether a signal ends the process of thread before any of its code runs again. The kernel
 // dequeues a thread's own signals before those of its process, so no handler precedes it, and no other thread can exit.
+// A pending SIGKILL does not count, because the exit of another thread also adds one, whatever its status.
 func (r *Reader) IsFatalSignalNext(thread uint32) bool {
 	state := r.readSignalState(thread)
-	return state.threadCount == 1 && state.threadPending != 0 && state.threadPending&^state.fatal == 0
+	fatal := state.fatal &^ (1 << (unix.SIGKILL - 1))
+	return state.threadCount == 1 && state.threadPending != 0 && state.threadPending&^fatal == 0
 }
 
 // ForwardFatalSignal repeats a fatal signal that is pending for the process of thread, and that thread does not block.

@@ -22,6 +22,7 @@ func TestIsFatalSignalNext(t *testing.T) {
 		"beside a handled one of the process": {fields{"ShdPnd": alarm}, true},
 		"beside a blocked one":                {fields{"SigPnd": alarmAndTerminate, "SigBlk": alarm}, true},
 		"beside a handled one of the thread":  {fields{"SigPnd": alarmAndTerminate}, false},
+		"SIGKILL from an exit of the process": {fields{"SigPnd": "100"}, false},
 		"beside a stop":                       {fields{"SigPnd": stopAndTerminate}, false},
 		"pending only for the process":        {fields{"SigPnd": "0", "ShdPnd": terminate}, false},
 		"blocked":                             {fields{"SigBlk": terminate}, false},

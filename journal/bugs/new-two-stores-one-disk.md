@@ -11,5 +11,5 @@
   A node whose slot the disk has refused fails its data writes until the slot is written.
 - **Still open.** A running node of 0.3 reads nothing from the disk when it rejoins, and undoes its own fence, so no record can stop it. Nodes of 0.4.0 obey the stamp,
   but have no slot and no second check, so a rejoin just before the stamp can go unnoticed. K6 is unchanged: no `recover` runs there.
-- **Tests.** `TestRecoverySupersedesTheOriginalStore`, `TestRecoveryStampsTheDiskThroughAnExportThatIsOff`, and `internal/membership/store_copies_test.go`.
+- **Tests.** `TestRecoverySupersedesTheOriginalStore`, `test/fencing/nbd_store_copies_test.go` and `internal/membership/store_copies_test.go`.
   The original script damaged no file in 6 runs, after 12 of 12 runs with damage.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -53,8 +54,7 @@ func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, err
 	} else if lock.Incarnation == a.incarnation.ID {
 		return true, nil
 	}
-	alive, err := a.incarnation.Client.ReadKey(ctx, meta.ClassAlive.Key(lock.Incarnation))
-	return alive.Exists(), err
+	return membership.ReadIsAlive(ctx, a.incarnation.Client, lock.Incarnation)
 }
 
 // completeCloses is waitForCloses, unless no close can have ended a lock of this node. That wait includes the

@@ -122,7 +122,7 @@ func waitForPredecessors(ctx context.Context, config Config, members []Member, f
 				return err
 			}
 			for deadline := config.Now() + predecessorTimeout; config.Now() < deadline; {
-				isAlive, err := readIsAlive(ctx, config.Client, member.Incarnation)
+				isAlive, err := ReadIsAlive(ctx, config.Client, member.Incarnation)
 				if err != nil {
 					return err
 				} else if !isAlive {

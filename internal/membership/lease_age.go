@@ -58,8 +58,8 @@ func readLeaseAges(ctx context.Context, client *kv.Client, members []Member) ([]
 	return ages, group.Wait()
 }
 
-// readIsAlive returns the current Member.IsAlive of incarnation id.
-func readIsAlive(ctx context.Context, client *kv.Client, id uint64) (bool, error) {
+// ReadIsAlive returns the current Member.IsAlive of incarnation id.
+func ReadIsAlive(ctx context.Context, client *kv.Client, id uint64) (bool, error) {
 	members, err := readMembers(ctx, client, id)
 	if err == nil {
 		err = markExpiredMembers(ctx, client, members)

@@ -53,7 +53,7 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 
 func waitForLeaseEnd(ctx context.Context, config Config, member Member, timeout time.Duration) (hasEnded bool, err error) {
 	for deadline := config.Now() + timeout; ; {
-		isAlive, err := readIsAlive(ctx, config.Client, member.Incarnation)
+		isAlive, err := ReadIsAlive(ctx, config.Client, member.Incarnation)
 		if err != nil || !isAlive || config.Now() >= deadline {
 			return !isAlive, err
 		}

@@ -9,6 +9,10 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 )
 
+// longLeaseMarker replaces markedFormatVersion in a member with a long lease. A build that would not revoke that lease
+// cannot decode the record, and so does not join.
+const longLeaseMarker = 0x80 | markedFormatVersion
+
 // Member describes an incarnation from its join until its fence or clean leave is recorded. The
 // locks, pins and areas of an incarnation without this record are revoked.
 type Member struct {
@@ -21,20 +25,22 @@ type Member struct {
 	// JoinLease is the first lease. While it exists, a late duplicate of the join can commit.
 	JoinLease int64 `json:"join_lease,omitempty"`
 	// HasLongLease means that the store does not expire Lease in time, so the other members revoke it.
-	HasLongLease bool `json:"long_lease,omitempty"`
+	HasLongLease bool `json:"-"`
 	// DiskBytes is Volume.GetReachableBytes of the node's block device or NBD disk, or 0 for a file.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.
 	FenceError string `json:"fence_error,omitempty"`
 	// TakeoverCount is how often a further node has started to fence the member.
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
-	// HasMarker tells that the byte markedFormatVersion precedes the JSON. It is false for a member of an older release.
+	// HasMarker tells that a marker byte precedes the JSON. It is false for a member of an older release.
 	HasMarker bool `json:"-"`
 }
 
 // Encode returns the stored form of the record.
 func (m Member) Encode() []byte {
-	if m.HasMarker {
+	if m.HasLongLease {
+		return append([]byte{longLeaseMarker}, encodeJSON(m)...)
+	} else if m.HasMarker {
 		return append([]byte{markedFormatVersion}, encodeJSON(m)...)
 	}
 	return encodeJSON(m)
@@ -42,8 +48,9 @@ func (m Member) Encode() []byte {
 
 // DecodeMember decodes a pair of ClassMember.
 func DecodeMember(pair kv.Pair) (Member, error) {
-	value, hasMarker := bytes.CutPrefix(pair.Value, []byte{markedFormatVersion})
-	member := Member{Incarnation: GetKeyNumber(pair.Key, 0), HasMarker: hasMarker}
+	value, hasLongLease := bytes.CutPrefix(pair.Value, []byte{longLeaseMarker})
+	value, hasMarker := bytes.CutPrefix(value, []byte{markedFormatVersion})
+	member := Member{Incarnation: GetKeyNumber(pair.Key, 0), HasMarker: hasMarker || hasLongLease, HasLongLease: hasLongLease}
 	if err := json.Unmarshal(value, &member); err != nil {
 		return Member{}, fmt.Errorf("member %d: %w: %w", member.Incarnation, ErrCorrupt, err)
 	}

@@ -128,3 +128,14 @@ ten times the disk's size.
 | Aged ÷ new, concurrent: p50; p99 | 0.98; 1.03 | 1.17; 1.33 | 1.01; 1.08 | 1.00; 1.06 | 0.99; 0.94 | 0.99; 1.01 |
 
 The replica's median rose in each period, within the range of the run above; its last sample was 466 MiB. An earlier attempt ended after 5 minutes with a deadlock at a rejoin, which was then fixed.
+
+## One hour under an independent checker
+
+2b41d12 ran on 3 mounts for one hour, with 1,997,585 calls and 391 faults, and ended with a clean `fsck`. No synced or closed data was lost. The checker reported 40 violations.
+Of those, 31 were `ENOSPC` near the end, with 992 of 1,023 MiB used. The checker's leftover files are the suspected cause, and all space returned after a restart and their removal; a leak was not excluded.
+The tester attributed the others to known issues and permitted errors.
+
+The replica that was never killed levelled off at about 480 MiB. The node that was never killed did not: its RSS rose from 149 to 287 MiB, under its limit of 512 MiB.
+From the code, the chunk cache keeps emptied segments until their eviction. With `--memory-limit 64MiB`, its RSS stayed at 90 to 94 MiB for 14 minutes.
+
+Two runs with 48 mounts had 174,657 calls and 49 faults. They reported 53 violations, attributed to `ENOTCONN` on old descriptors and to the reuse of inode numbers in the checker's ext4 reference.

@@ -53,6 +53,7 @@ type Server struct {
 	directories      nodeid.Directories
 	closes           pendingCloses
 	writeback        pendingWriteback
+	connectionHold   connectionHold
 	callerMappings   callerMappings
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
@@ -100,7 +101,10 @@ func resolvePath(path string) (string, error) {
 func (s *Server) Ready() <-chan struct{} { return s.ready }
 
 // Unmount detaches the mount. Files that are still open keep working until Close.
-func (s *Server) Unmount() error { return s.device.Unmount() }
+func (s *Server) Unmount() error {
+	s.holdConnectionBeforeUnmount()
+	return s.device.Unmount()
+}
 
 // Close ends Serve and fails every later call on the mount.
 func (s *Server) Close() error { return s.device.Close() }

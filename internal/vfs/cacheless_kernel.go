@@ -12,7 +12,9 @@ func (CachelessKernel) InvalidateChild(uint64)                         {}
 func (CachelessKernel) InvalidatePages(_, _, _ uint64)                 {}
 func (CachelessKernel) NoteLostLocks([]LostLock)                       {}
 func (CachelessKernel) ProbeInodeLock(context.Context, uint32, uint64) {}
+func (CachelessKernel) HoldConnection(uint64, func() bool)             {}
 
+func (CachelessKernel) HasConnectionEnded() bool                                         { return false }
 func (CachelessKernel) RefreshAttributes(context.Context, uint32, *Attributes) bool      { return true }
 func (CachelessKernel) OpenKernelSize(context.Context, uint32, uint64) KernelSize        { return nil }
 func (CachelessKernel) WaitForCloses(context.Context, uint64) error                      { return nil }

@@ -64,6 +64,10 @@ type Kernel interface {
 	// WaitForSuspendedWriteback also covers the pages that another call keeps in the kernel's queue. The caller must not be such a call.
 	// It covers the pageset.RegionBytes at each of regions, and reports false if it cannot see the queue, or after a timeout.
 	WaitForSuspendedWriteback(ctx context.Context, inode uint64, regions []uint64) (isComplete bool)
+	// HasConnectionEnded reports whether the kernel can send no more requests. It then discards dirty pages instead of writing them back.
+	HasConnectionEnded() bool
+	// HoldConnection keeps an unmount from ending the connection, if it can, until isNeeded returns false for inode.
+	HoldConnection(inode uint64, isNeeded func() bool)
 }
 
 // Config is the dependencies and limits of a FileSystem.

@@ -34,7 +34,10 @@ func (s *session) lockForWritablePages(ctx context.Context, n *inode) error {
 
 // commitWriterHasPages requires the inode's mutex and the exclusive lock. It does nothing unless n.allowsWritableMapping.
 func (s *session) commitWriterHasPages(n *inode) error {
-	if n.record.Load().WriterHasPages || !n.allowsWritableMapping() {
+	if !n.allowsWritableMapping() {
+		return nil
+	}
+	if s.fs.config.Kernel.HoldConnection(n.number, n.mayHaveWritableMapping); n.record.Load().WriterHasPages {
 		return nil
 	}
 	return s.commitWriterState(n, func(record *meta.Inode) { record.WriterHasPages = true })

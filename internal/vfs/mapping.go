@@ -22,7 +22,10 @@ const (
 	lockUseTime = 5 * time.Millisecond
 )
 
-var errStalePage = errors.New("a mapped page was filled under a lock that has been lost")
+var (
+	errStalePage       = errors.New("a mapped page was filled under a lock that has been lost")
+	errConnectionEnded = errors.New("the FUSE connection ended before the writeback of mapped pages")
+)
 
 // kernelPages is what the kernel's page cache has of a file under one lock.
 type kernelPages struct {
@@ -54,7 +57,21 @@ func (n *inode) mayHaveDirtyPages() bool {
 }
 
 func (n *inode) allowsWritableMapping() bool {
-	return n.open.hasHandle(func(h *Handle) bool { return h.options.IsWritable && !h.options.IsWriteOnly })
+	return n.open.hasHandle((*Handle).allowsWritableMapping)
+}
+
+func (h *Handle) allowsWritableMapping() bool { return h.options.IsWritable && !h.options.IsWriteOnly }
+
+// mayHaveWritableMapping omits the handles whose release is announced, because that follows their munmap and its writeback.
+func (n *inode) mayHaveWritableMapping() bool {
+	return n.open.hasHandle(func(h *Handle) bool { return h.allowsWritableMapping() && !h.isReleased.Load() })
+}
+
+// reportDiscardedPages requires mutex, and follows each drop of pages. The drop was a writeback only if the connection has outlasted it.
+func (s *session) reportDiscardedPages(n *inode) {
+	if n.mayHaveDirtyPages() && s.fs.config.Kernel.HasConnectionEnded() && n.mayHaveWritableMapping() {
+		s.reportLostWrites(n, errConnectionEnded)
+	}
 }
 
 // tryReadPages takes a lock, so that the pages are dropped before another node changes the file. The lock
@@ -234,7 +251,8 @@ func (s *session) dropPagesAndLockInode(ctx context.Context, n *inode, dropped p
 		}
 		if err != nil {
 			return err
-		} else if pages.Overlaps(dropped) {
+		}
+		if s.reportDiscardedPages(n); pages.Overlaps(dropped) {
 			n.mutex.Unlock()
 			continue
 		}
@@ -341,6 +359,9 @@ func (o *openState) hasIntactWriter() bool {
 // it keeps them, and calls commitWriterHasPages. The handle is registered, so each later fill sees it.
 func (s *session) dropReadOnlyPages(ctx context.Context, n *inode) error {
 	hasPageLock, mode := n.hasPageLock(), n.getMode() // setMode changes them in the opposite order.
+	if n.mayHaveDirtyPages() {
+		s.fs.config.Kernel.HoldConnection(n.number, n.mayHaveWritableMapping)
+	}
 	mayLackFlag := mode == exclusive && n.kernel.size.hasRequestedFill.Load() && !n.record.Load().WriterHasPages && n.allowsWritableMapping()
 	if !mayLackFlag && mode != shared && !hasPageLock {
 		return nil

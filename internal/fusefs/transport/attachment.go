@@ -29,6 +29,25 @@ func readDeviceNumber(directory int, path string) (uint64, error) {
 	return unix.Mkdev(status.Dev_major, status.Dev_minor), os.NewSyscallError("statx", err)
 }
 
+func (a Attachment) openReference(isCloned bool) (int, error) {
+	flags := uint(unix.OPEN_TREE_CLOEXEC | unix.AT_NO_AUTOMOUNT | unix.AT_SYMLINK_NOFOLLOW)
+	if isCloned {
+		flags |= unix.OPEN_TREE_CLONE
+	}
+	root, err := unix.OpenTree(unix.AT_FDCWD, a.mountPoint, flags)
+	if err != nil {
+		return -1, os.NewSyscallError("open_tree", err)
+	}
+	deviceNumber, err := readDeviceNumber(root, "")
+	if err == nil && deviceNumber != a.deviceNumber {
+		err = fmt.Errorf("mount point %q leads to another file system", a.mountPoint)
+	}
+	if err != nil {
+		return -1, errors.Join(err, unix.Close(root))
+	}
+	return root, nil
+}
+
 // Detach detaches the mount, even a busy one, if it is still at its mount point. connection is its /dev/fuse descriptor.
 func (a Attachment) Detach(connection int) error {
 	root, err := unix.Open(a.mountPoint, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)

@@ -128,3 +128,8 @@ func (k *kernel) syncPage(page *dirtyPage) error {
 	k.dropPage(page.pageKey)
 	return page.err
 }
+
+// HasConnectionEnded is false, because the simulated kernel ends only with its node.
+func (*kernel) HasConnectionEnded() bool { return false }
+
+func (*kernel) HoldConnection(uint64, func() bool) {}

@@ -171,6 +171,8 @@ func (o *operations) setLock(cancel <-chan struct{}, in *fuse.LkIn, isBlocking b
 	if err := o.server.createLockRecord(&handle.lockRecord, in.NodeId); err != nil {
 		return toStatus(err)
 	}
+	defer handle.lockRecord.finishRequest()
+	handle.SetLockObserver(&handle.lockRecord)
 	request := getLockRequest(in)
 	if !request.IsFlock {
 		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)

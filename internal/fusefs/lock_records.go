@@ -16,7 +16,7 @@ import (
 )
 
 // Advisory locks also end with the node's process, and their holders can then reach the next mount by its path. So
-// each open file that has requested a lock has an empty record in lockRecordDirectory, whose name has the mount point,
+// each open file that holds or is requesting a lock has an empty record in lockRecordDirectory, whose name has the mount point,
 // the device and the inode. The next node treats the processes that still have such a file open as holders of a lost lock.
 
 // lockRecordDirectory outlives a process but not a boot. All users can create files in it.
@@ -58,14 +58,18 @@ func (s *Server) getLockRecordPrefix() string {
 // lockRecord is the record of one open file.
 type lockRecord struct {
 	mutex sync.Mutex
-	path  string
+	// path is empty while the record does not exist.
+	path         string
+	requestCount int
+	isLocked     bool
 }
 
-// createLockRecord precedes each lock request.
+// createLockRecord precedes each lock request. If it succeeds, finishRequest must follow the request.
 func (s *Server) createLockRecord(record *lockRecord, inode uint64) error {
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	if record.path != "" {
+		record.requestCount++
 		return nil
 	}
 	file, err := os.CreateTemp(lockRecordDirectory, fmt.Sprintf("%s%d-%d-", s.getLockRecordPrefix(), s.device.Number, inode))
@@ -73,15 +77,32 @@ func (s *Server) createLockRecord(record *lockRecord, inode uint64) error {
 		slog.Error("cannot record an advisory lock", "error", err)
 		return syscall.ENOLCK
 	}
+	_ = file.Close() // Nothing was written.
 	record.path = file.Name()
-	return file.Close()
+	record.requestCount++
+	return nil
 }
 
-func (r *lockRecord) remove() {
+func (r *lockRecord) finishRequest() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.path != "" {
+	r.requestCount--
+	r.removeIfUnused()
+}
+
+// SetLocked implements vfs.LockObserver.
+func (r *lockRecord) SetLocked(isLocked bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isLocked = isLocked
+	r.removeIfUnused()
+}
+
+// removeIfUnused requires mutex.
+func (r *lockRecord) removeIfUnused() {
+	if r.path != "" && !r.isLocked && r.requestCount == 0 {
 		_ = os.Remove(r.path) // The next node removes a record whose file is not open.
+		r.path = ""
 	}
 }
 

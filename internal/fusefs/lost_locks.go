@@ -144,7 +144,7 @@ func (o *operations) noteFlush(header *fuse.InHeader, file *openFile) {
 // noteRelease ends all refusals for the locks of file.
 func (o *operations) noteRelease(file *openFile) {
 	if file.hasRequestedLock.Load() {
-		file.lockRecord.remove()
+		file.lockRecord.SetLocked(false)
 		o.lostLocks.update(func(list []lostLock) []lostLock {
 			return slices.DeleteFunc(list, func(lost lostLock) bool { return lost.file == file })
 		})

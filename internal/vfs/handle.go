@@ -47,6 +47,8 @@ type Handle struct {
 	isStreaming atomic.Bool
 	// lockedRanges has the advisory locks that were last granted through this handle. It is guarded by inode.open.mutex.
 	lockedRanges meta.AdvisoryLocks
+	// lockObserver may be nil, and is guarded like lockedRanges.
+	lockObserver LockObserver
 	descriptor   descriptorState
 	// isClosing has the same guard.
 	isClosing bool

@@ -36,6 +36,7 @@ func (o *openState) addRange(h *Handle, request meta.AdvisoryLock) {
 		o.lockingHandles[owner] = append(o.lockingHandles[owner], h)
 	}
 	h.lockedRanges = lock.AddRange(h.lockedRanges, request)
+	h.notifyLockObserver()
 }
 
 // forgetRanges requires mutex.
@@ -44,6 +45,7 @@ func (o *openState) forgetRanges(ranges meta.AdvisoryLocks) {
 		owner := getLockOwner(removed)
 		remaining := slices.DeleteFunc(o.lockingHandles[owner], func(h *Handle) bool {
 			h.lockedRanges = lock.RemoveRanges(h.lockedRanges, ranges[index:index+1])
+			h.notifyLockObserver()
 			return !lock.HasOwner(h.lockedRanges, removed)
 		})
 		if len(remaining) > 0 {

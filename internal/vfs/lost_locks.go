@@ -81,3 +81,24 @@ func (h *Handle) HasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
 	defer h.inode.open.mutex.Unlock()
 	return slices.ContainsFunc(h.lockedRanges, matches)
 }
+
+// LockObserver follows the advisory locks of one handle.
+type LockObserver interface {
+	// SetLocked follows each grant and release, also one through another handle of the same owner. It does not follow
+	// a loss, because the program still relies on that lock. It must not call the file system.
+	SetLocked(isLocked bool)
+}
+
+// SetLockObserver precedes the handle's first Lock.
+func (h *Handle) SetLockObserver(observer LockObserver) {
+	h.inode.open.mutex.Lock()
+	defer h.inode.open.mutex.Unlock()
+	h.lockObserver = observer
+}
+
+// notifyLockObserver requires inode.open.mutex.
+func (h *Handle) notifyLockObserver() {
+	if h.lockObserver != nil {
+		h.lockObserver.SetLocked(len(h.lockedRanges) > 0)
+	}
+}

@@ -37,8 +37,13 @@ func TestDeathMarksOnlyAFileWithBufferedWrites(t *testing.T) {
 	}{
 		"synced":            {func(*testing.T, *vfs.Handle) {}, nil},
 		"synchronous write": {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, true) }, nil},
-		"published by age":  {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false); time.Sleep(6 * time.Second) }, nil},
-		"buffered write":    {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false) }, vfs.ErrIncompleteFile},
+		"published by age":  {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false); time.Sleep(6 * time.Second) }, vfs.ErrIncompleteFile},
+		"synced after its publication": {func(t *testing.T, h *vfs.Handle) {
+			writeByte(t, h, false)
+			time.Sleep(6 * time.Second)
+			require.NoError(t, h.Sync(t.Context()))
+		}, nil},
+		"buffered write": {func(t *testing.T, h *vfs.Handle) { writeByte(t, h, false) }, vfs.ErrIncompleteFile},
 		"page fill": {func(t *testing.T, h *vfs.Handle) {
 			_, err := h.ReadPages(t.Context(), 0, make([]byte, 4096))
 			require.NoError(t, err)
@@ -124,16 +129,18 @@ func TestDeathMarksNoFileThatWasOnlyCopiedOrTruncatedByPath(t *testing.T) {
 		steps    []step
 		expected error
 	}{
-		"fill after a synchronous write":      {[]step{write(true), fill}, nil},
-		"fill beside an idle writer":          {[]step{open(writeOnly), fill}, nil},
-		"truncation with read-only pages":     {[]step{fill, truncate}, nil},
-		"truncation beside an idle writer":    {[]step{open(writeOnly), truncate}, nil},
-		"buffered write before a fill":        {[]step{write(false), fill}, vfs.ErrIncompleteFile},
-		"buffered write after a fill":         {[]step{open(writeOnly), fill, write(false)}, vfs.ErrIncompleteFile},
-		"buffered write after a truncation":   {[]step{fill, truncate, write(false)}, vfs.ErrIncompleteFile},
-		"O_RDWR after a fill":                 {[]step{write(true), fill, open(writable)}, vfs.ErrIncompleteFile},
-		"O_RDWR after a fill and truncation":  {[]step{fill, truncate, open(writable)}, vfs.ErrIncompleteFile},
-		"O_TRUNC as a truncation by its path": {[]step{open(vfs.OpenOptions{IsWritable: true, PID: 1}), truncate}, vfs.ErrIncompleteFile},
+		"fill after a synchronous write":       {[]step{write(true), fill}, nil},
+		"fill beside an idle writer":           {[]step{open(writeOnly), fill}, nil},
+		"truncation with read-only pages":      {[]step{fill, truncate}, nil},
+		"truncation beside an idle writer":     {[]step{open(writeOnly), truncate}, nil},
+		"truncation after a synchronous write": {[]step{write(true), truncate}, nil},
+		"buffered write before a truncation":   {[]step{write(false), truncate}, vfs.ErrIncompleteFile},
+		"buffered write before a fill":         {[]step{write(false), fill}, vfs.ErrIncompleteFile},
+		"buffered write after a fill":          {[]step{open(writeOnly), fill, write(false)}, vfs.ErrIncompleteFile},
+		"buffered write after a truncation":    {[]step{fill, truncate, write(false)}, vfs.ErrIncompleteFile},
+		"O_RDWR after a fill":                  {[]step{write(true), fill, open(writable)}, vfs.ErrIncompleteFile},
+		"O_RDWR after a fill and truncation":   {[]step{fill, truncate, open(writable)}, vfs.ErrIncompleteFile},
+		"O_TRUNC as a truncation by its path":  {[]step{open(vfs.OpenOptions{IsWritable: true, PID: 1}), truncate}, vfs.ErrIncompleteFile},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

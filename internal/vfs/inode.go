@@ -62,6 +62,10 @@ type inode struct {
 	buffer       *writeback.Buffer
 	// isModifying means that buffer holds only the change of the call that has mutex, which returns any failure itself.
 	isModifying bool
+	// hasWrittenUnderLock means that a write was buffered under the current exclusive lock.
+	hasWrittenUnderLock bool
+	// runningSyncCount is the number of running synchronous writes and Sync calls of changes.
+	runningSyncCount atomic.Int32
 
 	appends appendBuffer
 

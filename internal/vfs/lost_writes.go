@@ -21,6 +21,9 @@ import (
 // Writes are buffered under the exclusive lock, and no other node can miss their loss: the commit that
 // releases the lock carries the mark, and a lock that was never released counts as one, unless its record has
 // WriterIsClean. For shared appends, the appender key has the role of the lock.
+//
+// Programs drop the errors of write calls, as exit(3) does for stdio's last buffer. So a writer is clean only while the program
+// itself has synced every write that it has issued. A publication in the background does not count, and neither does a refusal.
 
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")
@@ -75,6 +78,29 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 	reportFailedPublication(n, cause)
 }
 
+// isFenceError reports whether the end of s has caused err, which a call with ctx returns.
+func (s *session) isFenceError(ctx context.Context, err error) bool {
+	if errors.Is(err, kv.ErrFenced) {
+		return true
+	}
+	var errno syscall.Errno
+	return s.Lifetime.Err() != nil && !errors.Is(err, ErrAmbiguousOffset) && !errors.Is(err, ctx.Err()) && !errors.As(err, &errno)
+}
+
+// reportRefusedWrite treats a write that the end of s has failed as if it had been buffered and lost. It fails h, whose later
+// writes would follow a gap, and marks the file.
+func (s *session) reportRefusedWrite(h *Handle) {
+	n, record := h.inode, h.inode.record.Load()
+	n.unstoredOutcome.Store(&bufferOutcome{
+		writer: s.ID, state: meta.FencedLoss, heldAppenderKey: n.appends.registeredSession.Load() == s,
+		heldLock: record != nil && record.Writer == s.ID && !record.WriterIsClean,
+	})
+	if s.fs.session.Load() != s { // The next session may have removed the mark of the lock.
+		n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: meta.FencedLoss})
+	}
+	h.fail(kv.ErrFenced)
+}
+
 // hasFailingSync reports whether the Sync of a writer has reported the loss of the current buffer, or is about to.
 func (o *openState) hasFailingSync() bool {
 	o.mutex.Lock()
@@ -88,9 +114,11 @@ func reportFailedPublication(n *inode, cause error) {
 	n.failWriters(cause)
 }
 
-// noteLostLock lets the next session remove the mark that a lost exclusive lock leaves, unless writes were lost too.
+// noteLostLock lets the next session remove the mark that a lost exclusive lock leaves, unless writes were lost too,
+// or the loss of an advisory lock is about to fail a handle that has changed the file.
 func (s *session) noteLostLock(n *inode) {
-	if n.getMode() == exclusive {
+	isFailingWriter := func(h *Handle) bool { return h.hasChangedFile.Load() && len(n.open.lockingHandles) > 0 }
+	if n.getMode() == exclusive && !n.open.hasHandle(isFailingWriter) {
 		n.unstoredOutcome.CompareAndSwap(nil, &bufferOutcome{writer: s.ID, heldLock: true})
 	}
 }
@@ -171,7 +199,9 @@ func (h *Handle) syncChanges(ctx context.Context) error {
 
 func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	h.reportsFailure.Store(true)
+	h.inode.runningSyncCount.Add(1)
 	err := h.publishWrites(ctx)
+	h.inode.runningSyncCount.Add(-1)
 	h.reportsFailure.Store(err != nil && ctx.Err() == nil)
 	if err != nil {
 		return err

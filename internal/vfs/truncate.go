@@ -82,7 +82,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 		if err := b.SetSize(ctx, size); err != nil {
 			return err
 		}
-		if change.Handle == nil && !n.open.hasHandle((*Handle).isAwaitingOutput) {
+		if change.Handle == nil && !n.hasWrittenUnderLock && !n.open.hasHandle((*Handle).isAwaitingOutput) {
 			b.Record.WriterIsClean = true // No Sync or Flush follows a truncation by path.
 		}
 		s.markModified(b.Record, false)

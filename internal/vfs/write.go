@@ -49,18 +49,26 @@ type WriteOptions struct {
 
 // Write buffers all of data, atomically with respect to other writers.
 func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options WriteOptions) (err error) {
+	s := h.fs.session.Load()
 	defer func() {
 		if err == nil {
 			h.noteSQLiteWrite(offset, data)
-		} else if h.getFailure() != nil {
+		} else if h.getFailure() == nil && !options.IsSynchronous && s.isFenceError(ctx, err) {
+			s.reportRefusedWrite(h)
+		}
+		if err != nil && h.getFailure() != nil {
 			h.reportsFailure.Store(true)
 		}
 	}()
-	options.IsSynchronous = options.IsSynchronous || h.completesSQLiteCommit(offset)
-	s, err := h.getSession(ctx)
+	if options.IsSynchronous = options.IsSynchronous || h.completesSQLiteCommit(offset); options.IsSynchronous {
+		h.inode.runningSyncCount.Add(1)
+		defer h.inode.runningSyncCount.Add(-1)
+	}
+	current, err := h.getSession(ctx)
 	if err != nil {
 		return err
 	}
+	s = current
 	h.noteChange()
 	s.writeOwners.add(h, options.Owner)
 	if options.Call == (AppendCall{}) && options.MayBeAppend && h.inode.isPieceDue() {
@@ -195,7 +203,7 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 		if options.Acknowledge != nil && !options.IsSynchronous {
 			options.Acknowledge()
 		}
-		b.HasWrites = true
+		b.HasWrites, n.hasWrittenUnderLock = true, true
 		b.ApplyWrite(offset, data)
 		s.markModified(b.Record, options.ClearsPrivileges)
 		if s.fs.dirtyBytes.Load() > s.fs.config.MemoryLimit/dirtyMemoryShare {
@@ -312,7 +320,7 @@ func (s *session) publish(n *inode, release lockRelease, operation *kv.Operation
 	var err error
 	if b != nil {
 		// The write that has filled a buffer is likely to have a successor.
-		b.Record.WriterIsClean = b.Record.WriterIsClean || (b.HasWrites && !b.IsFull())
+		b.Record.WriterIsClean = b.Record.WriterIsClean || (b.HasWrites && !b.IsFull() && n.runningSyncCount.Load() > 0)
 		if record = b.Record; release == keepLock {
 			b.KeepSmallWrites()
 		}

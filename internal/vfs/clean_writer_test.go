@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -204,6 +206,27 @@ func TestTruncationByPathReleasesItsLock(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, readRecord(t, v, inode).Writer)
 	})
+}
+
+// A restore marks each file that has an exclusive lock in the snapshot.
+func TestTruncationByPathBesideAMappingReleasesItsLock(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, nil)
+		inode := publishSmallFile(t, fs, "log")
+		_, err := openFile(t, fs, inode, vfs.OpenOptions{}).ReadPages(t.Context(), 0, make([]byte, 4096))
+		require.NoError(t, err)
+		_, err = fs.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64)})
+		require.NoError(t, err)
+		if readRecord(t, v, inode).Writer != 0 {
+			violation = errors.New("the file has an exclusive lock after the truncation has returned")
+		}
+		time.Sleep(600 * time.Millisecond)
+		require.Zero(t, readRecord(t, v, inode).Writer, "after a maintenance pass")
+	})
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestConcurrentClosesReleaseTheLock(t *testing.T) {

@@ -57,8 +57,11 @@ func (s *session) isLockIdle(n *inode) bool {
 	if (n.getMode() == unlocked && !n.hasPageLock()) || n.hasUnpublishedWrites() {
 		return false
 	}
-	if pages := n.kernelPages.Load(); pages != nil && pages.hasExpiredPages.Load() && n.getMode() == exclusive && pages.runningCallCount.Load() == 0 {
-		return true // Only a release proves that no page is dirty.
+	if pages := n.kernelPages.Load(); pages != nil && n.getMode() == exclusive && pages.runningCallCount.Load() == 0 {
+		// Only a release proves that no page is dirty. Without a writable handle, a truncation by path has left the lock.
+		if pages.hasExpiredPages.Load() || (n.open.countWriters() == 0 && n.kernel.startedTruncations.Load() == n.kernel.finishedTruncations.Load()) {
+			return true
+		}
 	}
 	// The exclusive lock tells a snapshot that the file is being written.
 	if n.getMode() == exclusive && n.open.hasHandle(func(h *Handle) bool { return h.hasChangedFile.Load() }) {

@@ -203,6 +203,25 @@ func TestJournalReportsALossUnderSQLitesLock(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
+// PostgreSQL's recovery rewrites a data file, and its checkpointer syncs that through another descriptor.
+func TestDatabaseRecoversFromALossInAFenceWithoutAnAccept(t *testing.T) {
+	t.Parallel()
+	_, b := startClusterWithFencedLoss(t, "/table")
+	recoverTable := func() error {
+		writer := testfs.OpenFile(t, b+"/table", unix.O_RDWR)
+		_, err := writer.WriteAt([]byte("replayed"), 0)
+		require.NoError(t, errors.Join(err, writer.Close()))
+		return testfs.OpenFile(t, b+"/table", unix.O_RDWR).Sync()
+	}
+	violation := recoverTable()
+	if violation != nil {
+		require.ErrorIs(t, violation, unix.EIO)
+		harness.Run(t, "lost-writes", "accept", b+"/table").RequireSuccess(t)
+		require.NoError(t, recoverTable(), "after the accept")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestLostWritesAfterACrash(t *testing.T) {
 	t.Parallel()
 	cluster, a, b := startClusterWithTarget(t)

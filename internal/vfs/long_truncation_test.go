@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
+	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -119,6 +122,59 @@ func TestTruncationThatWaitsForTheReleaseIsInterrupted(t *testing.T) {
 			}
 			assert.InDelta(t, 21, time.Since(start).Seconds(), 2, "seconds until the interrupt")
 		}), "copiesPages=%t", copiesPages)
+	}
+}
+
+// truncateDuringDiskStall truncates a recalled file with a dirty page and a buffered write, whose publication takes 25 s. With
+// isDeadlocked, the request then waits for its interrupt.
+func truncateDuringDiskStall(t *testing.T, copiesPages, isDeadlocked bool) {
+	const stallDuration = 25 * time.Second
+	v, kernel := memvolume.Format(t, 4), truncatingKernel{resumed: make(chan struct{}), copiesPages: copiesPages}
+	var stallEnd atomic.Int64
+	config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan {
+		return memdisk.Plan{Latency: max(0, time.Until(time.Unix(0, stallEnd.Load())))}
+	})
+	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, fs.Close(context.Background())) }()
+	mapped, inode := createLog(t, fs)
+	reader := openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{})
+	require.NoError(t, mapped.Write(t.Context(), 8192, make([]byte, 40000), vfs.WriteOptions{}))
+	resumeWriteback, start := kernel.storeToPage(t, mapped), time.Now()
+	stallEnd.Store(start.Add(stallDuration).UnixNano())
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	answer := mapped.StartTruncationRequest(interrupt)
+	var calls errgroup.Group
+	calls.Go(func() error {
+		time.Sleep(time.Second)
+		_, err := reader.Read(t.Context(), 0, make([]byte, 1))
+		return err
+	})
+	assert.NoError(t, mapped.Truncate(ctx, 4))
+	assert.NoError(t, ctx.Err())
+	assert.GreaterOrEqual(t, time.Since(start), stallDuration)
+	if isDeadlocked {
+		assert.Error(t, wait.Sleep(ctx, time.Minute), "the request was not interrupted")
+	}
+	answer()
+	assert.NoError(t, resumeWriteback())
+	require.NoError(t, calls.Wait())
+	require.Equal(t, "xave", string(readLog(t, reader)))
+}
+
+func TestDiskStallDoesNotInterruptATruncation(t *testing.T) {
+	t.Parallel()
+	for _, copiesPages := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) { truncateDuringDiskStall(t, copiesPages, false) })
+	}
+}
+
+func TestDeadlockAfterADiskStallEndsBeforeTheRecallDeadline(t *testing.T) {
+	t.Parallel()
+	for _, copiesPages := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) { truncateDuringDiskStall(t, copiesPages, true) })
 	}
 }
 

@@ -56,8 +56,8 @@ func (n *inode) addTruncationRequest() (remove func()) {
 	}
 }
 
-// waitForBlockedWritebackTimeout reports false once finished is closed. It counts neither announcements nor the time without a valid
-// lease, because those waits do not depend on the drop.
+// waitForBlockedWritebackTimeout reports false once finished is closed. It does not count announcements, the time without a valid
+// lease, or work under the inode's mutex, because those waits do not depend on the drop.
 func (fs *FileSystem) waitForBlockedWritebackTimeout(number uint64, finished <-chan struct{}) (isExpired bool) {
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
@@ -68,11 +68,24 @@ func (fs *FileSystem) waitForBlockedWritebackTimeout(number uint64, finished <-c
 		case <-time.After(suspendedWritebackTimeout):
 		}
 		s, blocksDrop := fs.session.Load(), n.getMode() == exclusive && n.hasKernelPages() && n.kernel.truncationWaiterCount.Load() > 0
-		if blocksDrop && s.Now() < s.GetValidUntil() && !n.appends.isAnnouncingTruncation.Load() {
+		if blocksDrop && s.Now() < s.GetValidUntil() && !n.appends.isAnnouncingTruncation.Load() && !n.isMutexBusy() {
 			blockedTime += suspendedWritebackTimeout
+			s.noteProgress(n) // The uncounted time can have used up part of the recall's deadline.
 		}
 	}
 	return true
+}
+
+// isMutexBusy reports whether the inode's mutex stays held for blockingPollInterval, as during a publication that waits for the disk,
+// space or the store. Its holder never waits for a drop, whose writeback needs the mutex.
+func (n *inode) isMutexBusy() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), blockingPollInterval)
+	defer cancel()
+	if n.mutex.Lock(ctx) != nil {
+		return true
+	}
+	n.mutex.Unlock()
+	return false
 }
 
 // startTruncationWait precedes a wait that needs writeback, or a smaller size in the kernel.

@@ -89,3 +89,19 @@ func (r *repairer) recountUsage(ctx context.Context, _ []Violation) error {
 	r.isCounted = err == nil
 	return err
 }
+
+// completeUsage counts the usage unless the stored count is complete. An interrupted run can have left it incomplete without a violation.
+func (r *repairer) completeUsage(ctx context.Context) error {
+	if r.offline.Volume.FormatVersion == 1 { // Its nodes log no usage, so a count would be outdated by the upgrade.
+		return nil
+	}
+	if usage, err := quota.ReadUsage(ctx, r.client); err != nil || usage.IsComplete {
+		return err
+	}
+	if r.incarnation == 0 {
+		if err := r.issueIncarnation(ctx); err != nil {
+			return err
+		}
+	}
+	return r.recountUsage(ctx, nil)
+}

@@ -101,11 +101,8 @@ func (r *repairer) repairAll(ctx context.Context, options Options) (Report, erro
 		} else if repaired = append(repaired, attempted...); len(attempted) > 0 {
 			continue
 		}
-		// Nodes of format 1 log no usage, so a count would be outdated by the upgrade.
-		if r.incarnation != 0 && !r.isCounted && r.offline.Volume.FormatVersion > 1 {
-			if err := r.recountUsage(ctx, nil); err != nil {
-				return Report{}, err
-			}
+		if err := r.completeUsage(ctx); err != nil {
+			return Report{}, err
 		}
 		if options.Checksums || r.incarnation != 0 {
 			report, err = Check(ctx, r.client, r.device, options)

@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/admin/headless"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
@@ -89,6 +90,31 @@ func TestRepairOfAnInodeCompletesTheUsage(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, usage.IsComplete)
 	require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[meta.Account{}].AccountUsage)
+}
+
+// An interrupted repair can leave no violation, and a count that has not started or is partial.
+func TestRepairWithoutViolationsCompletesTheUsage(t *testing.T) {
+	t.Parallel()
+	v := testvolume.Format(t, testvolume.StartStore(t, ""), meta.MinDiskSize)
+	var noCount, partialCount kv.Operation
+	quota.PlanRecount(&noCount)
+	partialCount.Put(meta.ClassUsageState.Key(), meta.EncodeNumber(meta.RootInode+1))
+	for name, operation := range map[string]*kv.Operation{"no count": &noCount, "partial count": &partialCount} {
+		_, err := v.Client.Apply(t.Context(), operation)
+		require.NoError(t, err)
+		report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+		require.NoError(t, err)
+		require.Empty(t, report.Repaired, name)
+		require.Empty(t, report.Violations, name)
+		usage, err := quota.ReadUsage(t.Context(), v.Client)
+		require.NoError(t, err)
+		require.True(t, usage.IsComplete, name)
+		require.Equal(t, meta.AccountUsage{Inodes: 1}, usage.Counters[meta.Account{}].AccountUsage, name)
+	}
+	revision := v.Get(meta.ClassUsageState.Key()).ModRevision
+	_, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{})
+	require.NoError(t, err)
+	require.Equal(t, revision, v.Get(meta.ClassUsageState.Key()).ModRevision, "a complete count must not be repeated")
 }
 
 // A node of format 1 logs no usage, and can mount the volume again after the repair.

@@ -67,6 +67,8 @@ type reservationMethod struct {
 	mutex sync.Mutex
 	// attached is the latest Writer, which may be closed.
 	attached *reservationWriter
+	// preemptedKeys has the victims' keys whose preemption by this process has completed, and that the disk has not listed since.
+	preemptedKeys map[reservationKey]bool
 }
 
 func newReservationMethod(config Config, device *disk.Device) (Method, error) {
@@ -169,34 +171,41 @@ func (m *reservationMethod) FenceAndReportDrain(ctx context.Context, victim Iden
 	}
 	w.registerNewPaths()
 	err = m.runOnAnyPath(func(path openPath) error {
-		hasPreempted, err := removeVictimKeys(path, w.key, target)
-		if err != nil {
+		if err := m.removeVictimKeys(path, w.key, target); err != nil {
 			return err
 		}
-		isDrained = hasPreempted || m.needsReset(path)
+		isDrained = m.preemptedKeys[target.Key] || m.needsReset(path)
 		return m.drainWrites(ctx, path)
 	})
 	return isDrained, err
 }
 
-// removeVictimKeys succeeds if the disk has a reservation, and no key with which victim can write. hasPreempted is false
-// if victim's key was already gone.
-func removeVictimKeys(path openPath, ownKey reservationKey, victim reservationTarget) (hasPreempted bool, err error) {
+// removeVictimKeys succeeds if the disk has a reservation, and no key with which victim can write. It requires mutex, and
+// updates preemptedKeys even if it fails.
+func (m *reservationMethod) removeVictimKeys(path openPath, ownKey reservationKey, victim reservationTarget) error {
 	preempted, err := path.removeKeys(ownKey, func(key reservationKey) bool {
+		delete(m.preemptedKeys, key)
 		// A check may run while nodes of leasefs 0.3.0 have the volume mounted.
 		return key == victim.Key || (!key.isWriterKey() && !victim.IsCheck)
 	})
+	if slices.Contains(preempted, victim.Key) {
+		if m.preemptedKeys == nil {
+			m.preemptedKeys = map[reservationKey]bool{}
+		}
+		m.preemptedKeys[victim.Key] = true
+	}
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := path.acquireReservation(ownKey); err != nil {
-		return false, fmt.Errorf("confirm the fence (this node may itself be fenced): %w", err)
+		return fmt.Errorf("confirm the fence (this node may itself be fenced): %w", err)
 	}
 	keys, err := path.readKeys()
 	if err == nil && slices.Contains(keys, victim.Key) {
-		return false, fmt.Errorf("%q still lists the key of %s after its preemption", path.getDeviceNode(), victim)
+		delete(m.preemptedKeys, victim.Key)
+		return fmt.Errorf("%q still lists the key of %s after its preemption", path.getDeviceNode(), victim)
 	}
-	return slices.Contains(preempted, victim.Key), err
+	return err
 }
 
 func (m *reservationMethod) needsReset(path openPath) bool { return !m.skipReset && !path.isNVMe }

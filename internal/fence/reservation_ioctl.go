@@ -71,7 +71,7 @@ func (p openPath) acquireReservation(key reservationKey) error {
 }
 
 // removeKeys preempts the keys other than ownKey that isSelected accepts, and aborts their commands.
-// It does nothing if the path does not have ownKey. It returns the keys that its own commands have preempted.
+// It does nothing if the path does not have ownKey. It returns the keys that its own commands have preempted, also with an error.
 func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationKey) bool) (preempted []reservationKey, err error) {
 	keys, err := p.readKeys()
 	if err != nil {
@@ -86,7 +86,7 @@ func (p openPath) removeKeys(ownKey reservationKey, isSelected func(reservationK
 		if err := p.preemptKey(ownKey, key); err == nil {
 			preempted = append(preempted, key)
 		} else if !errors.Is(err, errReservationConflict) {
-			return nil, err
+			return preempted, err
 		}
 	}
 	return preempted, nil

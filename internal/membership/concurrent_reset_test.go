@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -71,4 +74,45 @@ func TestTwoFencersOfOneVictimDoNotResetTheDiskAtOnce(t *testing.T) {
 
 func TestKnownBugFencersOfTwoVictimsResetTheDiskAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { knownbug.ExpectFailure(t, checkConcurrentResets(t, 2)) })
+}
+
+// timedReset is a fakeReservation that records the time of its fence.
+type timedReset struct {
+	*fakeReservation
+	resetTime *time.Time
+}
+
+func (r timedReset) FenceAndReportDrain(context.Context, fence.Identity) (bool, error) {
+	*r.resetTime = time.Now()
+	return true, nil
+}
+
+// Each run drops the reply to another request of the fencer, up to the first one after the put of its pending key.
+func TestResetAfterALostReplyPrecedesTheEndOfQuiescence(t *testing.T) {
+	const quiesceTimeout = 9 * membership.HeartbeatInterval
+	for requestIndex, isKeyStored := int32(1), false; !isKeyStored; requestIndex++ {
+		require.Less(t, requestIndex, int32(20), "the fencer has stored no pending key")
+		synctest.Test(t, func(t *testing.T) {
+			v := memvolume.Format(t, 4)
+			victim := v.NewConfig(nil, nil)
+			victim.Fence = &fakeReservation{hostname: "victim", quiescedCount: new(atomic.Int32)}
+			v.Join(victim)
+			members, err := membership.ListMembers(t.Context(), v.Client)
+			require.NoError(t, err)
+			var requestCount atomic.Int32
+			var hasPendingKey atomic.Bool
+			fencer := v.NewConfig(func() memstore.Delivery {
+				dropsReply := requestCount.Add(1) == requestIndex
+				if dropsReply {
+					hasPendingKey.Store(v.CountKeys(meta.ClassPendingFence) > 0)
+				}
+				return memstore.Delivery{RequestDelay: time.Millisecond, DropsReply: dropsReply}
+			}, nil)
+			start, resetTime := time.Now(), new(time.Time)
+			fencer.Fence = timedReset{&fakeReservation{hostname: "fencer"}, resetTime}
+			require.NoError(t, membership.FenceMember(t.Context(), fencer, members[0].Member))
+			assert.WithinRange(t, *resetTime, start, start.Add(quiesceTimeout), "requestIndex=%d", requestIndex)
+			isKeyStored = hasPendingKey.Load()
+		})
+	}
 }

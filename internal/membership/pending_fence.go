@@ -74,14 +74,17 @@ func (p pendingFence) runWithKey(ctx context.Context, apply func() error) error 
 	defer stopRenewal()
 	go wait.Repeat(renewal, HeartbeatInterval, func() { _ = renewLeases(renewal, p.Client, lease) })
 
+	ownKey, victimKeys := meta.ClassPendingFence.Key(p.victimID, uint64(lease)), meta.ClassPendingFence.GetSpan(p.victimID)
 	for {
 		var operation kv.Operation
 		operation.RequirePresent(meta.ClassMember.Key(p.victimID))
 		isExclusive := p.Now() < p.exclusiveUntil
 		if isExclusive {
-			operation.RequireEmpty(meta.ClassPendingFence.GetSpan(p.victimID))
+			// Apply repeats the operation after a lost reply, and ownKey can then exist.
+			operation.RequireEmpty(kv.Span{Start: victimKeys.Start, End: ownKey})
+			operation.RequireEmpty(kv.Span{Start: ownKey + "\x00", End: victimKeys.End})
 		}
-		operation.PutWithLease(meta.ClassPendingFence.Key(p.victimID, uint64(lease)), p.identity, lease)
+		operation.PutWithLease(ownKey, p.identity, lease)
 		if _, err := p.Client.Apply(ctx, &operation); err == nil {
 			return apply()
 		} else if !errors.Is(err, kv.ErrConflict) || !isExclusive {

@@ -71,6 +71,7 @@ type Allocator struct {
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
 	demandLimit        atomic.Uint64
 	isShort, isStalled atomic.Bool
+	startPublishing    atomic.Pointer[func()]
 
 	claiming wait.Mutex
 	search   areaSearch
@@ -80,9 +81,13 @@ type Allocator struct {
 	// active is in order of claim, and has freeBlocks in all.
 	active     []*ownedArea
 	freeBlocks uint64
-	demand     demandMeter
-	filler     holeFiller
-	lastUsed   time.Duration
+	// reservedBlocks is the sum of all reservations, and at most freeBlocks.
+	reservedBlocks uint64
+	// retirementCutoff is the boot time before which the areas were claimed that are kept only for reservations.
+	retirementCutoff time.Duration
+	demand           demandMeter
+	filler           holeFiller
+	lastUsed         time.Duration
 	// nextClaimAhead delays background claims after one has failed.
 	nextClaimAhead time.Duration
 }
@@ -100,28 +105,40 @@ func (a *Allocator) retireUnusedAreas(ctx context.Context) error {
 	retireOldAreas := func(isShort bool) (hasOldArea bool) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		for now := a.incarnation.Now(); len(a.active) > 0 && now-a.active[0].claimedAt > idleTimeout; a.retireFirstArea() {
-			if !isShort && now-a.lastUsed <= idleTimeout {
-				return true
-			}
+		now := a.incarnation.Now()
+		if isShort || now-a.lastUsed > idleTimeout {
+			a.retirementCutoff = now - idleTimeout
+			a.retireDueAreas()
 		}
-		return false
+		return len(a.active) > 0 && now-a.active[0].claimedAt > idleTimeout
 	}
 	if !retireOldAreas(false) {
 		return nil
 	}
 	usage, err := ReadUsage(ctx, a.incarnation.Client)
-	if err == nil {
-		retireOldAreas(usage.UsedBlocks*100 >= usage.TotalBlocks*shortagePercent)
+	if err == nil && usage.UsedBlocks*100 >= usage.TotalBlocks*shortagePercent && retireOldAreas(true) {
+		a.requestPublication()
 	}
 	return err
+}
+
+// retireDueAreas requires mutex. It retires the areas before retirementCutoff that no reservation needs.
+func (a *Allocator) retireDueAreas() {
+	for len(a.active) > 0 && a.active[0].claimedAt < a.retirementCutoff && a.freeBlocks-a.active[0].freeBlocks >= a.reservedBlocks {
+		a.retireFirstArea()
+	}
 }
 
 // Allocate returns blockCount blocks, or syscall.ENOSPC. The caller must pass them to FinishAllocation.
 // It waits as WaitForSpace does.
 func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
+	return a.AllocateReserved(ctx, nil, blockCount, writeStart)
+}
+
+// AllocateReserved is Allocate that first uses the blocks of reservation, which may be nil.
+func (a *Allocator) AllocateReserved(ctx context.Context, reservation *Reservation, blockCount uint64, writeStart time.Duration) ([]meta.Run, error) {
 	for {
-		runs, filled, isLow := a.takeBlocks(blockCount)
+		runs, filled, isLow := a.takeBlocks(reservation, blockCount)
 		if runs != nil {
 			if isLow && a.claiming.TryLock() {
 				go func() {
@@ -134,13 +151,13 @@ func (a *Allocator) Allocate(ctx context.Context, blockCount uint64, writeStart 
 			}
 			return runs, nil
 		}
-		if err := a.WaitForSpace(ctx, blockCount, writeStart); err != nil {
+		if err := a.WaitForSpace(ctx, reservation.CountMissingBlocks(blockCount), writeStart); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// WaitForSpace returns once the active areas have blockCount free blocks, which it does not reserve. It
+// WaitForSpace returns once the active areas have blockCount unreserved blocks, which it does not reserve. It
 // returns syscall.ENOSPC if the blocks that were deleted before boot time writeStart are not enough.
 func (a *Allocator) WaitForSpace(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
 	for {
@@ -174,21 +191,27 @@ func (a *Allocator) finishRunAllocation(run meta.Run) {
 	a.releaseIfFinished(area)
 }
 
-// getSupply returns the free blocks of the active areas, and how many were allocated lately.
+// getSupply returns the unreserved free blocks of the active areas, and how many were allocated lately.
 func (a *Allocator) getSupply() (freeBlocks, demandBlocks uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.freeBlocks, min(a.demand.add(a.incarnation.Now(), 0), a.demandLimit.Load())
+	return a.freeBlocks - a.reservedBlocks, min(a.demand.add(a.incarnation.Now(), 0), a.demandLimit.Load())
 }
 
-// takeBlocks returns nil if the active areas have fewer than blockCount free blocks. isLow asks for more areas.
+// takeBlocks returns nil if the active areas have fewer than blockCount blocks that are unreserved or in reservation. isLow asks for more areas.
 // filled is the result of advanceFill.
-func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, filled <-chan struct{}, isLow bool) {
+func (a *Allocator) takeBlocks(reservation *Reservation, blockCount uint64) (runs []meta.Run, filled <-chan struct{}, isLow bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.freeBlocks < blockCount {
+	if reservation == nil {
+		reservation = &Reservation{}
+	}
+	coveredCount := min(reservation.blockCount, blockCount)
+	if a.freeBlocks-a.reservedBlocks < blockCount-coveredCount {
 		return nil, nil, true
 	}
+	a.reservedBlocks -= coveredCount
+	reservation.blockCount -= coveredCount
 	a.lastUsed = a.incarnation.Now()
 	demandBlocks := min(a.demand.add(a.lastUsed, blockCount), a.demandLimit.Load())
 	for a.freeBlocks -= blockCount; blockCount > 0; {
@@ -198,7 +221,8 @@ func (a *Allocator) takeBlocks(blockCount uint64) (runs []meta.Run, filled <-cha
 			a.retireFirstArea()
 		}
 	}
-	isLow = a.freeBlocks < demandBlocks || (len(a.active) <= 1 && a.freeBlocks < a.volume.AreaBlocks/2)
+	unreservedCount := a.freeBlocks - a.reservedBlocks
+	isLow = unreservedCount < demandBlocks || (len(a.active) <= 1 && unreservedCount < a.volume.AreaBlocks/2)
 	return runs, a.advanceFill(runs), isLow && a.lastUsed >= a.nextClaimAhead
 }
 

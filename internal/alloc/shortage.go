@@ -77,6 +77,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 	err := a.claimMissing(ctx, blockCount)
 	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
 		start := a.incarnation.Now()
+		a.requestPublication() // Buffered overwrites free blocks.
 		if err = a.claimBesideCompactions(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
 			a.search.reclaimedUntil, a.search.shortageRevision = start, a.incarnation.Client.GetRevision()
 		}

@@ -61,11 +61,16 @@ func NewWriter(incarnation *membership.Incarnation, allocator *alloc.Allocator) 
 // Write stores each element of contents, of 1 to meta.ChunkSize bytes, as a chunk. On success the
 // caller must pass the chunks to FinishAllocation.
 func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, error) {
+	return w.WriteReserved(ctx, nil, contents)
+}
+
+// WriteReserved is Write that first uses the blocks of reservation, which may be nil.
+func (w *Writer) WriteReserved(ctx context.Context, reservation *alloc.Reservation, contents [][]byte) ([]meta.Chunk, error) {
 	chunks := make([]meta.Chunk, 0, len(contents))
 	pieces := make([]piece, 0, len(contents))
 	byteCount, start := 0, w.incarnation.Now()
 	for _, data := range contents {
-		runs, err := w.allocator.Allocate(ctx, meta.CountBlocks(len(data)), start)
+		runs, err := w.allocator.AllocateReserved(ctx, reservation, meta.CountBlocks(len(data)), start)
 		if err != nil {
 			w.allocator.FinishAllocation(chunks)
 			return nil, err

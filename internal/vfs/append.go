@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -58,6 +58,8 @@ type appendBuffer struct {
 
 	mutex sync.Mutex
 	data  []byte
+	// reservation has the blocks for data, and is valid only if that is not empty.
+	reservation *alloc.Reservation
 	// endOffset counts all bytes that were ever buffered, and startOffset those that were published or discarded.
 	startOffset, endOffset uint64
 	// checkpoints are in order of their endOffset, which exceeds startOffset.
@@ -74,17 +76,13 @@ func isTooLargeToShare(record *meta.Inode) bool {
 	return record != nil && record.Size > maxSharedAppendSize
 }
 
-func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte) error {
+func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte, isSynchronous bool) error {
 	n := h.inode
 	a := &n.appends
 	if err := s.WaitUntilValid(ctx); err != nil {
 		return err
-	} else if err := s.lockRegisteredAppends(ctx, h); err != nil {
+	} else if err := s.lockReservedAppends(ctx, h, len(data), isSynchronous); err != nil {
 		return err
-	}
-	if s.Lifetime.Err() != nil || h.getFailure() != nil {
-		a.mutex.Unlock()
-		return cmp.Or(h.getFailure(), kv.ErrFenced)
 	}
 	a.data = append(a.data, data...)
 	a.endOffset += uint64(len(data))
@@ -121,13 +119,14 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 		return err
 	}
 	a.mutex.Lock()
-	data := a.data
+	data, reservation := a.data, a.reservation
 	a.data = nil
 	a.mutex.Unlock()
 	if len(data) == 0 {
 		return nil
 	}
-	err := s.commitAppends(n, data)
+	err := s.commitAppends(n, data, reservation)
+	reservation.Release()
 	s.fs.dirtyBytes.Add(-int64(len(data)))
 	if err != nil {
 		s.reportLostWrites(n, err)
@@ -148,6 +147,7 @@ func (s *session) discardAppends(n *inode, cause error) {
 	defer a.mutex.Unlock()
 	if len(a.data) > 0 {
 		s.reportLostWrites(n, cause)
+		a.reservation.Release()
 	}
 	s.fs.dirtyBytes.Add(-int64(len(a.data)))
 	a.data = nil
@@ -156,7 +156,7 @@ func (s *session) discardAppends(n *inode, cause error) {
 
 // commitAppends adds data to the end of the file: as an append record while the gate is open, and
 // otherwise under the exclusive lock.
-func (s *session) commitAppends(n *inode, data []byte) error {
+func (s *session) commitAppends(n *inode, data []byte, reservation *alloc.Reservation) error {
 	ctx := s.Lifetime
 	if err := s.limitUncompactedAppends(ctx, n); err != nil {
 		return err
@@ -169,7 +169,7 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 		if mayShare && isGateOpen {
 			var err error
 			if chunks == nil {
-				if chunks, err = s.storage.Writer.Write(ctx, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
+				if chunks, err = s.storage.Writer.WriteReserved(ctx, reservation, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
 					return err
 				}
 				n.appends.uncheckedChunks += len(chunks)
@@ -178,7 +178,7 @@ func (s *session) commitAppends(n *inode, data []byte) error {
 				return err
 			}
 		}
-		if err := s.appendExclusively(ctx, n, data, mayShare); !errors.Is(err, errSharedAppend) {
+		if err := s.appendExclusively(ctx, n, data, reservation, mayShare); !errors.Is(err, errSharedAppend) {
 			return err
 		}
 	}
@@ -224,7 +224,7 @@ func hasPrivileges(record *meta.Inode) bool {
 	return hasCapabilities || record.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 }
 
-func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, mayShare bool) error {
+func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool) error {
 	n.appends.lockWait.Store(&appendLockWait{len(data)})
 	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
 	if n.appends.lockWait.Store(nil); err != nil {
@@ -234,6 +234,7 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 	if data = n.trimTruncatedAppends(data); len(data) == 0 {
 		return nil
 	}
+	s.getBuffer(n).Reservation.Merge(reservation)
 	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true, IsSynchronous: true}); err != nil || n.buffer == nil {
 		return err
 	}

@@ -45,6 +45,17 @@ func startNodeWithStalledFrees(t *testing.T, v *memvolume.Volume, duration time.
 	return fs
 }
 
+// bufferUnreservedData stores data to a mapping of an empty file. Unlike a write, the writeback leaves the wait for space to the publication.
+func bufferUnreservedData(t *testing.T, fs *vfs.FileSystem, handle *vfs.Handle, number uint64, data []byte) {
+	_, err := fs.SetAttributes(t.Context(), number, vfs.AttributeChange{Size: new(uint64(len(data)))})
+	require.NoError(t, err)
+	page := make([]byte, 4096)
+	_, err = handle.ReadPages(t.Context(), 0, page)
+	require.NoError(t, err)
+	copy(page, data)
+	require.NoError(t, handle.WritePages(t.Context(), 0, page))
+}
+
 func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -55,7 +66,7 @@ func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 		require.NoError(t, other.Remove(ctx, meta.RootInode, fillerName, false))
 
 		output, inode := createFile(t, writer, "output")
-		require.NoError(t, output.Write(ctx, 0, []byte("data"), vfs.WriteOptions{}))
+		bufferUnreservedData(t, writer, output, inode, []byte("data"))
 		// The recall outlasts its deadline, which must not evict the writer.
 		_, err := other.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: new(uint32(0o600))})
 		require.NoError(t, err)
@@ -69,8 +80,8 @@ func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		fs := startNodeWithStalledFrees(t, v, 10*time.Minute)
-		output, _ := createFile(t, fs, "output")
-		require.NoError(t, output.Write(t.Context(), 0, []byte("data"), vfs.WriteOptions{}))
+		output, number := createFile(t, fs, "output")
+		bufferUnreservedData(t, fs, output, number, []byte("data"))
 
 		for index, call := range []func(context.Context) error{
 			func(ctx context.Context) error { return output.Write(ctx, 0, []byte("more"), synchronousAppend) },
@@ -106,6 +117,7 @@ func TestStreamOfSmallWritesIsInterruptedWhileItWaitsForSpace(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Equal(t, 2, v.CountKeys(meta.ClassMember), "the write returned only after the stalled member had left")
 		output.Close()
+		time.Sleep(2 * time.Minute) // The stalled member must leave before the test ends.
 	})
 }
 

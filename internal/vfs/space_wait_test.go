@@ -59,7 +59,7 @@ func TestUnlinkThatWaitsForSpaceCanBeInterrupted(t *testing.T) {
 	})
 }
 
-// requireInterruptibleSpaceWait calls changeFile for "file", whose buffered write cannot get a block for 20 s.
+// requireInterruptibleSpaceWait calls changeFile for "file", whose buffered page cannot get a block for 20 s.
 func requireInterruptibleSpaceWait(t *testing.T, changeFile func(context.Context, *vfs.FileSystem, uint64, vfs.Caller) error) {
 	synctest.Test(t, func(t *testing.T) {
 		v, caller := memvolume.Format(t, 16), vfs.Caller{PID: 7}
@@ -77,7 +77,7 @@ func requireInterruptibleSpaceWait(t *testing.T, changeFile func(context.Context
 		require.NoError(t, fs.Remove(t.Context(), meta.RootInode, "filler", false))
 		handle, attributes, err := fs.Create(t.Context(), describeFile("file"), vfs.OpenOptions{IsWritable: true, PID: caller.PID})
 		require.NoError(t, err)
-		require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{}))
+		bufferUnreservedData(t, fs, handle, attributes.Inode, []byte("x"))
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		start := time.Now()

@@ -177,7 +177,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		}
 	}
 	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
-	if err = s.bufferRequest(ctx, n, offset, data, options); err != nil {
+	if err = s.bufferRequest(ctx, h, offset, data, options); err != nil {
 		n.open.splitAppend.CompareAndSwap(next, nil)
 	}
 	return err

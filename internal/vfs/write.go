@@ -45,6 +45,9 @@ type WriteOptions struct {
 	// Acknowledge, if set, may be called before data is copied, once the write counts as done: later
 	// calls wait for it, and a failure fails the handle. It must not block.
 	Acknowledge func()
+
+	// reservesSpace is false for data that the node has already accepted, such as mapped pages.
+	reservesSpace bool
 }
 
 // Write buffers all of data, atomically with respect to other writers.
@@ -117,11 +120,7 @@ func (s *session) waitForSpace(ctx context.Context, h *Handle, length int, optio
 	if !options.IsSynchronous {
 		return s.allocator.WaitForBlockedAllocations(ctx)
 	}
-	err := s.allocator.WaitForSpace(ctx, meta.CountBlocks(min(length, meta.ChunkSize)), s.Now())
-	if errors.Is(err, syscall.ENOSPC) {
-		h.fail(err)
-	}
-	return err
+	return h.failIfFull(s.allocator.WaitForSpace(ctx, meta.CountBlocks(min(length, meta.ChunkSize)), s.Now()))
 }
 
 func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) (err error) {
@@ -136,7 +135,7 @@ func (s *session) writeWhole(ctx context.Context, h *Handle, offset uint64, data
 		err = s.lockForChange(ctx, n, mayShare, describeWrite(offset, data, options.IsAppend))
 	}
 	if errors.Is(err, errSharedAppend) {
-		return s.bufferAppend(ctx, h, data)
+		return s.bufferAppend(ctx, h, data, options.IsSynchronous)
 	} else if err != nil {
 		return err
 	}
@@ -152,7 +151,7 @@ func (s *session) writeAndUnlock(ctx context.Context, h *Handle, offset uint64, 
 	if options.MayBeAppend && n.isOffsetAmbiguous(offset) {
 		return ErrAmbiguousOffset
 	}
-	return s.bufferRequest(ctx, n, offset, data, options)
+	return s.bufferRequest(ctx, h, offset, data, options)
 }
 
 // isOffsetAmbiguous requires the inode's mutex and the exclusive lock.
@@ -161,11 +160,12 @@ func (n *inode) isOffsetAmbiguous(offset uint64) bool {
 }
 
 // bufferRequest is bufferWrite for the offset that the kernel has sent.
-func (s *session) bufferRequest(ctx context.Context, n *inode, offset uint64, data []byte, options WriteOptions) error {
-	if options.IsAppend {
-		return s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options)
+func (s *session) bufferRequest(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) error {
+	n := h.inode
+	if options.reservesSpace = true; options.IsAppend {
+		return s.reportIfFull(h, options.IsSynchronous, s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options))
 	}
-	err := s.bufferWrite(ctx, n, offset, data, options)
+	err := s.reportIfFull(h, options.IsSynchronous, s.bufferWrite(ctx, n, offset, data, options))
 	if b := n.buffer; b != nil && err == nil {
 		b.MinKernelSize = max(b.MinKernelSize, offset+uint64(len(data)))
 	}
@@ -192,6 +192,11 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 	if offset > meta.MaxFileSize || offset+uint64(len(data)) > meta.MaxFileSize {
 		return syscall.EFBIG
 	}
+	if options.reservesSpace {
+		if err := s.reserveWrite(ctx, n, offset, len(data)); err != nil {
+			return err
+		}
+	}
 	if !options.IsSynchronous {
 		if err := s.admitBufferedWrite(n); err != nil {
 			return err
@@ -200,6 +205,9 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 	b := s.getBuffer(n)
 	err := b.PrepareWrite(ctx, offset, len(data))
 	if err == nil {
+		if options.reservesSpace {
+			b.NoteReservedWrite(offset, len(data))
+		}
 		if options.Acknowledge != nil && !options.IsSynchronous {
 			options.Acknowledge()
 		}

@@ -89,7 +89,9 @@ func TestLostWritesOnAFullVolume(t *testing.T) {
 			size /= 64
 		}
 	}
-	writer := startBufferedWriter(t, a+"/target-journal")
+	writer := testfs.OpenInProcess(t, a+"/target-journal", unix.O_CREAT|unix.O_RDWR)
+	require.NoError(t, os.Truncate(a+"/target-journal", 4096))
+	writer.Require(testfs.Call{Operation: testfs.Store, Data: []byte("buffered")}) // A write would get ENOSPC itself.
 	require.Equal(t, unix.EIO, unix.Rename(b+"/target-journal", b+"/target"), "the rename whose recall loses the buffer")
 	requireUnpublishable(t, cluster, "/target-journal")
 	writer.RequireErrno(unix.ENOSPC, closeCall)

@@ -40,6 +40,8 @@ type dirtyChunk struct {
 	isStaged bool
 	// isCompact means that stored has one run and replaces a hole. It is cleared by the next change.
 	isCompact bool
+	// reservedBlocks is the share of Buffer.Reservation for the next disk write of the chunk.
+	reservedBlocks uint64
 	// request is the disk write that is using data or patch.
 	request *request
 }
@@ -78,6 +80,8 @@ type Buffer struct {
 	keepsWrittenData bool
 	// HasWrites is false if the buffer holds only attributes, or the change of a call that waits for its publication.
 	HasWrites bool
+	// Reservation has blocks for the disk writes, until Close.
+	Reservation alloc.Reservation
 
 	// chunks is ordered by index.
 	chunks                []*dirtyChunk
@@ -100,7 +104,7 @@ type Buffer struct {
 
 // NewBuffer starts from a copy of published. getExtentBlock returns the extent blocks of that version.
 func (s *Storage) NewBuffer(published *meta.Inode, getExtentBlock func(context.Context, uint64) (meta.ExtentBlock, error)) *Buffer {
-	b := &Buffer{storage: s, number: published.Number, Record: published.Clone(), getExtentBlock: getExtentBlock}
+	b := &Buffer{storage: s, number: published.Number, Record: published.Clone(), getExtentBlock: getExtentBlock, Reservation: s.Allocator.NewReservation()}
 	b.chunks = b.chunksArray[:0]
 	return b
 }
@@ -140,11 +144,11 @@ func (c *dirtyChunk) needsAllocation() bool {
 	return c.request == nil && (c.data != nil || c.patch.data != nil)
 }
 
-// CountUnallocatedBlocks returns the blocks that a publication would have to allocate.
+// CountUnallocatedBlocks returns the blocks that a publication would have to allocate beyond Reservation.
 func (b *Buffer) CountUnallocatedBlocks() (blockCount uint64) {
 	for _, chunk := range b.chunks {
 		if chunk.needsAllocation() {
-			blockCount += meta.CountBlocks(b.GetChunkLength(chunk.index))
+			blockCount += chunk.countUnreservedBlocks(0)
 		}
 	}
 	return blockCount
@@ -390,6 +394,7 @@ func (b *Buffer) Close() {
 		b.setData(chunk, nil)
 		b.setPatch(chunk, 0, nil)
 	}
+	b.Reservation.Release()
 	b.storage.Allocator.FinishAllocation(b.staged)
 }
 

@@ -34,6 +34,9 @@ func (r *request) claimChunks(candidates []*dirtyChunk) {
 			chunk.request, r.members, r.patched = r, append(r.members, chunk), append(r.patched, *chunk)
 		}
 	}
+	for _, chunk := range r.members {
+		chunk.reservedBlocks = 0
+	}
 }
 
 func (b *Buffer) runRequest(r *request) {
@@ -44,7 +47,7 @@ func (b *Buffer) runRequest(r *request) {
 		r.contents = append(r.contents, contents...)
 	}
 	if len(r.contents) > 0 && r.err == nil {
-		r.chunks, r.err = s.Writer.Write(s.Lifetime, r.contents)
+		r.chunks, r.err = s.Writer.WriteReserved(s.Lifetime, &b.Reservation, r.contents)
 	}
 }
 

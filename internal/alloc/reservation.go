@@ -1,0 +1,103 @@
+package alloc
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Reservation is a number of free blocks of the active areas that only its own allocations can take. It exists only in memory,
+// and the allocator keeps enough areas to cover it. It is safe for concurrent use.
+type Reservation struct {
+	allocator *Allocator
+	// blockCount is guarded by allocator.mutex.
+	blockCount uint64
+}
+
+// NewReservation returns an empty reservation. The caller must Release it.
+func (a *Allocator) NewReservation() Reservation { return Reservation{allocator: a} }
+
+// SetPublisher precedes the first reservation. startPublishing must start the publication of the data for which blocks
+// are reserved, without waiting. It is called when the volume is short of space.
+func (a *Allocator) SetPublisher(startPublishing func()) { a.startPublishing.Store(&startPublishing) }
+
+// requestPublication calls the function of SetPublisher if any block is reserved.
+func (a *Allocator) requestPublication() {
+	a.mutex.Lock()
+	hasReservations := a.reservedBlocks > 0
+	a.mutex.Unlock()
+	if startPublishing := a.startPublishing.Load(); hasReservations && startPublishing != nil {
+		(*startPublishing)()
+	}
+}
+
+// TryExtend adds blockCount blocks if the active areas have that many unreserved ones.
+func (r *Reservation) TryExtend(blockCount uint64) bool {
+	if blockCount == 0 {
+		return true
+	}
+	a := r.allocator
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.freeBlocks-a.reservedBlocks < blockCount {
+		return false
+	}
+	a.lastUsed = a.incarnation.Now()
+	a.reservedBlocks += blockCount
+	r.blockCount += blockCount
+	return true
+}
+
+// ExtendFromFreeAreas is TryExtend that also claims areas, but starts no wait for reclamation.
+func (r *Reservation) ExtendFromFreeAreas(ctx context.Context, blockCount uint64) (isExtended bool, _ error) {
+	for a := r.allocator; !r.TryExtend(blockCount); {
+		if a.isShort.Load() {
+			return false, nil
+		} else if err := a.claiming.Lock(ctx); err != nil {
+			return false, err
+		}
+		err := a.claimMissing(ctx, blockCount)
+		if a.claiming.Unlock(); errors.Is(err, errNoCandidate) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// Extend adds blockCount blocks. It waits and fails as WaitForSpace does.
+func (r *Reservation) Extend(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
+	for !r.TryExtend(blockCount) {
+		if err := r.allocator.WaitForSpace(ctx, blockCount, writeStart); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CountMissingBlocks returns the part of blockCount that r, which may be nil, does not cover.
+func (r *Reservation) CountMissingBlocks(blockCount uint64) uint64 {
+	if r == nil {
+		return blockCount
+	}
+	r.allocator.mutex.Lock()
+	defer r.allocator.mutex.Unlock()
+	return blockCount - min(blockCount, r.blockCount)
+}
+
+// Merge moves the blocks of source to r. Both must have the same allocator.
+func (r *Reservation) Merge(source *Reservation) {
+	r.allocator.mutex.Lock()
+	defer r.allocator.mutex.Unlock()
+	r.blockCount, source.blockCount = r.blockCount+source.blockCount, 0
+}
+
+// Release empties the reservation.
+func (r *Reservation) Release() {
+	a := r.allocator
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reservedBlocks, r.blockCount = a.reservedBlocks-r.blockCount, 0
+	a.retireDueAreas()
+}

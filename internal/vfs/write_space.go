@@ -1,0 +1,91 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// A write is buffered only once the blocks for its publication are reserved, because the kernel discards the result of the
+// close at an exit or a dup2(2). A write without space changes no content, and the earlier ones are still published.
+
+// failIfFull makes the later calls on h repeat err if that is syscall.ENOSPC. It returns err.
+func (h *Handle) failIfFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		h.fail(err)
+	}
+	return err
+}
+
+// reportIfFull is failIfFull that also marks the file unless isSynchronous, because exit(3) drops the error of stdio's last write.
+func (s *session) reportIfFull(h *Handle, isSynchronous bool, err error) error {
+	n := h.inode
+	if previous := n.unstoredOutcome.Load(); errors.Is(err, syscall.ENOSPC) && !isSynchronous && h.getFailure() == nil && (previous == nil || previous.state == meta.NoLoss) {
+		n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: meta.ConfirmedLoss})
+	}
+	return h.failIfFull(err)
+}
+
+// reserveWrite requires the inode's mutex and the exclusive lock. Before it waits for reclamation, it publishes
+// the buffer, which frees the blocks that the earlier writes have replaced.
+func (s *session) reserveWrite(ctx context.Context, n *inode, offset uint64, length int) error {
+	for start := s.Now(); ; {
+		b := s.getBuffer(n)
+		blockCount, err := b.CountUnreservedBlocks(ctx, offset, length)
+		if err != nil {
+			return err
+		} else if isExtended, err := b.Reservation.ExtendFromFreeAreas(ctx, blockCount); isExtended || err != nil {
+			return err
+		} else if !b.HasWrites {
+			return b.Reservation.Extend(ctx, blockCount, start)
+		}
+		if err := s.waitForPublicationSpace(ctx, b.CountUnallocatedBlocks()); err != nil {
+			return err
+		} else if err := s.publish(n, keepLock, &kv.Operation{}); err != nil {
+			return err
+		}
+		start = s.Now()
+	}
+}
+
+// startPublishingBuffers ends the reservations of all files. A failure is reported to the file's writers.
+func (s *session) startPublishingBuffers() {
+	for _, listed := range s.fs.table.listAll() {
+		if listed.hasUnpublishedWrites() {
+			n := s.fs.table.acquire(listed.number)
+			s.runInBackground(n, &n.isMaintained, func() { _ = s.sync(s.Lifetime, n, keepLock) })
+			s.fs.table.release(n)
+		}
+	}
+}
+
+// lockReservedAppends is lockRegisteredAppends that also reserves the blocks for length more bytes. Unless isSynchronous, those
+// include a copy of the file's last chunk, which a publication under the exclusive lock needs.
+func (s *session) lockReservedAppends(ctx context.Context, h *Handle, length int, isSynchronous bool) error {
+	a := &h.inode.appends
+	if !isSynchronous && length > 0 {
+		length += meta.ChunkSize
+	}
+	for start := s.Now(); ; {
+		if err := s.lockRegisteredAppends(ctx, h); err != nil {
+			return err
+		} else if s.Lifetime.Err() != nil || h.getFailure() != nil {
+			a.mutex.Unlock()
+			return cmp.Or(h.getFailure(), kv.ErrFenced)
+		} else if len(a.data) == 0 {
+			a.reservation = new(s.allocator.NewReservation())
+		}
+		blockCount := a.reservation.CountMissingBlocks(meta.CountBlocks(len(a.data) + length))
+		if a.reservation.TryExtend(blockCount) {
+			return nil
+		}
+		a.mutex.Unlock()
+		if err := s.allocator.WaitForSpace(ctx, blockCount, start); err != nil {
+			return s.reportIfFull(h, isSynchronous, err)
+		}
+	}
+}

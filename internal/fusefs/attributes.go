@@ -167,7 +167,10 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 		return 0, toStatus(err)
 	}
 	if name == capabilityXattr {
-		o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid)
+		updateSize := func() error { return o.updateSizeBeforeTruncation(interruption(cancel), header) }
+		if err := o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid, updateSize); err != nil {
+			return 0, toStatus(err)
+		}
 	}
 	o.cachedACLs.noteRead(o.getInode(header.NodeId), name, xattrs)
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })

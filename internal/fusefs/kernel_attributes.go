@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
@@ -79,10 +80,7 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 // A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
 // starts before the thread has run, its stat can return the size of that copy.
 func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) {
-	if file.Mode&unix.S_IFMT != unix.S_IFREG {
-		return
-	}
-	classify := func() vfs.AttributeUse {
+	o.updateKernelCopyForUse(ctx, file, func() vfs.AttributeUse {
 		if dcache.IsOwnThread(caller) {
 			return vfs.UseInUpdate
 		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
@@ -91,6 +89,25 @@ func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, 
 			return vfs.UseInStat
 		}
 		return vfs.UseUnknown
+	})
+}
+
+// updateSizeBeforeTruncation gives the kernel the present size, in a request whose thread may hold the kernel's lock of the file.
+func (o *operations) updateSizeBeforeTruncation(ctx context.Context, header *fuse.InHeader) error {
+	file, err := o.fs.GetAttributes(ctx, o.getInode(header.NodeId))
+	isSizeLimited := false
+	if err == nil && file.Inode == header.NodeId {
+		isSizeLimited, err = o.prepareSizeReply(ctx, header, &file)
+	}
+	if err == nil && !isSizeLimited {
+		o.updateKernelCopyForUse(ctx, &file, func() vfs.AttributeUse { return vfs.UseUnknown })
+	}
+	return err
+}
+
+func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attributes, classify func() vfs.AttributeUse) {
+	if file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
 	}
 	o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) bool {
 		// The writer can exit or close its descriptor meanwhile.
@@ -102,24 +119,37 @@ func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, 
 func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, needsSize func(uint64) bool) bool {
 	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
+	// oldSize is the kernel's size after the first invalidation. Any other size comes from a later reply.
+	var oldSize *uint64
 	for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
 		current := readKernelCopy(path)
-		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!needsSize(0) || o.isRecentSize(ctx, file, current.size, needsSize))) {
+		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!needsSize(0) || o.isRecentSize(ctx, file, current.size, oldSize, needsSize))) {
 			return current.inode == file.Inode
+		}
+		if oldSize == nil && current == expected {
+			o.server.device.InvalidateInode(file.Inode)
+			oldSize = new(readKernelCopy(path).size)
 		}
 	}
 	return false
 }
 
-// isRecentSize reports whether size is between that of file and the present one. Otherwise it waits for a running truncation,
-// during which the kernel would ignore a refresh. After an error, or unless needsSize, it reports true.
-func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64, needsSize func(uint64) bool) bool {
+// isRecentSize reports whether size is that of file, the present one, or one that the kernel has set since oldSize, which may be nil.
+// Otherwise it waits for a running truncation, during which the kernel would ignore a refresh. After an error, or unless needsSize,
+// it reports true.
+func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64, oldSize *uint64, needsSize func(uint64) bool) bool {
 	if size == file.Size {
 		return true
 	}
 	present, err := o.fs.GetAttributes(ctx, file.Inode)
-	return err != nil || (min(file.Size, present.Size) <= size && size <= max(file.Size, present.Size)) ||
+	return err != nil || isSizeFromInterval(size, file.Size, present.Size, oldSize != nil && size != *oldSize) ||
 		!needsSize(present.Size) || o.waitForStableSize(ctx, 0, file.Inode) != nil
+}
+
+// isSizeFromInterval reports whether the kernel's size dates from the time between the reads of firstSize and lastSize. A value
+// between those needs hasChanged, which means that the kernel has set it since firstSize was read: the file can have shrunk and grown.
+func isSizeFromInterval(size, firstSize, lastSize uint64, hasChanged bool) bool {
+	return size == firstSize || size == lastSize || (hasChanged && min(firstSize, lastSize) < size && size < max(firstSize, lastSize))
 }
 
 func statPath(path string, flags int) (kernelCopy, error) {

@@ -53,10 +53,10 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 	}
 	path, release := s.findInodePath(ctx, thread, file.Inode)
 	defer release()
-	current := readKernelCopy(path)
+	initial := readKernelCopy(path)
 	if ctx.Err() != nil { // file can be out of date by now.
 		return false
-	} else if !file.IsSizeRaised && (current.inode != file.Inode || current.size < file.Size) {
+	} else if !file.IsSizeRaised && (initial.inode != file.Inode || initial.size < file.Size) {
 		s.raiseKernelSize(file.Inode, file.Size)
 	}
 	if path == "" || readKernelCopy(path) == s.describeKernelCopy(file) {
@@ -64,7 +64,8 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 	}
 	reply, err := refreshKernelCopy(ctx, path)
 	// The file can have changed again, and the kernel can have applied another reply in place of this one.
-	if current = readKernelCopy(path); min(file.Size, reply.size) <= current.size && current.size <= max(file.Size, reply.size) {
+	current := readKernelCopy(path)
+	if isSizeFromInterval(current.size, file.Size, reply.size, current.size != initial.size) {
 		reply.size = current.size
 	}
 	return err == nil && current == reply

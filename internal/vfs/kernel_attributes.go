@@ -53,6 +53,8 @@ type kernelAttributes struct {
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
 	privilegeChecks atomic.Int32
+	// skippedSizeUpdates counts the replies that preceded any invalidator, and had a size that the kernel may not have applied.
+	skippedSizeUpdates atomic.Uint32
 	// updating is held without any other lock.
 	updating sync.RWMutex
 
@@ -202,11 +204,21 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 }
 
 // NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before a truncation by thread.
-func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32) {
+//
+// A stat whose thread has not run since its reply returns the kernel's size once that truncation starts. If UpdateKernelCopy
+// has skipped such a reply, NotePrivilegeCheck therefore calls updateSize, and returns its error.
+func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32, updateSize func() error) error {
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
 	n.kernel.privilegeChecks.Add(1)
 	n.kernel.invalidator.CompareAndSwap(0, thread+1)
+	if skipCount := n.kernel.skippedSizeUpdates.Load(); skipCount != 0 {
+		if err := updateSize(); err != nil {
+			return err
+		}
+		n.kernel.skippedSizeUpdates.CompareAndSwap(skipCount, 0)
+	}
+	return nil
 }
 
 // TakePrivilegeCheck removes one record of NotePrivilegeCheck, and reports whether there was one.
@@ -246,6 +258,10 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 	defer fs.table.release(n)
 	k := &n.kernel
 	permissions, size, invalidator := k.changedPermissions.Load(), k.changedSize.Load(), k.invalidator.Load()
+	if invalidator == 0 && size != nil {
+		k.skippedSizeUpdates.Add(1)
+		invalidator = k.invalidator.Load() // A concurrent NotePrivilegeCheck sees the count, or this sees its thread.
+	}
 	if invalidator == 0 || (permissions == nil && size == nil) {
 		return
 	}
@@ -262,8 +278,11 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 		includesSize = includesSize && n.getSizeLimit() >= presentSize
 		return includesSize
 	}
-	if !update(invalidator-1, needsSize) || !isOpen {
-		k.invalidator.CompareAndSwap(invalidator, 0)
+	if isCurrent := update(invalidator-1, needsSize); !isCurrent || !isOpen {
+		// A truncation by path needs no handle, and can start at any time after its privilege check.
+		if !isCurrent || k.privilegeChecks.Load() == 0 {
+			k.invalidator.CompareAndSwap(invalidator, 0)
+		}
 		return
 	}
 	// file can predate the changes.

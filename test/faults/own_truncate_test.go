@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/faults/proxy"
@@ -119,7 +121,86 @@ func TestStarvedFstatBeforeOwnTruncateIsFresh(t *testing.T) {
 	checkStarvedFstatBeforeTruncate(c, a, file, 50)
 }
 
+// The kernel's old size is between two sizes that another node sets, the first before the fstat and the second during it.
+func TestStarvedFstatIgnoresAnOldSizeBetweenTwoNewSizes(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	const oldSize, firstSize, secondSize = 50, 100, 5
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
+	a, b, name := c.nodes[0], c.nodes[1], newFileName()
+	file, err := os.OpenFile(a.getPath(name), os.O_CREATE|os.O_WRONLY, 0o644)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, errors.Join(file.Truncate(oldSize), file.Sync(), os.Truncate(b.getPath(name), firstSize)))
+	runStarvedFstatBeforeTruncate(c, a, file, 2*firstSize, func() error { return checkSizeIn(file, firstSize, secondSize) }, func() {
+		require.NoError(t, os.Truncate(b.getPath(name), secondSize))
+	})
+}
+
+// The file is not open, and the truncation has passed its permission check before the other node's change.
+func TestStarvedFstatBeforeTruncateByPathIsFresh(t *testing.T) {
+	if runInOwnProcess(t) {
+		return
+	}
+	const oldSize, size = 50, 100
+	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.startBusyLoopServer()
+	a, b, name := c.nodes[0], c.nodes[1], newFileName()
+	require.NoError(t, os.WriteFile(b.getPath(name), nil, 0o644))
+	file, err := os.OpenFile(a.getPath(name), unix.O_PATH, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.Truncate(b.getPath(name), oldSize))
+
+	// The reads are those of the permission check, of the file's capabilities, and of the fstat.
+	var readCount atomic.Int32
+	capabilitiesAllowed, statAllowed, commitAllowed := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	defer a.proxy.Intercept(func(ctx context.Context, request *pb.TxnRequest, send proxy.Sender) (*pb.TxnResponse, error) {
+		if proxy.HasWrite(request) && mentionsName(request, name) {
+			<-commitAllowed
+		}
+		response, err := send(ctx)
+		if strings.Contains(response.String(), name) {
+			switch readCount.Add(1) {
+			case 2:
+				<-capabilitiesAllowed
+			case 3:
+				<-statAllowed
+			}
+		}
+		return response, err
+	})()
+	truncate := startCall(func() error { return os.Truncate(fmt.Sprintf("/proc/self/fd/%d", file.Fd()), 2*size) })
+	require.NoError(t, waitUntil("the read of the capabilities", waitTimeout, func() bool { return readCount.Load() >= 2 }))
+	require.NoError(t, os.Truncate(b.getPath(name), size))
+	stat, starveFor := c.startStarvableCall(func() error { return checkMinSize(file, size) })
+	require.NoError(t, waitUntil("the read of the fstat", waitTimeout, func() bool { return readCount.Load() >= 3 }))
+	starveFor(600 * time.Millisecond)
+	close(statAllowed)
+	time.Sleep(200 * time.Millisecond)
+	close(capabilitiesAllowed)
+	stat.hasReturned(time.Second)
+	close(commitAllowed)
+	require.NoError(t, errors.Join(truncate.wait(), stat.wait()))
+}
+
+// checkSizeIn calls fstat, which must return one of expectedSizes.
+func checkSizeIn(file *os.File, expectedSizes ...int64) error {
+	info, err := file.Stat()
+	if err == nil && !slices.Contains(expectedSizes, info.Size()) {
+		return fmt.Errorf("%w: size %d, expected one of %v", errViolation, info.Size(), expectedSizes)
+	}
+	return err
+}
+
 func checkStarvedFstatBeforeTruncate(c *cluster, a *node, file *os.File, size int64) {
+	runStarvedFstatBeforeTruncate(c, a, file, 2*size, func() error { return checkMinSize(file, size) }, func() {})
+}
+
+// runStarvedFstatBeforeTruncate starves checkSize until a truncates file to newSize. It calls afterRead while it delays the store's response to the fstat.
+func runStarvedFstatBeforeTruncate(c *cluster, a *node, file *os.File, newSize int64, checkSize func() error, afterRead func()) {
 	t, name := c.t, filepath.Base(file.Name())
 	var hasRead atomic.Bool
 	readAllowed, commitAllowed := make(chan struct{}), make(chan struct{})
@@ -134,12 +215,13 @@ func checkStarvedFstatBeforeTruncate(c *cluster, a *node, file *os.File, size in
 		}
 		return response, err
 	})()
-	stat, starveFor := c.startStarvableCall(func() error { return checkMinSize(file, size) })
+	stat, starveFor := c.startStarvableCall(checkSize)
 	require.NoError(t, waitUntil("the read of the fstat", waitTimeout, hasRead.Load))
+	afterRead()
 	starveFor(600 * time.Millisecond)
 	close(readAllowed)
 	time.Sleep(200 * time.Millisecond)
-	truncate := startCall(func() error { return file.Truncate(2 * size) })
+	truncate := startCall(func() error { return file.Truncate(newSize) })
 	stat.hasReturned(time.Second)
 	close(commitAllowed)
 	require.NoError(t, errors.Join(truncate.wait(), stat.wait()))

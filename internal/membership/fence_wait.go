@@ -9,44 +9,63 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// fenceWaitTimeout covers the expiry of a lease, a fence and its takeover.
-const fenceWaitTimeout = 3 * leaseTTL
+const (
+	// fenceWaitTimeout covers the expiry of a lease, a fence and its takeover.
+	fenceWaitTimeout = 3 * leaseTTL
+	// leaseSampleInterval exceeds the resolution of a lease's age, so that the age of a lease without renewals grows between two samples.
+	leaseSampleInterval = 1100 * time.Millisecond
+)
 
 // WaitForFences returns nil once each member has renewed its lease since the call, so that every node that
 // died earlier is recorded as fenced. It fails after fenceWaitTimeout, or if no live member is left to fence.
 func WaitForFences(ctx context.Context, client *kv.Client) error {
-	start := time.Now()
-	for renewedAfter, term := start, client.GetTerm(); ; {
+	start, term := time.Now(), client.GetTerm()
+	var previousAges map[int64]time.Duration
+	for hasRenewed := map[uint64]bool{}; ; {
 		members, err := ListMembers(ctx, client)
 		if err != nil {
 			return err
 		}
-		var nodeNames []string
-		hasLiveMember := false
+		ages := map[int64]time.Duration{}
 		for _, member := range members {
-			maxAge, age := time.Since(renewedAfter), kv.MissingLeaseAge
 			if member.IsAlive {
-				hasLiveMember = true
-				if age, err = client.ReadLeaseAge(ctx, member.Lease); err != nil {
+				if ages[member.Lease], err = client.ReadLeaseAge(ctx, member.Lease); err != nil {
 					return err
 				}
 			}
-			if age > maxAge {
-				nodeNames = append(nodeNames, member.NodeName)
-			}
 		}
-		// An election resets the age of each lease.
+		// An election resets the age of each lease. The read updates the client's term.
 		if _, err := readMembers(ctx, client); err != nil {
 			return err
 		} else if current := client.GetTerm(); current != term {
-			renewedAfter, term = time.Now(), current
-		} else if len(nodeNames) == 0 {
+			term, previousAges, ages = current, nil, nil
+		}
+		var nodeNames []string
+		hasLiveMember := false
+		for _, member := range members {
+			hasLiveMember = hasLiveMember || member.IsAlive
+			if member.IsAlive && (hasRenewed[member.Incarnation] || isRenewedBetween(previousAges, ages, member.Lease)) {
+				hasRenewed[member.Incarnation] = true
+			} else {
+				nodeNames = append(nodeNames, member.NodeName)
+			}
+		}
+		if len(nodeNames) == 0 {
 			return nil
 		} else if !hasLiveMember || time.Since(start) > fenceWaitTimeout {
 			return fmt.Errorf("nodes %q do not renew their leases and are not yet fenced; run 'leasefs fence' for each", nodeNames)
 		}
-		if err := wait.Sleep(ctx, pendingFencePollInterval); err != nil {
+		previousAges = ages
+		if err := wait.Sleep(ctx, leaseSampleInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// isRenewedBetween compares two samples of one term that are leaseSampleInterval apart. One sample proves nothing: etcd's new
+// leader extends each lease by its election timeout, which makes the age too low or negative, and an age stops growing at leaseTTL.
+func isRenewedBetween(previousAges, ages map[int64]time.Duration, lease int64) bool {
+	previousAge, hasPreviousAge := previousAges[lease]
+	age, hasAge := ages[lease]
+	return hasPreviousAge && hasAge && age >= 0 && age <= previousAge && age < leaseTTL
 }

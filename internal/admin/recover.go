@@ -109,7 +109,9 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if err := offline.Commit(ctx, &kv.Operation{}); err != nil {
 		return err
 	}
-	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, offline.Volume, generation, fenced)
+	recovered := offline.Volume
+	recovered.RecoveryID = rand.Text()
+	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, recovered, generation, fenced)
 	if err != nil {
 		return err
 	}
@@ -121,7 +123,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	}
 	offline.LastIncarnation = lastID + skippedCount
 	// Older nodes would ignore RecoveryID and the generation.
-	offline.Volume.RecoveryID, offline.Volume.FormatVersion = rand.Text(), meta.FormatVersion
+	offline.Volume.RecoveryID, offline.Volume.FormatVersion = recovered.RecoveryID, meta.FormatVersion
 	var operation kv.Operation
 	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(nextGeneration))
 	return offline.CommitVolume(ctx, &operation)

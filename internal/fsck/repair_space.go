@@ -13,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -204,6 +205,10 @@ func (r *repairer) relocateChunk(ctx context.Context, move relocation, volume me
 	buffer := disk.AllocateAligned(meta.ChunkSize)
 	isOutside := slices.ContainsFunc(move.chunk.Runs, func(run meta.Run) bool { return !isValidRun(volume, run) })
 	if err := transferRuns(r.device.ReadAt, buffer, move.chunk.Runs); err != nil && !isOutside {
+		return err
+	}
+	// A repair has no member slot, so the recovery of another copy of the store cannot fence it.
+	if err := membership.CheckNotRestored(ctx, r.client, r.device, volume); err != nil {
 		return err
 	}
 	if err := transferRuns(r.device.WriteAt, buffer, move.destination); err != nil {

@@ -38,6 +38,16 @@ func ReadStamp(ctx context.Context, device DiskReader, volume meta.Volume) (meta
 	return volume.DecodeStamps(slots), nil
 }
 
+// readRecoveryID returns the meta.Volume.RecoveryID of the store that the disk belongs to, if the disk records one.
+func readRecoveryID(ctx context.Context, device DiskReader, volume meta.Volume) (recoveryID string, exists bool, err error) {
+	block, err := readBlocks(ctx, device, meta.RecoveryBlockOffset, disk.BlockSize)
+	if err != nil {
+		return "", false, err
+	}
+	recoveryID, exists = volume.DecodeRecoveryBlock(block)
+	return recoveryID, exists, nil
+}
+
 // readBlocks returns at the end of ctx even if the disk hangs.
 func readBlocks(ctx context.Context, device DiskReader, offset int64, length int) ([]byte, error) {
 	blocks, done := disk.AllocateAligned(length), make(chan error, 1)
@@ -81,6 +91,10 @@ func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, v
 	if err != nil {
 		return stored, 0, err
 	}
+	recoveryID, hasRecoveryID, err := readRecoveryID(ctx, device, volume)
+	if err != nil {
+		return stored, 0, err
+	}
 	state, results, err := meta.ReadVolumeState(ctx, client, kv.Get(meta.ClassGeneration.Key()))
 	if err != nil {
 		return stored, 0, err
@@ -91,6 +105,8 @@ func readGeneration(ctx context.Context, client *kv.Client, device DiskReader, v
 	stored.LastIncarnation, _ = meta.DecodeCounter(state.Counter.Value)
 	if err = cmp.Or(state.Volume.CheckComplete(), state.CheckRecovered()); err == nil && stamp.Generation > stored.Generation {
 		err = fmt.Errorf("%w: it has generation %d, but the disk has %d; %s", ErrStoreRestored, stored.Generation, stamp.Generation, meta.RecoveryAdvice)
+	} else if err == nil && hasRecoveryID && recoveryID != state.Volume.RecoveryID {
+		err = fmt.Errorf("%w: it has recovery ID %q, but the disk has %q; %s", ErrStoreRestored, state.Volume.RecoveryID, recoveryID, meta.RecoveryAdvice)
 	}
 	return stored, generation.ModRevision, err
 }

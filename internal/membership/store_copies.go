@@ -16,29 +16,30 @@ const recoveryGenerationStep = 1 << 32
 // ErrConcurrentJoin reports a node that the next attempt of a recovery fences.
 var ErrConcurrentJoin = errors.New("a node has joined another copy of the key store during the recovery")
 
+// ErrConcurrentRecovery reports that the recovery of another copy of the store has taken over the disk.
+var ErrConcurrentRecovery = errors.New("another copy of the key store is being recovered on the same disk")
+
 // DiskWriter durably writes whole blocks of the volume's disk.
 type DiskWriter interface {
 	WriteAt(buffer []byte, offset int64) error
 }
 
-// SupersedeStoreCopies stamps the disk with a generation that no copy of the store has, and returns it. After a
-// success no node of any copy can write data, until the caller commits that generation to its own store.
+// SupersedeStoreCopies records the new volume.RecoveryID on the disk, stamps it with a generation that no copy of the store has, and
+// returns that. After a success no node of any copy can write data, until the caller commits both to its own store.
+// Concurrent calls for two copies can both succeed, but only the last writer of the recovery block then passes readGeneration.
 // The store must have storedGeneration and no member. fenced are the members that the caller has just fenced.
 //
 // The store keeps storedGeneration until that commit, so after an error it still needs a recovery, which finds the same slots.
 func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64, fenced []Member) (uint64, error) {
-	stamp, err := ReadStamp(ctx, config.Disk, volume)
+	generation, err := writeRecoveryStamps(ctx, config, volume, storedGeneration)
 	if err != nil {
 		return 0, err
 	}
-	stamp.Generation = max(stamp.Generation, storedGeneration) + recoveryGenerationStep
-	// A node that has checked the previous stamp can still overwrite one slot, so all of them get the new one.
-	blocks := disk.AllocateAligned(meta.StampLength)
-	for offset := 0; offset < len(blocks); offset += disk.BlockSize {
-		copy(blocks[offset:], volume.EncodeStamp(stamp))
-	}
-	if err := writeRecoveryStamps(ctx, config, blocks); err != nil {
-		return 0, fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
+	// After this check, a later writer of the recovery block reads this stamp, and so takes a higher generation.
+	if recoveryID, _, err := readRecoveryID(ctx, config.Disk, volume); err != nil {
+		return 0, err
+	} else if recoveryID != volume.RecoveryID {
+		return 0, ErrConcurrentRecovery
 	}
 	slots, err := ReadOpenSlots(ctx, config.Disk, volume, storedGeneration)
 	if err != nil {
@@ -51,18 +52,41 @@ func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume
 			return 0, fmt.Errorf("%w: node %q, incarnation %d", ErrConcurrentJoin, slot.NodeName, slot.Incarnation)
 		}
 	}
-	return stamp.Generation, CheckNoUnrecordedNodes(ctx, config, fenced)
+	return generation, CheckNoUnrecordedNodes(ctx, config, fenced)
 }
 
-// writeRecoveryStamps attaches only if the disk rejects this host's writes, because the fence agent may not know the host.
-func writeRecoveryStamps(ctx context.Context, config Config, blocks []byte) error {
-	directErr := config.RecoveryDisk.WriteAt(blocks, meta.StampOffset)
+// writeRecoveryStamps writes the recovery block and then the stamps, and returns their generation. It attaches only if the
+// disk rejects this host's writes, because the fence agent may not know the host.
+func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64) (uint64, error) {
+	writeStamps := func(writeAt func([]byte, int64) error) (uint64, error) {
+		blocks := disk.AllocateAligned(disk.BlockSize)
+		copy(blocks, volume.EncodeRecoveryBlock(volume.RecoveryID))
+		if err := writeAt(blocks, meta.RecoveryBlockOffset); err != nil {
+			return 0, fmt.Errorf("write generation and recovery ID to the disk: %w", err)
+		}
+		stamp, err := ReadStamp(ctx, config.Disk, volume)
+		if err != nil {
+			return 0, err
+		}
+		stamp.Generation = max(stamp.Generation, storedGeneration) + recoveryGenerationStep
+		// A node that has checked the previous stamp can still overwrite one slot, so all of them get the new one.
+		blocks = disk.AllocateAligned(meta.StampLength)
+		for offset := 0; offset < len(blocks); offset += disk.BlockSize {
+			copy(blocks[offset:], volume.EncodeStamp(stamp))
+		}
+		if err := writeAt(blocks, meta.StampOffset); err != nil {
+			return 0, fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
+		}
+		return stamp.Generation, nil
+	}
+	generation, directErr := writeStamps(config.RecoveryDisk.WriteAt)
 	if directErr == nil {
-		return nil
+		return generation, nil
 	}
 	writer, err := attachToDisk(ctx, config, 0)
 	if err != nil {
-		return fmt.Errorf("%w; attach to the disk: %w", directErr, err)
+		return 0, fmt.Errorf("%w; attach to the disk: %w", directErr, err)
 	}
-	return errors.Join(writer.Write(meta.StampOffset, [][]byte{blocks}), writer.Close())
+	generation, err = writeStamps(func(blocks []byte, offset int64) error { return writer.Write(offset, [][]byte{blocks}) })
+	return generation, errors.Join(err, writer.Close())
 }

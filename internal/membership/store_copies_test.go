@@ -82,6 +82,33 @@ func TestRecoveryFencesANodeThatJoinsAnotherStoreCopyBeforeItsStamp(t *testing.T
 	})
 }
 
+func TestOnlyOneOfTwoConcurrentlyRecoveredStoresWritesData(t *testing.T) {
+	for delayedWriteIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := formatStoreCopies(t)
+			config, writeIndex := first.NewConfig(nil, nil), 0
+			config.RecoveryDisk = interceptedDisk{first.Disk, func() error {
+				if writeIndex++; writeIndex-1 != delayedWriteIndex {
+					return nil
+				}
+				return admin.RecoverVolume(t.Context(), second.NewConfig(nil, nil))
+			}}
+			if err := admin.RecoverVolume(t.Context(), config); err != nil {
+				require.ErrorIs(t, err, membership.ErrConcurrentRecovery)
+			}
+			usableCount := 0
+			for _, store := range []*memvolume.Volume{first, second} {
+				if err := membership.CheckNotRestored(t.Context(), store.Client, store.Disk, store.Volume); err == nil {
+					usableCount++
+				} else {
+					require.ErrorIs(t, err, membership.ErrStoreRestored)
+				}
+			}
+			require.Equal(t, 1, usableCount, "write %d is delayed", delayedWriteIndex)
+		})
+	}
+}
+
 func TestNodeWhoseSlotARecoveryHasMissedWritesNoData(t *testing.T) {
 	for name, plan := range map[string]memdisk.Plan{"delayed writes": {Latency: time.Minute}, "refused writes": {IsRefused: true}} {
 		t.Run(name, func(t *testing.T) {

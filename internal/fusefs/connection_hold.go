@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"sync"
@@ -13,15 +14,21 @@ import (
 // a file that was unmapped from one whose dirty pages are lost, and would mark both. So while a file may have a writable
 // mapping, the node keeps a reference to the superblock. An unmount then succeeds, and the connection ends after the RELEASE.
 
-const connectionHoldPollInterval = 100 * time.Millisecond
+const (
+	connectionHoldPollInterval = 100 * time.Millisecond
+	// callerSearchTimeout limits a request's wait for a search, which may need the mmap lock that the request's caller holds.
+	callerSearchTimeout = time.Second
+)
 
 type connectionHold struct {
 	mutex sync.Mutex
 	// conditions has the isNeeded of each inode. releaseConnectionHold runs while it is not nil.
 	conditions map[uint64]func() bool
-	// reference is a descriptor of the mount's root, if hasReference.
+	// reference is a descriptor that pins the superblock, if hasReference.
 	reference    int
 	hasReference bool
+	// searchedInodes has the inodes that holdConnectionThroughCaller has tried. It is nil unless that may provide the missing reference.
+	searchedInodes map[uint64]bool
 }
 
 // HoldConnection implements vfs.Kernel.
@@ -54,6 +61,47 @@ func (s *Server) openMountReference(isCloned bool) {
 		slog.Debug("cannot hold the FUSE connection; an unmount right after munmap can mark the file", "error", err)
 	}
 	s.connectionHold.reference, s.connectionHold.hasReference = reference, err == nil
+	if s.connectionHold.searchedInodes = nil; isCloned && err != nil && !errors.Is(err, unix.EPERM) {
+		s.connectionHold.searchedInodes = map[uint64]bool{}
+	}
+}
+
+// holdConnectionThroughCaller precedes the reply to a page fill or fsync of thread. It provides the reference if the mount
+// point no longer leads to the mount, as after a lazy unmount.
+func (s *Server) holdConnectionThroughCaller(thread uint32, inode uint64) {
+	h := &s.connectionHold
+	h.mutex.Lock()
+	needsSearch := thread != 0 && h.searchedInodes != nil && !h.searchedInodes[inode] && h.conditions[inode] != nil
+	if needsSearch {
+		h.searchedInodes[inode] = true
+	}
+	if h.mutex.Unlock(); !needsSearch {
+		return
+	}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		if reference, err := s.openCallerMountReference(thread, inode); err != nil {
+			slog.Debug("cannot hold the FUSE connection through a caller", "error", err)
+		} else if !h.trySetReference(reference) {
+			_ = unix.Close(reference) // An O_PATH descriptor has nothing to flush.
+		}
+	}()
+	select {
+	case <-finished:
+	case <-time.After(callerSearchTimeout):
+	}
+}
+
+// trySetReference takes ownership of reference if the hold is active and has none.
+func (h *connectionHold) trySetReference(reference int) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.conditions == nil || h.hasReference {
+		return false
+	}
+	h.reference, h.hasReference, h.searchedInodes = reference, true, nil
+	return true
 }
 
 // releaseConnectionHold closes the reference once no inode needs it, or the device has stopped.
@@ -70,7 +118,7 @@ func (s *Server) releaseConnectionHold() {
 		h.mutex.Unlock()
 	}
 	reference, hasReference := h.reference, h.hasReference
-	h.conditions, h.hasReference = nil, false
+	h.conditions, h.hasReference, h.searchedInodes = nil, false, nil
 	if h.mutex.Unlock(); hasReference {
 		_ = unix.Close(reference) // A descriptor of open_tree has nothing to flush.
 	}

@@ -76,6 +76,7 @@ func (o *operations) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte
 		isSplice := func() bool { return isFillForSplice(ctx, handle, in.Pid) }
 		fillContext := o.server.withInodeLockCheck(o.withFillAdmission(ctx, in), in.Pid, in.NodeId)
 		length, err := handle.ReadPages(vfs.WithSpliceCheck(fillContext, isSplice), in.Offset, buffer)
+		o.server.holdConnectionThroughCaller(in.Pid, in.NodeId)
 		o.server.expireSplicedPages(ctx, handle, in)
 		return length, toStatus(err)
 	}
@@ -98,6 +99,7 @@ func (o *operations) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	file := o.files.get(in.Fh)
 	file.NoteInodeLockHolder()
 	thread := in.Pid
+	o.server.holdConnectionThroughCaller(thread, in.NodeId)
 	hasLock := func(matches func(meta.AdvisoryLock) bool) bool { return o.holdsAdvisoryLock(thread, matches) }
 	return toStatus(file.Sync(vfs.WithLockFinder(interruption(cancel), hasLock)))
 }

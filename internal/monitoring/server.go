@@ -10,12 +10,32 @@ import (
 	"net/http/pprof"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 )
+
+const (
+	listenTimeout       = 10 * time.Second
+	listenRetryInterval = 20 * time.Millisecond
+)
+
+// listenWithRetry waits up to listenTimeout for address, because umount returns before the previous node has exited.
+func listenWithRetry(address string) (net.Listener, error) {
+	deadline := time.Now().Add(listenTimeout)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		} else if isFirstAttempt {
+			slog.Info("waiting for the metrics address, which is in use", "address", address, "timeout", listenTimeout)
+		}
+		time.Sleep(listenRetryInterval)
+	}
+}
 
 // Config selects what Start serves.
 type Config struct {
@@ -59,7 +79,7 @@ func Start(config Config, checkHealth func() error) (stop func(), err error) {
 	for pattern, handler := range config.Handlers {
 		routes.Handle(pattern, handler)
 	}
-	listener, err := net.Listen("tcp", config.Address)
+	listener, err := listenWithRetry(config.Address)
 	if err != nil {
 		return nil, fmt.Errorf("metrics address: %w", err)
 	}

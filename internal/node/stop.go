@@ -12,7 +12,7 @@ import (
 
 // stopNode returns nil only if it has published every write that was buffered at its start or accepted since.
 func stopNode(config Config, server *fusefs.Server, fs *vfs.FileSystem) (err error) {
-	earlierLossCount := fs.CountLostBuffers()
+	earlierLossCount := fs.CountLostBuffersBeforeAbort()
 	if fileCount, directoryCount := server.CountOpenHandles(); fileCount+directoryCount > 0 {
 		slog.Warn("the mount is busy; calls on open descriptors fail with ENOTCONN, and buffered writes are published",
 			"open_files", fileCount, "open_directories", directoryCount)

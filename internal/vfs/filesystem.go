@@ -105,6 +105,7 @@ type FileSystem struct {
 	runningFillCount      atomic.Int32
 	stalledFillCount      atomic.Int32
 	lostBufferCount       atomic.Uint64
+	abortedMappingCount   atomic.Uint64
 
 	lifetime context.Context
 	stop     context.CancelFunc

@@ -70,6 +70,7 @@ func (n *inode) mayHaveWritableMapping() bool {
 // reportDiscardedPages requires mutex, and follows each drop of pages. The drop was a writeback only if the connection has outlasted it.
 func (s *session) reportDiscardedPages(n *inode) {
 	if n.mayHaveDirtyPages() && s.fs.config.Kernel.HasConnectionEnded() && n.mayHaveWritableMapping() {
+		s.fs.abortedMappingCount.Add(1)
 		s.reportLostWrites(n, errConnectionEnded)
 	}
 }

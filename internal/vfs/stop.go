@@ -5,6 +5,13 @@ import "slices"
 // CountLostBuffers returns how often this node has discarded writes that it had accepted.
 func (fs *FileSystem) CountLostBuffers() uint64 { return fs.lostBufferCount.Load() }
 
+// CountLostBuffersBeforeAbort is CountLostBuffers without the mapped pages that the end of the FUSE connection has discarded.
+// A recall can report those before the node's stop begins.
+func (fs *FileSystem) CountLostBuffersBeforeAbort() uint64 {
+	lostCount := fs.lostBufferCount.Load()
+	return lostCount - min(lostCount, fs.abortedMappingCount.Load())
+}
+
 // PublishAll precedes Close, once the caller admits no more changes. It has no timeout: while the store or the disk is
 // unavailable, it waits until the buffered writes and dirty pages are published, or the incarnation is over.
 func (fs *FileSystem) PublishAll() error {

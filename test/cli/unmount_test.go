@@ -70,6 +70,62 @@ func TestUnmountBeforeQueuedReleaseMarksNoFile(t *testing.T) {
 	requireCleanExit(t, node)
 }
 
+// The job's munmap drops the last user's reference to the superblock, while the RELEASE is in the paused node's queue.
+func TestUnmountBeforeFirstStoreMarksNoFile(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "perl", "unshare")
+	for name, test := range map[string]struct {
+		launcher, beforeStore string
+		unmountFlags          int
+	}{
+		"lazy":                    {unmountFlags: unix.MNT_DETACH},
+		"lazy without descriptor": {unmountFlags: unix.MNT_DETACH, beforeStore: "close(F);"},
+		"mount namespace":         {launcher: "unshare -m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+			node := startMount(t, cluster, mount)
+			testfs.RunScript(t, mount, "truncate -s 1M file")
+			writer := testfs.StartShell(t, mount)
+			require.Empty(t, writer.Execute(`exec `+test.launcher+` perl -e '$| = 1; while (<STDIN>) { s/^echo // ? print : eval; print $@ }' "$1"`))
+			if test.launcher != "" { // The copies of other tests' mounts would keep their nodes running.
+				require.Empty(t, writer.Execute(fmt.Sprintf(`open(M, "</proc/self/mounts") or die; for (<M>) { @fields = split; `+
+					`syscall(%d, $fields[1], %d) if $fields[2] =~ /^fuse/ && $fields[1] ne $ARGV[0] }`, unix.SYS_UMOUNT2, unix.MNT_DETACH)))
+			}
+			require.Empty(t, writer.Execute(fmt.Sprintf(`open(F, "+<", "$ARGV[0]/file") or die; $address = syscall(%d, 0, 1 << 20, 3, 1, fileno(F), 0); %s`,
+				unix.SYS_MMAP, test.beforeStore)))
+			require.NoError(t, unix.Unmount(mount, test.unmountFlags))
+			require.Empty(t, writer.Execute(fmt.Sprintf(`open(R, "</dev/urandom"); syscall(%d, fileno(R), $address, 1 << 20) == 1 << 20 or die; `+
+				`syscall(%d, $address, 1 << 20, %d) == 0 or die; close(F)`, unix.SYS_READ, unix.SYS_MSYNC, unix.MS_SYNC)))
+			node.Pause()
+			require.Empty(t, writer.Execute(fmt.Sprintf(`syscall(%d, $address, 1 << 20) == 0 or die $!`, unix.SYS_MUNMAP)))
+			if test.launcher != "" {
+				require.Empty(t, writer.Execute(fmt.Sprintf(`syscall(%d, $ARGV[0], 0) == 0 or die $!`, unix.SYS_UMOUNT2)))
+			}
+			node.Resume()
+			requireCleanExit(t, node)
+			require.NoError(t, os.Rename(cluster.GetMount(0, "file"), cluster.GetMount(0, "final")), "the file is marked")
+		})
+	}
+}
+
+func TestMountWaitsForMetricsAddressOfUnmountedNode(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	addressFlag := "--metrics-listen=" + harness.AllocateAddress(t)
+	previous := startMount(t, cluster, mount, addressFlag)
+	previous.Pause()
+	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	next := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory, addressFlag)
+	waitForLogText(t, next, "in use")
+	previous.Resume()
+	require.NotContains(t, next.ReadLog(), "address already in use")
+	waitForLogText(t, next, "msg=serving")
+}
+
 // The node cannot clone an unbindable mount, just as an unprivileged node cannot clone any.
 func TestUnmountOfUnclonableMountMarksNoFile(t *testing.T) {
 	t.Parallel()

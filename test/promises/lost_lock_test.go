@@ -2,7 +2,9 @@ package promises
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +116,49 @@ func TestHolderOfALockOfAKilledNodeChangesNothing(t *testing.T) {
 	require.Contains(t, holder.Execute(`rm "$1/data"`), "Input/output error", "with another descriptor")
 	holder.Execute(`exec 7>&-`)
 	require.Empty(t, holder.Execute(`rm "$1/data"`), "after the close")
+}
+
+// checkFormerHolderIsRefused returns a violation if output, that of a former lock holder's change, is not EIO.
+func checkFormerHolderIsRefused(t *testing.T, output string) error {
+	if output == "" {
+		return errors.New("the holder of a lock of the killed node has changed the volume")
+	}
+	require.Contains(t, output, "Input/output error")
+	return nil
+}
+
+func TestHolderOfAMappedLockOfAKilledNodeChangesNothing(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "lock"), "x")
+	holder := testfs.StartShell(t, cluster.GetMount(0))
+	require.Empty(t, holder.Execute(`exec perl -e '$| = 1; while (<STDIN>) { s/^echo // ? print : eval; print $@ }' "$1"`))
+	require.Empty(t, holder.Execute(fmt.Sprintf(
+		`open(F, "<$ARGV[0]/lock") or die; flock(F, 2) or die; syscall(%d, 0, 1, 1, 1, fileno(F), 0) != -1 or die; close(F)`, unix.SYS_MMAP)))
+	cluster.GetNode(0).Kill()
+	cluster.Up()
+	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir("$ARGV[0]/new") or die $!`)))
+}
+
+func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	startNode := func() *harness.Process {
+		node := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory)
+		harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
+		return node
+	}
+	previous, holder := startNode(), testfs.StartShell(t, mount)
+	require.Empty(t, holder.Execute(`exec 9>"$1/lock"`))
+	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	startNode()
+	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
+	previous.Kill()
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir "$1/late"`)))
 }
 
 // No request tells the node of a store to a page that another process has made writable.

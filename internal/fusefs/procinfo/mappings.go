@@ -65,6 +65,16 @@ func (r *Reader) ListSharedMappings(thread uint32, device uint64) (mappings []Ma
 	return mappings
 }
 
+// FindMappingPath returns the path in /proc of a MAP_SHARED mapping of inode on device in the process of thread, or "".
+func (r *Reader) FindMappingPath(thread uint32, device, inode uint64) string {
+	for _, m := range r.ListSharedMappings(thread, device) {
+		if m.inode == inode {
+			return r.getThreadPath(thread, fmt.Sprintf("map_files/%x-%x", m.Start, m.End))
+		}
+	}
+	return ""
+}
+
 // mappingQuery is struct procmap_query of linux/fs.h.
 type mappingQuery struct {
 	size, flags, address            uint64

@@ -1,0 +1,17 @@
+# The next node at a mount point misses two kinds of former lock holders
+
+- **Found by:** the independent test of unmounts and lock records. In both cases another node had the `flock`, and the former holder's `mkdir` succeeded.
+
+## Overlapping nodes (open)
+
+- **How it shows:** after `umount -l`, a new node at the same path serves a change. A process then locks through its old descriptor, and the old node is killed.
+- **Cause:** `listFormerHolders` reads the records once.
+- **Test:** `TestHolderOfALockOfAKilledOverlappingNodeChangesNothing`, expected to fail.
+
+## A lock that only a mapping keeps (open)
+
+- **How it shows:** `flock`, `mmap` and `close`, and then the node is killed.
+- **Cause:** `findHolders` lists only descriptors, and removes the record.
+- **Not attempted:** a search of `/proc/PID/maps`. It takes the mmap lock of every process, under the mutex that admits changes and page fills.
+  One process that is stuck in a fault would block every change on the node, so the search needs a bound and a rule for its timeout.
+- **Test:** `TestHolderOfAMappedLockOfAKilledNodeChangesNothing`, expected to fail.

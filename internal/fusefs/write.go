@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -47,6 +48,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			return err
 		}
 	}
+	handle.IdentifyWriter(in.LockOwner, func() uint32 { return procinfo.Host.ReadProcessID(in.Pid) })
 	handle.StartWriteRequest(in.Pid)
 	options.ClearsPrivileges, options.Owner = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.LockOwner
 	if len(data) >= earlyReplyBytes {

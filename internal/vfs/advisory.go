@@ -61,7 +61,7 @@ func (h *Handle) Lock(ctx context.Context, request meta.AdvisoryLock, isBlocking
 	advisory.WrapGrant = func(ctx context.Context, commit func() error) error { return s.commitGrant(ctx, h, request, commit) }
 	if advisory.IsHolder = h.inode.open.isLockOwner(request); advisory.IsHolder {
 		// A conversion can let another node in. Like Linux, flock gives up its old lock first.
-		if err := h.publishOtherFiles(h.inode.open.listWeakenedRanges(request)); err != nil {
+		if err := h.publishOtherFiles(h.inode.open.listWeakenedRanges(request), true); err != nil {
 			return err
 		} else if !request.IsExclusive {
 			s.writeBackLockedStores(h.inode, request)
@@ -114,7 +114,7 @@ func (h *Handle) unlockRange(request meta.AdvisoryLock) error {
 	if !h.inode.open.isLockOwner(request) {
 		return h.getFailure()
 	}
-	publicationErr := h.publishOtherFiles(h.inode.open.listHeldRanges(request))
+	publicationErr := h.publishOtherFiles(h.inode.open.listHeldRanges(request), h.inode.open.mayUnlockFail(request))
 	return cmp.Or(h.unlockRanges(func() meta.AdvisoryLocks { return meta.AdvisoryLocks{request} }), publicationErr)
 }
 
@@ -132,7 +132,7 @@ func (h *Handle) unlockOwnRanges() {
 		return h.lockedRanges
 	}
 	if held := listRanges(); len(held) > 0 {
-		_, _ = h.publishOtherFiles(held), h.unlockRanges(listRanges) // Nobody is left to report a failure to.
+		_, _ = h.publishOtherFiles(held, false), h.unlockRanges(listRanges) // Nobody is left to report a failure to.
 	}
 }
 

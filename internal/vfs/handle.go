@@ -156,6 +156,7 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
+		h.fs.session.Load().writeOwners.removeWriters(h, map[uint64]bool{owner: true})
 		if err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1)); err == nil {
 			err = h.fs.session.Load().markWriterClean(ctx, h.inode)
 		}

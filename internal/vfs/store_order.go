@@ -18,11 +18,14 @@ const anyOwner = 0
 type writeOwners struct {
 	mutex    sync.Mutex
 	byHandle map[*Handle]uint64
+	// writers decides whose call fails after a loss, whereas byHandle selects the handles to publish.
+	writers map[*Handle]map[uint64]handleWriter
 }
 
 func (w *writeOwners) add(h *Handle, owner uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.setWriter(h, owner, w.writers[h][owner])
 	if previous, exists := w.byHandle[h]; exists && previous != owner {
 		owner = anyOwner
 	} else if w.byHandle == nil {
@@ -35,6 +38,7 @@ func (w *writeOwners) remove(h *Handle) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.byHandle, h)
+	delete(w.writers, h)
 }
 
 func (w *writeOwners) listHandles(owners map[uint64]bool) (handles []*Handle) {
@@ -72,10 +76,9 @@ func (h *Handle) PublishEarlierWrites() error {
 			continue
 		}
 		_ = s.syncBuffer(s.Lifetime, other.inode, keepLock) // A failure fails the handle, or has ended the session.
-		if err := other.getFailure(); err != nil && !other.reportsFailure.Load() {
+		if err := other.getFailure(); err != nil && !other.reportsFailure.Load() && s.writeOwners.removeWriters(other, owners) {
 			err = fmt.Errorf("stores to a mapping follow lost writes to inode %d: %w", other.inode.number, err)
 			s.reportLostWrites(h.inode, err)
-			s.writeOwners.remove(other)
 			return err
 		}
 	}

@@ -3,11 +3,13 @@ package vfs
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // An advisory lock can protect any file, and a read on another node recalls no buffered write. So a lock ends, or is
@@ -18,8 +20,8 @@ import (
 const unlockPublicationConcurrency = 64
 
 // publishOtherFiles precedes the release or downgrade of held, and must not hold changingLocks. If a write of the holder is
-// lost, it marks that file, and returns an error unless a Sync or Write has reported the loss.
-func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks) error {
+// lost, it marks that file, and with mayFail returns an error, unless a Flush, Sync, Write or earlier unlock has reported the loss.
+func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error {
 	if len(held) == 0 {
 		return nil
 	}
@@ -30,13 +32,12 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks) error {
 	var publications errgroup.Group
 	publications.SetLimit(unlockPublicationConcurrency)
 	for other, owner := range s.writeOwners.listUnsettledHandles() {
-		isHolder := owner == anyOwner || owners[owner] || (isSharable && other.options.PID == h.options.PID)
-		if other.inode == h.inode || (!isHolder && !isSharable) {
+		if other.inode == h.inode || (owner != anyOwner && !owners[owner] && !isSharable) {
 			continue
 		}
 		publications.Go(func() error {
 			err := s.publishForUnlock(other)
-			if err == nil || !isHolder || other.reportsFailure.Load() {
+			if err == nil || !mayFail || other.reportsFailure.Load() || !s.writeOwners.takeUnlockFailure(other, held, h.options.PID) {
 				return nil
 			}
 			return fmt.Errorf("an unlock follows unpublished writes to inode %d: %w", other.inode.number, err)
@@ -63,9 +64,42 @@ func (w *writeOwners) listUnsettledHandles() map[*Handle]uint64 {
 func (s *session) publishForUnlock(h *Handle) error {
 	n := s.fs.table.acquire(h.inode.number)
 	defer s.fs.table.release(n)
-	err := cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBuffer(s.Lifetime, n, keepLock), s.notifySubscribers(s.Lifetime, n))
+	err := cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n), s.notifySubscribers(s.Lifetime, n))
 	s.storeOutcome(s.Lifetime, n)
 	return cmp.Or(h.getFailure(), err)
+}
+
+// syncBufferBetweenCalls is syncBuffer at an instant when no write call of known length is incomplete. The buffer can also hold
+// earlier calls, so it is published regardless after splitAppendTimeout.
+func (s *session) syncBufferBetweenCalls(n *inode) error {
+	bufferedSince, deadline := n.bufferedSince.Load(), s.Now()+splitAppendTimeout
+	for bufferedSince != 0 {
+		if err := s.lockInode(s.Lifetime, n); err != nil {
+			return err
+		} else if n.bufferedSince.Load() != bufferedSince {
+			n.mutex.Unlock()
+			break
+		} else if !n.isPieceDue() || s.Now() >= deadline {
+			err = s.publishBuffer(n, keepLock)
+			n.mutex.Unlock()
+			return err
+		}
+		n.mutex.Unlock()
+		if err := wait.Sleep(s.Lifetime, inodeLockPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mayUnlockFail is false if request releases only shared ranges, and its owner keeps others. The loss then fails a later unlock.
+// SQLite acquires its SHARED lock in that way, and never releases it after a failure.
+func (o *openState) mayUnlockFail(request meta.AdvisoryLock) bool {
+	wholeFile := request
+	wholeFile.Start, wholeFile.End = 0, math.MaxInt64
+	return o.hasExclusiveRange(request) || !slices.ContainsFunc(o.listHeldRanges(wholeFile), func(held meta.AdvisoryLock) bool {
+		return held.Start < request.Start || held.End > request.End
+	})
 }
 
 // listHeldRanges returns the locks of the owner of request that overlap it.

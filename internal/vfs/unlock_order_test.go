@@ -1,15 +1,18 @@
 package vfs_test
 
 import (
+	"fmt"
 	"math"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -96,4 +99,163 @@ func TestUnlockReportsOnlyTheLostWritesOfItsHolder(t *testing.T) {
 			}
 		})
 	}
+}
+
+// loseWrites has each of owners write through one handle, as the process processID, and then fails their publication.
+// It also returns a handle of another file on that node.
+func loseWrites(t *testing.T, v *memvolume.Volume, processID uint32, owners ...uint64) (locked, log *vfs.Handle) {
+	var isFailing atomic.Bool
+	fs := startNodeWithFailingDisk(t, v, &isFailing)
+	locked, _ = createFile(t, fs, "lock")
+	log, _ = createFile(t, fs, "log")
+	for _, owner := range owners {
+		log.IdentifyWriter(owner, func() uint32 { return processID })
+		require.NoError(t, log.Write(t.Context(), 0, []byte("1"), vfs.WriteOptions{Owner: owner}))
+	}
+	isFailing.Store(true)
+	require.ErrorIs(t, log.Flush(t.Context(), exitedProcess), memdisk.ErrInjected)
+	isFailing.Store(false)
+	return locked, log
+}
+
+const exitedProcess, unrelatedProcess, writerProcessID = 4, 5, 100
+
+func TestLossOnASharedHandleFailsOneUnlockOfEachWriter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		locked, _ := loseWrites(t, memvolume.Format(t, 8), writerProcessID, holderProcess, otherProcess, exitedProcess)
+		request := processLock
+		for _, request.Owner = range []uint64{unrelatedProcess, exitedProcess} {
+			require.NoError(t, locked.Lock(t.Context(), request, false))
+			require.NoError(t, locked.PublishEarlierWrites())
+			require.NoError(t, locked.Unlock(request))
+		}
+		for _, request.Owner = range []uint64{holderProcess, otherProcess} {
+			for _, expected := range []error{memdisk.ErrInjected, nil} {
+				require.NoError(t, locked.Lock(t.Context(), request, false))
+				require.ErrorIs(t, locked.Unlock(request), expected)
+			}
+		}
+		require.NoError(t, locked.Lock(t.Context(), processLock, false))
+		require.ErrorIs(t, locked.PublishEarlierWrites(), memdisk.ErrInjected, "a failed unlock must not admit the stores")
+	})
+}
+
+func TestLossFailsOnlyTheUnlockOfTheLastSharedRange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		locked, _ := loseWrites(t, memvolume.Format(t, 8), writerProcessID, holderProcess)
+		pendingByte := meta.AdvisoryLock{Owner: holderProcess, IsProcessOwned: true}
+		sharedRange := meta.AdvisoryLock{Owner: holderProcess, IsProcessOwned: true, Start: 2, End: 511}
+		require.NoError(t, locked.Lock(t.Context(), pendingByte, false))
+		require.NoError(t, locked.Lock(t.Context(), sharedRange, false))
+		require.NoError(t, locked.Unlock(pendingByte))
+		require.ErrorIs(t, locked.Unlock(sharedRange), memdisk.ErrInjected)
+		require.False(t, locked.HasAdvisoryLock(func(meta.AdvisoryLock) bool { return true }))
+	})
+}
+
+// unlockFlockAfterLoss returns the result of an unlock by the process lockerID after lost writes of the process writerID.
+func unlockFlockAfterLoss(t *testing.T, writerID, lockerID uint32) error {
+	locked, _ := loseWrites(t, memvolume.Format(t, 8), writerID, holderProcess)
+	request := descriptionLock
+	request.PID = lockerID
+	require.NoError(t, locked.Lock(t.Context(), request, false))
+	return locked.Unlock(descriptionLock)
+}
+
+func TestFlockUnlockReportsOnlyTheLossOfItsProcess(t *testing.T) {
+	t.Parallel()
+	for writerID, expected := range map[uint32]error{writerProcessID: memdisk.ErrInjected, writerProcessID + 1: nil, 0: nil} {
+		synctest.Test(t, func(t *testing.T) { require.ErrorIs(t, unlockFlockAfterLoss(t, writerID, writerProcessID), expected) })
+	}
+}
+
+func TestFlockUnlockReportsTheLossOfAHiddenCaller(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if unlockFlockAfterLoss(t, 0, 0) == nil {
+			violation = fmt.Errorf("the unlock succeeded after lost writes of owner %d", holderProcess)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestNextHolderLearnsOfAFailedPublication(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		locked, log := loseWrites(t, v, writerProcessID, holderProcess)
+		require.NoError(t, locked.Lock(t.Context(), processLock, false))
+		require.ErrorIs(t, locked.Unlock(processLock), memdisk.ErrInjected)
+		remote := startNode(t, v, nil)
+		lockInode, _ := locked.Identify()
+		logInode, _ := log.Identify()
+		lockErr := openFile(t, remote, lockInode, writable).Lock(t.Context(), processLock, false)
+		length, readErr := openFile(t, remote, logInode, vfs.OpenOptions{}).Read(t.Context(), 0, make([]byte, 1))
+		var violation error
+		if lockErr == nil && readErr == nil {
+			violation = fmt.Errorf("the next holder read %d of 1 bytes without an error", length)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// readDuringSplitWrite starts a flock unlock between the two pieces of an append, and returns what another node reads before the second.
+func readDuringSplitWrite(t *testing.T, callLength uint64) string {
+	v := memvolume.Format(t, 8)
+	local, remote := startNode(t, v, nil), startNode(t, v, nil)
+	locked, _ := createFile(t, local, "lock")
+	log, logInode := createFile(t, local, "log")
+	require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
+	options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: callLength}}
+	require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
+	unlockResult := make(chan error, 1)
+	go func() { unlockResult <- locked.Unlock(descriptionLock) }()
+	time.Sleep(time.Second)
+	content := readFileContent(t, remote, logInode)
+	require.NoError(t, log.Write(t.Context(), 1, []byte("b"), options))
+	require.NoError(t, <-unlockResult)
+	require.NotEmpty(t, readFileContent(t, remote, logInode))
+	return content
+}
+
+func TestUnlockPublishesNoPartOfARunningWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { require.Empty(t, readDuringSplitWrite(t, 2)) })
+}
+
+func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		local := startNode(t, v, nil)
+		reader, partition := startPartitionableNode(t, v)
+		locked, _ := createFile(t, local, "lock")
+		log, logInode := createFile(t, local, "log")
+		require.NoError(t, log.Sync(t.Context()))
+		require.Empty(t, readFileContent(t, reader, logInode))
+		require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
+		require.NoError(t, log.Write(t.Context(), 0, []byte("1"), vfs.WriteOptions{Owner: otherProcess}))
+		partition()
+		start := time.Now()
+		require.NoError(t, locked.Unlock(descriptionLock))
+		var violation error
+		if duration := time.Since(start); duration > time.Second {
+			violation = fmt.Errorf("the unlock took %v", duration)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestUnlockPublishesNoPartOfAWriteOfUnknownLength(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if content := readDuringSplitWrite(t, vfs.UnboundedLength); content != "" {
+			violation = fmt.Errorf("another node read %q during the call", content)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }

@@ -1,0 +1,71 @@
+package vfs
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// Processes share a handle, as with an inherited stdout. Its lost writes fail the unlock or writeback only of an owner that has
+// written through it since that owner's last Flush. Each exit sends a Flush, after which the kernel reuses the owner's id.
+
+// handleWriter is the state of one WriteOptions.Owner of a handle.
+type handleWriter struct {
+	// processID is the thread group id, or 0 if that is unknown.
+	processID       uint32
+	isIdentified    bool
+	hasFailedUnlock bool
+}
+
+// IdentifyWriter precedes a Write by owner. It calls readProcessID only for the first one since a Flush.
+func (h *Handle) IdentifyWriter(owner uint64, readProcessID func() uint32) {
+	w := &h.fs.session.Load().writeOwners
+	w.mutex.Lock()
+	isIdentified := w.writers[h][owner].isIdentified
+	if w.mutex.Unlock(); isIdentified {
+		return
+	}
+	writer := handleWriter{processID: readProcessID(), isIdentified: true}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.setWriter(h, owner, writer)
+}
+
+// setWriter requires mutex.
+func (w *writeOwners) setWriter(h *Handle, owner uint64, writer handleWriter) {
+	if w.writers == nil {
+		w.writers = map[*Handle]map[uint64]handleWriter{}
+	}
+	if w.writers[h] == nil {
+		w.writers[h] = map[uint64]handleWriter{}
+	}
+	w.writers[h][owner] = writer
+}
+
+// removeWriters reports whether one of owners was a writer of h.
+func (w *writeOwners) removeWriters(h *Handle, owners map[uint64]bool) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	writerCount := len(w.writers[h])
+	maps.DeleteFunc(w.writers[h], func(owner uint64, _ handleWriter) bool { return owners[owner] })
+	return len(w.writers[h]) < writerCount
+}
+
+// takeUnlockFailure reports whether a writer of h holds one of held, and has had no unlock fail for h. A flock or open file description
+// lock counts for the process that requested it, and for that of the thread opener, as when a shell runs flock(1) on a descriptor.
+// The writer remains, because SQLite ignores the error of an unlock, and PublishEarlierWrites must still fail.
+func (w *writeOwners) takeUnlockFailure(h *Handle, held meta.AdvisoryLocks, opener uint32) (isDue bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for owner, writer := range w.writers[h] {
+		isHolder := slices.ContainsFunc(held, func(l meta.AdvisoryLock) bool {
+			return l.Owner == owner || (!l.IsProcessOwned && writer.processID != 0 && (writer.processID == l.PID || writer.processID == opener))
+		})
+		if isHolder && !writer.hasFailedUnlock {
+			writer.hasFailedUnlock, isDue = true, true
+			w.writers[h][owner] = writer
+		}
+	}
+	return isDue
+}

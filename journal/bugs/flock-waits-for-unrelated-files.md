@@ -1,0 +1,7 @@
+# A flock unlock waits for a dead reader of an unrelated file (open)
+
+- **Found by:** an independent test of unlocks. It came with 0697f86.
+- **How it showed:** a process that wrote nothing released a private `flock` in 7.2 s instead of 6 ms, because a paused node had another process's log open.
+- **Cause:** no request shows which processes share a `flock` or OFD lock, so its end publishes all of the node's files and waits for their readers.
+- **Not fixed:** no fix was tried. Publishing only the locker's files would let the next holder miss the writes of a child that has inherited the lock, which is worse.
+- **Test:** `TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile`, an expected failure.

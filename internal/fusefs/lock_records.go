@@ -114,6 +114,8 @@ type formerLocks struct {
 	// records has the paths for each file. It is nil until they are read.
 	records map[fileID][]string
 	holders []openDescriptor
+	// otherNodes is the result of listOtherNodes before records was read. Those nodes can add records until they exit.
+	otherNodes []int64
 }
 
 // listFormerHolders returns the processes that have a locked file of an earlier mount open.
@@ -123,7 +125,12 @@ func (s *Server) listFormerHolders(f *formerLocks) (processes []uint32, err erro
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.records == nil {
+	otherNodes, err := s.presence.listOtherNodes()
+	if err != nil {
+		return nil, err
+	}
+	if f.records == nil || !slices.Equal(otherNodes, f.otherNodes) {
+		f.otherNodes, f.holders = otherNodes, nil
 		if f.records, err = s.readLockRecords(); err != nil {
 			return nil, err
 		}
@@ -175,5 +182,5 @@ func (f *formerLocks) findHolders() {
 			}
 		}
 	}
-	f.isEmpty.Store(len(f.records) == 0)
+	f.isEmpty.Store(len(f.records) == 0 && len(f.otherNodes) == 0)
 }

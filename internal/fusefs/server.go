@@ -54,6 +54,7 @@ type Server struct {
 	closes           pendingCloses
 	writeback        pendingWriteback
 	connectionHold   connectionHold
+	presence         nodePresence
 	callerMappings   callerMappings
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
@@ -83,6 +84,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err := s.Attach(s.device, &s.directories, resolvedMountPoint); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
+	s.presence = announcePresence(resolvedMountPoint, s.device.Number)
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }

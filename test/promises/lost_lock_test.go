@@ -121,7 +121,7 @@ func TestHolderOfALockOfAKilledNodeChangesNothing(t *testing.T) {
 // checkFormerHolderIsRefused returns a violation if output, that of a former lock holder's change, is not EIO.
 func checkFormerHolderIsRefused(t *testing.T, output string) error {
 	if output == "" {
-		return errors.New("the holder of a lock of the killed node has changed the volume")
+		return errors.New("the holder of a lost lock has changed the volume")
 	}
 	require.Contains(t, output, "Input/output error")
 	return nil
@@ -141,8 +141,9 @@ func TestHolderOfAMappedLockOfAKilledNodeChangesNothing(t *testing.T) {
 	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir("$ARGV[0]/new") or die $!`)))
 }
 
-func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
-	t.Parallel()
+// changeAfterLossOfOverlappingNode locks a file through a lazily unmounted node, and kills that node if isKilled, or pauses it. Once
+// another node has the lock, it returns the output of the former holder's change through a new mount at the same path.
+func changeAfterLossOfOverlappingNode(t *testing.T, isKilled bool) string {
 	testfs.SkipUnlessRoot(t)
 	testfs.SkipWithoutPrograms(t, "flock")
 	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
@@ -156,9 +157,26 @@ func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
 	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
 	startNode()
 	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
-	previous.Kill()
+	if isKilled {
+		previous.Kill()
+	} else {
+		previous.Pause()
+	}
 	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir "$1/late"`)))
+	if !isKilled {
+		previous.Resume() // The exit of mkdir flushes descriptor 9.
+	}
+	return holder.Execute(`mkdir "$1/late"`)
+}
+
+func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, changeAfterLossOfOverlappingNode(t, true), "Input/output error")
+}
+
+func TestHolderOfALockOfAFencedOverlappingNodeChangesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, changeAfterLossOfOverlappingNode(t, false)))
 }
 
 // No request tells the node of a store to a page that another process has made writable.

@@ -1,7 +1,9 @@
 package vfs
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,21 +19,33 @@ const anyOwner = 0
 // writeOwners has the WriteOptions.Owner of each open handle that has been written through in one session.
 type writeOwners struct {
 	mutex    sync.Mutex
-	byHandle map[*Handle]uint64
+	byHandle map[*Handle]ownedHandle
+	// handleCount is the number of handles that have been added.
+	handleCount uint64
 	// writers decides whose call fails after a loss, whereas byHandle selects the handles to publish.
 	writers map[*Handle]map[uint64]handleWriter
+}
+
+type ownedHandle struct {
+	handle       *Handle
+	owner, index uint64
 }
 
 func (w *writeOwners) add(h *Handle, owner uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.setWriter(h, owner, w.writers[h][owner])
-	if previous, exists := w.byHandle[h]; exists && previous != owner {
-		owner = anyOwner
-	} else if w.byHandle == nil {
-		w.byHandle = map[*Handle]uint64{}
+	if w.byHandle == nil {
+		w.byHandle = map[*Handle]ownedHandle{}
 	}
-	w.byHandle[h] = owner
+	owned, exists := w.byHandle[h]
+	if !exists {
+		owned = ownedHandle{handle: h, owner: owner, index: w.handleCount}
+		w.handleCount++
+	} else if owned.owner != owner {
+		owned.owner = anyOwner
+	}
+	w.byHandle[h] = owned
 }
 
 func (w *writeOwners) remove(h *Handle) {
@@ -41,15 +55,18 @@ func (w *writeOwners) remove(h *Handle) {
 	delete(w.writers, h)
 }
 
-func (w *writeOwners) listHandles(owners map[uint64]bool) (handles []*Handle) {
+// listHandles returns the handles in the order of their first writes, because that of byHandle depends on addresses,
+// with which a simulation would not replay.
+func (w *writeOwners) listHandles() []ownedHandle {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for h, owner := range w.byHandle {
-		if owner == anyOwner || owners[owner] {
-			handles = append(handles, h)
-		}
-	}
+	handles := slices.Collect(maps.Values(w.byHandle))
+	w.mutex.Unlock()
+	slices.SortFunc(handles, func(a, b ownedHandle) int { return cmp.Compare(a.index, b.index) })
 	return handles
+}
+
+func (o ownedHandle) mayBelongTo(owners map[uint64]bool) bool {
+	return o.owner == anyOwner || owners[o.owner]
 }
 
 func (o *openState) getRangeLockOwners() map[uint64]bool {
@@ -71,8 +88,9 @@ func (h *Handle) PublishEarlierWrites() error {
 	if len(owners) == 0 {
 		return nil
 	}
-	for _, other := range s.writeOwners.listHandles(owners) {
-		if other.inode == h.inode {
+	for _, owned := range s.writeOwners.listHandles() {
+		other := owned.handle
+		if other.inode == h.inode || !owned.mayBelongTo(owners) {
 			continue
 		}
 		_ = s.syncBuffer(s.Lifetime, other.inode, keepLock) // A failure fails the handle, or has ended the session.

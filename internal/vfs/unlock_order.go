@@ -31,8 +31,9 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 	}
 	var publications errgroup.Group
 	publications.SetLimit(unlockPublicationConcurrency)
-	for other, owner := range s.writeOwners.listUnsettledHandles() {
-		if other.inode == h.inode || (owner != anyOwner && !owners[owner] && !isSharable) {
+	for _, owned := range s.writeOwners.listHandles() {
+		other := owned.handle
+		if other.inode == h.inode || (!isSharable && !owned.mayBelongTo(owners)) || !other.isUnsettled() {
 			continue
 		}
 		publications.Go(func() error {
@@ -46,17 +47,9 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 	return publications.Wait()
 }
 
-// listUnsettledHandles returns the owner of each handle whose writes may be unpublished, unknown to a kernel, or lost.
-func (w *writeOwners) listUnsettledHandles() map[*Handle]uint64 {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	unsettled := map[*Handle]uint64{}
-	for h, owner := range w.byHandle {
-		if h.inode.hasUnpublishedWrites() || h.inode.kernel.notifier.isDue() || h.getFailure() != nil {
-			unsettled[h] = owner
-		}
-	}
-	return unsettled
+// isUnsettled reports whether the writes of h may be unpublished, unknown to a kernel, or lost.
+func (h *Handle) isUnsettled() bool {
+	return h.inode.hasUnpublishedWrites() || h.inode.kernel.notifier.isDue() || h.getFailure() != nil
 }
 
 // publishForUnlock returns once all nodes have the writes of h, or the mark of their loss. It keeps the lock and the appender

@@ -247,7 +247,8 @@ func TestRestoreMarksAnOutputOfAHiddenCallersChild(t *testing.T) {
 		require.NoError(t, exec.Command("sh", "-ec", `echo complete | tee "$0.tmp"; mv "$0.tmp" "$0"`, mount+"renamed").Run())
 		// The subshell sends the first FLUSH, because open returns descriptor 3.
 		runUntilPause(t, `exec 3> "$0"; (printf half >&3); pause`, mount+"output")
-		cluster.Run("snapshot", "create", "busy").RequireSuccess(t)
+		// With --dir, the cluster would count as down, because its process ids are those of the namespace.
+		harness.Run(t, "snapshot", "create", "busy", "--endpoints", cluster.GetState().Endpoints[0]).RequireSuccess(t)
 		hasSnapshot = true
 	})
 	if !hasSnapshot {

@@ -16,6 +16,12 @@ import (
 // hiddenClusterScript runs a cluster until the end of its input.
 const hiddenClusterScript = `"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
 
+// mountProcScript mounts the /proc of the PID namespace. It keeps the host's ip_local_port_range, whose locks reserve
+// the ports of all tests, because each mount of /proc has inodes of its own.
+const mountProcScript = `ports=/proc/sys/net/ipv4/ip_local_port_range
+{ mount -t proc -o nosuid,nodev,noexec proc /proc && mount --no-canonicalize --bind /proc/self/fd/9 $ports; } 9< $ports || exit
+`
+
 // RunWithVisibleAndHiddenCallers adds the same cases to two suites of two mounts. The nodes of the second run in
 // a PID namespace of their own, so they cannot find the test's threads in /proc.
 func RunWithVisibleAndHiddenCallers(t *testing.T, addCases func(suite *Suite)) {
@@ -34,9 +40,9 @@ func startHiddenSuite(t *testing.T) *Suite {
 // once the script has printed a line. The script must exit at the end of its input.
 func StartInNamespaces(t *testing.T, script string, arguments ...string) (pid int) {
 	// The new namespace's copies of other tests' mounts would keep their FUSE connections open.
-	const prologue = "umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null\n"
-	unshareFlags := []string{"--pid", "--fork", "--mount-proc"}
-	if output, err := exec.Command("unshare", append(unshareFlags, "true")...).CombinedOutput(); err != nil {
+	const prologue = mountProcScript + "umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null\n"
+	unshareFlags := []string{"--pid", "--fork", "--mount"}
+	if output, err := exec.Command("unshare", append(unshareFlags, "--mount-proc", "true")...).CombinedOutput(); err != nil {
 		t.Skipf("cannot create a PID namespace: %v: %s", err, output)
 	}
 	command := exec.Command("unshare", slices.Concat(unshareFlags, []string{"--propagation", "slave", "sh", "-c", prologue + script}, arguments)...)

@@ -138,7 +138,7 @@ func (a *Allocator) loadFreeRuns(area *ownedArea) error {
 }
 
 // findCandidates returns unowned areas in random order: the first mostly empty ones, which keeps a
-// sparse disk file small, or else the emptiest. It returns errNoCandidate if they have fewer than minBlocks free.
+// sparse disk file small, or else the emptiest. It returns errNoCandidate if all unowned areas have fewer than minBlocks free.
 func (a *Allocator) findCandidates(ctx context.Context, minBlocks uint64) ([]candidate, error) {
 	snapshot, err := a.incarnation.Client.Read(ctx,
 		kv.Get(meta.ClassVolume.Key()), kv.Query{Span: kv.Prefix(meta.ClassAreaOwner.Key()), KeysOnly: true})
@@ -158,7 +158,7 @@ func (a *Allocator) findCandidates(ctx context.Context, minBlocks uint64) ([]can
 	var pages []meta.UsagePage
 	var goodCount int
 	var area, totalBlocks uint64
-	for ; area < volume.AreaCount && goodCount < candidateCount; area++ {
+	for ; area < volume.AreaCount && (goodCount < candidateCount || totalBlocks < minBlocks); area++ {
 		pageIndex := area / meta.AreasPerUsagePage
 		if area%(meta.AreasPerUsagePage*usagePagesPerRead) == 0 {
 			if pages, err = a.readUsagePages(ctx, pageIndex); err != nil {

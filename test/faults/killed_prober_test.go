@@ -1,0 +1,57 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// waitUntilOrTimeout returns false if condition does not hold within timeout.
+func waitUntilOrTimeout(timeout time.Duration, condition func() bool) bool {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestKilledNodeExitsWhileAnAppenderWaitsForAnotherMount(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster, source := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	node := cluster.GetNode(0)
+	testfs.WriteFile(t, source.GetMount(0, "buffer"), make([]byte, 2<<20))
+	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
+	peer := testfs.OpenInProcess(t, cluster.GetMount(1, "log"), unix.O_WRONLY|unix.O_SYNC)
+	// The appender stops before its call. The second half of its buffer is a mapping of the other volume.
+	appender := harness.StartProgram(t, nil, "perl", "-e", fmt.Sprintf(`open(B, "<", shift) and open(L, ">>", shift) or die;
+		$address = syscall(%[1]d, 0, 4 << 20, 3, %[2]d, -1, 0); syscall(%[1]d, $address + (2 << 20), 2 << 20, 1, %[3]d, fileno(B), 0) != -1 or die;
+		kill("STOP", $$); syscall(%[4]d, fileno(L), $address, 4 << 20)`,
+		unix.SYS_MMAP, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, unix.MAP_PRIVATE|unix.MAP_FIXED, unix.SYS_WRITE), source.GetMount(0, "buffer"), cluster.GetMount(0, "log"))
+	harness.WaitUntil(t, "the appender stops", func() bool { return strings.Contains(readThreadFiles(appender.PID, "status"), "(stopped)") })
+	source.GetNode(0).Pause()
+	defer node.Kill()
+	defer source.GetNode(0).Resume()
+	appender.Resume()
+	waitUntilOrTimeout(5*time.Second, func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "fault") })
+	peer.Start(testfs.Call{Operation: testfs.Write, Data: []byte("peer")})
+	waitUntilOrTimeout(5*time.Second, func() bool { return strings.Contains(readThreadFiles(node.PID, "stack"), "setxattr") })
+
+	require.NoError(t, node.Signal(unix.SIGKILL))
+	var violation error
+	if !waitUntilOrTimeout(3*time.Second, func() bool { return !strings.Contains(readThreadFiles(node.PID, "stack"), "setxattr") }) {
+		violation = errors.New("the killed node cannot exit, because its probe waits for the kernel's inode lock")
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}

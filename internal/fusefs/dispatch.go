@@ -78,6 +78,9 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 		admission, err := o.admitChange(interruption(cancel), e.request.GetHeader())
 		defer admission.End()
 		if err != nil {
+			if e.request.GetHeader().Opcode == transport.OpWrite {
+				o.reportUnadmittedWrite(getArguments[fuse.WriteIn](e), err)
+			}
 			return toStatus(err)
 		}
 	}

@@ -28,11 +28,24 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
 	err := o.writeForCaller(ctx, handle, in, data)
-	if handle.history.hasFailedWrite.Store(err != nil); err != nil {
-		handle.ClearPrivilegeChecks()
-		handle.EndSplitWrite(in.Offset)
-	}
+	handle.noteWriteResult(in.Offset, err)
 	return uint32(len(data)), toStatus(err)
+}
+
+// reportUnadmittedWrite replaces Write for a request whose admission has failed with err.
+func (o *operations) reportUnadmittedWrite(in *fuse.WriteIn, err error) {
+	handle := o.files.get(in.Fh)
+	if in.Flags&syscall.O_DSYNC == 0 {
+		handle.ReportUnadmittedWrite(in.Offset, err)
+	}
+	handle.noteWriteResult(in.Offset, err)
+}
+
+func (f *openFile) noteWriteResult(offset uint64, err error) {
+	if f.history.hasFailedWrite.Store(err != nil); err != nil {
+		f.ClearPrivilegeChecks()
+		f.EndSplitWrite(offset)
+	}
 }
 
 // writeForCaller reads the caller's system call when the request leaves its position or extent in doubt. A

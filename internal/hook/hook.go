@@ -26,6 +26,7 @@ const (
 	BeforeEarlyReadReply Name = "before-early-read-reply"
 	BeforeRecall         Name = "before-recall"
 	BeforeHandleClose    Name = "before-handle-close"
+	BeforeRejoin         Name = "before-rejoin"
 	BeforeFence          Name = "before-fence"
 	AfterFence           Name = "after-fence"
 	BeforeFenceRecord    Name = "before-fence-record"

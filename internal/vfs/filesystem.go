@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -194,6 +195,7 @@ func (fs *FileSystem) rejoinUntilStopped() {
 		case <-fs.lifetime.Done():
 			return
 		}
+		hook.Pause(hook.BeforeRejoin)
 		if wait.Sleep(fs.lifetime, failurePeriod) != nil || lost.reportLostLocks(fs.lifetime) != nil {
 			return
 		}

@@ -101,6 +101,14 @@ func (s *session) reportRefusedWrite(h *Handle) {
 	h.fail(kv.ErrFenced)
 }
 
+// ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err. If a fence
+// is the cause, it has the effect of a Write that the fence has failed.
+func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
+	if errors.Is(err, kv.ErrFenced) && h.getFailure() == nil && !h.completesSQLiteCommit(offset) {
+		h.fs.session.Load().reportRefusedWrite(h)
+	}
+}
+
 // hasFailingSync reports whether the Sync of a writer has reported the loss of the current buffer, or is about to.
 func (o *openState) hasFailingSync() bool {
 	o.mutex.Lock()

@@ -67,6 +67,35 @@ func TestDeathMarksOnlyAFileWithBufferedWrites(t *testing.T) {
 	}
 }
 
+func TestDeathMarksOnlyAFileWhoseLastWriteIsUnsynced(t *testing.T) {
+	t.Parallel()
+	type step func(f *fencedWriter)
+	write := func(f *fencedWriter) { writeByte(f.t, f.handle, false) }
+	syncReader := func(f *fencedWriter) {
+		require.NoError(f.t, openFile(f.t, f.writer, f.inode, vfs.OpenOptions{}).Sync(f.t.Context()))
+	}
+	flushReader := func(f *fencedWriter) {
+		require.NoError(f.t, openFile(f.t, f.writer, f.inode, vfs.OpenOptions{}).Flush(f.t.Context(), 0))
+	}
+	for name, testCase := range map[string]struct {
+		steps    []step
+		expected error
+	}{
+		"reader's sync of a published write": {[]step{syncReader}, nil},
+		"reader's sync of a buffered write":  {[]step{write, syncReader}, nil},
+		"write after a reader's sync":        {[]step{syncReader, write}, vfs.ErrIncompleteFile},
+		"reader's close":                     {[]step{flushReader}, vfs.ErrIncompleteFile},
+	} {
+		runWithFencedWriter(t, name, func(f *fencedWriter) {
+			for _, runStep := range testCase.steps {
+				runStep(f)
+			}
+			f.partition()
+			require.ErrorIs(f.t, renameLog(f.t, f.renamer), testCase.expected)
+		})
+	}
+}
+
 // The node dies before the kernel's RELEASE, which Handle.Close serves.
 func TestDeathMarksNoFileThatWasClosedOrSyncedWithoutAWrite(t *testing.T) {
 	t.Parallel()

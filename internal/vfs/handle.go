@@ -139,10 +139,8 @@ func (h *Handle) Sync(ctx context.Context) error {
 		return h.syncChanges(ctx)
 	} else if err := h.publishWrites(ctx); err != nil {
 		return err
-	} else if h.options.IsWritable { // It may have created the file.
-		if err := h.fs.session.Load().markWriterClean(ctx, h.inode); err != nil {
-			return err
-		}
+	} else if err := h.fs.session.Load().markWriterClean(ctx, h.inode); err != nil { // A Sync covers the changes of every handle.
+		return err
 	}
 	return h.checkOtherWriters(ctx)
 }

@@ -22,8 +22,8 @@ import (
 // releases the lock carries the mark, and a lock that was never released counts as one, unless its record has
 // WriterIsClean. For shared appends, the appender key has the role of the lock.
 //
-// Programs drop the errors of write calls, as exit(3) does for stdio's last buffer. So a writer is clean only while the program
-// itself has synced every write that it has issued. A publication in the background does not count, and neither does a refusal.
+// Programs drop the errors of write calls, as exit(3) does for stdio's last buffer. So a writer is clean only while a program
+// has synced every write that was issued. A publication in the background does not count, and neither does a refusal.
 
 // ErrIncompleteFile fails a rename, link or Sync of a file that is marked with meta.LostWrites.
 var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 'leasefs lost-writes --help')")

@@ -77,10 +77,21 @@ func TestDeathMarksOnlyAFileWhoseLastWriteIsUnsynced(t *testing.T) {
 	flushReader := func(f *fencedWriter) {
 		require.NoError(f.t, openFile(f.t, f.writer, f.inode, vfs.OpenOptions{}).Flush(f.t.Context(), 0))
 	}
+	writeAndChangeMode := func(f *fencedWriter) {
+		const pid = 1
+		f.handle.Close()
+		f.handle = openFile(f.t, f.writer, f.inode, vfs.OpenOptions{IsWritable: true, PID: pid})
+		write(f)
+		_, err := f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{Caller: vfs.Caller{PID: pid}, Mode: new(uint32)})
+		require.NoError(f.t, err)
+	}
+	flushWriter := func(f *fencedWriter) { require.NoError(f.t, f.handle.Flush(f.t.Context(), 0)) }
 	for name, testCase := range map[string]struct {
 		steps    []step
 		expected error
 	}{
+		"writer's chmod":                     {[]step{writeAndChangeMode}, vfs.ErrIncompleteFile},
+		"close after the writer's chmod":     {[]step{writeAndChangeMode, flushWriter}, nil},
 		"reader's sync of a published write": {[]step{syncReader}, nil},
 		"reader's sync of a buffered write":  {[]step{write, syncReader}, nil},
 		"write after a reader's sync":        {[]step{syncReader, write}, vfs.ErrIncompleteFile},

@@ -158,7 +158,8 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 		return true, nil
 	}
 	// A failure is reported to the writers, and the change is then made without their data.
-	return s.publishBuffer(n, n.dropLockIf(n.open.countWriters() == 1)) == nil, nil
+	// The lock stays, because it marks the unsynced file after a crash.
+	return s.publishBuffer(n, keepLock) == nil, nil
 }
 
 func (c AttributeChange) setsPermissions() bool { return c.Mode != nil || c.UID != nil || c.GID != nil }

@@ -124,6 +124,12 @@ func (v *Volume) addPendingWork() {
 	reused, late := v.GetInode("/small").FirstExtentBlock[0].Runs, v.takeChunks("/late-free")[0].Runs
 	state, err := meta.DecodeMergeState(v.Get(meta.ClassMergeState.Key()))
 	require.NoError(v.t, err)
+	// An area keeps its owner until its allocations are merged. A member could otherwise claim it between the merges of the two logs.
+	volume, err := meta.DecodeVolume(v.Get(meta.ClassVolume.Key()))
+	require.NoError(v.t, err)
+	for _, run := range append(reused, late...) {
+		v.Put(meta.ClassAreaOwner.Key(volume.GetArea(run.Block)), meta.AreaOwner{Incarnation: revoked}.Encode())
+	}
 	state.FreeBound = v.Put(meta.ClassFreeLog.Key(revoked, 102), meta.EncodeRuns(append(v.takeChunks("/early-free")[0].Runs, reused...)))
 	v.Apply(func(operation *kv.Operation) {
 		operation.Put(meta.ClassMergeState.Key(), state.Encode())

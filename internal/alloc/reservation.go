@@ -3,6 +3,7 @@ package alloc
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -86,11 +87,18 @@ func (r *Reservation) CountMissingBlocks(blockCount uint64) uint64 {
 	return blockCount - min(blockCount, r.blockCount)
 }
 
-// Merge moves the blocks of source to r. Both must have the same allocator.
-func (r *Reservation) Merge(source *Reservation) {
+// Merge is TakeBlocks for all blocks of source.
+func (r *Reservation) Merge(source *Reservation) { r.TakeBlocks(source, math.MaxUint64) }
+
+// TakeBlocks moves up to blockCount blocks of source to r. It moves none if source is nil or has another allocator.
+func (r *Reservation) TakeBlocks(source *Reservation, blockCount uint64) {
+	if source == nil || source.allocator != r.allocator {
+		return
+	}
 	r.allocator.mutex.Lock()
 	defer r.allocator.mutex.Unlock()
-	r.blockCount, source.blockCount = r.blockCount+source.blockCount, 0
+	blockCount = min(blockCount, source.blockCount)
+	r.blockCount, source.blockCount = r.blockCount+blockCount, source.blockCount-blockCount
 }
 
 // Release empties the reservation.

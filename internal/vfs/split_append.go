@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -61,16 +62,29 @@ type splitAppend struct {
 	hasShortTimeout bool
 	// isProbablyComplete is set by noteProbableInodeLockHolder.
 	isProbablyComplete bool
+	// reservation has the blocks for the remaining bytes of an append of known length, and is otherwise nil. It is released
+	// at the end of the call, or splitAppendTimeout after the last piece, because a call can end without a request.
+	reservation *alloc.Reservation
+}
+
+// endSplitWrite forgets pending, if that is still the inode's incomplete write.
+func (n *inode) endSplitWrite(pending *splitAppend) {
+	if n.open.splitAppend.CompareAndSwap(pending, nil) && pending.reservation != nil {
+		pending.reservation.Release()
+	}
 }
 
 // continueOrEndAppend returns the append that a write continues, or nil. Any other write proves that the append has ended.
 func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *splitAppend {
 	if options.Call == (AppendCall{}) {
 		return nil
-	} else if previous := n.open.splitAppend.Load(); previous == nil || (previous.callID == options.Call.ID && previous.nextOffset == offset) {
+	}
+	previous := n.open.splitAppend.Load()
+	if previous == nil || (previous.callID == options.Call.ID && previous.nextOffset == offset) {
 		return previous
 	}
-	n.open.splitAppend.Store(nil)
+	n.endSplitWrite(previous)
+	n.open.splitAppend.Store(nil) // A concurrent update may have replaced previous with a copy.
 	return nil
 }
 
@@ -82,7 +96,7 @@ func (h *Handle) FindSplitWrite(offset uint64, readCallID func() uint64) (_ Writ
 	if pending == nil {
 		return WriteOptions{}, false
 	} else if pending.nextOffset != offset || (!pending.mayBeComplete && pending.callID != readCallID()) {
-		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+		h.inode.endSplitWrite(pending)
 		return WriteOptions{}, false
 	}
 	call := AppendCall{ID: pending.callID, Length: pending.remainingBytes}
@@ -92,7 +106,7 @@ func (h *Handle) FindSplitWrite(offset uint64, readCallID func() uint64) (_ Writ
 // EndSplitWrite follows a write at offset that has failed, and so has ended its call.
 func (h *Handle) EndSplitWrite(offset uint64) {
 	if pending := h.inode.open.splitAppend.Load(); pending != nil && pending.nextOffset == offset {
-		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+		h.inode.endSplitWrite(pending)
 	}
 }
 
@@ -105,7 +119,7 @@ func (n *inode) continuesAdmittedAppend(offset uint64, call AppendCall) bool {
 
 func (h *Handle) endOwnAppend() {
 	if pending := h.inode.open.splitAppend.Load(); pending != nil && pending.handle == h {
-		h.inode.open.splitAppend.CompareAndSwap(pending, nil)
+		h.inode.endSplitWrite(pending)
 	}
 }
 
@@ -137,6 +151,8 @@ func (h *Handle) GetLockedSize(ctx context.Context) (size uint64, isLocked bool)
 // appendPiece writes data under the exclusive lock. previous is nil for the first piece of a call.
 func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitAppend, offset uint64, data []byte, options WriteOptions) error {
 	n := h.inode
+	options.callReservation = new(s.allocator.NewReservation())
+	defer options.callReservation.Release()
 	if released := n.released.Load(); released != nil && previous == nil {
 		// Otherwise one call after another could keep the lock from a node that waits for it.
 		select {
@@ -148,6 +164,9 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	err := s.waitForAppends(ctx, n)
 	if err == nil {
 		err = s.lockForChange(ctx, n, false, describeWrite(offset, data, options.IsAppend))
+	}
+	if previous != nil {
+		options.callReservation.Merge(previous.reservation)
 	}
 	if err != nil {
 		n.open.splitAppend.Store(nil)
@@ -175,10 +194,18 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 			mayBeComplete:   remainingBytes == UnboundedLength,
 			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && !options.Call.IsFullPiece,
 		}
+		if options.IsAppend && !next.mayBeComplete {
+			if next.reservation = new(s.allocator.NewReservation()); previous == nil {
+				options.laterBlockCount = countLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
+			}
+		}
 	}
 	n.open.splitAppend.Store(next) // After an early reply, the next piece looks for this before it takes the mutex.
 	if err = s.bufferRequest(ctx, h, offset, data, options); err != nil {
 		n.open.splitAppend.CompareAndSwap(next, nil)
+	} else if next != nil && next.reservation != nil {
+		next.reservation.Merge(options.callReservation)
+		time.AfterFunc(splitAppendTimeout, next.reservation.Release)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -48,6 +49,11 @@ type WriteOptions struct {
 
 	// reservesSpace is false for data that the node has already accepted, such as mapped pages.
 	reservesSpace bool
+	// callReservation, if not nil, supplies the blocks of the write, and must then still have laterBlockCount.
+	callReservation *alloc.Reservation
+	laterBlockCount uint64
+	// isLaterPiece means that a failure leaves a part of the call in the file.
+	isLaterPiece bool
 }
 
 // Write buffers all of data, atomically with respect to other writers.
@@ -80,8 +86,11 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil && (!isLimitError(err) || !h.inode.continuesAdmittedAppend(offset, options.Call)) {
 		return err
 	}
-	if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
-		return err
+	previous := h.inode.continueOrEndAppend(offset, &options)
+	if options.isLaterPiece = previous != nil; !options.isLaterPiece { // The blocks of a later piece can be reserved already.
+		if err := s.waitForSpace(ctx, h, len(data), options); err != nil {
+			return err
+		}
 	}
 	end, isAcknowledged := offset+uint64(len(data)), false
 	runningEnd := &h.inode.kernel.size.runningWriteEnd
@@ -96,7 +105,6 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 			acknowledge()
 		}
 	}
-	previous := h.inode.continueOrEndAppend(offset, &options)
 	if previous != nil || options.Call.Length > uint64(len(data)) {
 		err = s.appendPiece(ctx, h, previous, offset, data, options)
 	} else {
@@ -162,10 +170,11 @@ func (n *inode) isOffsetAmbiguous(offset uint64) bool {
 // bufferRequest is bufferWrite for the offset that the kernel has sent.
 func (s *session) bufferRequest(ctx context.Context, h *Handle, offset uint64, data []byte, options WriteOptions) error {
 	n := h.inode
+	isSynchronousCall := options.IsSynchronous && !options.isLaterPiece
 	if options.reservesSpace = true; options.IsAppend {
-		return s.reportIfFull(h, options.IsSynchronous, s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options))
+		return s.reportIfFull(h, isSynchronousCall, s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options))
 	}
-	err := s.reportIfFull(h, options.IsSynchronous, s.bufferWrite(ctx, n, offset, data, options))
+	err := s.reportIfFull(h, isSynchronousCall, s.bufferWrite(ctx, n, offset, data, options))
 	if b := n.buffer; b != nil && err == nil {
 		b.MinKernelSize = max(b.MinKernelSize, offset+uint64(len(data)))
 	}
@@ -193,7 +202,7 @@ func (s *session) bufferWrite(ctx context.Context, n *inode, offset uint64, data
 		return syscall.EFBIG
 	}
 	if options.reservesSpace {
-		if err := s.reserveWrite(ctx, n, offset, len(data)); err != nil {
+		if err := s.reserveWrite(ctx, n, offset, len(data), options); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -32,16 +33,24 @@ func (s *session) reportIfFull(h *Handle, isSynchronous bool, err error) error {
 
 // reserveWrite requires the inode's mutex and the exclusive lock. Before it waits for reclamation, it publishes
 // the buffer, which frees the blocks that the earlier writes have replaced.
-func (s *session) reserveWrite(ctx context.Context, n *inode, offset uint64, length int) error {
+func (s *session) reserveWrite(ctx context.Context, n *inode, offset uint64, length int, options WriteOptions) error {
 	for start := s.Now(); ; {
 		b := s.getBuffer(n)
 		blockCount, err := b.CountUnreservedBlocks(ctx, offset, length)
 		if err != nil {
 			return err
-		} else if isExtended, err := b.Reservation.ExtendFromFreeAreas(ctx, blockCount); isExtended || err != nil {
+		}
+		missingCount := options.callReservation.CountMissingBlocks(blockCount + options.laterBlockCount)
+		target := cmp.Or(options.callReservation, &b.Reservation)
+		isExtended, err := target.ExtendFromFreeAreas(ctx, missingCount)
+		if err == nil && !isExtended && !b.HasWrites {
+			isExtended, err = true, target.Extend(ctx, missingCount, start)
+		}
+		if err != nil {
 			return err
-		} else if !b.HasWrites {
-			return b.Reservation.Extend(ctx, blockCount, start)
+		} else if isExtended {
+			b.Reservation.TakeBlocks(options.callReservation, blockCount)
+			return nil
 		}
 		if err := s.waitForPublicationSpace(ctx, b.CountUnallocatedBlocks()); err != nil {
 			return err
@@ -50,6 +59,14 @@ func (s *session) reserveWrite(ctx context.Context, n *inode, offset uint64, len
 		}
 		start = s.Now()
 	}
+}
+
+// countLaterBlocks returns the blocks that the first piece of an append reserves for the remainingBytes of its later pieces. Each of those
+// can copy the file's last chunk. Beyond maxReservedCopies, they wait for the reclamation of the earlier copies.
+func countLaterBlocks(remainingBytes uint64) uint64 {
+	const maxCallBytes, pieceBytes, maxReservedCopies = math.MaxInt32, 1 << 20, 16 // Linux transfers no more in one call.
+	remainingBytes = min(remainingBytes, maxCallBytes)
+	return meta.CountBlocks(int(remainingBytes)) + min(remainingBytes/pieceBytes+1, maxReservedCopies)*meta.BlocksPerChunk
 }
 
 // startPublishingBuffers ends the reservations of all files. A failure is reported to the file's writers.

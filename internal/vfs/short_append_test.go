@@ -91,15 +91,15 @@ func TestAbandonedAppendReleasesItsBlocks(t *testing.T) {
 }
 
 // writeUntilPieceFails appends the synchronous pieces of one call of unknown length to "log" until the volume is full.
-func writeUntilPieceFails(t *testing.T, fs *vfs.FileSystem) {
-	handle, _ := createFile(t, fs, "log")
+func writeUntilPieceFails(t *testing.T, fs *vfs.FileSystem) (number uint64) {
+	handle, number := createFile(t, fs, "log")
 	defer handle.Close()
 	options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength, IsFullPiece: true}}
 	for offset := uint64(0); ; offset += meta.ChunkSize {
 		if err := handle.Write(t.Context(), offset, make([]byte, meta.ChunkSize), options); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
 			require.ErrorIs(t, handle.Flush(t.Context(), 0), syscall.ENOSPC)
-			return
+			return number
 		}
 	}
 }

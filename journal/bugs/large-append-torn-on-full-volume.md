@@ -8,4 +8,4 @@
   Each piece passes the rest to the next one. The reservation ends with the call, or 20 s after its last piece. `ENOSPC` of a later piece always marks the file.
 - **Cost.** The append also reserves 64 KiB for each MiB, up to 1 MiB, for copies of the file's last chunk. So it can fail with that much still free. An abandoned call can hold its blocks for 20 s.
 - **Still open.** An append of unknown length, by io_uring or a hidden caller, can still be cut. So can one that stalls for 20 s, or that needs over 16 copies while other writers take the reclaimed blocks. The file is then marked.
-- **Tests.** `TestAppendOfKnownLengthIsStoredWholeOrRefused`, `TestSynchronousAppendThatIsCutMarksTheFile` and `TestAbandonedAppendReleasesItsBlocks`.
+- **Tests.** `TestAppendOfKnownLengthIsStoredWholeOrRefused`, `TestSynchronousAppendThatIsCutMarksTheFile` and `TestAbandonedAppendReleasesItsBlocks`. Expected to fail: `TestAppendOfUnknownLengthIsNotCutByAFullVolume`.

@@ -1,0 +1,95 @@
+package vfs_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/simulation/memdisk"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+func TestAppendOfUnknownLengthIsNotCutByAFullVolume(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		var violation error
+		if size := readRecord(t, v, writeUntilPieceFails(t, startNode(t, v, nil))).Size; size > 0 {
+			violation = fmt.Errorf("the file has %d bytes of the failed append", size)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestAcceptedWriteIsKeptWhenTheStoreIsFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 8), t.Context()
+		handle, _ := createFile(t, startNode(t, v, nil), "output")
+		require.NoError(t, handle.Write(ctx, 0, []byte("result"), vfs.WriteOptions{}))
+		v.Store.SetFull(true)
+		time.AfterFunc(time.Second, func() { v.Store.SetFull(false) })
+		err := handle.Flush(ctx, 0)
+		time.Sleep(2 * time.Second)
+		if err != nil {
+			require.ErrorIs(t, err, kv.ErrStoreFull)
+		}
+		knownbug.ExpectFailure(t, err)
+	})
+}
+
+func TestSharedAppendIsKeptWhenItsGateClosesOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 8), t.Context()
+		var latency atomic.Int64
+		config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Latency: time.Duration(latency.Load())} })
+		appender, err := vfs.Start(ctx, vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, appender.Close(ctx)) }()
+		creator := startNode(t, v, nil)
+		filler, _ := createFile(t, creator, fillerName)
+		require.NoError(t, filler.Write(ctx, 0, make([]byte, 4*areaBytes), synchronousWrite))
+		time.Sleep(10 * time.Second) // The creator releases its areas.
+		handle, number := bufferSharedAppend(t, v, creator, appender)
+		require.NoError(t, handle.Write(ctx, 0, make([]byte, 2*areaBytes), vfs.WriteOptions{IsAppend: true}))
+		latency.Store(int64(time.Second))
+		result := make(chan error, 1)
+		go func() { result <- handle.Flush(ctx, 0) }()
+		synctest.Wait()
+		_, err = creator.SetAttributes(ctx, number, vfs.AttributeChange{ModifyTime: new(int64(1))})
+		require.NoError(t, err)
+		if err = <-result; err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+		knownbug.ExpectIntermittentFailure(t, err)
+	})
+}
+
+func TestWriteThatTheReserveRefusesMarksTheFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		fs := startNode(t, memvolume.Format(t, 100), nil)
+		time.Sleep(time.Second)
+		handle, _ := createUserFile(t, fs, "log")
+		writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+		handle.Close()
+		var violation error
+		if err := renameLog(t, fs); err == nil {
+			violation = errors.New("the rename has published a file whose last write got ENOSPC")
+		} else {
+			require.ErrorIs(t, err, vfs.ErrIncompleteFile)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}

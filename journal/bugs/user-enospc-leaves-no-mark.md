@@ -1,0 +1,10 @@
+# The `ENOSPC` of root's reserve neither fails the descriptor nor marks the file
+
+- **Found by** an independent test of full volumes.
+- **Symptom.** A user other than root writes until `ENOSPC`. `close` and `rename` then succeed, so a program that leaves its last write to `exit` publishes a partial file.
+  A local file system does the same, and no accepted write is lost. But a full volume is promised to fail every later call, and root's file is marked.
+- **Cause.** The reserve is enforced like a quota, by `admitWrite`, which returns before `reportIfFull`. For `EDQUOT`, a usable descriptor is the promised behavior.
+- **Tried.** Passing that error through `reportIfFull` failed 10 tests of the reserve and of preallocations. They require that `fsync` through the same descriptor succeeds after the refusal.
+  A failed descriptor also could not write to its preallocated ranges, which are promised never to give `ENOSPC`. A fix must reconcile these promises.
+- **Still open.** The documents now describe the difference.
+- **Test.** `TestWriteThatTheReserveRefusesMarksTheFile`, expected to fail.

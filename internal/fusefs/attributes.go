@@ -120,6 +120,11 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 			}
 		}
 	}
+	admission, err := o.admitChange(interruption(cancel), &in.InHeader)
+	defer admission.End()
+	if err != nil {
+		return toStatus(err)
+	}
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.SetsAttributesByPath, func(ctx context.Context, inode uint64) error {
 		attributes, err := o.fs.SetAttributes(ctx, inode, change)
 		out.Attr = convertAttributes(&attributes)

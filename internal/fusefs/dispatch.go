@@ -76,7 +76,11 @@ func (e *exchange) setXattrLength(limit, length uint32, status fuse.Status) fuse
 func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status fuse.Status) {
 	if isChange(e.request) {
 		admission, err := o.admitChange(interruption(cancel), e.request.GetHeader())
-		defer admission.End()
+		if isAdmittedByHandler(e.request) {
+			admission.End()
+		} else {
+			defer admission.End()
+		}
 		if err != nil {
 			if e.request.GetHeader().Opcode == transport.OpWrite {
 				o.reportUnadmittedWrite(getArguments[fuse.WriteIn](e), err)

@@ -166,6 +166,13 @@ func isChange(r transport.Request) bool {
 	return false
 }
 
+// isAdmittedByHandler reports whether the handler of a change can read its caller's memory, and takes its own admission after that.
+// Such a read under an admission would deadlock: the holder of the mmap lock can wait for a fill, and so for the next session.
+func isAdmittedByHandler(r transport.Request) bool {
+	opcode := r.GetHeader().Opcode
+	return opcode == transport.OpWrite || opcode == transport.OpSetAttributes
+}
+
 // withFillAdmission treats a fill through a writable descriptor as a change, because a store to a mapping begins with one.
 func (o *operations) withFillAdmission(ctx context.Context, in *fuse.ReadIn) context.Context {
 	if in.Flags&syscall.O_ACCMODE == syscall.O_RDONLY {

@@ -68,7 +68,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }
 	}
 	if isLaterPiece {
-		return handle.Write(ctx, in.Offset, data, options)
+		return o.admitAndWrite(ctx, handle, in, data, options)
 	}
 	options.IsAppend = in.Flags&syscall.O_APPEND != 0
 	options.IsSynchronous = in.Flags&syscall.O_DSYNC != 0 || o.server.mayCloseWithoutFlush(ctx, &handle.history, in)
@@ -76,7 +76,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	size, isLocked := handle.GetLockedSize(ctx)
 	if !options.IsAppend && isLocked && !mayBeCut(ctx, in, size == in.Offset) {
 		options.MayBeAppend = true
-		if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
+		if err := o.admitAndWrite(ctx, handle, in, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
 			return err
 		}
 		options.MayBeAppend = false
@@ -86,13 +86,25 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	} else if err != nil {
 		return err
 	}
-	return handle.Write(ctx, in.Offset, data, options)
+	return o.admitAndWrite(ctx, handle, in, data, options)
+}
+
+// admitAndWrite holds an admission only for the write itself; see isAdmittedByHandler.
+func (o *operations) admitAndWrite(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
+	admission, err := o.admitChange(ctx, &in.InHeader)
+	defer admission.End()
+	if err == nil {
+		return handle.Write(ctx, in.Offset, data, options)
+	} else if !options.IsSynchronous {
+		handle.ReportUnadmittedWrite(in.Offset, err)
+	}
+	return err
 }
 
 // writeWithUnknownFlags writes only if the flags make no difference.
 func (o *operations) writeWithUnknownFlags(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
 	options.IsAppend, options.MayBeAppend = false, true
-	if err := handle.Write(ctx, in.Offset, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
+	if err := o.admitAndWrite(ctx, handle, in, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
 		return err
 	} else if in.Flags&syscall.O_APPEND != 0 {
 		return syscall.EOPNOTSUPP // As on kernels that predate RWF_NOAPPEND.

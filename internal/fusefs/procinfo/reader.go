@@ -42,6 +42,11 @@ func NewFake(root string) *Reader {
 	return r
 }
 
+// NewFakeWithMemory is NewFake with a replacement for the mem files. readMemory returns the number of bytes that it has copied.
+func NewFakeWithMemory(root string, readMemory func(thread uint32, address uint64, buffer []byte) int) *Reader {
+	return &Reader{root: root, readMemory: readMemory}
+}
+
 func (r *Reader) getThreadPath(thread uint32, name string) string {
 	if r.isForeign {
 		thread = 0 // No such directory exists.

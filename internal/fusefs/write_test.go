@@ -1,0 +1,128 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// lockReportingKernel passes only lost locks to server.
+type lockReportingKernel struct {
+	vfs.CachelessKernel
+	server *Server
+}
+
+func (k lockReportingKernel) NoteLostLocks(locks []vfs.LostLock) {
+	k.server.NoteLostLocks(locks)
+}
+
+// installBlockedCaller replaces /proc with one in which thread is blocked in writev and has an io_uring. Each read of its
+// memory waits for the close of released, and fails.
+func installBlockedCaller(t *testing.T, thread uint32, released <-chan struct{}) {
+	root, host := t.TempDir(), procinfo.Host
+	directory := filepath.Join(root, fmt.Sprint(thread))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	for name, content := range map[string]string{
+		"syscall": fmt.Sprintf("%d 0x3 0x0 0x1 0x0 0x0 0x0 0x7ffc00000000 0x7f0000000000\n", unix.SYS_WRITEV),
+		"status":  fmt.Sprintf("Tgid:\t%d\nPPid:\t0\n", thread),
+		"maps": "10000-11000 rw-s 00000000 00:10 7 anon_inode:[io_uring]\n" +
+			"20000-21000 rw-s 10000000 00:10 7 anon_inode:[io_uring]\n",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	require.NoError(t, os.Symlink("/", filepath.Join(directory, "root")))
+	procinfo.Host = procinfo.NewFakeWithMemory(root, func(uint32, uint64, []byte) int { <-released; return 0 })
+	t.Cleanup(func() { procinfo.Host = host })
+}
+
+// buildExtension returns a WRITE or SETATTR that makes an empty file one byte long.
+func buildExtension(header fuse.InHeader, handle uint64) transport.Request {
+	if header.Opcode == transport.OpWrite {
+		request := make(transport.Request, unsafe.Sizeof(fuse.WriteIn{})+1)
+		*transport.CastPrefix[fuse.WriteIn](request) = fuse.WriteIn{InHeader: header, Fh: handle, Size: 1, Flags: unix.O_WRONLY | unix.O_APPEND}
+		return request
+	}
+	request := make(transport.Request, unsafe.Sizeof(fuse.SetAttrIn{}))
+	in := transport.CastPrefix[fuse.SetAttrIn](request)
+	in.InHeader, in.Valid, in.Fh, in.Size = header, fuse.FATTR_SIZE|fuse.FATTR_FH, handle, 1
+	return request
+}
+
+// The holder of the caller's mmap lock can be a page fault that waits for the next session.
+func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
+	const callerPID, otherPID = 1 << 23, 1<<23 + 1 // No process has such an id.
+	for name, testCase := range map[string]struct {
+		opcode, holderPID uint32
+		expectedStatus    fuse.Status
+		expectedSize      uint64
+	}{
+		"write by the holder":           {transport.OpWrite, callerPID, fuse.EIO, 0},
+		"write by another process":      {transport.OpWrite, otherPID, fuse.OK, 1},
+		"truncation by the holder":      {transport.OpSetAttributes, callerPID, fuse.EIO, 0},
+		"truncation by another process": {transport.OpSetAttributes, otherPID, fuse.OK, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, released := memvolume.Format(t, 4), t.Context(), make(chan struct{})
+				installBlockedCaller(t, callerPID, released)
+				server := &Server{device: transport.NewFakeDevice(), operations: &operations{}}
+				server.operations.server = server
+				server.operations.lostLocks.former.isEmpty.Store(true)
+				kernel := lockReportingKernel{server: server}
+				fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
+				require.NoError(t, err)
+				defer func() { assert.NoError(t, fs.Close(context.Background())) }()
+				server.operations.fs = fs
+				createFile := func(name string) (handle *vfs.Handle, index, inode uint64) {
+					handle, file, err := fs.Create(ctx, vfs.NewInode{Parent: meta.RootInode, Name: name, Mode: syscall.S_IFREG | 0o644}, vfs.OpenOptions{IsWritable: true})
+					require.NoError(t, err)
+					return handle, server.operations.files.add(&openFile{Handle: handle}), file.Inode
+				}
+				locked, _, _ := createFile("lock")
+				require.NoError(t, locked.Lock(ctx, meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true, IsProcessOwned: true, PID: testCase.holderPID}, false))
+				_, logIndex, logInode := createFile("log")
+				require.NoError(t, fs.NotePrivilegeCheck(logInode, callerPID, func() error { return nil })) // The kernel announces each change.
+
+				header, status := fuse.InHeader{Opcode: testCase.opcode, NodeId: logInode}, make(chan fuse.Status, 1)
+				header.Pid = callerPID
+				go func() {
+					result := server.operations.runOperation(nil, &exchange{request: buildExtension(header, logIndex), content: make([]byte, 0, transport.ScratchBytes)})
+					server.sizeBarriers.NoteRequest(&header) // Otherwise the server would probe the real kernel for the end of the call.
+					status <- result
+				}()
+				time.Sleep(time.Second)
+				require.Empty(t, status, "the request waits for its caller's memory")
+				members, err := membership.ListMembers(ctx, v.Client)
+				require.NoError(t, err)
+				v.Store.RevokeLease(members[0].Lease)
+				time.Sleep(10 * time.Second)
+				_, err = fs.GetAttributes(ctx, logInode)
+				assert.NoError(t, err, "the node has rejoined")
+
+				close(released)
+				require.Equal(t, testCase.expectedStatus, <-status)
+				attributes, err := fs.GetAttributes(ctx, logInode)
+				require.NoError(t, err)
+				require.Equal(t, testCase.expectedSize, attributes.Size)
+			})
+		})
+	}
+}

@@ -53,10 +53,10 @@ func (r *attributeReply) getSizeLimit() uint64 {
 	return r.size.Load() - 1
 }
 
-// mayBeDroppingPages reports whether a kernel whose size is kernelSize can be in the last step of a call during which it
-// ignores other replies.
+// mayBeDroppingPages reports whether a kernel whose size is kernelSize can be waiting for a page in a call during which it
+// ignores other replies. A truncation drops pages once it has set the size, and on Linux 7.3 an extension also does so before.
 func (r *attributeReply) mayBeDroppingPages(kernelSize uint64) bool {
-	return r != nil && (r.kind == allocationReply || (r.kind == truncationReply && kernelSize == r.getSizeLimit()))
+	return r != nil && (r.kind == allocationReply || (r.kind == truncationReply && kernelSize <= r.getSizeLimit()))
 }
 
 // finishWrite is noteWriteReply for a write that does not hold the inode's mutex. A limit can be newer than its change.

@@ -3,9 +3,12 @@ package vfs_test
 import (
 	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +80,74 @@ func TestFillUnderARunningTruncationLosesNoLaterData(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, content, page[:length])
 	})
+}
+
+// pageWaitingKernel is in a truncation until unlocked is closed, so it ignores every stat and ends no probe.
+type pageWaitingKernel struct {
+	pageCacheKernel
+	unlocked chan struct{}
+}
+
+func (k *pageWaitingKernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return k }
+func (k *pageWaitingKernel) TryLower(context.Context, uint64)                              {}
+
+func (k *pageWaitingKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
+	select {
+	case <-k.unlocked:
+	case <-ctx.Done():
+	}
+}
+
+func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
+	t.Parallel()
+	const remoteSize, oldSize, fillTimeout = 100, 2000, 5 * time.Second
+	for name, c := range map[string]struct {
+		replySize, kernelSize uint64
+		isSplice              bool
+		expectedError         error
+	}{
+		"splice before an extension sets the size": {3000, oldSize, true, syscall.EINTR},
+		"fault before an extension sets the size":  {3000, oldSize, false, nil},
+		"splice after an extension sets the size":  {3000, 3000, true, syscall.EINTR},
+		// This truncation waits for no page yet, so the fill must wait for it.
+		"fault before a shrink sets the size": {1000, oldSize, false, context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &pageWaitingKernel{unlocked: make(chan struct{})}
+				local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
+				endTruncation := sync.OnceFunc(func() { close(kernel.unlocked) })
+				defer endTruncation()
+				writer, inode := createFile(t, remote, "file")
+				content, page := bytes.Repeat([]byte("x"), oldSize), make([]byte, 4096)
+				require.NoError(t, writer.Write(ctx, 0, content, synchronousWrite))
+				reader := openFile(t, local, inode, vfs.OpenOptions{})
+				_, err := local.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &c.replySize})
+				require.NoError(t, err)
+				kernel.size.Store(c.kernelSize)
+				remoteErrors := make(chan error, 1)
+				go func() { // The call waits for the local node's refresh, which waits for the local truncation.
+					_, err := remote.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(remoteSize))})
+					remoteErrors <- err
+				}()
+				time.Sleep(time.Second)
+
+				limited, cancel := context.WithTimeout(ctx, fillTimeout)
+				defer cancel()
+				length, err := reader.ReadPages(vfs.WithSpliceCheck(limited, func() bool { return c.isSplice }), 0, page)
+				require.ErrorIs(t, err, c.expectedError)
+				if c.expectedError == nil {
+					require.Equal(t, content[:remoteSize], page[:length])
+				}
+
+				kernel.size.Store(remoteSize)
+				endTruncation()
+				require.NoError(t, <-remoteErrors)
+				length, err = reader.ReadPages(ctx, 0, page)
+				require.NoError(t, err)
+				require.Equal(t, content[:remoteSize], page[:length])
+			})
+		})
+	}
 }

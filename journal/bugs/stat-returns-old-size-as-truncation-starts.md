@@ -14,5 +14,8 @@ must update that size first; see [K19](b40-kernel-keeps-old-size.md).
 
 The cost is a few more store reads: in a `stat` whose kernel size is inside that range, and once in the first truncation or write after a
 skipped update. After a privilege check of a file that is not open, each `stat` reads the kernel's size until the node evicts the inode.
+Those calls also read the store one at a time. With 8 processes that call `stat` on a log to which two other nodes append with `fsync`, the median rose from
+1.5 to 13.5 ms after a read of `security.capability`, and from 1.7 to 12.9 ms after a `chown`. Without either it stayed at 1.4 to 1.5 ms (one run each, by an
+independent test). Only calls with a handle lower the count of privilege checks; clearing it at a SETATTR without one could reopen the race for a second truncation.
 
 From reading, not reproduced: the update is omitted if its own store read fails, or if the node finds no path to the inode.

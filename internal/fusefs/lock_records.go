@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -130,9 +131,15 @@ func (s *Server) listFormerHolders(f *formerLocks) (processes []uint32, err erro
 		return nil, err
 	}
 	if f.records == nil || !slices.Equal(otherNodes, f.otherNodes) {
+		previous := f.records
 		f.otherNodes, f.holders = otherNodes, nil
 		if f.records, err = s.readLockRecords(); err != nil {
 			return nil, err
+		}
+		if previous != nil { // A running node's new record counts only after its exit, because the lock is valid.
+			maps.DeleteFunc(f.records, func(file fileID, _ []string) bool {
+				return previous[file] == nil && containsDevice(otherNodes, file.device)
+			})
 		}
 		f.findHolders()
 	} else if slices.ContainsFunc(f.holders, func(d openDescriptor) bool { return identifyDescriptor(d.path) != d.file }) {

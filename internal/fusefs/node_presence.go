@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,6 +44,11 @@ func (p nodePresence) listOtherNodes() ([]int64, error) {
 		return nil, nil
 	}
 	return p.listLockOffsets(p.startOffset, p.startOffset+1<<presenceDeviceBits)
+}
+
+// containsDevice reports whether one of offsets, a result of listOtherNodes, belongs to the node of device.
+func containsDevice(offsets []int64, device uint64) bool {
+	return slices.ContainsFunc(offsets, func(offset int64) bool { return uint32(offset) == uint32(device) })
 }
 
 // listLockOffsets searches both sides of each lock in [start, end), because F_OFD_GETLK returns any one of them.

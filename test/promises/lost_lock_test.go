@@ -141,21 +141,44 @@ func TestHolderOfAMappedLockOfAKilledNodeChangesNothing(t *testing.T) {
 	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir("$ARGV[0]/new") or die $!`)))
 }
 
+func startOverlappingNode(t *testing.T, cluster *harness.Cluster, mount string) *harness.Process {
+	node := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory)
+	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
+	return node
+}
+
+func TestExitOfAThirdOverlappingNodeKeepsALockValid(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	lockingNode, holder := startOverlappingNode(t, cluster, mount), testfs.StartShell(t, mount)
+	require.Empty(t, holder.Execute(`exec 9>"$1/lock"`))
+	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	unrelatedNode := startOverlappingNode(t, cluster, mount)
+	require.Empty(t, holder.Execute(`exec 8<"$1"`))
+	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	startOverlappingNode(t, cluster, mount)
+	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
+
+	unrelatedNode.Kill()
+	require.Empty(t, holder.Execute(`mkdir "$1/valid"`))
+
+	lockingNode.Kill()
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	require.Contains(t, holder.Execute(`mkdir "$1/late"`), "Input/output error")
+}
+
 // changeAfterLossOfOverlappingNode locks a file through a lazily unmounted node, and kills that node if isKilled, or pauses it. Once
 // another node has the lock, it returns the output of the former holder's change through a new mount at the same path.
 func changeAfterLossOfOverlappingNode(t *testing.T, isKilled bool) string {
 	testfs.SkipUnlessRoot(t)
 	testfs.SkipWithoutPrograms(t, "flock")
 	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	startNode := func() *harness.Process {
-		node := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory)
-		harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
-		return node
-	}
-	previous, holder := startNode(), testfs.StartShell(t, mount)
+	previous, holder := startOverlappingNode(t, cluster, mount), testfs.StartShell(t, mount)
 	require.Empty(t, holder.Execute(`exec 9>"$1/lock"`))
 	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
-	startNode()
+	startOverlappingNode(t, cluster, mount)
 	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
 	if isKilled {
 		previous.Kill()

@@ -16,6 +16,8 @@ type handleWriter struct {
 	processID       uint32
 	isIdentified    bool
 	hasFailedUnlock bool
+	// failedLockOwners lists the owners of locks with PID 0 whose unlock has failed for this writer.
+	failedLockOwners []uint64
 }
 
 // IdentifyWriter precedes a Write by owner. It calls readProcessID only for the first one since a Flush.
@@ -54,6 +56,7 @@ func (w *writeOwners) removeWriters(h *Handle, owners map[uint64]bool) bool {
 
 // takeUnlockFailure reports whether a writer of h holds one of held, and has had no unlock fail for h. A flock or open file description
 // lock counts for the process that requested it, and for that of the thread opener, as when a shell runs flock(1) on a descriptor.
+// If processID and the lock's PID are both 0, the writer may be the holder, so one unlock of each such lock owner fails.
 // The writer remains, because SQLite ignores the error of an unlock, and PublishEarlierWrites must still fail.
 func (w *writeOwners) takeUnlockFailure(h *Handle, held meta.AdvisoryLocks, opener uint32) (isDue bool) {
 	w.mutex.Lock()
@@ -64,8 +67,13 @@ func (w *writeOwners) takeUnlockFailure(h *Handle, held meta.AdvisoryLocks, open
 		})
 		if isHolder && !writer.hasFailedUnlock {
 			writer.hasFailedUnlock, isDue = true, true
-			w.writers[h][owner] = writer
 		}
+		for _, l := range held {
+			if !l.IsProcessOwned && l.PID == 0 && writer.processID == 0 && !slices.Contains(writer.failedLockOwners, l.Owner) {
+				writer.failedLockOwners, isDue = append(writer.failedLockOwners, l.Owner), true
+			}
+		}
+		w.writers[h][owner] = writer
 	}
 	return isDue
 }

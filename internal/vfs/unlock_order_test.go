@@ -174,8 +174,22 @@ func TestFlockUnlockReportsOnlyTheLossOfItsProcess(t *testing.T) {
 func TestFlockUnlockReportsTheLossOfAHiddenCaller(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		locked, _ := loseWrites(t, memvolume.Format(t, 8), 0, holderProcess)
+		request := descriptionLock
+		for _, request.Owner = range []uint64{unrelatedProcess, descriptionLock.Owner} {
+			for _, expected := range []error{memdisk.ErrInjected, nil} {
+				require.NoError(t, locked.Lock(t.Context(), request, false))
+				require.ErrorIs(t, locked.Unlock(request), expected)
+			}
+		}
+	})
+}
+
+func TestFlockUnlockReportsTheLossOfAnInheritingProcess(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
 		var violation error
-		if unlockFlockAfterLoss(t, 0, 0) == nil {
+		if unlockFlockAfterLoss(t, writerProcessID, writerProcessID-1) == nil {
 			violation = fmt.Errorf("the unlock succeeded after lost writes of owner %d", holderProcess)
 		}
 		knownbug.ExpectFailure(t, violation)
@@ -239,6 +253,25 @@ func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {
 		require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
 		require.NoError(t, log.Write(t.Context(), 0, []byte("1"), vfs.WriteOptions{Owner: otherProcess}))
 		partition()
+		start := time.Now()
+		require.NoError(t, locked.Unlock(descriptionLock))
+		var violation error
+		if duration := time.Since(start); duration > time.Second {
+			violation = fmt.Errorf("the unlock took %v", duration)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		fs := startNode(t, memvolume.Format(t, 8), nil)
+		locked, _ := createFile(t, fs, "lock")
+		log, _ := createFile(t, fs, "log")
+		require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
+		options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: 2}}
+		require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
 		start := time.Now()
 		require.NoError(t, locked.Unlock(descriptionLock))
 		var violation error

@@ -3,8 +3,8 @@
 - **Found by:** an independent test of unlocks.
 - **How it showed:** on a full volume, a thread took a `flock`, wrote 4 MiB to a file that a worker thread had opened, and unlocked. The unlock returned 0, and the file was empty.
 - **Cause:** the node compared the ids of the threads that had opened the two files.
-- **Fix:** it compares the writer's thread group id with that of the process that requested the lock, and with the lock file's opener. The id 0 matches nothing.
+- **Fix:** it compares the writer's thread group id with that of the process that requested the lock, and with the lock file's opener. For the id 0, see [the later fix](hidden-flock-unlock-hides-loss.md).
 - **Cost:** one read of `/proc/TID/status` at a process's first write through a descriptor. It was not measured.
-- **Open:** a caller outside the node's PID namespace has no id, and no request names the other processes that share a description. Their writes are published,
+- **Open:** no request names the other processes that share a description. Their writes are published,
   and a loss marks the file and fails their `close`, but not the unlock.
-- **Test:** `TestFlockUnlockReportsOnlyTheLossOfItsProcess`. `TestFlockUnlockReportsTheLossOfAHiddenCaller` is an expected failure.
+- **Test:** `TestFlockUnlockReportsOnlyTheLossOfItsProcess`. `TestFlockUnlockReportsTheLossOfAnInheritingProcess` is an expected failure.

@@ -1,56 +1,29 @@
 package vfs_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
-	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-const shortWriteBytes = 4096
-
-// writeAfterShortWrite sends two of three pieces. After a writev that EFAULT has cut short, a shorter one with equal
-// arguments arrives as such a second piece.
-func writeAfterShortWrite(t *testing.T, handle *vfs.Handle, beforeSecondCall func()) {
-	data := make([]byte, shortWriteBytes)
-	options := vfs.WriteOptions{IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: 3 * shortWriteBytes, IsFullPiece: true}}
-	require.NoError(t, handle.Write(t.Context(), 0, data, options))
-	beforeSecondCall()
-	require.NoError(t, handle.Write(t.Context(), shortWriteBytes, data, options))
-}
-
+// After a writev that EFAULT has cut short, a shorter one with equal arguments arrives as a middle piece of the first.
 func TestSynchronousWriteAfterAShortWriteWaitsForSubscribers(t *testing.T) {
 	t.Parallel()
 	runWithSubscriptionFixture(t, "equal arguments", func(f *subscriptionFixture) {
 		f.openFile(f.reader, vfs.OpenOptions{})
-		handle := f.openFile(f.writer, writeOnly)
+		handle, data := f.openFile(f.writer, writeOnly), make([]byte, 4096)
 		defer handle.Close()
-		writeAfterShortWrite(f.t, handle, func() {})
-		require.EqualValues(f.t, 2*shortWriteBytes, f.kernel.size.Load())
-	})
-}
-
-func TestSynchronousWriteAfterAShortWriteOutlastsARefreshThatNeedsItsLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v, kernel := memvolume.Format(t, 4), &fillingKernel{}
-		writer, inode := createFile(t, startNode(t, v, nil), "log")
-		require.NoError(t, writer.Sync(t.Context()))
-		reader, err := startNodeWithKernel(t, v, nil, kernel).Open(t.Context(), inode, vfs.OpenOptions{})
-		require.NoError(t, err)
-		start := time.Now()
-		writeAfterShortWrite(t, writer, func() { kernel.mapped.Store(reader) })
-		require.Less(t, time.Since(start), time.Second)
+		options := vfs.WriteOptions{IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: 3 * 4096, IsFullPiece: true}}
+		require.NoError(f.t, handle.Write(f.t.Context(), 0, data, options))
+		require.NoError(f.t, handle.Write(f.t.Context(), 4096, data, options))
 		var violation error
-		if !kernel.isRefreshed.Load() {
-			violation = errors.New("the write returned before the end of the refresh, which needs the lock")
+		if size := f.kernel.size.Load(); size != 2*4096 {
+			violation = fmt.Errorf("the write returned while the reader's kernel had size %d", size)
 		}
-		writer.Close()
-		knownbug.ExpectFailure(t, violation)
+		knownbug.ExpectFailure(f.t, violation)
 	})
 }

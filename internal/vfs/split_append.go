@@ -223,10 +223,8 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 	n := h.inode
 	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) && !pending.hasShortTimeout {
-		if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil {
+		if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || !pending.mayBeComplete {
 			return err
-		} else if !pending.mayBeComplete {
-			return s.notifyAfterMiddlePiece(n)
 		}
 		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return s.mayNotificationNeedLock(n) })
 		if err != nil || n.kernel.notifier.isDue() {
@@ -238,17 +236,6 @@ func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
-}
-
-// notifyAfterMiddlePiece covers a piece that ends its call although more bytes are due. After a short write by EFAULT, a call with
-// equal arguments inherits the remaining length, and its pieces beyond that look like a new call.
-// The wait ends once a release is pending, so that no append reaches splitAppendTimeout.
-func (s *session) notifyAfterMiddlePiece(n *inode) error {
-	isReleasePending := func() bool { return n.released.Load() != nil }
-	if isReleasePending() {
-		return nil
-	}
-	return s.notifyUnlessBlocking(s.Lifetime, n, blockingPollInterval, isReleasePending)
 }
 
 // mayNotificationNeedLock reports whether a subscriber's refresh may be waiting for the release that the running piece delays.

@@ -16,12 +16,20 @@ const (
 	leaseSampleInterval = 1100 * time.Millisecond
 )
 
-// WaitForFences returns nil once each member has renewed its lease since the call, so that every node that
+// WaitForFences returns nil once each member that precedes the call has renewed its lease since, so that every node that
 // died earlier is recorded as fenced. It fails after fenceWaitTimeout, or if no live member is left to fence.
 func WaitForFences(ctx context.Context, client *kv.Client) error {
 	start, term := time.Now(), client.GetTerm()
 	var previousAges map[int64]time.Duration
-	for hasRenewed := map[uint64]bool{}; ; {
+	earlierMembers, err := readMembers(ctx, client)
+	if err != nil {
+		return err
+	}
+	isUnproven := map[uint64]bool{}
+	for _, member := range earlierMembers {
+		isUnproven[member.Incarnation] = true
+	}
+	for {
 		members, err := ListMembers(ctx, client)
 		if err != nil {
 			return err
@@ -44,8 +52,8 @@ func WaitForFences(ctx context.Context, client *kv.Client) error {
 		hasLiveMember := false
 		for _, member := range members {
 			hasLiveMember = hasLiveMember || member.IsAlive
-			if member.IsAlive && (hasRenewed[member.Incarnation] || isRenewedBetween(previousAges, ages, member.Lease)) {
-				hasRenewed[member.Incarnation] = true
+			if member.IsAlive && (!isUnproven[member.Incarnation] || isRenewedBetween(previousAges, ages, member.Lease)) {
+				delete(isUnproven, member.Incarnation)
 			} else {
 				nodeNames = append(nodeNames, member.NodeName)
 			}

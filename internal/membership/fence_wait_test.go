@@ -52,3 +52,21 @@ func TestWaitForFencesOutlastsADeadMemberAfterAnElection(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitForFencesIgnoresMembersThatJoinLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 4)
+		incarnations, _ := joinThroughEtcd(t, v, 1)
+		defer incarnations[0].End()
+		result := make(chan error, 1)
+		go func() { result <- membership.WaitForFences(t.Context(), incarnations[0].Client) }()
+		for range 8 {
+			time.Sleep(700 * time.Millisecond)
+			joined, _ := joinThroughEtcd(t, v, 1)
+			defer joined[0].End() // Otherwise it renews its lease through the hours of the cleanups.
+		}
+		returnedDuringJoins := len(result) == 1
+		require.NoError(t, <-result)
+		require.True(t, returnedDuringJoins)
+	})
+}

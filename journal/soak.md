@@ -139,3 +139,5 @@ The replica that was never killed levelled off at about 480 MiB. The node that w
 From the code, the chunk cache keeps emptied segments until their eviction. With `--memory-limit 64MiB`, its RSS stayed at 90 to 94 MiB for 14 minutes.
 
 Two runs with 48 mounts had 174,657 calls and 49 faults. They reported 53 violations, attributed to `ENOTCONN` on old descriptors and to the reuse of inode numbers in the checker's ext4 reference.
+
+A later test settled the full volume: the checker's own files filled it. Used space equalled the files' blocks in 5 runs, and was 0 after their removal in 6 of 6.

@@ -37,6 +37,8 @@ type Handle struct {
 	appenderSession atomic.Pointer[session]
 	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
 	hasEmptiedFile bool
+	// outputRecordAtFence is the file's record at the end of the last lost session, if hasEmptiedFile is set.
+	outputRecordAtFence atomic.Pointer[meta.Inode]
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool
 	// sqliteCommitOffset is the offset of the write that will complete a transaction in a SQLite log, or 0.

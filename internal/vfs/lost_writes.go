@@ -37,12 +37,15 @@ type bufferOutcome struct {
 	heldLock bool
 	// heldAppenderKey means that the revocation of writer marks the file, unless the outcome is stored before it.
 	heldAppenderKey bool
+	// expectedRecord, if not nil, limits the outcome to a file whose data has not changed since that record.
+	expectedRecord *meta.Inode
 }
 
 // applyTo accepts a nil receiver. Once writer is not currentIncarnation, the mark of its appender key may have been cleared.
 func (o *bufferOutcome) applyTo(record *meta.Inode, currentIncarnation uint64) {
 	switch mark := &record.LostWrites; {
 	case o == nil:
+	case o.expectedRecord != nil && (record.SharedAppend || record.ModifyTime != o.expectedRecord.ModifyTime):
 	case o.heldAppenderKey && !o.heldLock && o.writer != currentIncarnation && mark.State == meta.NoLoss:
 	case o.state == meta.NoLoss && mark.State == meta.PossibleLoss && mark.Writer == o.writer:
 		*mark = meta.LostWrites{}
@@ -102,11 +105,30 @@ func (s *session) reportRefusedWrite(h *Handle) {
 }
 
 // ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err. If a fence
-// is the cause, it has the effect of a Write that the fence has failed.
+// is the cause, it has the effect of a Write that the fence has failed. syscall.EIO means that the caller has lost an advisory lock.
 func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
-	if errors.Is(err, kv.ErrFenced) && h.getFailure() == nil && !h.completesSQLiteCommit(offset) {
-		h.fs.session.Load().reportRefusedWrite(h)
+	switch s := h.fs.session.Load(); {
+	case h.getFailure() != nil || h.completesSQLiteCommit(offset):
+	case errors.Is(err, kv.ErrFenced):
+		s.reportRefusedWrite(h)
+	case errors.Is(err, syscall.EIO):
+		s.reportWriteAfterLostLock(h)
 	}
+}
+
+// reportWriteAfterLostLock fails h, whose later writes would follow a gap. It marks only a file that the open of h has created
+// or truncated, and whose data has not changed since the fence, because the lock's next holder may use any other.
+func (s *session) reportWriteAfterLostLock(h *Handle) {
+	if record := h.outputRecordAtFence.Load(); record != nil && !isSQLiteJournalName(record.Name) {
+		outcome := &bufferOutcome{writer: s.ID, state: meta.FencedLoss, expectedRecord: record}
+		for {
+			previous := h.inode.unstoredOutcome.Load()
+			if (previous != nil && previous.state != meta.NoLoss) || h.inode.unstoredOutcome.CompareAndSwap(previous, outcome) {
+				break
+			}
+		}
+	}
+	h.fail(errAdvisoryLockLost)
 }
 
 // hasFailingSync reports whether the Sync of a writer has reported the loss of the current buffer, or is about to.

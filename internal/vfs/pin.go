@@ -127,6 +127,11 @@ func (n *inode) dropOpenState() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.hold, o.pinRevision, o.isLongOpen = 0, 0, len(o.handles) > 0
+	for _, h := range o.handles {
+		if h.hasEmptiedFile {
+			h.outputRecordAtFence.Store(n.record.Load())
+		}
+	}
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
 	if len(o.lockingHandles) > 0 {
 		o.lockingHandles = nil

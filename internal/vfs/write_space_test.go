@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -113,4 +114,30 @@ func TestOtherWritersDoNotTakeTheBlocksOfABufferedWrite(t *testing.T) {
 			require.Zero(t, v.CountKeys(meta.ClassAreaOwner), "areas that a reservation still keeps")
 		})
 	}
+}
+
+// No request tells the node that an unreadable page of the buffer has ended the call.
+func TestAppendThatEndsEarlyLeavesItsSpaceToOtherWrites(t *testing.T) {
+	t.Parallel()
+	countAcceptedChunks := func(callBytes uint64) (chunkCount uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			fs, chunk := startNode(t, memvolume.Format(t, 16), nil), make([]byte, meta.ChunkSize)
+			log, _ := createFile(t, fs, "log")
+			options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: callBytes}}
+			require.NoError(t, log.Write(t.Context(), 0, chunk, options))
+			output, _ := createFile(t, fs, "output")
+			for output.Write(t.Context(), chunkCount*meta.ChunkSize, chunk, vfs.WriteOptions{IsSynchronous: true}) == nil {
+				chunkCount++
+			}
+			time.Sleep(time.Minute)
+		})
+		return chunkCount
+	}
+	const reservedChunkCount = 16
+	expected, actual := countAcceptedChunks(meta.ChunkSize), countAcceptedChunks(reservedChunkCount*meta.ChunkSize)
+	var violation error
+	if actual+reservedChunkCount/2 < expected {
+		violation = fmt.Errorf("ENOSPC after %d chunks, expected %d", actual, expected)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -5,4 +5,4 @@
 - **Cause:** `noteTruncation` in `internal/vfs/kernel_size.go` confirms the new size before the kernel has it, so a fill skips `raiseKernelSize`. The kernel then zeroes the page from its old size, and writeback saves the whole page. A simulated kernel confirms the first step: after an extension from 2,000 to 4,000 bytes, a fill returns 4,000 bytes while the kernel's size is 2,000.
 - **Tried:** clearing `confirmed` for an extension too (`newSize != oldSize`). The loss fell from 39 of 146 rounds to 0 of 543, and with a concurrent shrink from 28 of 524 to 1 of 1,643.
 - **Why it was reverted:** the node then raises the kernel's size before the reply, so the kernel no longer zeroes what a mapping stored beyond the old end. On one node, without a race: map a page of a 2,000-byte file, store to byte 2,500, and extend the file to 3,000, 4,096 or 9,000 bytes. With the change, that byte was saved and another node read it in all 6 cases without an `msync` before the extension. Without the change, it was zero in all of them.
-- **Outcome:** open, without a test, and in the README's known issues. A fix must keep the other node's bytes and still zero the local stores beyond the old end.
+- **Outcome:** open. `TestFillAfterAnExtensionIsAnsweredUnderTheNewSize` is expected to fail, and shows only the first step of the cause. No test covers the zeroing that the attempt broke. A fix must keep the other node's bytes and still zero the local stores beyond the old end.

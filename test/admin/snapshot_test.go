@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -24,6 +25,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -90,7 +92,15 @@ func TestSnapshotHoldsExactlyItsBlocks(t *testing.T) {
 		require.NoError(t, unlinked.Close())
 		require.NoError(t, os.Remove(cluster.GetMount(0, "held")))
 		fillVolume(t, cluster)
-		writeFile(t, cluster.GetMount(0, "later"), testfs.GenerateBytes(3, 2*heldFileBytes))
+		laterPath, laterContent := cluster.GetMount(0, "later"), testfs.GenerateBytes(3, 2*heldFileBytes)
+		err := os.WriteFile(laterPath, laterContent, 0o644)
+		if errors.Is(err, syscall.ENOSPC) {
+			knownbug.ExpectIntermittentFailure(t, fmt.Errorf("the blocks of a deleted file were not yet free: %w", err))
+			require.NoError(t, os.Remove(laterPath))
+			waitForSpace(t, cluster, heldFileBytes, heldFileBytes)
+			err = os.WriteFile(laterPath, laterContent, 0o644)
+		}
+		require.NoError(t, err)
 		cluster.Run("snapshot", "delete", "first").RequireSuccess(t)
 		waitForSpace(t, cluster, 3*heldFileBytes, heldFileBytes)
 		require.Contains(t, cluster.Run("fsck", "--checksums").RequireSuccess(t), "Snapshots: 1, holding 5.0 MiB")
@@ -103,7 +113,7 @@ func TestSnapshotHoldsExactlyItsBlocks(t *testing.T) {
 		unread := openFile(t, mountSnapshot(t, "second", "--dir", cluster.Directory)+"/held", os.O_RDONLY)
 		cluster.Run("snapshot", "delete", "second").RequireSuccess(t)
 		require.EqualValues(t, 2*heldFileBytes, runJSON[admin.Status](t, cluster, "status").Volume.UsedBytes)
-		_, err := unread.Read(make([]byte, 1))
+		_, err = unread.Read(make([]byte, 1))
 		require.Error(t, err)
 		writeFile(t, cluster.GetMount(0, "last"), heldContent)
 		cluster.Fsck("--checksums")

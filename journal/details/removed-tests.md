@@ -16,3 +16,4 @@ An independent check read each test and its successors. The cases are: (a) repla
 | TestSubscriptionPrecedesTheEndOfEveryReadLease | a | TestChangeAtAnyTimeAfterAnOpenReachesTheKernel: same body, delays to 130 ms for 90 |
 | TestKernelCachesABusyDirectory | b | Attribute timeouts are gone. TestKernelCachesTheNameOfABusyDirectory, TestStoppedNodeAnswersNoCallOnABusyDirectory |
 | TestReplyKeepsItsTimeoutsOnlyBeforeTheDeadline, TestReplyLosesItsTimeoutsUnderSIGSTOP | b | The reply deadline is gone. TestStoppedNodeAnswersNoCallOnABusyDirectory, TestCachedNameIsUnusablePastTheValidity |
+| TestCreateCloseAndRenameTakeOneStoreRequestEach | a | TestCreateCloseReleaseAndRenameTakeOneStoreRequestEach: same body, with 4 requests for 3, because the release of the lock is a commit of its own since f39e384 |

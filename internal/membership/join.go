@@ -72,7 +72,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
-	if err := waitForPredecessors(ctx, config, peers, current.Volume.FormatVersion); err != nil {
+	if err := waitForPredecessors(ctx, config, volume, peers, current.Volume.FormatVersion); err != nil {
 		return nil, err
 	}
 	if err := waitForPendingFences(ctx, config); err != nil {
@@ -111,7 +111,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 // waitForPredecessors fences every member that has this node's fence identity, once its lease has
 // expired, because attaching would restore its access to the disk. If formatVersion is an older
 // one, it treats all members so.
-func waitForPredecessors(ctx context.Context, config Config, members []Member, formatVersion uint32) error {
+func waitForPredecessors(ctx context.Context, config Config, volume meta.Volume, members []Member, formatVersion uint32) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range members {
 		group.Go(func() error {
@@ -126,7 +126,7 @@ func waitForPredecessors(ctx context.Context, config Config, members []Member, f
 				if err != nil {
 					return err
 				} else if !isAlive {
-					return FenceMember(ctx, config, member.Member)
+					return fencePredecessor(ctx, config, volume, member)
 				} else if err := wait.Sleep(ctx, HeartbeatInterval); err != nil {
 					return err
 				}
@@ -135,6 +135,17 @@ func waitForPredecessors(ctx context.Context, config Config, members []Member, f
 		})
 	}
 	return group.Wait()
+}
+
+// fencePredecessor fences member only if the disk belongs to this store. A dead member of an outdated copy can have the
+// fence identity of a running node of the recovered store.
+func fencePredecessor(ctx context.Context, config Config, volume meta.Volume, member Member) error {
+	checkContext, cancel := context.WithTimeout(ctx, predecessorTimeout)
+	defer cancel()
+	if err := CheckNotRestored(checkContext, config.Client, config.Disk, volume); err != nil {
+		return fmt.Errorf("check the key store before the fence of node %q: %w", member.NodeName, err)
+	}
+	return FenceMember(ctx, config, member.Member)
 }
 
 func checkPeer(config Config, member Member) error {

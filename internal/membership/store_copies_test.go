@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,49 @@ func TestFencedNodeCannotRejoinAnotherStoreCopy(t *testing.T) {
 				_, err := membership.Join(t.Context(), original.NewConfig(nil, nil), original.Volume)
 				require.ErrorIs(t, err, membership.ErrStoreRestored)
 				require.NoError(t, membership.CheckNotRestored(t.Context(), restored.Client, restored.Disk, restored.Volume))
+			})
+		})
+	}
+}
+
+// sameNameMethod treats each member as a predecessor, and counts its fences.
+type sameNameMethod struct {
+	fence.Method
+	fenceCount int
+}
+
+func (*sameNameMethod) CheckPeer(fence.Identity) error { return fence.ErrIdentityInUse }
+
+func (m *sameNameMethod) Fence(ctx context.Context, victim fence.Identity) error {
+	m.fenceCount++
+	return m.Method.Fence(ctx, victim)
+}
+
+type unreadableDisk struct{}
+
+func (unreadableDisk) ReadAt([]byte, int64) error { return memdisk.ErrInjected }
+
+func TestJoinFencesAPredecessorOnlyInTheCurrentStoreCopy(t *testing.T) {
+	for name, expectedErr := range map[string]error{"current copy": nil, "outdated copy": membership.ErrStoreRestored, "unreadable disk": memdisk.ErrInjected} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				original, restored := formatStoreCopies(t)
+				original.Join(original.NewConfig(nil, nil)).End()
+				config, expectedFenceCount := original.NewConfig(nil, nil), 1
+				method := &sameNameMethod{Method: config.Fence}
+				if config.Fence = method; expectedErr != nil {
+					expectedFenceCount = 0
+					require.NoError(t, admin.RecoverVolume(t.Context(), restored.NewConfig(nil, nil)))
+				}
+				if errors.Is(expectedErr, memdisk.ErrInjected) {
+					config.Disk = unreadableDisk{}
+				}
+				member, err := membership.Join(t.Context(), config, original.Volume)
+				if err == nil {
+					member.End()
+				}
+				require.ErrorIs(t, err, expectedErr)
+				require.Equal(t, expectedFenceCount, method.fenceCount)
 			})
 		})
 	}

@@ -50,6 +50,9 @@ func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, sys
 	return nil, fuse.FOPEN_KEEP_CACHE, 0
 }
 
+// Fsync succeeds for files and directories, as on a local file system that is mounted read-only.
+func (*node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return 0 }
+
 func (n *node) Read(request context.Context, _ fs.FileHandle, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	ctx, cancel := n.watchCaller(request)
 	defer cancel()

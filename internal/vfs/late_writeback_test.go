@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -51,6 +53,27 @@ func TestLatePageIsRejectedUnderTheNextLock(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "remote", string(content))
 	})
+}
+
+func TestStoresSurviveAFailedWaitForTheirWriteback(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		local, remote := startNodeWithKernel(t, v, nil, suspendedKernel{resumed: ctx.Done()}), startNode(t, v, nil)
+		writer, inode := createFile(t, remote, "file")
+		require.NoError(t, writer.Write(ctx, 0, make([]byte, 2*4096), vfs.WriteOptions{IsSynchronous: true}))
+		mapped, page := openFile(t, local, inode, writable), make([]byte, 4096)
+		_, err := mapped.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		page[0] = 's'
+
+		require.NoError(t, writer.Write(ctx, 4096, []byte("other page"), vfs.WriteOptions{IsSynchronous: true}))
+		if err := mapped.WritePages(ctx, 0, page); err != nil {
+			require.ErrorContains(t, err, "a lock that has been lost")
+			violation = fmt.Errorf("writeback of a page that no other node has changed: %w", err)
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
 }
 
 // queuingKernel invalidates pages at once, and has their writeback in its queue until delivered is closed.

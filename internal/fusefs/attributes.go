@@ -80,7 +80,9 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err != nil {
 		return toStatus(o.describeReclaimedFile(interruption(cancel), &in.InHeader, err, out))
 	}
-	o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited)
+	if err := o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited); err != nil {
+		return toStatus(err)
+	}
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
 		return toStatus(err)
 	}

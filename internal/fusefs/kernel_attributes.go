@@ -1,7 +1,9 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -79,8 +81,8 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 // The kernel checks permissions on its own copy, and ignores the replies that overlap the end of a write.
 // A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
 // starts before the thread has run, its stat can return the size of that copy.
-func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) {
-	o.updateKernelCopyForUse(ctx, file, func() vfs.AttributeUse {
+func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) error {
+	return o.updateKernelCopyForUse(ctx, file, func() vfs.AttributeUse {
 		if dcache.IsOwnThread(caller) {
 			return vfs.UseInUpdate
 		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
@@ -100,50 +102,72 @@ func (o *operations) updateSizeBeforeTruncation(ctx context.Context, header *fus
 		isSizeLimited, err = o.prepareSizeReply(ctx, header, &file)
 	}
 	if err == nil && !isSizeLimited {
-		o.updateKernelCopyForUse(ctx, &file, func() vfs.AttributeUse { return vfs.UseUnknown })
+		err = o.updateKernelCopyForUse(ctx, &file, func() vfs.AttributeUse { return vfs.UseUnknown })
 	}
 	return err
 }
 
-func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attributes, classify func() vfs.AttributeUse) {
+func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attributes, classify func() vfs.AttributeUse) error {
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
-		return
+		return nil
 	}
-	o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) bool {
+	err := o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) (bool, error) {
+		isCurrent, writerErr := o.applyAttributes(ctx, writer, file, needsSize)
+		if isCurrent {
+			return true, nil
+		}
 		// The writer can exit or close its descriptor meanwhile.
-		return o.applyAttributes(ctx, writer, file, needsSize) || o.applyAttributes(ctx, 0, file, needsSize)
+		isCurrent, err := o.applyAttributes(ctx, 0, file, needsSize)
+		if isCurrent {
+			return true, nil
+		}
+		return false, cmp.Or(ctx.Err(), err, writerErr)
 	})
+	if errors.Is(err, unix.ESTALE) { // The file was reclaimed after the read of its attributes.
+		return nil
+	}
+	return err
 }
 
 // applyAttributes reports whether the kernel's mode and owner, and its size if needsSize, are those of file, or newer.
-func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, needsSize func(uint64) bool) bool {
+// It reports false without an error if it finds no path to the file.
+func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, needsSize func(uint64) bool) (bool, error) {
 	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
 	// oldSize is the kernel's size after the first invalidation. Any other size comes from a later reply.
 	var oldSize *uint64
-	for expected, err := o.server.describeKernelCopy(file), error(nil); err == nil; expected, err = refreshKernelCopy(ctx, path) {
+	for expected := o.server.describeKernelCopy(file); ; {
 		current := readKernelCopy(path)
-		if expected.size = current.size; current.inode != file.Inode || (current == expected && (!needsSize(0) || o.isRecentSize(ctx, file, current.size, oldSize, needsSize))) {
-			return current.inode == file.Inode
+		if expected.size = current.size; current.inode != file.Inode || (current == expected && !needsSize(0)) {
+			return current.inode == file.Inode, nil
+		} else if current == expected {
+			if isRecent, err := o.isRecentSize(ctx, file, current.size, oldSize, needsSize); isRecent || err != nil {
+				return err == nil, err
+			} else if oldSize == nil {
+				o.server.device.InvalidateInode(file.Inode)
+				oldSize = new(readKernelCopy(path).size)
+			}
 		}
-		if oldSize == nil && current == expected {
-			o.server.device.InvalidateInode(file.Inode)
-			oldSize = new(readKernelCopy(path).size)
+		var err error
+		if expected, err = refreshKernelCopy(ctx, path); err != nil {
+			return false, fmt.Errorf("update the kernel's attributes of inode %d: %w", file.Inode, err)
 		}
 	}
-	return false
 }
 
 // isRecentSize reports whether size is that of file, the present one, or one that the kernel has set since oldSize, which may be nil.
-// Otherwise it waits for a running truncation, during which the kernel would ignore a refresh. After an error, or unless needsSize,
-// it reports true.
-func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64, oldSize *uint64, needsSize func(uint64) bool) bool {
+// Otherwise it waits for a running truncation, during which the kernel would ignore a refresh. Unless needsSize, it reports true.
+func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, size uint64, oldSize *uint64, needsSize func(uint64) bool) (bool, error) {
 	if size == file.Size {
-		return true
+		return true, nil
 	}
 	present, err := o.fs.GetAttributes(ctx, file.Inode)
-	return err != nil || isSizeFromInterval(size, file.Size, present.Size, oldSize != nil && size != *oldSize) ||
-		!needsSize(present.Size) || o.waitForStableSize(ctx, 0, file.Inode) != nil
+	if err != nil {
+		return false, err
+	} else if isSizeFromInterval(size, file.Size, present.Size, oldSize != nil && size != *oldSize) || !needsSize(present.Size) {
+		return true, nil
+	}
+	return false, o.waitForStableSize(ctx, 0, file.Inode)
 }
 
 // isSizeFromInterval reports whether the kernel's size dates from the time between the reads of firstSize and lastSize. A value

@@ -4,11 +4,17 @@ import (
 	"context"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
 // The test acts as the isolated thread, which starts the stat only after the caller has closed its descriptor.
@@ -29,4 +35,24 @@ func TestCancelledRefreshKeepsItsFile(t *testing.T) {
 	task.done <- err
 	<-task.exiting
 	require.NoError(t, err)
+}
+
+// An empty local file stands for the kernel's copy with the old size.
+func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
+	local, err := os.Create(t.TempDir() + "/file")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, local.Close()) }()
+	old := readKernelCopy(local.Name())
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx := memvolume.Format(t, 4), t.Context()
+		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+		require.NoError(t, err)
+		require.NoError(t, fs.Close(ctx))
+		o := &operations{fs: fs, server: &Server{device: &transport.Device{Number: old.device}}}
+
+		file := vfs.Attributes{Inode: old.inode, Size: 1, Mode: old.mode, UID: old.uid, GID: old.gid}
+		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, func(uint64) bool { return true })
+		require.ErrorIs(t, err, kv.ErrFenced)
+		require.False(t, isCurrent)
+	})
 }

@@ -53,7 +53,7 @@ type kernelAttributes struct {
 	invalidator atomic.Uint32
 	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
 	privilegeChecks atomic.Int32
-	// skippedSizeUpdates counts the replies that preceded any invalidator, and had a size that the kernel may not have applied.
+	// skippedSizeUpdates counts the replies whose size the kernel may not have applied, because no invalidator or no path was known.
 	skippedSizeUpdates atomic.Uint32
 	// updating is held without any other lock.
 	updating sync.RWMutex
@@ -252,8 +252,8 @@ const (
 // kernel is now current. classify describes the request that the caller serves.
 //
 // update may leave the size once needsSize reports false for the present one. A size limit below that can last until
-// the request's caller has released the kernel's lock of the file.
-func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, needsSize func(presentSize uint64) bool) bool) {
+// the request's caller has released the kernel's lock of the file. After an error, the request must fail.
+func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, needsSize func(presentSize uint64) bool) (bool, error)) error {
 	n := fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
 	k := &n.kernel
@@ -263,14 +263,16 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 		invalidator = k.invalidator.Load() // A concurrent NotePrivilegeCheck sees the count, or this sees its thread.
 	}
 	if invalidator == 0 || (permissions == nil && size == nil) {
-		return
+		return nil
 	}
 	use := classify()
 	isOpen, includesSize := n.open.countHandles() > 0, size != nil && use != UseWithoutSize
 	if use == UseInUpdate || (!includesSize && (permissions == nil || !isOpen)) {
-		return
-	} else if includesSize && use == UseInStat && fs.session.Load().waitForAttributeReply(ctx, n, invalidator-1) != nil {
-		return
+		return nil
+	} else if includesSize && use == UseInStat {
+		if err := fs.session.Load().waitForAttributeReply(ctx, n, invalidator-1); err != nil {
+			return err
+		}
 	}
 	k.updating.Lock()
 	defer k.updating.Unlock()
@@ -278,12 +280,18 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 		includesSize = includesSize && n.getSizeLimit() >= presentSize
 		return includesSize
 	}
-	if isCurrent := update(invalidator-1, needsSize); !isCurrent || !isOpen {
+	isCurrent, err := update(invalidator-1, needsSize)
+	if err != nil {
+		return err
+	} else if !isCurrent && includesSize {
+		k.skippedSizeUpdates.Add(1) // The next truncation's thread may have a descriptor that leads to the file.
+	}
+	if !isCurrent || !isOpen {
 		// A truncation by path needs no handle, and can start at any time after its privilege check.
 		if !isCurrent || k.privilegeChecks.Load() == 0 {
 			k.invalidator.CompareAndSwap(invalidator, 0)
 		}
-		return
+		return nil
 	}
 	// file can predate the changes.
 	if permissions != nil && file.Mode == permissions.Mode && file.UID == permissions.UID && file.GID == permissions.GID {
@@ -292,4 +300,5 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 	if includesSize && file.Size == size.Size {
 		k.changedSize.CompareAndSwap(size, nil)
 	}
+	return nil
 }

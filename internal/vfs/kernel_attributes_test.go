@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -22,10 +23,10 @@ func TestEveryStatUpdatesTheKernelSizeAfterAPrivilegeCheck(t *testing.T) {
 			require.NoError(t, err)
 			file, err := local.GetAttributes(ctx, inode)
 			require.NoError(t, err)
-			local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(uint32, func(uint64) bool) bool {
+			require.NoError(t, local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(uint32, func(uint64) bool) (bool, error) {
 				updateCount++
-				return true
-			})
+				return true, nil
+			}))
 		}
 		resizeAndStat(1)
 		resizeAndStat(2)
@@ -40,5 +41,26 @@ func TestEveryStatUpdatesTheKernelSizeAfterAPrivilegeCheck(t *testing.T) {
 		resizeAndStat(3)
 		resizeAndStat(4)
 		require.Equal(t, 3, updateCount)
+	})
+}
+
+func TestFailedUpdateOfTheKernelSizeIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, errUpdate := memvolume.Format(t, 4), t.Context(), errors.New("the update has failed")
+		local, remote := startNode(t, v, nil), startNode(t, v, nil)
+		_, inode := createFile(t, remote, "file")
+		openFile(t, local, inode, writable).StartInvalidatingCall(1)
+		_, err := remote.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(1))})
+		require.NoError(t, err)
+		file, err := local.GetAttributes(ctx, inode)
+		require.NoError(t, err)
+		// The last update finds no path to the file.
+		for _, updateErr := range []error{errUpdate, errUpdate, nil} {
+			err := local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(uint32, func(uint64) bool) (bool, error) {
+				return false, updateErr
+			})
+			require.ErrorIs(t, err, updateErr)
+		}
+		require.ErrorIs(t, local.NotePrivilegeCheck(inode, 2, func() error { return errUpdate }), errUpdate)
 	})
 }

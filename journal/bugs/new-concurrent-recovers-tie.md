@@ -7,5 +7,5 @@
   That writer reads the member slots afterwards, and so fences the nodes of the other store. A recovery that finds another ID after its stamps fails.
 - **Cost.** One more block is read in each stamp check. Both commands can still exit with 0, if one ends before the other writes. Both stores can also be refused, until `recover` is repeated on one.
 - **Related leads, from reading the code.** `snapshot create` does not open the disk, so it succeeds on a superseded store, and changes only that store. `Join` fences its predecessors and attaches before it checks the
-  stamp, because an agent may deny reads until then. It writes no block before the check, but that fence can switch off a node of the recovered store that has the same name. Neither was changed.
+  stamp, because an agent may deny reads until then. It writes no block before the check, but that fence can switch off a node of the recovered store that has the same name. The second [was fixed later](join-fences-in-outdated-store.md).
 - **Test.** `TestOnlyOneOfTwoConcurrentlyRecoveredStoresWritesData`.

@@ -11,4 +11,5 @@
 - **Rejected:** waiting only for the kernel's lock of the file. Its holder can be waiting for a suspended fill, so that wait would often end by a timeout.
 - **Tests:** `TestDroppedPagesKeepStoresBesideALateClose`, which CI runs on Linux 6.12, where its unlock case failed 3 of 3 times without the fix. `TestLatePageIsRejectedUnderTheNextLock`.
 - **Cost:** on those kernels, one open of the file for each recall of writable pages and each such unlock, which inotify reports. Later kernels are not probed.
-- **What remains:** a node that is not root cannot probe a file that only an ACL lets it read, or that it may not read. A late page then gives `EIO` and a mark. That comes from reading the code.
+- **What remains:** a node that is not root cannot probe a file that only an ACL lets it read, or that it may not read. A late page then gives `EIO` and a mark. So does a probe that waits 5 s for a request slot. Both come from reading the code.
+  `TestStoresSurviveAFailedWaitForTheirWriteback` simulates the failed wait, and is expected to fail. No fix was tried: to accept the page could undo another node's synced write, and an unbounded wait can deadlock.

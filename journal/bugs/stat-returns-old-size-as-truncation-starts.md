@@ -18,4 +18,4 @@ Those calls also read the store one at a time. With 8 processes that call `stat`
 1.5 to 13.5 ms after a read of `security.capability`, and from 1.7 to 12.9 ms after a `chown`. Without either it stayed at 1.4 to 1.5 ms (one run each, by an
 independent test). Only calls with a handle lower the count of privilege checks; clearing it at a SETATTR without one could reopen the race for a second truncation.
 
-From reading, not reproduced: the update is omitted if its own store read fails, or if the node finds no path to the inode.
+[A failed update](failed-size-update-counts-as-success.md) has its own entry.

@@ -72,6 +72,7 @@ type Allocator struct {
 	demandLimit        atomic.Uint64
 	isShort, isStalled atomic.Bool
 	startPublishing    atomic.Pointer[func()]
+	isOpen             func(inode uint64) bool
 
 	claiming wait.Mutex
 	search   areaSearch
@@ -94,7 +95,7 @@ type Allocator struct {
 
 // NewAllocator returns an allocator that owns no area yet.
 func NewAllocator(incarnation *membership.Incarnation, volume meta.Volume) *Allocator {
-	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}}
+	a := &Allocator{incarnation: incarnation, volume: volume, areas: map[uint64]*ownedArea{}, isOpen: func(uint64) bool { return true }}
 	incarnation.Repeat("release unused areas", idleTimeout/4, a.retireUnusedAreas)
 	return a
 }

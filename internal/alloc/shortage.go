@@ -25,7 +25,7 @@ const (
 	releaseRounds = 7
 	// OwnerWaitLifetime is how long after a wait for the owners of areas a new write still shares its rounds.
 	OwnerWaitLifetime = time.Second
-	// unpinTimeout outlasts the pin of a closed file, whose deletion is deferred until the next commit.
+	// unpinTimeout is the minimum wait for a pinned orphan, because the kernel reports a close asynchronously.
 	unpinTimeout = HorizonInterval + 2*shortagePoll
 	// reclaimRounds end a wait for a record that healthy nodes cannot process, such as a corrupt one.
 	reclaimRounds = 60
@@ -123,8 +123,7 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	for _, stage := range []reclaimStage{
 		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasOrphanUntil(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasUnpinnedOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasClosedOrphan(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds},
 		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
 		var progress stageProgress
@@ -258,30 +257,39 @@ func (a *Allocator) hasInlineOrphan(ctx context.Context, state *reclaimState, bo
 	return len(log.Orphans) > 0, nil
 }
 
-// hasOrphanUntil includes pinned orphans, which may already be closed, until the boot time deadline.
-func (a *Allocator) hasOrphanUntil(deadline time.Duration) func(context.Context, *reclaimState, int64) (bool, error) {
+// SetOpenCheck precedes the first allocation. isOpen must not block. If it reports false, this
+// node's pin of the inode must end without a further call of a program, and without an allocation.
+func (a *Allocator) SetOpenCheck(isOpen func(inode uint64) bool) { a.isOpen = isOpen }
+
+// hasClosedOrphan ignores the files that a member has open, because their space is in use. Until the
+// boot time deadline, it treats every orphan as closed.
+func (a *Allocator) hasClosedOrphan(deadline time.Duration) func(context.Context, *reclaimState, int64) (bool, error) {
 	return func(ctx context.Context, state *reclaimState, bound int64) (bool, error) {
-		if a.incarnation.Now() >= deadline {
-			return false, nil
+		if a.incarnation.Now() < deadline {
+			return a.hasLogRecord(meta.ClassOrphan)(ctx, state, bound)
 		}
-		return a.hasLogRecord(meta.ClassOrphan)(ctx, state, bound)
+		isOpen := map[uint64]bool{}
+		for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassPin.Key())) {
+			if err != nil {
+				return false, err
+			} else if inode := meta.GetKeyNumber(pair.Key, 0); a.isPinCurrent(state, bound, inode, meta.GetKeyNumber(pair.Key, 1)) {
+				isOpen[inode] = true
+			}
+		}
+		for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassOrphan.Key())) {
+			if err != nil || (pair.ModRevision <= bound && !isOpen[meta.GetKeyNumber(pair.Key, 0)]) {
+				return true, err
+			}
+		}
+		return false, nil
 	}
 }
 
-// hasUnpinnedOrphan ignores files that a member has open, because their space is in use.
-func (a *Allocator) hasUnpinnedOrphan(ctx context.Context, state *reclaimState, bound int64) (bool, error) {
-	isPinned := map[uint64]bool{}
-	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassPin.Key())) {
-		if err != nil {
-			return false, err
-		} else if _, isMember := state.byMember[meta.GetKeyNumber(pair.Key, 1)]; isMember {
-			isPinned[meta.GetKeyNumber(pair.Key, 0)] = true
-		}
+// isPinCurrent reports whether the pin of member shows that inode was open at revision bound. A pin outlasts the
+// close until its deletion commits. So another member must have advanced its horizon beyond bound, which takes two commits.
+func (a *Allocator) isPinCurrent(state *reclaimState, bound int64, inode, member uint64) bool {
+	if member == a.incarnation.ID {
+		return a.isOpen(inode)
 	}
-	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassOrphan.Key())) {
-		if err != nil || (pair.ModRevision <= bound && !isPinned[meta.GetKeyNumber(pair.Key, 0)]) {
-			return true, err
-		}
-	}
-	return false, nil
+	return state.byMember[member] > bound
 }

@@ -93,6 +93,7 @@ func (fs *FileSystem) startSession(ctx context.Context) (*session, error) {
 	context.AfterFunc(s.Lifetime, s.tasks.Close)
 	s.allocator = alloc.NewAllocator(incarnation, fs.config.Volume)
 	s.allocator.SetPublisher(s.startPublishingBuffers)
+	s.allocator.SetOpenCheck(fs.isOpen)
 	s.horizon = alloc.NewHorizon(incarnation)
 	s.storage = writeback.Storage{
 		Lifetime: s.Lifetime, Client: s.Client, Writer: chunkio.NewWriter(incarnation, s.allocator), Allocator: s.allocator,

@@ -3,6 +3,8 @@ package vfs_test
 import (
 	"bytes"
 	"context"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -41,6 +44,80 @@ func TestWriteWaitsForThePinOfAClosedFile(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, func() { filler.Close() })
 		next, _ := createFile(t, fs, "next")
 		require.NoError(t, next.Write(ctx, 0, make([]byte, areaBytes), synchronousWrite))
+	})
+}
+
+// createPinnedOrphan fills the volume with an unlinked file that stays open.
+func createPinnedOrphan(t *testing.T, v *memvolume.Volume, fs *vfs.FileSystem) *vfs.Handle {
+	filler, _ := fillAllBlocks(t, fs, "filler")
+	require.NoError(t, fs.Remove(t.Context(), meta.RootInode, "filler", false))
+	time.Sleep(10 * time.Second)
+	require.Equal(t, 1, v.CountKeys(meta.ClassPin))
+	return filler
+}
+
+// writeDuringSlowClose returns the result of a write on writer that needs the blocks of an orphan, which closer takes 10 s to close.
+func writeDuringSlowClose(t *testing.T, v *memvolume.Volume, closer, writer *vfs.FileSystem) error {
+	filler := createPinnedOrphan(t, v, closer)
+	filler.NoteRelease()
+	closed := make(chan struct{})
+	defer func() { <-closed }()
+	time.AfterFunc(10*time.Second, func() {
+		defer close(closed)
+		filler.Close()
+	})
+	next, _ := createFile(t, writer, "next")
+	return next.Write(t.Context(), 0, make([]byte, areaBytes), synchronousWrite)
+}
+
+func TestWriteWaitsForASlowCloseOfAnOrphan(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		fs := startNode(t, v, nil)
+		require.NoError(t, writeDuringSlowClose(t, v, fs, fs))
+	})
+}
+
+func TestWriteWaitsForASlowCloseOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		err := writeDuringSlowClose(t, v, startNode(t, v, nil), startNode(t, v, nil))
+		if err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+		knownbug.ExpectFailure(t, err)
+	})
+}
+
+func TestWriteWaitsForTheDelayedUnpinOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		var delay atomic.Int64
+		fs := startNode(t, v, nil)
+		filler := createPinnedOrphan(t, v, startNode(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: time.Duration(delay.Load())} }))
+		next, _ := createFile(t, fs, "next")
+		delay.Store(int64(900 * time.Millisecond))
+		time.AfterFunc(850*time.Millisecond, func() { delay.Store(0) })
+		go filler.Close()
+		require.NoError(t, next.Write(t.Context(), 0, make([]byte, areaBytes), synchronousWrite))
+	})
+}
+
+func TestOpenOrphanDelaysENOSPCOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 16)
+		nodes := []*vfs.FileSystem{startNode(t, v, nil), startNode(t, v, nil)}
+		createPinnedOrphan(t, v, nodes[0])
+		for index, fs := range nodes {
+			next, _ := createFile(t, fs, strconv.Itoa(index))
+			start := time.Now()
+			require.ErrorIs(t, next.Write(t.Context(), 0, make([]byte, areaBytes), synchronousWrite), syscall.ENOSPC)
+			require.Less(t, time.Since(start), 2*time.Second)
+		}
 	})
 }
 

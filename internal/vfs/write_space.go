@@ -80,6 +80,12 @@ func (s *session) startPublishingBuffers() {
 	}
 }
 
+// isOpen is the function for alloc.Allocator.SetOpenCheck. A file with unpublished writes counts as open, because its Close can wait for space.
+func (fs *FileSystem) isOpen(number uint64) bool {
+	n := fs.table.find(number)
+	return n != nil && (n.open.hasHandle((*Handle).isOpen) || n.hasUnpublishedWrites())
+}
+
 // lockReservedAppends is lockRegisteredAppends that also reserves the blocks for length more bytes. Unless isSynchronous, those
 // include a copy of the file's last chunk, which a publication under the exclusive lock needs.
 func (s *session) lockReservedAppends(ctx context.Context, h *Handle, length int, isSynchronous bool) error {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -25,7 +24,6 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -64,9 +62,11 @@ func waitForSpace(t *testing.T, cluster *harness.Cluster, usedBytes, snapshotByt
 	})
 }
 
-// fillVolume overwrites every block that can be allocated.
+// fillVolume overwrites every block that can be allocated. Another process writes the file, because the child of a parallel
+// test would inherit a descriptor of this one, and keep the removed file open for as long as its execve(2) is blocked in a close.
 func fillVolume(t *testing.T, cluster *harness.Cluster) {
-	require.ErrorIs(t, os.WriteFile(cluster.GetMount(0, "filler"), testfs.GenerateBytes(2, smallVolumeBytes+1), 0o644), syscall.ENOSPC)
+	harness.RunProgram(t, []string{"LC_ALL=C"}, "dd", "if=/dev/urandom", "of="+cluster.GetMount(0, "filler"),
+		fmt.Sprint("bs=", smallVolumeBytes+1), "count=1", "iflag=fullblock").RequireFailure(t, "error writing", "No space left on device")
 	require.NoError(t, os.Remove(cluster.GetMount(0, "filler")))
 }
 
@@ -91,16 +91,9 @@ func TestSnapshotHoldsExactlyItsBlocks(t *testing.T) {
 		}
 		require.NoError(t, unlinked.Close())
 		require.NoError(t, os.Remove(cluster.GetMount(0, "held")))
+		waitForSpace(t, cluster, heldFileBytes, heldFileBytes) // A child of a parallel test can still have the unlinked file open.
 		fillVolume(t, cluster)
-		laterPath, laterContent := cluster.GetMount(0, "later"), testfs.GenerateBytes(3, 2*heldFileBytes)
-		err := os.WriteFile(laterPath, laterContent, 0o644)
-		if errors.Is(err, syscall.ENOSPC) {
-			knownbug.ExpectIntermittentFailure(t, fmt.Errorf("the blocks of a deleted file were not yet free: %w", err))
-			require.NoError(t, os.Remove(laterPath))
-			waitForSpace(t, cluster, heldFileBytes, heldFileBytes)
-			err = os.WriteFile(laterPath, laterContent, 0o644)
-		}
-		require.NoError(t, err)
+		writeFile(t, cluster.GetMount(0, "later"), testfs.GenerateBytes(3, 2*heldFileBytes))
 		cluster.Run("snapshot", "delete", "first").RequireSuccess(t)
 		waitForSpace(t, cluster, 3*heldFileBytes, heldFileBytes)
 		require.Contains(t, cluster.Run("fsck", "--checksums").RequireSuccess(t), "Snapshots: 1, holding 5.0 MiB")
@@ -113,7 +106,7 @@ func TestSnapshotHoldsExactlyItsBlocks(t *testing.T) {
 		unread := openFile(t, mountSnapshot(t, "second", "--dir", cluster.Directory)+"/held", os.O_RDONLY)
 		cluster.Run("snapshot", "delete", "second").RequireSuccess(t)
 		require.EqualValues(t, 2*heldFileBytes, runJSON[admin.Status](t, cluster, "status").Volume.UsedBytes)
-		_, err = unread.Read(make([]byte, 1))
+		_, err := unread.Read(make([]byte, 1))
 		require.Error(t, err)
 		writeFile(t, cluster.GetMount(0, "last"), heldContent)
 		cluster.Fsck("--checksums")

@@ -111,7 +111,7 @@ func (h *Handle) StartWriteRequest(thread uint32) {
 func (n *inode) noteInodeLockHolder() {
 	n.kernel.lastReply.Store(noAttributeReply)
 	n.kernel.zeroing.Store(nil)
-	n.open.splitAppend.Store(nil)
+	n.open.splitAppend.Swap(nil).releaseReservation()
 }
 
 // noteProbableInodeLockHolder is for a request that holds the kernel's lock of the file, unless another node has just rebound

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	fillStallTimeout = 250 * time.Millisecond
 	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
+	// reservationProbeDelay is how long an append keeps its reservation without a piece before the node probes the kernel's lock.
+	reservationProbeDelay = 250 * time.Millisecond
 	// pieceNotificationTimeout is how long a synchronous piece of unknown length keeps the lock from other nodes while it waits for
 	// the subscribers. Their refresh can wait for a page whose fill needs that lock. A full piece seldom ends its call, so it then
 	// stops waiting for a subscriber that needs the lock. Any other ends a call of up to 256 buffers, so it gives up the lock.
@@ -63,14 +66,38 @@ type splitAppend struct {
 	// isProbablyComplete is set by noteProbableInodeLockHolder.
 	isProbablyComplete bool
 	// reservation has the blocks for the remaining bytes of an append of known length, and is otherwise nil. It is released
-	// at the end of the call, or splitAppendTimeout after the last piece, because a call can end without a request.
+	// at the end of the call; see watchReservation.
 	reservation *alloc.Reservation
+	// isProbed is shared by all pieces of a call with a reservation.
+	isProbed *atomic.Bool
+}
+
+// releaseReservation accepts a nil receiver.
+func (a *splitAppend) releaseReservation() {
+	if a != nil && a.reservation != nil {
+		a.reservation.Release()
+	}
+}
+
+// watchReservation releases the reservation of pending if its call ends without a request, as at an unreadable page of its buffer.
+// A probe of the kernel's lock returns only after the call, so each call gets at most one. splitAppendTimeout covers a probe that cannot reach the file.
+func (s *session) watchReservation(n *inode, pending *splitAppend) {
+	time.AfterFunc(splitAppendTimeout, pending.releaseReservation)
+	time.AfterFunc(reservationProbeDelay, func() {
+		if current := n.open.splitAppend.Load(); current == nil || current.reservation != pending.reservation {
+			pending.releaseReservation() // After an early reply, the call can end before its blocks are in the reservation.
+		} else if s.Lifetime.Err() == nil && !pending.isProbed.Swap(true) {
+			ctx, cancel := context.WithTimeout(s.Lifetime, splitAppendTimeout)
+			defer cancel()
+			s.fs.config.Kernel.ProbeInodeLock(ctx, pending.handle.options.PID, n.number)
+		}
+	})
 }
 
 // endSplitWrite forgets pending, if that is still the inode's incomplete write.
 func (n *inode) endSplitWrite(pending *splitAppend) {
-	if n.open.splitAppend.CompareAndSwap(pending, nil) && pending.reservation != nil {
-		pending.reservation.Release()
+	if n.open.splitAppend.CompareAndSwap(pending, nil) {
+		pending.releaseReservation()
 	}
 }
 
@@ -195,8 +222,10 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && !options.Call.IsFullPiece,
 		}
 		if options.IsAppend && !next.mayBeComplete {
-			if next.reservation = new(s.allocator.NewReservation()); previous == nil {
+			if next.reservation, next.isProbed = new(s.allocator.NewReservation()), new(atomic.Bool); previous == nil {
 				options.laterBlockCount = countLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
+			} else if previous.isProbed != nil {
+				next.isProbed = previous.isProbed
 			}
 		}
 	}
@@ -205,7 +234,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		n.open.splitAppend.CompareAndSwap(next, nil)
 	} else if next != nil && next.reservation != nil {
 		next.reservation.Merge(options.callReservation)
-		time.AfterFunc(splitAppendTimeout, next.reservation.Release)
+		s.watchReservation(n, next)
 	}
 	return err
 }

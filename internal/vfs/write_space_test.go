@@ -1,7 +1,9 @@
 package vfs_test
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -11,7 +13,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -116,15 +117,55 @@ func TestOtherWritersDoNotTakeTheBlocksOfABufferedWrite(t *testing.T) {
 	}
 }
 
+// appendingKernel answers a probe of its lock of a file once no call holds that.
+type appendingKernel struct {
+	cachelessKernel
+	fs         *vfs.FileSystem
+	unlocked   chan struct{}
+	probeCount atomic.Int64
+}
+
+func (k *appendingKernel) ProbeInodeLock(ctx context.Context, _ uint32, inode uint64) {
+	k.probeCount.Add(1)
+	select {
+	case <-k.unlocked:
+		k.fs.NoteInodeLockHolder(inode)
+	case <-ctx.Done():
+	}
+}
+
+func TestSlowAppendKeepsItsReservationAndIsProbedOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const pieceCount = 8
+		v, kernel, chunk := memvolume.Format(t, 16), &appendingKernel{unlocked: make(chan struct{})}, make([]byte, meta.ChunkSize)
+		kernel.fs = startNodeWithKernel(t, v, nil, kernel)
+		log, _ := createFile(t, kernel.fs, "log")
+		options := vfs.WriteOptions{IsAppend: true, Call: vfs.AppendCall{ID: 1, Length: pieceCount * meta.ChunkSize}}
+		for index := range uint64(pieceCount) {
+			require.NoError(t, log.Write(t.Context(), index*meta.ChunkSize, chunk, options))
+			if time.Sleep(time.Second); index == 0 {
+				fillAllBlocks(t, kernel.fs, "filler")
+			}
+		}
+		require.EqualValues(t, 1, kernel.probeCount.Load())
+		close(kernel.unlocked)
+		require.NoError(t, log.Sync(t.Context()))
+	})
+}
+
 // No request tells the node that an unreadable page of the buffer has ended the call.
 func TestAppendThatEndsEarlyLeavesItsSpaceToOtherWrites(t *testing.T) {
 	t.Parallel()
 	countAcceptedChunks := func(callBytes uint64) (chunkCount uint64) {
 		synctest.Test(t, func(t *testing.T) {
-			fs, chunk := startNode(t, memvolume.Format(t, 16), nil), make([]byte, meta.ChunkSize)
+			kernel := &appendingKernel{unlocked: make(chan struct{})}
+			fs, chunk := startNodeWithKernel(t, memvolume.Format(t, 16), nil, kernel), make([]byte, meta.ChunkSize)
+			kernel.fs = fs
 			log, _ := createFile(t, fs, "log")
 			options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: callBytes}}
 			require.NoError(t, log.Write(t.Context(), 0, chunk, options))
+			close(kernel.unlocked)
 			output, _ := createFile(t, fs, "output")
 			for output.Write(t.Context(), chunkCount*meta.ChunkSize, chunk, vfs.WriteOptions{IsSynchronous: true}) == nil {
 				chunkCount++
@@ -135,9 +176,5 @@ func TestAppendThatEndsEarlyLeavesItsSpaceToOtherWrites(t *testing.T) {
 	}
 	const reservedChunkCount = 16
 	expected, actual := countAcceptedChunks(meta.ChunkSize), countAcceptedChunks(reservedChunkCount*meta.ChunkSize)
-	var violation error
-	if actual+reservedChunkCount/2 < expected {
-		violation = fmt.Errorf("ENOSPC after %d chunks, expected %d", actual, expected)
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.Equal(t, expected, actual)
 }

@@ -6,6 +6,6 @@
 - **Cause.** Each FUSE request reserved only its own blocks, and a refused synchronous request never marked the file.
 - **Fix.** The first piece of an append of known length reserves the blocks of the whole call, which Linux limits to 2 GiB. That is a count, and allocates no memory by the length.
   Each piece passes the rest to the next one. The reservation ends with the call, or 20 s after its last piece. `ENOSPC` of a later piece always marks the file.
-- **Cost.** The append also reserves 64 KiB for each MiB, up to 1 MiB, for copies of the file's last chunk. So it can fail with that much still free. An abandoned call can hold its blocks for 20 s.
+- **Cost.** The append also reserves 64 KiB for each MiB, up to 1 MiB, for copies of the file's last chunk. So it can fail with that much still free. See also [an append that ends early](short-append-keeps-its-reservation.md).
 - **Still open.** An append of unknown length, by io_uring or a hidden caller, can still be cut. So can one that stalls for 20 s, or that needs over 16 copies while other writers take the reclaimed blocks. The file is then marked.
 - **Tests.** `TestAppendOfKnownLengthIsStoredWholeOrRefused`, `TestSynchronousAppendThatIsCutMarksTheFile` and `TestAbandonedAppendReleasesItsBlocks`. Expected to fail: `TestAppendOfUnknownLengthIsNotCutByAFullVolume`.

@@ -162,7 +162,8 @@ func (s *session) commitAppends(n *inode, data []byte, reservation *alloc.Reserv
 		return err
 	}
 	var chunks []meta.Chunk
-	defer func() { s.allocator.FinishAllocation(chunks) }()
+	finishAllocation := sync.OnceFunc(func() { s.allocator.FinishAllocation(chunks) })
+	defer finishAllocation()
 	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
 		mayShare := !hasPrivileges(n.record.Load()) && !n.appends.hasCheckpoint()
@@ -178,7 +179,7 @@ func (s *session) commitAppends(n *inode, data []byte, reservation *alloc.Reserv
 				return err
 			}
 		}
-		if err := s.appendExclusively(ctx, n, data, reservation, mayShare); !errors.Is(err, errSharedAppend) {
+		if err := s.appendExclusively(ctx, n, data, reservation, mayShare, finishAllocation); !errors.Is(err, errSharedAppend) {
 			return err
 		}
 	}
@@ -224,13 +225,15 @@ func hasPrivileges(record *meta.Inode) bool {
 	return hasCapabilities || record.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 }
 
-func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool) error {
+// appendExclusively calls discardFirstCopy once it has the lock, so that it can reuse the blocks that were written for an append record.
+func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool, discardFirstCopy func()) error {
 	n.appends.lockWait.Store(&appendLockWait{len(data)})
 	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
 	if n.appends.lockWait.Store(nil); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()
+	discardFirstCopy()
 	if data = n.trimTruncatedAppends(data); len(data) == 0 {
 		return nil
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 func TestAppendOfUnknownLengthIsNotCutByAFullVolume(t *testing.T) {
@@ -48,31 +49,49 @@ func TestAcceptedWriteIsKeptWhenTheStoreIsFull(t *testing.T) {
 	})
 }
 
+// closeGateDuringAppend returns the result of the Flush of a shared append that fits the volume once, but not twice. It
+// calls runWriter for another node, while the append's second copy is due.
+func closeGateDuringAppend(t *testing.T, runWriter func(*vfs.FileSystem)) error {
+	v, ctx := memvolume.Format(t, 8), t.Context()
+	var latency atomic.Int64
+	config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Latency: time.Duration(latency.Load())} })
+	appender, err := vfs.Start(ctx, vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, appender.Close(ctx)) }()
+	creator := startNode(t, v, nil)
+	filler, _ := createFile(t, creator, fillerName)
+	require.NoError(t, filler.Write(ctx, 0, make([]byte, 4*areaBytes), synchronousWrite))
+	time.Sleep(10 * time.Second) // The creator releases its areas.
+	handle, number := bufferSharedAppend(t, v, creator, appender)
+	data := testfs.GenerateBytes(1, 2*areaBytes)
+	require.NoError(t, handle.Write(ctx, 0, data, vfs.WriteOptions{IsAppend: true}))
+	latency.Store(int64(time.Second))
+	result := make(chan error, 1)
+	go func() { result <- handle.Flush(ctx, 0) }()
+	synctest.Wait()
+	_, err = creator.SetAttributes(ctx, number, vfs.AttributeChange{ModifyTime: new(int64(1))})
+	require.NoError(t, err)
+	runWriter(creator)
+	if err = <-result; err != nil {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		return err
+	}
+	requireContent(t, openFile(t, creator, number, vfs.OpenOptions{}), 0, append([]byte("savedbuffered"), data...))
+	checkVolume(t, v)
+	return nil
+}
+
 func TestSharedAppendIsKeptWhenItsGateClosesOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 8), t.Context()
-		var latency atomic.Int64
-		config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Latency: time.Duration(latency.Load())} })
-		appender, err := vfs.Start(ctx, vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
-		require.NoError(t, err)
-		defer func() { require.NoError(t, appender.Close(ctx)) }()
-		creator := startNode(t, v, nil)
-		filler, _ := createFile(t, creator, fillerName)
-		require.NoError(t, filler.Write(ctx, 0, make([]byte, 4*areaBytes), synchronousWrite))
-		time.Sleep(10 * time.Second) // The creator releases its areas.
-		handle, number := bufferSharedAppend(t, v, creator, appender)
-		require.NoError(t, handle.Write(ctx, 0, make([]byte, 2*areaBytes), vfs.WriteOptions{IsAppend: true}))
-		latency.Store(int64(time.Second))
-		result := make(chan error, 1)
-		go func() { result <- handle.Flush(ctx, 0) }()
-		synctest.Wait()
-		_, err = creator.SetAttributes(ctx, number, vfs.AttributeChange{ModifyTime: new(int64(1))})
-		require.NoError(t, err)
-		if err = <-result; err != nil {
-			require.ErrorIs(t, err, syscall.ENOSPC)
-		}
-		knownbug.ExpectIntermittentFailure(t, err)
+		require.NoError(t, closeGateDuringAppend(t, func(*vfs.FileSystem) {}))
+	})
+}
+
+func TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectIntermittentFailure(t, closeGateDuringAppend(t, func(fs *vfs.FileSystem) { fillAllBlocks(t, fs, "competitor") }))
 	})
 }
 

@@ -10,4 +10,4 @@
   From 85% of use, it publishes its buffers when the area is due for release. A shared append can fail with 64 KiB still free.
 - **Still open.** The writeback of a mapping reserves nothing. Neither does the second copy of shared appends whose gate closes during their disk write, nor the compaction that must then precede them.
   A full key store also still fails the publication.
-- **Tests.** `internal/vfs/write_space_test.go`. Expected to fail: `TestAcceptedWriteIsKeptWhenTheStoreIsFull` and `TestSharedAppendIsKeptWhenItsGateClosesOnAFullVolume`.
+- **Tests.** `internal/vfs/write_space_test.go`. Expected to fail: `TestAcceptedWriteIsKeptWhenTheStoreIsFull` and `TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter`.

@@ -33,7 +33,7 @@ type openFile struct {
 func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {
 	return vfs.OpenOptions{
 		PID: header.Pid, IsWritable: flags&syscall.O_ACCMODE != syscall.O_RDONLY, IsWriteOnly: flags&syscall.O_ACCMODE == syscall.O_WRONLY,
-		Truncates: flags&syscall.O_TRUNC != 0, ClearsPrivileges: fuseFlags&fuse.OPEN_KILL_SUIDGID != 0,
+		IsAppend: flags&syscall.O_APPEND != 0, Truncates: flags&syscall.O_TRUNC != 0, ClearsPrivileges: fuseFlags&fuse.OPEN_KILL_SUIDGID != 0,
 	}
 }
 

@@ -145,21 +145,10 @@ func (s *Server) waitForQueuedRequests(ctx context.Context, inode uint64) error 
 // waitForMarker returns once the device's queue is dispatched. Its marker is the reply to an empty FUSE_NOTIFY_RETRIEVE,
 // which joins that queue. With all background slots in use, requests wait in a backlog, which the marker overtakes.
 func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklog bool, err error) {
-	type notification struct {
-		fuse.OutHeader
-		fuse.NotifyRetrieveOut
-	}
-	p, message := &s.closes, make([]byte, unsafe.Sizeof(notification{}))
+	p := &s.closes
 	marker, finishedCount := p.lastMarker.Add(1), p.finishedCount.Load()
 	arrived := p.addMarker(marker)
-	sendMarker := func(node uint64) bool {
-		*transport.CastPrefix[notification](message) = notification{
-			fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
-			fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: node},
-		}
-		return s.device.Notify(transport.NewPart(message))
-	}
-	if !sendMarker(inode) && !sendMarker(inode^nodeid.MovedBit) { // A request keeps its inode in the kernel until its reply.
+	if !s.sendMarker(marker, inode) { // A request keeps its inode in the kernel until its reply.
 		p.removeMarker(marker)
 		return false, nil
 	}
@@ -173,6 +162,23 @@ func (s *Server) waitForMarker(ctx context.Context, inode uint64) (mayHaveBacklo
 		return false, s.device.WaitForStop()
 	}
 	return p.startedCount.Load()-finishedCount >= minBackgroundLimit, err
+}
+
+// sendMarker fails if the kernel does not have inode, or the connection has ended.
+func (s *Server) sendMarker(marker, inode uint64) bool {
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyRetrieveOut
+	}
+	message := make([]byte, unsafe.Sizeof(notification{}))
+	send := func(node uint64) bool {
+		*transport.CastPrefix[notification](message) = notification{
+			fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_RETRIEVE_CACHE},
+			fuse.NotifyRetrieveOut{NotifyUnique: marker, Nodeid: node},
+		}
+		return s.device.Notify(transport.NewPart(message))
+	}
+	return send(inode) || send(inode^nodeid.MovedBit)
 }
 
 func waitForChannel(ctx context.Context, channel <-chan struct{}) error {

@@ -36,9 +36,13 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 func (o *operations) reportUnadmittedWrite(in *fuse.WriteIn, err error) {
 	handle := o.files.get(in.Fh)
 	if in.Flags&syscall.O_DSYNC == 0 {
-		handle.ReportUnadmittedWrite(in.Offset, err)
+		handle.ReportUnadmittedWrite(in.Offset, o.getWriteCaller(in), err)
 	}
 	handle.noteWriteResult(in.Offset, err)
+}
+
+func (o *operations) getWriteCaller(in *fuse.WriteIn) vfs.WriteCaller {
+	return vfs.WriteCaller{Thread: in.Pid, LockHolders: o}
 }
 
 func (f *openFile) noteWriteResult(offset uint64, err error) {
@@ -93,10 +97,10 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 func (o *operations) admitAndWrite(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
 	admission, err := o.admitChange(ctx, &in.InHeader)
 	defer admission.End()
-	if err == nil {
+	if options.Caller = o.getWriteCaller(in); err == nil {
 		return handle.Write(ctx, in.Offset, data, options)
 	} else if !options.IsSynchronous {
-		handle.ReportUnadmittedWrite(in.Offset, err)
+		handle.ReportUnadmittedWrite(in.Offset, options.Caller, err)
 	}
 	return err
 }

@@ -17,7 +17,8 @@ type LossState uint8
 // The states of LostWrites.
 const (
 	NoLoss LossState = iota
-	// PossibleLoss means that an incarnation was revoked with the exclusive lock, and has not reported on its buffer.
+	// PossibleLoss means that an incarnation was revoked with the exclusive lock, and has not reported on its buffer,
+	// or that it has stopped while a program had the file open as an unsynced output.
 	PossibleLoss
 	// ConfirmedLoss means that a node has discarded buffered writes.
 	ConfirmedLoss

@@ -23,6 +23,7 @@ func stopNode(config Config, server *fusefs.Server, fs *vfs.FileSystem) (err err
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
 	server.RefuseChanges(ctx)
+	fs.MarkOpenOutputs(server.ReceiveReleases(ctx))
 	if publishErr := fs.PublishAll(); publishErr != nil {
 		err = errors.Join(err, fmt.Errorf("publish the buffered writes: %w", publishErr))
 	}

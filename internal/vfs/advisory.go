@@ -143,6 +143,7 @@ func (h *Handle) unlockRanges(listRanges func() meta.AdvisoryLocks) error {
 	defer o.changingLocks.Unlock()
 	s, ranges := h.fs.session.Load(), listRanges()
 	defer s.startPageUse(h.inode.kernelPages.Load())(lockUseTime)
+	o.completionCount.Add(1)
 	var syncErr error
 	// The next holder is likely to write, and then needs no recall.
 	publish := func(hasRemoteWaiter bool) {

@@ -140,7 +140,7 @@ func Start(ctx context.Context, config Config) (*FileSystem, error) {
 func (fs *FileSystem) Close(ctx context.Context) error {
 	s := fs.session.Load()
 	context.AfterFunc(ctx, s.End)
-	publishErr := s.publishAll(ctx)
+	publishErr := errors.Join(s.publishAll(ctx), fs.requireStoredOutputMarks())
 	s.TryRecordLeave(ctx)
 	fs.stop()
 	s.End()

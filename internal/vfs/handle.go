@@ -16,6 +16,7 @@ type OpenOptions struct {
 	PID         uint32
 	IsWritable  bool
 	IsWriteOnly bool
+	IsAppend    bool
 	Truncates   bool
 	// ClearsPrivileges applies to the truncation.
 	ClearsPrivileges bool
@@ -37,7 +38,7 @@ type Handle struct {
 	appenderSession atomic.Pointer[session]
 	// hasEmptiedFile means that the open has created or truncated the file. It is guarded by inode.open.mutex.
 	hasEmptiedFile bool
-	// outputRecordAtFence is the file's record at the end of the last lost session, if hasEmptiedFile is set.
+	// outputRecordAtFence is the file's record at the end of the last lost session, if hasEmptiedFile or hasUnsyncedWrite.
 	outputRecordAtFence atomic.Pointer[meta.Inode]
 	// reportsFailure is set during a Sync of changes, and after a Sync or Write has failed. Programs often ignore the result of a Flush.
 	reportsFailure atomic.Bool
@@ -52,6 +53,7 @@ type Handle struct {
 	// lockObserver may be nil, and is guarded like lockedRanges.
 	lockObserver LockObserver
 	descriptor   descriptorState
+	output       outputState
 	// isClosing has the same guard.
 	isClosing bool
 	// index is the position in inode.open.handles, and has the same guard.
@@ -136,6 +138,7 @@ func (h *Handle) getSession(ctx context.Context) (*session, error) {
 
 // Sync publishes the file's buffered writes. A lock that nodes queue for ends in the same commit.
 func (h *Handle) Sync(ctx context.Context) error {
+	h.inode.open.completionCount.Add(1)
 	// The kernel writes mapped pages back through any writable handle.
 	if h.hasChangedFile.Load() || (h.options.IsWritable && h.inode.open.hasMapping()) {
 		return h.syncChanges(ctx)
@@ -156,6 +159,9 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
+		if h.noteOutputFlush(owner); h.output.isMarkedAtStop.Load() {
+			h.fs.session.Load().storeOutcome(ctx, h.inode)
+		}
 		h.fs.session.Load().writeOwners.removeWriters(h, map[uint64]bool{owner: true})
 		if err = h.syncInterruptibly(ctx, h.inode.dropLockIf(h.inode.open.countWriters() == 1)); err == nil {
 			err = h.fs.session.Load().markWriterClean(ctx, h.inode)

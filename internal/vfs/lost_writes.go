@@ -31,7 +31,7 @@ var ErrIncompleteFile = errors.New("the file may have lost buffered writes (see 
 // bufferOutcome is what a node knows about the end of its buffered writes, and has not yet stored.
 type bufferOutcome struct {
 	writer uint64
-	// state is not meta.PossibleLoss.
+	// state is meta.PossibleLoss only for an output that is open at a clean stop.
 	state meta.LossState
 	// heldLock means that writer had the exclusive lock, so that the record shows whether the outcome still applies.
 	heldLock bool
@@ -90,14 +90,48 @@ func (s *session) isFenceError(ctx context.Context, err error) bool {
 	return s.Lifetime.Err() != nil && !errors.Is(err, ErrAmbiguousOffset) && !errors.Is(err, ctx.Err()) && !errors.As(err, &errno)
 }
 
+// addOutcome keeps an unstored loss, unless only that has an expectedRecord.
+func (n *inode) addOutcome(outcome *bufferOutcome) {
+	for {
+		previous := n.unstoredOutcome.Load()
+		keepsPrevious := previous != nil && previous.state != meta.NoLoss && (previous.expectedRecord == nil || outcome.expectedRecord != nil)
+		if keepsPrevious || n.unstoredOutcome.CompareAndSwap(previous, outcome) {
+			return
+		}
+	}
+}
+
+// LockHolders finds the processes that hold advisory locks.
+type LockHolders interface {
+	// IsKnownLockHolder reports whether the process of thread or an ancestor holds a lock on any file. It reports false for an unknown process.
+	IsKnownLockHolder(thread uint32) bool
+}
+
+// WriteCaller is the thread that has issued a write. The zero value holds no lock.
+type WriteCaller struct {
+	Thread      uint32
+	LockHolders LockHolders
+}
+
+func (c WriteCaller) holdsLock() bool {
+	return c.LockHolders != nil && c.LockHolders.IsKnownLockHolder(c.Thread)
+}
+
 // reportRefusedWrite treats a write that the end of s has failed as if it had been buffered and lost. It fails h, whose later
-// writes would follow a gap, and marks the file.
-func (s *session) reportRefusedWrite(h *Handle) {
+// writes would follow a gap, and marks the file. If caller loses an advisory lock with s, a file that
+// the next holder has changed gets no mark, as in reportWriteAfterLostLock.
+func (s *session) reportRefusedWrite(h *Handle, caller WriteCaller) {
 	n, record := h.inode, h.inode.record.Load()
-	n.unstoredOutcome.Store(&bufferOutcome{
+	outcome := &bufferOutcome{
 		writer: s.ID, state: meta.FencedLoss, heldAppenderKey: n.appends.registeredSession.Load() == s,
 		heldLock: record != nil && record.Writer == s.ID && !record.WriterIsClean,
-	})
+	}
+	if record != nil && !record.SharedAppend && !h.options.IsAppend && !outcome.heldLock && !outcome.heldAppenderKey && caller.holdsLock() {
+		outcome.expectedRecord = record
+		n.addOutcome(outcome)
+	} else {
+		n.unstoredOutcome.Store(outcome)
+	}
 	if s.fs.session.Load() != s { // The next session may have removed the mark of the lock.
 		n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: meta.FencedLoss})
 	}
@@ -106,27 +140,21 @@ func (s *session) reportRefusedWrite(h *Handle) {
 
 // ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err. If a fence
 // is the cause, it has the effect of a Write that the fence has failed. syscall.EIO means that the caller has lost an advisory lock.
-func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
+func (h *Handle) ReportUnadmittedWrite(offset uint64, caller WriteCaller, err error) {
 	switch s := h.fs.session.Load(); {
 	case h.getFailure() != nil || h.completesSQLiteCommit(offset):
 	case errors.Is(err, kv.ErrFenced):
-		s.reportRefusedWrite(h)
-	case errors.Is(err, syscall.EIO):
+		s.reportRefusedWrite(h, caller)
+	case errors.Is(err, syscall.EIO) && !h.inode.open.hasSQLiteLock(): // SQLite rolls back, and takes a failed read for corruption.
 		s.reportWriteAfterLostLock(h)
 	}
 }
 
 // reportWriteAfterLostLock fails h, whose later writes would follow a gap. It marks only a file that the open of h has created
-// or truncated, and whose data has not changed since the fence, because the lock's next holder may use any other.
+// or truncated or that had unsynced writes of h at the fence, and whose data has not changed since the fence, because the lock's next holder may use any other.
 func (s *session) reportWriteAfterLostLock(h *Handle) {
 	if record := h.outputRecordAtFence.Load(); record != nil && !isSQLiteJournalName(record.Name) {
-		outcome := &bufferOutcome{writer: s.ID, state: meta.FencedLoss, expectedRecord: record}
-		for {
-			previous := h.inode.unstoredOutcome.Load()
-			if (previous != nil && previous.state != meta.NoLoss) || h.inode.unstoredOutcome.CompareAndSwap(previous, outcome) {
-				break
-			}
-		}
+		h.inode.addOutcome(&bufferOutcome{writer: s.ID, state: meta.FencedLoss, expectedRecord: record})
 	}
 	h.fail(errAdvisoryLockLost)
 }

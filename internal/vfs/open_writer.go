@@ -15,6 +15,9 @@ import (
 // NoteRelease announces Close, which later requests can overtake. It does not block.
 func (h *Handle) NoteRelease() { h.isReleased.Store(true) }
 
+// IsReleased reports whether NoteRelease has been called.
+func (h *Handle) IsReleased() bool { return h.isReleased.Load() }
+
 // isOpen requires inode.open.mutex.
 func (h *Handle) isOpen() bool { return !h.isClosing && !h.isReleased.Load() }
 

@@ -27,6 +27,8 @@ type openState struct {
 	// splitAppend is set under the inode's mutex.
 	splitAppend atomic.Pointer[splitAppend]
 	executions  executions
+	// completionCount counts the calls that sync the outputState of all handles.
+	completionCount atomic.Uint64
 	// writerKeySession has a meta.ClassOpenWriter key for the inode. Both are written under the inode's mutex.
 	writerKeySession   atomic.Pointer[session]
 	writerKeyRevision  int64
@@ -128,7 +130,7 @@ func (n *inode) dropOpenState() {
 	defer o.mutex.Unlock()
 	o.hold, o.pinRevision, o.isLongOpen = 0, 0, len(o.handles) > 0
 	for _, h := range o.handles {
-		if h.hasEmptiedFile {
+		if h.hasEmptiedFile || h.hasUnsyncedWrite() {
 			h.outputRecordAtFence.Store(n.record.Load())
 		}
 	}
@@ -153,6 +155,7 @@ func (s *session) registerHandle(h *Handle) {
 	}
 	if h.options.IsWritable {
 		o.writerCount++
+		h.setUnsynced()
 	}
 	s.fs.table.retain(h.inode)
 }

@@ -54,6 +54,11 @@ func (f *fencedWriter) rejoin() {
 	time.Sleep(time.Minute)
 }
 
+func (f *fencedWriter) stop(hasAllReleases bool) {
+	f.writer.MarkOpenOutputs(hasAllReleases)
+	require.NoError(f.t, f.writer.Close(f.t.Context()))
+}
+
 func (f *fencedWriter) writeNextByte(options vfs.WriteOptions) error {
 	return f.handle.Write(context.Background(), 1, []byte("y"), options)
 }
@@ -119,11 +124,33 @@ func TestLostAdvisoryLockKeepsTheMarkOfAnUnsyncedFile(t *testing.T) {
 	})
 }
 
+func TestStopAfterTheEndOfTheConnectionMarksOnlyAnOutputWithoutAFlush(t *testing.T) {
+	t.Parallel()
+	runWithFencedWriter(t, "no flush", func(f *fencedWriter) {
+		f.stop(false)
+		require.ErrorIs(f.t, renameLog(f.t, f.renamer), vfs.ErrIncompleteFile)
+	})
+	runWithFencedWriter(t, "flush by another process", func(f *fencedWriter) {
+		require.NoError(f.t, f.handle.Flush(f.t.Context(), 1))
+		f.stop(false)
+		require.NoError(f.t, renameLog(f.t, f.renamer))
+	})
+}
+
 func TestUnsyncedOutputWithoutTheLockIsMarkedAtTheEndOfItsNode(t *testing.T) {
 	t.Parallel()
 	var violation error
 	for name, endNode := range map[string]func(f *fencedWriter){
-		"clean stop": func(f *fencedWriter) { require.NoError(f.t, f.writer.Close(f.t.Context())) },
+		"clean stop beside an appender": func(f *fencedWriter) {
+			f.handle.Close()
+			appender := openFile(f.t, f.writer, f.inode, vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, IsAppend: true})
+			require.NoError(f.t, appender.Write(f.t.Context(), 1, []byte("y"), vfs.WriteOptions{IsAppend: true}))
+			f.stop(true)
+		},
+		"clean stop after the close of a duplicate": func(f *fencedWriter) {
+			require.NoError(f.t, f.handle.Flush(f.t.Context(), 0))
+			f.stop(true)
+		},
 		"crash after a recall": func(f *fencedWriter) {
 			_, err := f.renamer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{Mode: new(uint32)})
 			require.NoError(f.t, err)

@@ -11,6 +11,6 @@
   `TestDeathMarksOnlyAFileWithBufferedWrites` had asserted the bug in its case "published by age", and now requires the mark. `TestFenceMarksNoFileThatLacksNoBufferedWrite` guards against wrong marks.
 - **Cost:** a crash marks an idle, unsynced log, as in 0.4.0. A program that repeats a `write` after a fence must open the file again. If another node has rewritten a file that
   the fenced node had synced or released, a failed write marks the new content. A `close` beside another writer takes one more commit.
-- **Open, as in 0.4.0:** only the exclusive lock stands for unsynced output. A clean stop leaves no mark, and neither does a crash after a recall, a rejoin or the close of a duplicate descriptor has ended that lock,
-  or over 1 s after a shared append. `TestUnsyncedOutputWithoutTheLockIsMarkedAtTheEndOfItsNode` shows the first two. No fix was tried: the open-writer key would need a
-  clean flag that each sync and rename handles, and a mark at a clean stop would break the rotation of logs that `TestCleanStopPublishesEveryAcceptedWrite` requires.
+- **Open, as in 0.4.0:** at a crash, only the exclusive lock stands for unsynced output. So no mark follows if a recall, a rejoin or the close of a duplicate descriptor has ended that lock,
+  or over 1 s after a shared append. `TestUnsyncedOutputWithoutTheLockIsMarkedAtTheEndOfItsNode` shows the first. No fix was tried: the open-writer key would need a
+  clean flag that each sync, rename and rejoin handles. A mark at the recall would fail the rename that has caused it. A [clean stop](clean-stop-leaves-no-mark.md) has its own rule.

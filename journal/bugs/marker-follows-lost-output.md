@@ -15,4 +15,6 @@
   - Refusing the changes of the closer's parent has no end, because the parent holds no descriptor. It would bar a login shell or a workflow manager, and still miss a marker elsewhere.
   - Refusing creates in the file's directory stops a database's recovery, and misses the same markers.
   - Publishing the buffer after the rejoin cannot cover a crash, nor chunks that were already written to areas that the fence has freed.
+- **Why no fix keeps the promises.** The marker's creation can fail only if the node refuses a call that it cannot relate to the file. The promises name the calls that a mark fails: `rename`, `link`, an exchange and
+  `fsync`. They require that reads and new writes of that file succeed, and the idiom makes none of the failing calls. After a crash, the marker can also be created on another node or file system.
 - **Test.** `TestMarkerIsNotCreatedAfterOutputIsLostInAFence` is an expected failure. It also checks that `sync out` prevents the marker.

@@ -82,14 +82,20 @@ func TestWriteAfterALostLockFailsItsDescriptorAndMarksOnlyAnOutput(t *testing.T)
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
 }
 
-func TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
-	t.Parallel()
+// refuseFormerHoldersWrites has node 0 refuse two writes between its fence and its rejoin: one to "output", and one through
+// a descriptor with flags to "data", which the next holder has rewritten.
+func refuseFormerHoldersWrites(t *testing.T, flags int) *harness.Cluster {
 	cluster, hookPath := startClusterWithBlockedRejoin(t)
 	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
 	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_CREAT | unix.O_WRONLY})
+	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_CREAT | flags})
 	holder.Require(newWriteCall([]byte("old")))
 	holder.Require(fsyncCall)
+	outputHolder := testfs.OpenInProcess(t, cluster.GetMount(0, "other-lock"), unix.O_CREAT|unix.O_RDONLY)
+	outputHolder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	outputHolder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "output"), Flags: unix.O_CREAT | unix.O_WRONLY})
+	outputHolder.Require(newWriteCall([]byte("first")))
+	outputHolder.Require(fsyncCall)
 
 	cluster.GetNode(0).Pause()
 	successor := testfs.OpenInProcess(t, cluster.GetMount(1, "lock"), unix.O_RDONLY)
@@ -98,11 +104,26 @@ func TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
 	cluster.GetNode(0).Resume()
 	waitForBlockedRejoin(t, hookPath)
 	holder.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
+	outputHolder.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
 	require.NoError(t, os.Remove(hookPath))
 	harness.WaitUntil(t, "the rejoin", func() bool { return os.Mkdir(cluster.GetMount(0, "directory"), 0o755) == nil })
 	holder.RequireErrno(unix.EIO, closeCall)
+	outputHolder.RequireErrno(unix.EIO, closeCall)
 
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "complete")
+	return cluster
+}
+
+func TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
+	t.Parallel()
+	cluster := refuseFormerHoldersWrites(t, unix.O_WRONLY)
+	require.Equal(t, map[string]string{"/output": "writes-lost"}, listLossCauses(t, cluster))
+	require.NoError(t, unix.Rename(cluster.GetMount(1, "data"), cluster.GetMount(1, "published")))
+}
+
+func TestFormerHoldersAppendBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
+	t.Parallel()
+	cluster := refuseFormerHoldersWrites(t, unix.O_WRONLY|unix.O_APPEND)
 	err := unix.Rename(cluster.GetMount(1, "data"), cluster.GetMount(1, "published"))
 	if err != nil {
 		require.Equal(t, unix.EIO, err)

@@ -1,0 +1,80 @@
+package promises
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+func TestCleanStopMarksOnlyOpenUnsyncedOutputs(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "flock", "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	startWriter := func(name string, flags int) *testfs.Process {
+		writer := testfs.OpenInProcess(t, cluster.GetMount(0, name), unix.O_CREAT|flags)
+		writer.Require(newWriteCall([]byte("first")))
+		return writer
+	}
+	startWriter("unsynced", unix.O_WRONLY)
+	startWriter("recalled", unix.O_RDWR)
+	require.NoError(t, os.Chmod(cluster.GetMount(1, "recalled"), 0o600))
+	startWriter("synced", unix.O_WRONLY).Require(fsyncCall)
+	startWriter("closed", unix.O_WRONLY).Require(closeCall)
+	startWriter("synchronous", unix.O_WRONLY|unix.O_DSYNC)
+	startWriter("log", unix.O_WRONLY|unix.O_APPEND)
+	startWriter("synced-by-path", unix.O_WRONLY)
+	testfs.WriteFile(t, cluster.GetMount(0, "updated"), "saved")
+	startWriter("updated", unix.O_RDWR)
+	require.Empty(t, testfs.StartShell(t, cluster.GetMount(0)).Execute(`cd "$1"; sync synced-by-path
+		exec 6>redirected 7>closed-by-writer 8>>empty-log 9>lock; flock 9; echo complete >&7
+		read < <(exec perl -e '$^F = 99; open(F, ">parent"); syswrite(F, "first"); system("true"); syswrite(STDOUT, "\n"); sleep 1 while getppid() == $ARGV[0]' $$ 2>&-)
+		: >empty`))
+
+	cluster.GetNode(0).Terminate()
+	expected := map[string]string{"/unsynced": "writer-died", "/recalled": "writer-died", "/redirected": "writer-died", "/parent": "writer-died"}
+	require.Equal(t, expected, listLossCauses(t, cluster))
+	testfs.RequireContent(t, cluster.GetMount(1, "unsynced"), "first")
+	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "unsynced"), cluster.GetMount(1, "published")))
+}
+
+func TestCleanStopMarksNoSQLiteFile(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "sqlite3")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	for _, mode := range []string{"delete", "persist", "memory", "wal"} {
+		for name, ending := range map[string]string{"idle": "", "transaction": "begin; insert into t values (randomblob(100000));"} {
+			connection := testfs.StartSQLite(t, cluster.GetMount(0, mode+"-"+name))
+			require.Equal(t, mode, connection.Execute("pragma synchronous=off; pragma cache_size=1; pragma journal_mode="+mode+"; create table t(k);"+ending))
+		}
+	}
+	cluster.GetNode(0).Terminate()
+	require.Empty(t, listLossCauses(t, cluster))
+}
+
+func TestWriteDuringACleanStopMarksASyncedOutput(t *testing.T) {
+	t.Parallel()
+	hookPath := filepath.Join(t.TempDir(), "all", string(hook.BeforeDiskWrite))
+	require.NoError(t, os.Mkdir(filepath.Dir(hookPath), 0o755))
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + filepath.Dir(filepath.Dir(hookPath))}})
+	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "output"), unix.O_CREAT|unix.O_RDWR)
+	writer.Require(newWriteCall([]byte("first")))
+	writer.Require(fsyncCall)
+	testfs.WriteFile(t, hookPath, "block")
+	t.Cleanup(func() { _ = os.Remove(hookPath) })
+	// The publication of this file delays the node's exit.
+	testfs.OpenInProcess(t, cluster.GetMount(0, "log"), unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND).Require(newWriteCall([]byte("record")))
+
+	require.NoError(t, cluster.GetNode(0).Signal(syscall.SIGTERM))
+	harness.WaitUntil(t, "the refusal of requests", func() bool { return writer.Run(testfs.Call{Operation: testfs.Read}).Errno == unix.ENOTCONN })
+	writer.RequireErrno(unix.ENOTCONN, newWriteCall([]byte("refused")))
+	writer.Require(closeCall)
+	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
+}

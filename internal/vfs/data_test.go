@@ -77,13 +77,15 @@ func TestLongWriteIsPublishedWithin256MiB(t *testing.T) {
 type countingDisk struct {
 	chunkio.Disk
 	byteCount atomic.Int64
-	latency   time.Duration
+	latency   atomic.Int64
 }
+
+func (d *countingDisk) setLatency(latency time.Duration) { d.latency.Store(int64(latency)) }
 
 func (d *countingDisk) ReadAt(buffer []byte, offset int64) error {
 	d.byteCount.Add(int64(len(buffer)))
-	if d.latency > 0 {
-		time.Sleep(d.latency)
+	if latency := time.Duration(d.latency.Load()); latency > 0 {
+		time.Sleep(latency)
 	}
 	return d.Disk.ReadAt(buffer, offset)
 }
@@ -185,7 +187,7 @@ func TestReadaheadGrowsOnlyForAReaderThatWaitsForTheDisk(t *testing.T) {
 			require.NoError(t, output.Write(t.Context(), 0, expected, vfs.WriteOptions{}))
 			require.NoError(t, output.Flush(t.Context(), 0))
 			reader, device := startCountingNode(t, v)
-			device.latency = diskLatency
+			device.setLatency(diskLatency)
 			input := openFile(t, reader, inode, vfs.OpenOptions{})
 			for offset := 0; offset < callCount*callSize; offset += callSize {
 				requireContent(t, input, offset, expected[offset:offset+callSize])

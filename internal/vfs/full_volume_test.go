@@ -49,7 +49,8 @@ func TestSharedLogShrinksWithoutCompaction(t *testing.T) {
 		v, ctx := memvolume.Format(t, 64), t.Context()
 		a, firstDevice := startCountingNode(t, v)
 		b, secondDevice := startCountingNode(t, v)
-		firstDevice.latency, secondDevice.latency = 10*time.Second, 10*time.Second // This delays the compaction.
+		firstDevice.setLatency(10 * time.Second) // This delays the compaction.
+		secondDevice.setLatency(10 * time.Second)
 		other := startNode(t, v, nil)
 		first, inode := createFile(t, a, "log")
 		appenders := []*vfs.Handle{first, openFile(t, b, inode, writable)}

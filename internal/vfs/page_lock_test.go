@@ -37,7 +37,8 @@ func fillPagesOfUncompactedLog(t *testing.T) *uncompactedLog {
 	l.reader = startNodeWithKernel(t, v, nil, invalidationCounter{count: &l.invalidationCount})
 	a, firstDevice := startCountingNode(t, v)
 	b, secondDevice := startCountingNode(t, v)
-	firstDevice.latency, secondDevice.latency = time.Minute, time.Minute // This delays the compaction.
+	firstDevice.setLatency(time.Minute) // This delays the compaction.
+	secondDevice.setLatency(time.Minute)
 	first, number := createFile(t, a, "log")
 	appenders := []*vfs.Handle{first, openFile(t, b, number, writable)}
 	for index := range 8 {
@@ -48,7 +49,8 @@ func fillPagesOfUncompactedLog(t *testing.T) *uncompactedLog {
 	filler, _ := fillAllBlocks(t, l.other, "filler")
 	filler.Close()
 	synctest.Wait()
-	firstDevice.latency, secondDevice.latency = 0, 0
+	firstDevice.setLatency(0)
+	secondDevice.setLatency(0)
 	time.Sleep(2 * time.Minute)
 	l.number, l.handle = number, openFile(t, l.reader, number, vfs.OpenOptions{})
 	l.requirePages(t, l.content)

@@ -113,7 +113,7 @@ func TestUserWaitsForDeletedSpaceWhileTheReadHorizonIsStalled(t *testing.T) {
 		v, ctx := memvolume.Format(t, 100), t.Context()
 		fs := startNode(t, v, nil)
 		reader, device := startCountingNode(t, v)
-		device.latency = 20 * time.Second
+		device.setLatency(20 * time.Second)
 		handle, number := createUserFile(t, fs, "deleted")
 		writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
 		handle.Close()

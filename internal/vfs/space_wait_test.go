@@ -142,7 +142,7 @@ func requireInterruptibleSpaceWait(t *testing.T, changeFile func(context.Context
 		v, caller := memvolume.Format(t, 16), vfs.Caller{PID: 7}
 		fs := startNode(t, v, nil)
 		reader, device := startCountingNode(t, v)
-		device.latency = 20 * time.Second
+		device.setLatency(20 * time.Second)
 		filler, fillerNumber := fillAllBlocks(t, fs, "filler")
 		filler.Close()
 		slowHandle := openFile(t, reader, fillerNumber, vfs.OpenOptions{})
@@ -171,7 +171,8 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 		v, ctx := memvolume.Format(t, 64), t.Context()
 		a, firstDevice := startCountingNode(t, v)
 		b, secondDevice := startCountingNode(t, v)
-		firstDevice.latency, secondDevice.latency = time.Minute, time.Minute // This delays the compaction.
+		firstDevice.setLatency(time.Minute) // This delays the compaction.
+		secondDevice.setLatency(time.Minute)
 		other := startNode(t, v, nil)
 		first, number := createFile(t, a, "log")
 		appenders := []*vfs.Handle{first, openFile(t, b, number, writable)}
@@ -186,7 +187,8 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, v.CountKeys(meta.ClassAppend), 6)
 		synctest.Wait()
-		firstDevice.latency, secondDevice.latency = 0, 0
+		firstDevice.setLatency(0)
+		secondDevice.setLatency(0)
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, v.CountKeys(meta.ClassAppend))
 		require.NoError(t, openFile(t, other, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite))
@@ -205,7 +207,8 @@ func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 			v, ctx := memvolume.Format(t, 8), t.Context()
 			a, firstDevice := startCountingNode(t, v)
 			b, secondDevice := startCountingNode(t, v)
-			firstDevice.latency, secondDevice.latency = time.Minute, time.Minute // This delays the compaction.
+			firstDevice.setLatency(time.Minute) // This delays the compaction.
+			secondDevice.setLatency(time.Minute)
 			spare, _ := createFile(t, a, "spare")
 			require.NoError(t, spare.Write(ctx, 0, make([]byte, 5*meta.ChunkSize), synchronousWrite))
 			spare.Close()
@@ -217,7 +220,8 @@ func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 			}
 			require.ErrorIs(t, err, syscall.ENOSPC)
 			synctest.Wait()
-			firstDevice.latency, secondDevice.latency = 0, 0
+			firstDevice.setLatency(0)
+			secondDevice.setLatency(0)
 			time.Sleep(2 * time.Minute)
 			require.Greater(t, v.CountKeys(meta.ClassAppend), 20)
 			require.NoError(t, a.Remove(ctx, meta.RootInode, "spare", false))

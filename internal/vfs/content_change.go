@@ -82,16 +82,16 @@ func (s *session) lockForAllocation(ctx context.Context, n *inode, change conten
 	return err
 }
 
-// lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply of lockForAllocation can reach a page. The
+// lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply that delaysRelease can reach a page. The
 // timeouts end a deadlock with a holder of the kernel's lock that no request has proven, such as a hidden caller's rename that
-// waits for the recalling node. mayZeroNewerData then applies to the fills.
+// waits for the recalling node. mayZeroNewerData or a size limit then applies to the fills.
 //
 // They do not expire while the caller only lacks a CPU. That is no deadlock, but a fill whose page it has yet to lock would be one.
 func (s *session) lockInodeAfterAllocation(n *inode) error {
 	start := s.Now()
 	needsWait := func() bool {
 		reply, waitTime := n.kernel.lastReply.Load(), s.Now()-start
-		if reply == nil || reply.kind != allocationReply || n.getMode() != exclusive {
+		if !n.delaysRelease(reply) || n.getMode() != exclusive {
 			return false
 		} else if waitTime >= allocationReplyTimeout || (waitTime >= fillStallTimeout && reply.isProbablyApplied.Load()) {
 			if call := reply.call.Load(); call == nil || !call.IsStarved() {

@@ -83,7 +83,7 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	}
 	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
 	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
-	if expected := min(size, reply.getSizeLimit()); kernelSize > expected && c.end > expected {
+	if expected := min(size, n.getReplySizeLimit(reply)); kernelSize > expected && c.end > expected {
 		if waitTime := c.measureReplyWait(reply); !reply.mayBeDroppingPages(kernelSize) || !c.tryAllowPadding(waitTime) {
 			return false
 		}
@@ -116,7 +116,7 @@ func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 		return wait.Sleep(ctx, inodeLockPollInterval)
 	}
 	defer n.startTruncationWait()()
-	if c.isAwaitingWrite || n.kernel.lastReply.Load().getSizeLimit() < size {
+	if c.isAwaitingWrite || n.getReplySizeLimit(n.kernel.lastReply.Load()) < size {
 		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
 		defer cancel()
 		_ = s.waitForAttributeReply(limited, n, n.kernel.subscription.getOpener()) // The next attempt sees the outcome.

@@ -55,6 +55,9 @@ type sizeTracking struct {
 	hasRequestedFill atomic.Bool
 	// isReported means that a reply has carried the size since the inode entered the table.
 	isReported atomic.Bool
+	extension  runningExtension
+	// extensionReply is replaced under the inode's mutex.
+	extensionReply atomic.Pointer[extensionReply]
 }
 
 // ownStat is a stat by this process that changes the kernel's size to size before returned is closed.
@@ -68,13 +71,6 @@ func (z *sizeTracking) isConfirmed(size uint64) bool { return z.confirmed.Load()
 // noteReport precedes anything that can set the kernel's size to size.
 func (z *sizeTracking) noteReport(size uint64) {
 	if !z.isConfirmed(size) {
-		z.confirmed.Store(0)
-	}
-}
-
-// noteTruncation leaves an extension to the kernel, which then zeroes what was stored beyond the old end.
-func (z *sizeTracking) noteTruncation(oldSize, newSize uint64) {
-	if newSize < oldSize || !z.confirmed.CompareAndSwap(oldSize+1, newSize+1) {
 		z.confirmed.Store(0)
 	}
 }
@@ -94,7 +90,7 @@ func (z *sizeTracking) listRunningStats() (running []ownStat) {
 
 // getSizeLimit returns the lowest limit, or noSizeLimit.
 func (n *inode) getSizeLimit() uint64 {
-	limit := n.kernel.lastReply.Load().getSizeLimit()
+	limit := n.getReplySizeLimit(n.kernel.lastReply.Load())
 	for _, stat := range n.kernel.size.listRunningStats() {
 		limit = min(limit, stat.size)
 	}
@@ -116,7 +112,7 @@ func (n *inode) getPendingWriteEnd() uint64 {
 
 // removeSizeLimit ends one of the limits below size. The caller must not hold the inode's mutex.
 func (s *session) removeSizeLimit(ctx context.Context, n *inode, size uint64) error {
-	if n.kernel.lastReply.Load().getSizeLimit() < size {
+	if n.getReplySizeLimit(n.kernel.lastReply.Load()) < size {
 		return s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
 	}
 	stats := n.kernel.size.listRunningStats()
@@ -296,7 +292,9 @@ func (s *session) prepareAttributeReply(n *inode, reply *attributeReply) (Attrib
 		return file, err
 	}
 	// A fill that needsSizeCheck misses must see the limit.
-	if reply.setSize(file.Size); !s.needsSizeCheck(n, file.Size) && n.getRecordedSize(file.Size) == file.Size {
+	if reply.setSize(file.Size); n.tryKeepLockForZeroing(reply, file.Size) {
+		return file, nil
+	} else if !s.needsSizeCheck(n, file.Size) && !s.needsRaiseForExtension(n) && n.getRecordedSize(file.Size) == file.Size {
 		return file, nil
 	}
 	reply.size.Store(0)
@@ -309,7 +307,10 @@ func (s *session) prepareAttributeReply(n *inode, reply *attributeReply) (Attrib
 	}
 	defer n.mutex.Unlock()
 	if reply.setSize(file.Size); kernel != nil {
-		n.raiseKernelSize(kernel, file.Size)
+		if kernelSize := n.raiseKernelSize(kernel, file.Size); kernelSize < file.Size {
+			// The limit that has stopped the raise can end before the kernel's zeroing.
+			n.kernel.size.extensionReply.Store(&extensionReply{reply: reply, oldSize: kernelSize})
+		}
 	}
 	return file, nil
 }

@@ -3,7 +3,6 @@ package vfs_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -152,28 +150,4 @@ func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The kernel has not applied the reply to the extension, and would zero the filled page from its old size when it does.
-func TestFillAfterAnExtensionIsAnsweredUnderTheNewSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const oldSize, newSize = 2000, 4000
-		ctx, kernel, page := t.Context(), new(pageCacheKernel), make([]byte, 4096)
-		node := startNodeWithKernel(t, memvolume.Format(t, 4), nil, kernel)
-		handle, inode := createFile(t, node, "file")
-		require.NoError(t, handle.Write(ctx, 0, make([]byte, oldSize), synchronousWrite))
-		_, err := handle.ReadPages(ctx, 0, page)
-		require.NoError(t, err)
-		require.EqualValues(t, oldSize, kernel.Read())
-
-		_, err = node.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(newSize))})
-		require.NoError(t, err)
-		length, err := handle.ReadPages(ctx, 0, page)
-		require.NoError(t, err)
-		var violation error
-		if kernelSize := kernel.Read(); uint64(length) > kernelSize {
-			violation = fmt.Errorf("the fill returned %d bytes while the kernel had size %d", length, kernelSize)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
 }

@@ -36,6 +36,7 @@ func (s *session) setMode(n *inode, mode lockMode) {
 	if n.pageLock.Store(nil); mode != exclusive {
 		n.hasCreationLock.Store(false)
 		n.hasWrittenUnderLock = false
+		n.limitUnappliedExtension()
 	}
 	switch {
 	case previous == unlocked && mode != unlocked:

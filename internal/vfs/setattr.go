@@ -36,6 +36,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	defer fs.table.release(n)
 	if change.Size != nil {
 		defer n.addTruncationRequest()()
+		defer n.kernel.size.finishExtension()
 	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err

@@ -77,7 +77,7 @@ func (s *session) truncate(ctx context.Context, n *inode, change AttributeChange
 			return err
 		}
 		b := s.getBuffer(n)
-		n.kernel.size.noteTruncation(b.Record.Size, size)
+		n.noteTruncation(b.Record.Size, size)
 		change.countAnnouncedTruncation(b.Record, b.Record.Size)
 		if err := b.SetSize(ctx, size); err != nil {
 			return err

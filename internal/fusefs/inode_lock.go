@@ -17,6 +17,10 @@ const lockProbeXattr = "system.leasefs"
 // ProbeInodeLock implements vfs.Kernel.
 func (s *Server) ProbeInodeLock(ctx context.Context, thread uint32, inode uint64) {
 	defer s.device.SuspendMemoryLimit()()
+	// The probe's wait is uninterruptible, and a writer's page fault can outlast this process.
+	if s.splitWrites.waitForReturn(ctx, inode) != nil {
+		return
+	}
 	done := make(chan struct{}, 2)
 	probe := func(thread uint32) {
 		// A descriptor of thread can be on a read-only mount.

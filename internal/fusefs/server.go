@@ -65,6 +65,7 @@ type Server struct {
 	// localRenames is keyed by the entry that a directory leaves, with the parent's node id.
 	localRenames  sparse.Map[nodeid.Entry, *localRename]
 	renameSources renameSources
+	splitWrites   splitWrites
 }
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.

@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"iter"
 	"slices"
 	"sync"
@@ -18,8 +17,6 @@ import (
 
 // minCutRequestBytes is the least length of a WRITE that the kernel has cut from a vector. Each buffer takes one of its pages.
 var minCutRequestBytes = uint32(transport.MaxTransferBytes / unix.Getpagesize())
-
-var callSeed = maphash.MakeSeed()
 
 // errUnknownWriteFlags reports that a write of io_uring or a hidden caller may have a flag that overrides its descriptor's O_APPEND.
 var errUnknownWriteFlags = errors.New("the write may have RWF_APPEND or RWF_NOAPPEND")
@@ -47,12 +44,12 @@ func findLaterPieceOptions(ctx context.Context, handle *openFile, in *fuse.Write
 		if call, isKnown = readWriteCall(ctx, in); !isKnown {
 			err = ctx.Err()
 		}
-		return maphash.Comparable(callSeed, call)
+		return identifySplitWrite(call).computeID()
 	})
 	if !isFound {
 		return vfs.WriteOptions{}, false, err
 	}
-	// After a short write by EFAULT, a call with equal arguments can have a shorter vector.
+	// Without a count of writes, a call with equal arguments and a shorter vector has the ID of one that EFAULT has cut short.
 	if in.Size < minCutRequestBytes || (call.Number != unix.SYS_IO_SUBMIT && !mayExceedOneRequest(uint64(in.Size), call.Arguments[2])) {
 		options.Call.Length = uint64(in.Size)
 	}
@@ -87,7 +84,12 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd 
 	default:
 		options.IsAppend, length = isAppend(options.IsAppend, getWriteFlags(call)), countWriteBytes(call)
 	}
-	options.Call = vfs.AppendCall{ID: maphash.Comparable(callSeed, call), Length: length, IsFullPiece: int(in.Size) >= fullRequestBytes}
+	write := splitWrite{call: call}
+	if length > uint64(in.Size) {
+		write = identifySplitWrite(call)
+		s.splitWrites.add(in.NodeId, write)
+	}
+	options.Call = vfs.AppendCall{ID: write.computeID(), Length: length, IsFullPiece: int(in.Size) >= fullRequestBytes}
 	return err
 }
 
@@ -129,11 +131,15 @@ func mayBeCut(ctx context.Context, in *fuse.WriteIn, isAtEnd bool) bool {
 // isWriteCall reports whether the arguments of call describe its writes. io_uring can write at the end of any other call, and
 // /proc shows an int 0x80 of a 64-bit program with its i386 number, which for no write is one of these.
 func isWriteCall(call procinfo.Call) bool {
+	return isPlainWrite(call) || call.Number == unix.SYS_IO_SUBMIT || call.IsSplice()
+}
+
+func isPlainWrite(call procinfo.Call) bool {
 	switch call.Number {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_IO_SUBMIT:
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		return true
 	}
-	return call.IsSplice()
+	return false
 }
 
 func isAppend(isAppendDescriptor bool, callFlags uint32) bool {

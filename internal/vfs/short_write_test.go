@@ -10,10 +10,10 @@ import (
 	"github.com/leasefs/leasefs/test/knownbug"
 )
 
-// After a writev that EFAULT has cut short, a shorter one with equal arguments arrives as a middle piece of the first.
-func TestSynchronousWriteAfterAShortWriteWaitsForSubscribers(t *testing.T) {
+// EFAULT ends the call after the second of its three pieces.
+func TestShortSynchronousWriteWaitsForSubscribers(t *testing.T) {
 	t.Parallel()
-	runWithSubscriptionFixture(t, "equal arguments", func(f *subscriptionFixture) {
+	runWithSubscriptionFixture(t, "two pieces", func(f *subscriptionFixture) {
 		f.openFile(f.reader, vfs.OpenOptions{})
 		handle, data := f.openFile(f.writer, writeOnly), make([]byte, 4096)
 		defer handle.Close()

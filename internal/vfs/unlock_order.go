@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -57,16 +58,19 @@ func (h *Handle) isUnsettled() bool {
 func (s *session) publishForUnlock(h *Handle) error {
 	n := s.fs.table.acquire(h.inode.number)
 	defer s.fs.table.release(n)
-	err := cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n), s.notifySubscribers(s.Lifetime, n))
+	err := cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID), s.notifySubscribers(s.Lifetime, n))
 	s.storeOutcome(s.Lifetime, n)
 	return cmp.Or(h.getFailure(), err)
 }
 
 // syncBufferBetweenCalls is syncBuffer at an instant when no write call of known length is incomplete. The buffer can also hold
-// earlier calls, so it is published regardless after splitAppendTimeout.
-func (s *session) syncBufferBetweenCalls(n *inode) error {
+// earlier calls, so it is published regardless after splitAppendTimeout. A call can end without a request, which a probe shows.
+func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
+	ctx, cancel := context.WithCancel(s.Lifetime)
+	defer cancel()
 	bufferedSince, deadline := n.bufferedSince.Load(), s.Now()+splitAppendTimeout
-	for bufferedSince != 0 {
+	var probeDone <-chan struct{}
+	for probeTime := s.Now() + pieceDelay; bufferedSince != 0; {
 		if err := s.lockInode(s.Lifetime, n); err != nil {
 			return err
 		} else if n.bufferedSince.Load() != bufferedSince {
@@ -78,6 +82,9 @@ func (s *session) syncBufferBetweenCalls(n *inode) error {
 			return err
 		}
 		n.mutex.Unlock()
+		if s.Now() >= probeTime && (probeDone == nil || wait.IsClosed(probeDone)) {
+			probeDone, probeTime = s.startInodeLockProbe(ctx, n, opener), s.Now()+pieceDelay
+		}
 		if err := wait.Sleep(s.Lifetime, inodeLockPollInterval); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -263,22 +264,31 @@ func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {
 	})
 }
 
+// unlockedKernel holds no lock of a file, so each probe arrives at once.
+type unlockedKernel struct {
+	cachelessKernel
+	fs atomic.Pointer[vfs.FileSystem]
+}
+
+func (k *unlockedKernel) ProbeInodeLock(_ context.Context, _ uint32, inode uint64) {
+	k.fs.Load().NoteInodeLockHolder(inode)
+}
+
 func TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		fs := startNode(t, memvolume.Format(t, 8), nil)
+		v, kernel := memvolume.Format(t, 8), &unlockedKernel{}
+		fs := startNodeWithKernel(t, v, nil, kernel)
+		kernel.fs.Store(fs)
 		locked, _ := createFile(t, fs, "lock")
-		log, _ := createFile(t, fs, "log")
+		log, logInode := createFile(t, fs, "log")
 		require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
 		options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: 2}}
 		require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
 		start := time.Now()
 		require.NoError(t, locked.Unlock(descriptionLock))
-		var violation error
-		if duration := time.Since(start); duration > time.Second {
-			violation = fmt.Errorf("the unlock took %v", duration)
-		}
-		knownbug.ExpectFailure(t, violation)
+		require.Less(t, time.Since(start), time.Second)
+		require.Equal(t, "a", readFileContent(t, startNode(t, v, nil), logInode))
 	})
 }
 

@@ -6,10 +6,10 @@
 - **Not fixed:** no fix was tried. Publishing only the locker's files would let the next holder miss the writes of a child that has inherited the lock, which is worse.
 - **Test:** `TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile`, an expected failure.
 
-## After an unrelated short write (open)
+## After an unrelated short write (fixed)
 
 - **Found by:** an independent test of unlocks and unmounts. It came with a654588.
 - **How it showed:** an 8 MiB write returned 4 MiB, because its source mapping was truncated, and the process stayed idle. An unrelated `flock` unlock took 4.3 s instead of 0.02 s.
 - **Cause:** no request marks the end of a call that `EFAULT` cuts short. `syncBufferBetweenCalls` waits for its next piece until the buffer is published for its age.
-- **Not fixed:** no fix was tried. A shorter timeout would publish a part of a slow write, which is worse.
-- **Test:** `TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite`, an expected failure.
+- **Fix:** after 50 ms the unlock probes the kernel's lock of the file, as a recall does. The probe's request proves the end of the call. The original script's slowest unlock then took 0.06 s.
+- **Test:** `TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite` failed before.

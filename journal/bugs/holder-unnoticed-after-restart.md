@@ -12,6 +12,7 @@
 - **Open:** an old node that has lost the lock but still runs, as after a fence or at the end of a clean stop, or that is of an earlier version.
   `TestHolderOfALockOfAFencedOverlappingNodeChangesNothing` is expected to fail. For that reason the records of a running node still count,
   so a process that held a valid lock through the old mount when they were read gets `EIO` on the new one until it closes the file.
+  `TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles` is expected to fail for that. Ignoring those records would let a fenced holder change files, which is worse.
 
 ## A lock that only a mapping keeps (open)
 

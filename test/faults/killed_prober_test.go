@@ -27,6 +27,18 @@ func waitUntilOrTimeout(timeout time.Duration, condition func() bool) bool {
 
 func TestKilledNodeExitsWhileAnAppenderWaitsForAnotherMount(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, killNodeBesideStalledAppend(t, fmt.Sprintf(`syscall(%d, fileno(L), $address, 4 << 20)`, unix.SYS_WRITE)))
+}
+
+func TestKilledNodeExitsWhileASubmittedAppendWaitsForAnotherMount(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectIntermittentFailure(t, killNodeBesideStalledAppend(t, fmt.Sprintf(`$context = pack("Q", 0); syscall(%d, 1, $context) == 0 or die;
+		$block = pack("QQSSLQQQQQ", 0, 0, 1, 0, fileno(L), $address, 4 << 20, 0, 0, 0); $blocks = pack("P", $block);
+		syscall(%d, unpack("Q", $context), 1, $blocks)`, unix.SYS_IO_SETUP, unix.SYS_IO_SUBMIT)))
+}
+
+// killNodeBesideStalledAppend returns an error if the node cannot exit. appendSource is Perl code that writes 4 MiB from $address to L.
+func killNodeBesideStalledAppend(t *testing.T, appendSource string) error {
 	testfs.SkipUnlessRoot(t)
 	testfs.SkipWithoutPrograms(t, "perl")
 	cluster, source := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
@@ -37,21 +49,20 @@ func TestKilledNodeExitsWhileAnAppenderWaitsForAnotherMount(t *testing.T) {
 	// The appender stops before its call. The second half of its buffer is a mapping of the other volume.
 	appender := harness.StartProgram(t, nil, "perl", "-e", fmt.Sprintf(`open(B, "<", shift) and open(L, ">>", shift) or die;
 		$address = syscall(%[1]d, 0, 4 << 20, 3, %[2]d, -1, 0); syscall(%[1]d, $address + (2 << 20), 2 << 20, 1, %[3]d, fileno(B), 0) != -1 or die;
-		kill("STOP", $$); syscall(%[4]d, fileno(L), $address, 4 << 20)`,
-		unix.SYS_MMAP, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, unix.MAP_PRIVATE|unix.MAP_FIXED, unix.SYS_WRITE), source.GetMount(0, "buffer"), cluster.GetMount(0, "log"))
+		kill("STOP", $$); %[4]s`,
+		unix.SYS_MMAP, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, unix.MAP_PRIVATE|unix.MAP_FIXED, appendSource), source.GetMount(0, "buffer"), cluster.GetMount(0, "log"))
 	harness.WaitUntil(t, "the appender stops", func() bool { return strings.Contains(readThreadFiles(appender.PID, "status"), "(stopped)") })
 	source.GetNode(0).Pause()
 	defer node.Kill()
 	defer source.GetNode(0).Resume()
 	appender.Resume()
-	waitUntilOrTimeout(5*time.Second, func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "fault") })
+	waitUntilOrTimeout(5*time.Second, func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "filemap_fault") })
 	peer.Start(testfs.Call{Operation: testfs.Write, Data: []byte("peer")})
 	waitUntilOrTimeout(5*time.Second, func() bool { return strings.Contains(readThreadFiles(node.PID, "stack"), "setxattr") })
 
 	require.NoError(t, node.Signal(unix.SIGKILL))
-	var violation error
 	if !waitUntilOrTimeout(3*time.Second, func() bool { return !strings.Contains(readThreadFiles(node.PID, "stack"), "setxattr") }) {
-		violation = errors.New("the killed node cannot exit, because its probe waits for the kernel's inode lock")
+		return errors.New("the killed node cannot exit, because its probe waits for the kernel's inode lock")
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	return nil
 }

@@ -169,6 +169,24 @@ func TestExitOfAThirdOverlappingNodeKeepsALockValid(t *testing.T) {
 	require.Contains(t, holder.Execute(`mkdir "$1/late"`), "Input/output error")
 }
 
+func TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	startOverlappingNode(t, cluster, mount)
+	holder := testfs.StartShell(t, mount)
+	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
+	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	startOverlappingNode(t, cluster, mount)
+	var violation error
+	if output := holder.Execute(`mkdir "$1/new"`); output != "" {
+		require.Contains(t, output, "Input/output error")
+		violation = errors.New(output)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 // changeAfterLossOfOverlappingNode locks a file through a lazily unmounted node, and kills that node if isKilled, or pauses it. Once
 // another node has the lock, it returns the output of the former holder's change through a new mount at the same path.
 func changeAfterLossOfOverlappingNode(t *testing.T, isKilled bool) string {

@@ -1,0 +1,88 @@
+package fusefs
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const minReturnPollInterval, maxReturnPollInterval = 100 * time.Microsecond, 20 * time.Millisecond
+
+var callSeed = maphash.MakeSeed()
+
+// splitWrite identifies a call that the kernel sends in several pieces. EFAULT or a fatal signal ends such a call without
+// a request, and the thread's next one can have equal arguments.
+type splitWrite struct {
+	call procinfo.Call
+	// earlierWriteCount is the thread's number of completed writes, if hasCount. It changes when the call returns.
+	earlierWriteCount uint64
+	hasCount          bool
+}
+
+// identifySplitWrite requires that the thread of call waits for the reply to one of its pieces.
+func identifySplitWrite(call procinfo.Call) splitWrite {
+	write := splitWrite{call: call}
+	if isPlainWrite(call) {
+		write.earlierWriteCount, write.hasCount = procinfo.Host.ReadWriteCount(call.Thread)
+	}
+	return write
+}
+
+// computeID returns the vfs.AppendCall.ID.
+func (w splitWrite) computeID() uint64 { return maphash.Comparable(callSeed, w) }
+
+// isRunning is false if the state of the call is unknown. The reads of /proc wait for an execve(2), whose FLUSH can wait for a probe.
+func (w splitWrite) isRunning(ctx context.Context) bool {
+	if !w.hasCount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, openerTimeout)
+	defer cancel()
+	result := make(chan bool, 1)
+	go func() { result <- w.isBlockedInCall(ctx) }()
+	select {
+	case isBlocked := <-result:
+		return isBlocked
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (w splitWrite) isBlockedInCall(ctx context.Context) bool {
+	if identifySplitWrite(w.call) != w {
+		return false
+	}
+	// A write of io_uring at the end of the call follows the change of the count.
+	call, state := procinfo.Host.PollCall(ctx, w.call.Thread, procinfo.ShortRunTime)
+	return state == procinfo.BlockedInCall && call == w.call
+}
+
+// splitWrites has the latest splitWrite of each node id. That call holds the kernel's lock of the file until it returns.
+type splitWrites struct {
+	// mutex is a leaf.
+	mutex  sync.Mutex
+	byNode recentMap[uint64, splitWrite]
+}
+
+func (w *splitWrites) add(node uint64, write splitWrite) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.byNode.set(node, write)
+}
+
+// waitForReturn waits while the latest splitWrite of node is known to run. Its result does not prove that the call has returned.
+func (w *splitWrites) waitForReturn(ctx context.Context, node uint64) error {
+	w.mutex.Lock()
+	write := w.byNode.get(node)
+	w.mutex.Unlock()
+	for interval := minReturnPollInterval; write.isRunning(ctx); interval = min(2*interval, maxReturnPollInterval) {
+		if err := wait.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -12,6 +12,9 @@ import (
 
 const minReturnPollInterval, maxReturnPollInterval = 100 * time.Microsecond, 20 * time.Millisecond
 
+// maxPieceRunTime is far more CPU time than a writer needs to fault in the buffer of one piece.
+const maxPieceRunTime = 50 * time.Millisecond
+
 var callSeed = maphash.MakeSeed()
 
 // splitWrite identifies a call that the kernel sends in several pieces. EFAULT or a fatal signal ends such a call without
@@ -57,7 +60,7 @@ func (w splitWrite) isBlockedInCall(ctx context.Context) bool {
 		return false
 	}
 	// A write of io_uring at the end of the call follows the change of the count.
-	call, state := procinfo.Host.PollCall(ctx, w.call.Thread, procinfo.ShortRunTime)
+	call, state := procinfo.Host.PollCall(ctx, w.call.Thread, maxPieceRunTime)
 	return state == procinfo.BlockedInCall && call == w.call
 }
 
@@ -85,4 +88,24 @@ func (w *splitWrites) waitForReturn(ctx context.Context, node uint64) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// ignoreHandledSignals returns a context that follows the interrupt of ctx only once a signal is known to end thread.
+func ignoreHandledSignals(ctx context.Context, thread uint32) (_ context.Context, stop func()) {
+	pollContext, stop := context.WithCancel(context.Background())
+	killed := make(chan struct{})
+	go func() {
+		select {
+		case <-pollContext.Done():
+			return
+		case <-ctx.Done():
+		}
+		for !procinfo.Host.IsKilled(thread) && !procinfo.Host.IsFatalSignalNext(thread) {
+			if wait.Sleep(pollContext, killPollInterval) != nil {
+				return
+			}
+		}
+		close(killed)
+	}()
+	return interruption(killed), stop
 }

@@ -65,13 +65,23 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			return err
 		}
 	}
+	finishWrite := handle.StartWrite(in.LockOwner)
+	defer finishWrite()
 	handle.IdentifyWriter(in.LockOwner, func() uint32 { return procinfo.Host.ReadProcessID(in.Pid) })
 	handle.StartWriteRequest(in.Pid)
 	options.ClearsPrivileges, options.Owner = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.LockOwner
 	if len(data) >= earlyReplyBytes {
-		options.Acknowledge = func() { o.server.acknowledgeWrite(&in.InHeader, len(data)) }
+		options.Acknowledge = func() {
+			finishWrite()
+			o.server.acknowledgeWrite(&in.InHeader, len(data))
+		}
 	}
 	if isLaterPiece {
+		if options.IsAppend { // EINTR would cut the append.
+			var stop func()
+			ctx, stop = ignoreHandledSignals(ctx, in.Pid)
+			defer stop()
+		}
 		return o.admitAndWrite(ctx, handle, in, data, options)
 	}
 	options.IsAppend = in.Flags&syscall.O_APPEND != 0

@@ -3,6 +3,7 @@ package vfs
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -18,6 +19,30 @@ type handleWriter struct {
 	hasFailedUnlock bool
 	// failedLockOwners lists the owners of locks with PID 0 whose unlock has failed for this writer.
 	failedLockOwners []uint64
+}
+
+type writerKey struct {
+	handle *Handle
+	owner  uint64
+}
+
+// StartWrite precedes IdentifyWriter. Until finish, owner remains a writer of h after its Flush, which can overtake the Write.
+// finish must follow the Write or be part of its WriteOptions.Acknowledge, and precede the reply. Further calls have no effect.
+func (h *Handle) StartWrite(owner uint64) (finish func()) {
+	w, key := &h.fs.session.Load().writeOwners, writerKey{h, owner}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.runningWriteCounts == nil {
+		w.runningWriteCounts = map[writerKey]int{}
+	}
+	w.runningWriteCounts[key]++
+	return sync.OnceFunc(func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.runningWriteCounts[key]--; w.runningWriteCounts[key] == 0 {
+			delete(w.runningWriteCounts, key)
+		}
+	})
 }
 
 // IdentifyWriter precedes a Write by owner. It calls readProcessID only for the first one since a Flush.
@@ -45,13 +70,15 @@ func (w *writeOwners) setWriter(h *Handle, owner uint64, writer handleWriter) {
 	w.writers[h][owner] = writer
 }
 
-// removeWriters reports whether one of owners was a writer of h.
-func (w *writeOwners) removeWriters(h *Handle, owners map[uint64]bool) bool {
+// removeWriters reports whether one of owners was a writer of h. It keeps those that have a running write.
+func (w *writeOwners) removeWriters(h *Handle, owners map[uint64]bool) (wasWriter bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	writerCount := len(w.writers[h])
-	maps.DeleteFunc(w.writers[h], func(owner uint64, _ handleWriter) bool { return owners[owner] })
-	return len(w.writers[h]) < writerCount
+	maps.DeleteFunc(w.writers[h], func(owner uint64, _ handleWriter) bool {
+		wasWriter = wasWriter || owners[owner]
+		return owners[owner] && w.runningWriteCounts[writerKey{h, owner}] == 0
+	})
+	return wasWriter
 }
 
 // takeUnlockFailure reports whether a writer of h holds one of held, and has had no unlock fail for h. A flock or open file description

@@ -24,6 +24,8 @@ type writeOwners struct {
 	handleCount uint64
 	// writers decides whose call fails after a loss, whereas byHandle selects the handles to publish.
 	writers map[*Handle]map[uint64]handleWriter
+	// runningWriteCounts counts the unfinished calls of Handle.StartWrite.
+	runningWriteCounts map[writerKey]int
 }
 
 type ownedHandle struct {

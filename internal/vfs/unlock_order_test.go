@@ -142,6 +142,36 @@ func TestLossOnASharedHandleFailsOneUnlockOfEachWriter(t *testing.T) {
 	})
 }
 
+// The write waits for another node's lock of the file, while a thread of its process closes a duplicate descriptor.
+func TestUnlockReportsTheLossOfAWriteThatOverlappedAFlush(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		v := memvolume.Format(t, 8)
+		local := startNodeWithFailingDisk(t, v, &isFailing)
+		remote, partition := startPartitionableNode(t, v)
+		locked, _ := createFile(t, local, "lock")
+		log, logInode := createFile(t, local, "log")
+		require.NoError(t, locked.Lock(t.Context(), processLock, false))
+		require.NoError(t, openFile(t, remote, logInode, writeOnly).Write(t.Context(), 0, []byte("0"), vfs.WriteOptions{}))
+		partition()
+		writeResult := make(chan error, 1)
+		go func() {
+			finish := log.StartWrite(holderProcess)
+			err := log.Write(t.Context(), 0, []byte("1"), vfs.WriteOptions{Owner: holderProcess})
+			finish()
+			writeResult <- err
+		}()
+		synctest.Wait()
+		require.NoError(t, log.Flush(t.Context(), holderProcess))
+		require.Empty(t, writeResult)
+		require.NoError(t, <-writeResult)
+		isFailing.Store(true)
+		require.ErrorIs(t, locked.Unlock(processLock), memdisk.ErrInjected)
+		isFailing.Store(false)
+	})
+}
+
 func TestLossFailsOnlyTheUnlockOfTheLastSharedRange(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -8,3 +8,5 @@
 - **Tests:** `TestDiskStallDoesNotInterruptATruncation` and `TestDeadlockAfterADiskStallEndsBeforeTheRecallDeadline` failed before. The second also fails without the extension.
 - **What remains:** a deadlock is still inferred from a timeout. By reading, a truncation can be interrupted behind an abandoned request that waits 20 s for another file's disk I/O.
   A node whose disk stalls beyond the recall's deadline of 30 s is fenced, with or without a truncation.
+- **Why the interrupt behind an abandoned request stays:** it has no effect on the file, and lets the recall end. Without it the recall would reach its deadline, and the fence would lose the stores.
+  It needs a caller that was killed without a quorum, a disk stall of 20 s and a recall of dirty pages at once, and was not reproduced on real mounts.

@@ -6,6 +6,5 @@
 - **Cause:** a handle with several writers counted as written by every lock owner, and the error repeated at each unlock. `PublishEarlierWrites` had the same attribution, and hidden callers shared the id 0.
 - **Fix:** the node keeps the owners that have written through each handle since their last FLUSH. Only those get the error, and from one unlock each. A failed unlock releases its range.
   An unlock of a shared range beside other ranges of its owner leaves the error to a later unlock, because SQLite would leak those. The script then had no error.
-- **Limits:** a failed downgrade keeps the old lock, as its caller expects; a second attempt succeeds. By reading, a write that runs during another thread's `close` of a duplicate
-  descriptor is published by the next unlock, but its loss may not fail that unlock.
+- **Limits:** a failed downgrade keeps the old lock, as its caller expects; a second attempt succeeds. A write that overlaps a `close` needed [another fix](write-beside-close-hides-loss.md).
 - **Test:** `TestLossOnASharedHandleFailsOneUnlockOfEachWriter`, `TestLossFailsOnlyTheUnlockOfTheLastSharedRange`.

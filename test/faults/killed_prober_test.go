@@ -37,21 +37,14 @@ func TestKilledNodeExitsWhileASubmittedAppendWaitsForAnotherMount(t *testing.T) 
 		syscall(%d, unpack("Q", $context), 1, $blocks)`, unix.SYS_IO_SETUP, unix.SYS_IO_SUBMIT)))
 }
 
-// killNodeBesideStalledAppend returns an error if the node cannot exit. appendSource is Perl code that writes 4 MiB from $address to L.
+// killNodeBesideStalledAppend returns an error if the node cannot exit.
 func killNodeBesideStalledAppend(t *testing.T, appendSource string) error {
 	testfs.SkipUnlessRoot(t)
-	testfs.SkipWithoutPrograms(t, "perl")
 	cluster, source := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
 	node := cluster.GetNode(0)
-	testfs.WriteFile(t, source.GetMount(0, "buffer"), make([]byte, 2<<20))
 	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
 	peer := testfs.OpenInProcess(t, cluster.GetMount(1, "log"), unix.O_WRONLY|unix.O_SYNC)
-	// The appender stops before its call. The second half of its buffer is a mapping of the other volume.
-	appender := harness.StartProgram(t, nil, "perl", "-e", fmt.Sprintf(`open(B, "<", shift) and open(L, ">>", shift) or die;
-		$address = syscall(%[1]d, 0, 4 << 20, 3, %[2]d, -1, 0); syscall(%[1]d, $address + (2 << 20), 2 << 20, 1, %[3]d, fileno(B), 0) != -1 or die;
-		kill("STOP", $$); %[4]s`,
-		unix.SYS_MMAP, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, unix.MAP_PRIVATE|unix.MAP_FIXED, appendSource), source.GetMount(0, "buffer"), cluster.GetMount(0, "log"))
-	harness.WaitUntil(t, "the appender stops", func() bool { return strings.Contains(readThreadFiles(appender.PID, "status"), "(stopped)") })
+	appender := startStoppedAppender(t, source.GetMount(0, "buffer"), cluster.GetMount(0, "log"), appendSource)
 	source.GetNode(0).Pause()
 	defer node.Kill()
 	defer source.GetNode(0).Resume()

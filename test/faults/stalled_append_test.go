@@ -1,0 +1,56 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// startStoppedAppender starts a process that stops before appendSource, which is Perl code that writes 4 MiB from $address to L.
+// The second half of that buffer is a mapping of the new file bufferPath. The process handles SIGUSR1.
+func startStoppedAppender(t *testing.T, bufferPath, logPath, appendSource string) *harness.Process {
+	testfs.SkipWithoutPrograms(t, "perl")
+	testfs.WriteFile(t, bufferPath, make([]byte, 2<<20))
+	appender := harness.StartProgram(t, nil, "perl", "-e", fmt.Sprintf(`open(B, "<", shift) and open(L, ">>", shift) or die;
+		$address = syscall(%[1]d, 0, 4 << 20, 3, %[2]d, -1, 0); syscall(%[1]d, $address + (2 << 20), 2 << 20, 1, %[3]d, fileno(B), 0) != -1 or die;
+		$SIG{USR1} = sub {}; kill("STOP", $$); %[4]s`,
+		unix.SYS_MMAP, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, unix.MAP_PRIVATE|unix.MAP_FIXED, appendSource), bufferPath, logPath)
+	harness.WaitUntil(t, "the appender stops", func() bool { return strings.Contains(readThreadFiles(appender.PID, "status"), "(stopped)") })
+	return appender
+}
+
+// The store stops between two pieces of the append. If a timeout is too short for that order, the append is whole anyway.
+func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	const validityTimeout, interruptTimeout = 3 * time.Second, 4 * time.Second
+	cluster, source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
+	appender := startStoppedAppender(t, source.GetMount(0, "buffer"), cluster.GetMount(0, "log"),
+		fmt.Sprintf(`syscall(%d, fileno(L), $address, 4 << 20); close(L) or die`, unix.SYS_WRITE))
+	isInFault := func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "filemap_fault") }
+	source.GetReplica(0).Pause()
+	time.Sleep(validityTimeout)
+	appender.Resume()
+	waitUntilOrTimeout(5*time.Second, isInFault)
+	cluster.GetReplica(0).Pause()
+	time.Sleep(validityTimeout)
+	source.GetReplica(0).Resume()
+	harness.WaitUntil(t, "the page fault ends", func() bool { return !isInFault() })
+	require.NoError(t, appender.Signal(unix.SIGUSR1))
+	time.Sleep(interruptTimeout)
+	cluster.GetReplica(0).Resume()
+
+	appender.WaitForExit()
+	status, err := os.Stat(cluster.GetMount(0, "log"))
+	require.NoError(t, err)
+	require.EqualValues(t, 4<<20, status.Size())
+}

@@ -108,7 +108,10 @@ func (s *session) openNew(n *inode, options OpenOptions) *Handle {
 // Identify returns the file's inode number and the thread that opened it.
 func (h *Handle) Identify() (inode uint64, opener uint32) { return h.inode.number, h.options.PID }
 
-func (h *Handle) noteChange() { h.hasChangedFile.Store(true) }
+func (h *Handle) noteChange() {
+	h.hasChangedFile.Store(true)
+	h.output.isLastChangeRefused.Store(false)
+}
 
 func (h *Handle) getFailure() error {
 	if failure := h.failure.Load(); failure != nil {
@@ -159,7 +162,7 @@ func (h *Handle) publishWrites(ctx context.Context) error {
 // writable, and releases the fcntl locks of owner.
 func (h *Handle) Flush(ctx context.Context, owner uint64) (err error) {
 	if h.options.IsWritable {
-		if h.noteOutputFlush(owner); h.output.isMarkedAtStop.Load() {
+		if h.noteOutputFlush(owner); h.markRefusedOutput(owner) || h.output.isMarkedAtStop.Load() {
 			h.fs.session.Load().storeOutcome(ctx, h.inode)
 		}
 		h.fs.session.Load().writeOwners.removeWriters(h, map[uint64]bool{owner: true})

@@ -22,6 +22,8 @@ type outputState struct {
 	// isBeforeFlush means that no Flush has followed the last write, so the handle is open even if its RELEASE can be lost.
 	isBeforeFlush  atomic.Bool
 	isMarkedAtStop atomic.Bool
+	// isLastChangeRefused means that a reserve has failed the last write with ENOSPC, which leaves the handle usable.
+	isLastChangeRefused atomic.Bool
 }
 
 func (h *Handle) setUnsynced() { h.output.unsyncedUntil.Store(h.inode.open.completionCount.Load() + 1) }
@@ -54,6 +56,20 @@ func (h *Handle) noteOutputFlush(owner uint64) {
 // isOutput requires inode.open.mutex. It excludes the update of an existing file through O_RDWR, as by a database.
 func (h *Handle) isOutput() bool {
 	return h.isOpen() && h.options.IsWritable && !h.options.IsAppend && (h.hasEmptiedFile || h.options.IsWriteOnly) && h.getFailure() == nil
+}
+
+// markRefusedOutput is for the Flush of owner, and reports whether it has added an outcome. It marks a write-only output if a reserve has
+// refused the last write and owner has issued that, because exit(3) drops the error. A program that has repeated the write gets no mark.
+func (h *Handle) markRefusedOutput(owner uint64) bool {
+	if h.output.lastWriter.Load() != owner || !h.output.isLastChangeRefused.Swap(false) {
+		return false
+	}
+	h.inode.open.mutex.Lock()
+	isOutput := h.isOutput() && h.hasEmptiedFile && h.options.IsWriteOnly
+	if h.inode.open.mutex.Unlock(); isOutput {
+		h.inode.addOutcome(&bufferOutcome{writer: h.fs.session.Load().ID, state: meta.ConfirmedLoss})
+	}
+	return isOutput
 }
 
 // MarkOpenOutputs precedes PublishAll or Close, which store the marks. hasAllReleases means that NoteRelease

@@ -95,6 +95,38 @@ func TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter(t *testing.T) {
 	})
 }
 
+func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
+	t.Parallel()
+	const writerOwner, childOwner = 1, 2
+	for name, repeatsWrite := range map[string]bool{"dropped error": false, "repeated write": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, options := memvolume.Format(t, 100), t.Context(), vfs.WriteOptions{Owner: writerOwner}
+				fs, other := startNode(t, v, nil), startNode(t, v, nil)
+				time.Sleep(time.Second)
+				spare, _ := createFile(t, fs, "spare")
+				require.NoError(t, spare.Write(ctx, 0, make([]byte, 8*areaBytes), synchronousWrite))
+				spare.Close()
+				handle, _, err := fs.Create(ctx, describeUserFile("log"), vfs.OpenOptions{IsWritable: true, IsWriteOnly: true})
+				require.NoError(t, err)
+				size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
+				require.NoError(t, handle.Flush(ctx, childOwner))
+				expectedError := vfs.ErrIncompleteFile
+				if repeatsWrite {
+					require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
+					time.Sleep(10 * time.Second)
+					require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))
+					expectedError = nil
+				}
+				require.NoError(t, handle.Flush(ctx, writerOwner))
+				require.ErrorIs(t, renameLog(t, other), expectedError)
+			})
+		})
+	}
+}
+
+// The descriptor is also readable, as that of a database is.
 func TestWriteThatTheReserveRefusesMarksTheFile(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -102,6 +134,7 @@ func TestWriteThatTheReserveRefusesMarksTheFile(t *testing.T) {
 		time.Sleep(time.Second)
 		handle, _ := createUserFile(t, fs, "log")
 		writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
+		require.NoError(t, handle.Flush(t.Context(), 0))
 		handle.Close()
 		var violation error
 		if err := renameLog(t, fs); err == nil {

@@ -86,6 +86,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		return ErrAmbiguousOffset
 	}
 	if err := s.admitWrite(ctx, h.inode, offset, len(data), options); err != nil && (!isLimitError(err) || !h.inode.continuesAdmittedAppend(offset, options.Call)) {
+		h.output.isLastChangeRefused.Store(errors.Is(err, syscall.ENOSPC) && !options.IsSynchronous)
 		return err
 	}
 	previous := h.inode.continueOrEndAppend(offset, &options)

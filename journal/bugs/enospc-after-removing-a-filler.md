@@ -8,7 +8,7 @@
 - **Fix of the test:** `dd` writes the filler, after the space of the earlier files is free. The later write must succeed again.
 - **A second cause, in the node:** a write took every pin that outlasted `unpinTimeout` (0.7 s) for an open file, although a slow close or a slow commit keeps the pin for longer.
   Now the node's own pin counts only if it has a handle without a RELEASE, or unpublished writes. Another member's pin counts only once that member's read horizon has passed the start of the wait.
-  This was shown only on a simulated store.
+  On real mounts, a write got `ENOSPC` if the other node was paused for 2.5 s right after its `close`. It now succeeds.
 - **Cost:** on a full volume, a write waits for a dead node that has an unlinked file open, until its fence.
 - **Still open:** the store does not show that another node is closing a file. If that takes over 0.7 s while its horizon advances, the write gets `ENOSPC`. A hold on the horizon for the
   duration of the close would deadlock with a close that waits for space.

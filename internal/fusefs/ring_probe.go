@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
@@ -50,26 +52,36 @@ func (p *ringProbe) getDefects(descriptorFlags uint32) ringDefects {
 	return ringDefects{repeatsShortRead: true, keepsPosition: true}
 }
 
+// openProbeRoot returns the path of a detached clone of the mount, whose files do not make an unmount fail with EBUSY.
+// If this process cannot clone the mount, it returns the mount point.
+func (s *Server) openProbeRoot() (path string, release func()) {
+	clone, err := s.device.OpenMountReference(true)
+	if err != nil {
+		return s.mountPoint, func() {}
+	}
+	return procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), clone), func() { _ = unix.Close(clone) }
+}
+
 // probeRing returns after probeTimeout at most. The probe then goes on in the background.
-func (s *Server) probeRing() {
+func (s *Server) probeRing(root string) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	exit, err := runOnIsolatedThread(ctx, func() (err error) {
-		if readKernelCopy(s.mountPoint).device != s.device.Number {
+	err := runOnPath(ctx, root, func(root string) (err error) {
+		if readKernelCopy(root).device != s.device.Number {
 			return errors.New("the mount point leads to another file system")
 		}
 		s.ringProbe.thread.Store(uint32(unix.Gettid()))
 		defer s.ringProbe.thread.Store(0)
 		defects := map[uint32]ringDefects{}
 		for _, flags := range []uint32{0, unix.O_DIRECT, unix.O_NONBLOCK, probedFlags} {
-			if defects[flags], err = findRingDefects(s.mountPoint+"/"+probeName, int(flags)); err != nil {
+			if defects[flags], err = findRingDefects(root+"/"+probeName, int(flags)); err != nil {
 				return err
 			}
 		}
 		s.ringProbe.defectsByFlags.Store(&defects)
 		return nil
 	})
-	if exit(); err != nil {
+	if err != nil {
 		slog.Info("cannot probe io_uring, so all its guards stay enabled", "error", err)
 	}
 }

@@ -126,8 +126,10 @@ func (s *Server) Serve() error {
 	})
 	defer s.StopWalker()
 	runOnDisposableThread(s.device.RunRelay)
+	probeRoot, releaseProbeRoot := s.openProbeRoot() // No program's call has been answered yet.
 	go func() {
-		s.probeRing()
+		s.probeRing(probeRoot)
+		releaseProbeRoot()
 		close(s.ready)
 	}()
 	return s.device.Serve(s)

@@ -32,7 +32,7 @@ func TestUnmountSucceedsDuringTheRingProbe(t *testing.T) {
 		var status unix.Statfs_t
 		return unix.Statfs(mount, &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC
 	})
-	knownbug.ExpectIntermittentFailure(t, checkUnmountSucceeds(t, mount))
+	require.NoError(t, checkUnmountSucceeds(t, mount))
 }
 
 // The node is paused so that it cannot read the RELEASE, after which it closes its descriptor of the mount.

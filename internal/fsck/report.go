@@ -14,7 +14,8 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// maxViolations bounds the memory that the report of a badly damaged volume takes.
+// maxViolations bounds the memory that the report of a badly damaged volume takes. It does not apply to
+// KindDamagedSnapshot, which is found last, and at most once for each snapshot.
 const maxViolations = 100_000
 
 // Kind classifies a Violation.
@@ -134,9 +135,11 @@ func (f *collector) add(kind Kind, key string, inode uint64, message string) {
 	if _, isKnown := f.violations[id]; isKnown {
 		return
 	}
-	if f.isTruncated = len(f.violations) >= maxViolations; !f.isTruncated {
-		f.violations[id] = Violation{Kind: kind, Key: key, Inode: inode, Message: message}
+	if len(f.violations) >= maxViolations && kind != KindDamagedSnapshot {
+		f.isTruncated = true
+		return
 	}
+	f.violations[id] = Violation{Kind: kind, Key: key, Inode: inode, Message: message}
 }
 
 // addForKey adds a violation of a key whose first number is an inode.

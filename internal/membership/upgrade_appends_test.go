@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -28,5 +30,22 @@ func TestUpgradeOfVersion1RecordsAnAppenderForEachOpenGate(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, appender.Exists(), name)
 		}
+	})
+}
+
+// A clean stop of version 0.3 leaves an open gate and no member. So does a crash whose keys another node has swept.
+func TestUpgradeOfVersion1MarksNoLogAfterACleanStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const inode = 7
+		v := formatVersion1(t)
+		putKey(t, v, meta.ClassAppendGate.Key(inode), nil, 0)
+		member, err := membership.Join(t.Context(), v.NewConfig(nil, nil), v.Volume)
+		require.NoError(t, err)
+		require.NoError(t, member.Close(t.Context()))
+		var violation error
+		if v.CountKeys(meta.ClassAppender) > 0 {
+			violation = errors.New("the log has the appender key of a revoked incarnation, which marks it")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -91,6 +91,30 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		knownbug.ExpectIntermittentFailure(t, violation)
 	})
 
+	suite.Run("getcwd succeeds after a remote rename and a lookup of the old name", func(t *testing.T, a, b string) {
+		var violation error
+		output := testfs.RunScript(t, a, `mkdir old; cd old; mv "$1/old" "$1/new"; test ! -e "$2/old"; readlink /proc/self/cwd`, b, a)
+		if output != a+"/new\n" {
+			require.Contains(t, []string{a + "/old\n", a + "/old (deleted)\n"}, output) // getcwd gives ENOENT for the latter.
+			violation = fmt.Errorf("the working directory is %q", output)
+		}
+		knownbug.ExpectIntermittentFailure(t, violation)
+	})
+
+	suite.Run("fstat has the last times of a directory after a remote rmdir", func(t *testing.T, a, b string) {
+		directory := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/removed"), unix.O_RDONLY)
+		before := testfs.GetDescriptorStat(t, directory)
+		testfs.WriteFile(t, b+"/removed/file", "")
+		require.NoError(t, os.RemoveAll(b+"/removed"))
+		after := testfs.GetDescriptorStat(t, directory)
+		require.Zero(t, after.Nlink)
+		var violation error
+		if after.Mtim == before.Mtim || after.Ctim == before.Ctim {
+			violation = fmt.Errorf("the mtime is %v and the ctime %v, and they were %v and %v", after.Mtim, after.Ctim, before.Mtim, before.Ctim)
+		}
+		knownbug.ExpectIntermittentFailure(t, violation)
+	})
+
 	suite.Run("inotify reports a local create after a remote rename", func(t *testing.T, a, b string) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", b+"/new"))

@@ -63,7 +63,7 @@ func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	for position := 0; position < len(order) && err == nil; position++ {
 		index := order[position]
 		chunk := chunks[index]
-		if !matchesChecksum(remaining[:chunk.Length], chunk.Checksum) {
+		if !chunk.MatchesChecksum(remaining[:chunk.Length]) {
 			metrics.ChecksumErrors.Inc()
 			err = fmt.Errorf("chunk at disk block %d: %w", chunk.Runs[0].Block, ErrChecksum)
 		}

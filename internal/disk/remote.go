@@ -84,6 +84,14 @@ func (d *Device) ListExports() []nbdclient.ExportDescription {
 // LacksStripeLabels reports whether the disk is striped, and a stripe cannot be told from another.
 func (d *Device) LacksStripeLabels() bool { return d.IsRemote() && d.remote.LacksLabels() }
 
+// IsLabeledStripe reports whether d is a local file or device that holds only stripe 0 of volume.
+func (d *Device) IsLabeledStripe(volume uuid.UUID) (bool, error) {
+	if d.IsRemote() { // ReadSuperblock compares the stripe count.
+		return false, nil
+	}
+	return nbdclient.HasLocator(d.ReadAt, AllocateAligned(BlockSize), volume)
+}
+
 // GetFormatSize returns the number of bytes that a new volume can span.
 func (d *Device) GetFormatSize() (int64, error) {
 	if d.IsRemote() {

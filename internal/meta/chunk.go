@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
 )
@@ -48,6 +50,14 @@ func (c Chunk) IsHole() bool { return c.Length == 0 }
 
 // CountBlocks returns the number of blocks in the chunk's runs.
 func (c Chunk) CountBlocks() uint64 { return CountBlocks(int(c.Length)) }
+
+// ComputeChunkChecksum returns the Checksum of a new chunk.
+func ComputeChunkChecksum(data []byte) uint32 { return uint32(xxhash.Sum64(data)) }
+
+// MatchesChecksum also accepts the CRC32C that chunks have before format version 3.
+func (c Chunk) MatchesChecksum(data []byte) bool {
+	return ComputeChunkChecksum(data) == c.Checksum || disk.Checksum(data) == c.Checksum
+}
 
 // ExtentBlock is the chunks of ExtentBlockSize bytes of a file. Chunks past its length are holes.
 type ExtentBlock []Chunk

@@ -140,7 +140,7 @@ func ReadVolume(ctx context.Context, client *kv.Client) (volume Volume, revision
 	return volume, pair.ModRevision, err
 }
 
-// LoadVolume reads the volume record and checks that device is that volume's disk.
+// LoadVolume reads the volume record and checks that device is that volume's disk, with the stripes that it was written to.
 func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Volume, error) {
 	superblock, err := device.ReadSuperblock()
 	if err != nil {
@@ -161,6 +161,8 @@ func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Vo
 	diskSize, err := device.Size()
 	if err == nil && volume.CountAreas(diskSize) < volume.AreaCount {
 		err = fmt.Errorf("disk %q has %d bytes, but the volume needs %d", device.Path(), diskSize, volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize)
+	} else if err == nil {
+		err = volume.checkDiskLayout(ctx, client, device)
 	}
 	return volume, err
 }

@@ -38,6 +38,16 @@ func readLabel(stripe *connection, offset int64) (stored label, err error) {
 	return stored, err
 }
 
+// HasLocator reports whether read returns the copy of a label of diskID in block 1. block is an aligned buffer of 4,096 bytes.
+func HasLocator(read func(block []byte, offset int64) error, block []byte, diskID [16]byte) (bool, error) {
+	if err := read(block, locatorOffset); err != nil {
+		return false, fmt.Errorf("read a stripe's label: %w", err)
+	}
+	var stored label
+	_, err := binary.Decode(block, binary.LittleEndian, &stored)
+	return string(stored.Magic[:]) == labelMagic && stored.DiskID == diskID, err
+}
+
 // blockWriter durably writes block at an offset of one stripe.
 type blockWriter func(stripeIndex int, offset int64, block []byte) error
 

@@ -1,0 +1,117 @@
+package fencing
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+const layoutFileCount, layoutFileBytes = 16, 300 << 10
+
+func (v *nbdVolume) writeLayoutFiles() {
+	node := v.startNode("a")
+	for index := range layoutFileCount {
+		testfs.WriteFile(v.t, fmt.Sprint(node.mount, "/", index), testfs.GenerateBytes(index, layoutFileBytes))
+	}
+	node.Terminate()
+}
+
+func (v *nbdVolume) requireLayoutFiles() {
+	node := v.startNode("a")
+	for index := range layoutFileCount {
+		testfs.RequireContent(v.t, fmt.Sprint(node.mount, "/", index), testfs.GenerateBytes(index, layoutFileBytes))
+	}
+}
+
+// removeLayoutRecords leaves the labels and stamps that a volume of formatVersion has.
+func (v *nbdVolume) removeLayoutRecords(formatVersion int) {
+	if formatVersion < 3 {
+		testfs.Overwrite(v.t, v.servers[0].diskPath, disk.BlockSize, make([]byte, disk.BlockSize))
+	}
+	if formatVersion > 1 {
+		return
+	}
+	require.Zero(v.t, v.runAgent("on", "b"))
+	require.NoError(v.t, openDisk(v.t, v.getDiskURL("b")).WriteAt(disk.AllocateAligned(meta.StampLength), meta.StampOffset))
+	client, err := kv.Connect(v.t.Context(), kv.Config{Endpoints: []string{v.endpoints}, Volume: v.name})
+	require.NoError(v.t, err)
+	defer client.Close()
+	var operation kv.Operation
+	operation.Delete(meta.ClassGeneration.Key())
+	_, err = client.Apply(v.t.Context(), &operation)
+	require.NoError(v.t, err)
+}
+
+func (v *nbdVolume) restartWithServers(servers []*stripeServer) {
+	v.stopServers()
+	v.servers, v.fencedServers = servers, servers
+	v.startServers()
+}
+
+func (v *nbdVolume) runOnFirstStripe(arguments ...string) harness.Result {
+	return harness.Run(v.t, append(arguments, "--endpoints", v.endpoints, "--volume", v.name, "--disk", v.servers[0].diskPath)...)
+}
+
+func TestAddedStripeIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []struct{ stripeCount, formatVersion int }{{1, 3}, {1, 1}, {4, 2}} {
+		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
+			t.Parallel()
+			site := createNBDSite(t)
+			volume, other := site.createVolume("volume", layout.stripeCount), site.createVolume("other", 1)
+			other.stopServers()
+			other.servers[0].diskPath = site.createStripeFile()
+			volume.writeLayoutFiles()
+			volume.removeLayoutRecords(layout.formatVersion)
+			volume.restartWithServers(append(volume.servers, other.servers[0]))
+			volume.requireRefusedMount("a", "does not have the stripes that the volume was written to")
+			volume.run("scrub").RequireFailure(t, "does not have the stripes that the volume was written to")
+			volume.restartWithServers(volume.servers[:layout.stripeCount])
+			volume.requireLayoutFiles()
+		})
+	}
+}
+
+func TestFirstStripeIsRefusedAsDisk(t *testing.T) {
+	t.Parallel()
+	for formatVersion := 2; formatVersion <= 3; formatVersion++ {
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) {
+			t.Parallel()
+			volume := createNBDSite(t).createVolume("volume", 2)
+			volume.writeLayoutFiles()
+			volume.removeLayoutRecords(formatVersion)
+			require.NoError(t, os.Truncate(volume.servers[0].diskPath, 2*stripeBytes))
+			for _, command := range []string{"scrub", "recover"} {
+				volume.runOnFirstStripe(command).RequireFailure(t, map[int]string{2: "does not have the stripes", 3: "holds only stripe 0"}[formatVersion])
+			}
+			volume.requireLayoutFiles()
+		})
+	}
+}
+
+func TestVolumeFormattedOnFirstStripeIsStriped(t *testing.T) {
+	t.Parallel()
+	site := createNBDSite(t)
+	volume := site.createVolume("volume", 2)
+	volume.restartWithDisks(site.createStripeFile(), site.createStripeFile())
+	volume.runOnFirstStripe("format", "--force").RequireSuccess(t)
+	volume.writeLayoutFiles()
+	volume.runOnFirstStripe("scrub").RequireFailure(t, "holds only stripe 0")
+	volume.requireLayoutFiles()
+}
+
+func TestFormerStripeIsUsableAfterFormat(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 2)
+	volume.stopServers()
+	volume.runOnFirstStripe("format", "--force").RequireSuccess(t)
+	volume.runOnFirstStripe("scrub").RequireSuccess(t)
+}

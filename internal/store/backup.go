@@ -230,7 +230,7 @@ func RestoreBackup(path, directory string, initialCluster map[string]string) (in
 	}
 	defer lock.Close()
 	names, err := lock.Readdirnames(0)
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); err != nil || len(names) > 0 {
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == state.RestoreStagingName }); err != nil || len(names) > 0 {
 		return 0, errors.Join(err, fmt.Errorf("data directory %q is not empty", directory))
 	}
 	clusterID, members := replica.BuildInitialMembers(initialCluster)

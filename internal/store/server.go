@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,6 +27,7 @@ import (
 	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
+	"github.com/leasefs/leasefs/internal/store/state"
 	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
@@ -79,6 +81,11 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	if _, err := os.Lstat(filepath.Join(config.State.Directory, state.RestoreStagingName)); err == nil {
+		return fmt.Errorf("the restore into data directory %q was interrupted: repeat leasefs store restore", config.State.Directory)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	for {
 		err := serveReplica(ctx, config)
 		if !errors.Is(err, replica.ErrLogRegressed) {

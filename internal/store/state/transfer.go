@@ -94,12 +94,15 @@ func (engine *Engine) Install(directory string, index uint64) error {
 	return errors.Join(previous.closeAfterReaders(), os.RemoveAll(previous.directory))
 }
 
+// RestoreStagingName is the subdirectory that exists while Restore runs, and after it was killed.
+const RestoreStagingName = "incomplete-leasefs-restore"
+
 // Restore turns an archive into the state of a new cluster in options.Directory, which must be
-// empty. It verifies all block checksums, revokes all leases and writes wire.RestoreKey. The result depends only on
+// empty except for RestoreStagingName. It verifies all block checksums, revokes all leases and writes wire.RestoreKey. The result depends only on
 // the archive, clusterID and members, so replicas that are restored separately are identical.
 func Restore(input io.Reader, options Options, clusterID uint64, members []Member) (metadata Metadata, err error) {
-	staging, err := os.MkdirTemp(options.Directory, "restore-")
-	if err != nil {
+	staging := filepath.Join(options.Directory, RestoreStagingName)
+	if err := errors.Join(os.RemoveAll(staging), os.Mkdir(staging, 0o700)); err != nil {
 		return metadata, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()

@@ -164,6 +164,8 @@ func (s *sizeValue) Set(text string) error {
 	// ParseBytes drops commas, so it would read the decimal comma of "1,5GiB" as 15 GiB.
 	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
 		return errors.New("expected a size such as 4096, 500MB or 1.5GiB")
+	} else if size == 0 && strings.ContainsAny(text, "123456789") { // 0 often means no limit.
+		return errors.New("expected 0 or a size of at least 1 byte")
 	}
 	*s = sizeValue(size)
 	return nil

@@ -40,7 +40,11 @@ func newQuotaSetCommand() *cobra.Command {
 	flags.String("group", "", "numeric `ID` of the group, or its name on this host")
 	var requested meta.Limits
 	addSizeFlag(flags, &requested.Bytes, "bytes", 0, "limit on the disk space of its files")
-	flags.Int64Var(&requested.Inodes, "inodes", 0, "limit on the `count` of its files, directories and other inodes")
+	// Int64Var would read a leading 0 as the prefix of an octal number.
+	flags.Func("inodes", "limit on the `count` of its files, directories and other inodes", func(text string) (err error) {
+		requested.Inodes, err = strconv.ParseInt(text, 10, 64)
+		return err
+	})
 	command.MarkFlagsOneRequired("user", "group")
 	command.MarkFlagsMutuallyExclusive("user", "group")
 	command.MarkFlagsOneRequired("bytes", "inodes")

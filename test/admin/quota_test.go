@@ -44,6 +44,9 @@ func TestQuotaLimitsWritesOnAllMounts(t *testing.T) {
 
 	cluster.Run("quota", "set", "--group", "root", "--inodes", "77").RequireSuccess(t)
 	require.Regexp(t, `group +0 .* 77 `, cluster.Run("quota", "list").RequireSuccess(t))
+	cluster.Run("quota", "set", "--group", "root", "--inodes", "0123").RequireSuccess(t)
+	require.Regexp(t, `group +0 .* 123 `, cluster.Run("quota", "list").RequireSuccess(t))
+	cluster.Run("quota", "set", "--user", user, "--bytes", "0.5").RequireFailure(t, "at least 1 byte")
 	cluster.Run("quota", "set", "--user", "absent-user", "--inodes", "1").RequireFailure(t, `--user is "absent-user"`)
 	cluster.Run("quota", "set", "--bytes", "1").RequireFailure(t, "user group")
 	cluster.Run("quota", "set", "--user", "1", "--group", "1", "--bytes", "1").RequireFailure(t, "user group")

@@ -46,3 +46,20 @@ func TestImportAcceptsSocketsAndFutureTimes(t *testing.T) {
 		harness.GetModuleRoot(t)+"/packaging/examples/import-tree")
 	require.Equal(t, "größe\n", names)
 }
+
+func TestImportKeepsHardLinksOfFIFOs(t *testing.T) {
+	t.Parallel()
+	output := testfs.RunScript(t, t.TempDir(), `
+		mkdir -p source/directory
+		mkfifo source/first source/other
+		ln source/first 'source/directory/second name'
+		ln source/other source/other2
+		ln source/other source/other3
+		touch --date @1000 source source/directory
+		"$1" list source lists
+		for step in copy finish finish; do "$1" $step source lists data; done
+		stat --format '%h %F' data/first data/directory/* data/other
+		stat --format %Y data data/directory`,
+		harness.GetModuleRoot(t)+"/packaging/examples/import-tree")
+	require.Equal(t, "2 fifo\n2 fifo\n3 fifo\n1000\n1000\n", output)
+}

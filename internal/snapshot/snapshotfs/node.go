@@ -127,7 +127,7 @@ func (n *node) reportError(err error) syscall.Errno {
 }
 
 func (n *node) getAttributes() fuse.Attr {
-	record, blockCount := n.record, n.record.Blocks
+	record, blockCount := n.record, n.record.CountChargedBlocks()
 	for _, appended := range n.appends {
 		blockCount += appended.chunk.CountBlocks()
 	}

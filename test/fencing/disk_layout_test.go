@@ -1,8 +1,10 @@
 package fencing
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -56,6 +59,13 @@ func (v *nbdVolume) restartWithServers(servers []*stripeServer) {
 	v.startServers()
 }
 
+func (v *nbdVolume) addBlankStripe() {
+	other := v.createVolume("other", 1)
+	other.stopServers()
+	other.servers[0].diskPath = v.createStripeFile()
+	v.restartWithServers(append(v.servers, other.servers[0]))
+}
+
 func (v *nbdVolume) runOnFirstStripe(arguments ...string) harness.Result {
 	return harness.Run(v.t, append(arguments, "--endpoints", v.endpoints, "--volume", v.name, "--disk", v.servers[0].diskPath)...)
 }
@@ -65,13 +75,10 @@ func TestAddedStripeIsRefused(t *testing.T) {
 	for _, layout := range []struct{ stripeCount, formatVersion int }{{1, 3}, {1, 1}, {4, 2}} {
 		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
 			t.Parallel()
-			site := createNBDSite(t)
-			volume, other := site.createVolume("volume", layout.stripeCount), site.createVolume("other", 1)
-			other.stopServers()
-			other.servers[0].diskPath = site.createStripeFile()
+			volume := createNBDSite(t).createVolume("volume", layout.stripeCount)
 			volume.writeLayoutFiles()
 			volume.removeLayoutRecords(layout.formatVersion)
-			volume.restartWithServers(append(volume.servers, other.servers[0]))
+			volume.addBlankStripe()
 			volume.requireRefusedMount("a", "does not have the stripes that the volume was written to")
 			volume.run("scrub").RequireFailure(t, "does not have the stripes that the volume was written to")
 			volume.restartWithServers(volume.servers[:layout.stripeCount])
@@ -114,4 +121,18 @@ func TestFormerStripeIsUsableAfterFormat(t *testing.T) {
 	volume.stopServers()
 	volume.runOnFirstStripe("format", "--force").RequireSuccess(t)
 	volume.runOnFirstStripe("scrub").RequireSuccess(t)
+}
+
+func TestFifthStripeOfARecoveredUnlabeledVolumeIsRefused(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 4)
+	volume.writeLayoutFiles()
+	volume.removeLayoutRecords(2)
+	volume.run(append([]string{"recover"}, volume.listFenceFlags()...)...).RequireSuccess(t)
+	volume.addBlankStripe()
+	var violation error
+	if strings.Contains(volume.tryMount("a").ReadLog(), "msg=serving") {
+		violation = errors.New("a volume of 4 stripes is mounted with 5")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

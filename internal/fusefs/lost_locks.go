@@ -223,17 +223,8 @@ func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) 
 // holdsAdvisoryLock reports whether the process of thread or an ancestor has a lock that matches. For an unknown process, each lock counts.
 func (o *operations) holdsAdvisoryLock(thread uint32, matches func(meta.AdvisoryLock) bool) bool {
 	lineage := procinfo.Host.ListLineage(thread)
-	return o.hasAdvisoryLock(func(lock meta.AdvisoryLock) bool {
+	isHeld := func(lock meta.AdvisoryLock) bool {
 		return matches(lock) && (lineage == nil || slices.Contains(lineage, lock.PID))
-	})
-}
-
-// IsKnownLockHolder implements vfs.LockHolders.
-func (o *operations) IsKnownLockHolder(thread uint32) bool {
-	lineage := procinfo.Host.ListLineage(thread)
-	return o.hasAdvisoryLock(func(lock meta.AdvisoryLock) bool { return slices.Contains(lineage, lock.PID) })
-}
-
-func (o *operations) hasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
-	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(matches) })
+	}
+	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(isHeld) })
 }

@@ -36,13 +36,9 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 func (o *operations) reportUnadmittedWrite(in *fuse.WriteIn, err error) {
 	handle := o.files.get(in.Fh)
 	if in.Flags&syscall.O_DSYNC == 0 {
-		handle.ReportUnadmittedWrite(in.Offset, o.getWriteCaller(in), err)
+		handle.ReportUnadmittedWrite(in.Offset, err)
 	}
 	handle.noteWriteResult(in.Offset, err)
-}
-
-func (o *operations) getWriteCaller(in *fuse.WriteIn) vfs.WriteCaller {
-	return vfs.WriteCaller{Thread: in.Pid, LockHolders: o}
 }
 
 func (f *openFile) noteWriteResult(offset uint64, err error) {
@@ -107,10 +103,10 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 func (o *operations) admitAndWrite(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
 	admission, err := o.admitChange(ctx, &in.InHeader)
 	defer admission.End()
-	if options.Caller = o.getWriteCaller(in); err == nil {
+	if err == nil {
 		return handle.Write(ctx, in.Offset, data, options)
 	} else if !options.IsSynchronous {
-		handle.ReportUnadmittedWrite(in.Offset, options.Caller, err)
+		handle.ReportUnadmittedWrite(in.Offset, err)
 	}
 	return err
 }

@@ -101,37 +101,14 @@ func (n *inode) addOutcome(outcome *bufferOutcome) {
 	}
 }
 
-// LockHolders finds the processes that hold advisory locks.
-type LockHolders interface {
-	// IsKnownLockHolder reports whether the process of thread or an ancestor holds a lock on any file. It reports false for an unknown process.
-	IsKnownLockHolder(thread uint32) bool
-}
-
-// WriteCaller is the thread that has issued a write. The zero value holds no lock.
-type WriteCaller struct {
-	Thread      uint32
-	LockHolders LockHolders
-}
-
-func (c WriteCaller) holdsLock() bool {
-	return c.LockHolders != nil && c.LockHolders.IsKnownLockHolder(c.Thread)
-}
-
 // reportRefusedWrite treats a write that the end of s has failed as if it had been buffered and lost. It fails h, whose later
-// writes would follow a gap, and marks the file. If caller loses an advisory lock with s, a file that
-// the next holder has changed gets no mark, as in reportWriteAfterLostLock.
-func (s *session) reportRefusedWrite(h *Handle, caller WriteCaller) {
+// writes would follow a gap, and marks the file. Another node's change of the file does not show that the gap is gone.
+func (s *session) reportRefusedWrite(h *Handle) {
 	n, record := h.inode, h.inode.record.Load()
-	outcome := &bufferOutcome{
+	n.unstoredOutcome.Store(&bufferOutcome{
 		writer: s.ID, state: meta.FencedLoss, heldAppenderKey: n.appends.registeredSession.Load() == s,
 		heldLock: record != nil && record.Writer == s.ID && !record.WriterIsClean,
-	}
-	if record != nil && !record.SharedAppend && !h.options.IsAppend && !outcome.heldLock && !outcome.heldAppenderKey && caller.holdsLock() {
-		outcome.expectedRecord = record
-		n.addOutcome(outcome)
-	} else {
-		n.unstoredOutcome.Store(outcome)
-	}
+	})
 	if s.fs.session.Load() != s { // The next session may have removed the mark of the lock.
 		n.unstoredOutcome.Store(&bufferOutcome{writer: s.ID, state: meta.FencedLoss})
 	}
@@ -140,11 +117,11 @@ func (s *session) reportRefusedWrite(h *Handle, caller WriteCaller) {
 
 // ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err. If a fence
 // is the cause, it has the effect of a Write that the fence has failed. syscall.EIO means that the caller has lost an advisory lock.
-func (h *Handle) ReportUnadmittedWrite(offset uint64, caller WriteCaller, err error) {
+func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
 	switch s := h.fs.session.Load(); {
 	case h.getFailure() != nil || h.completesSQLiteCommit(offset):
 	case errors.Is(err, kv.ErrFenced):
-		s.reportRefusedWrite(h, caller)
+		s.reportRefusedWrite(h)
 	case errors.Is(err, syscall.EIO) && !h.inode.open.hasSQLiteLock(): // SQLite rolls back, and takes a failed read for corruption.
 		s.reportWriteAfterLostLock(h)
 	}

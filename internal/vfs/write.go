@@ -42,8 +42,7 @@ type WriteOptions struct {
 	IsSynchronous    bool
 	ClearsPrivileges bool
 	// Owner is the meta.AdvisoryLock.Owner of the fcntl locks of the writing process.
-	Owner  uint64
-	Caller WriteCaller
+	Owner uint64
 	// Acknowledge, if set, may be called before data is copied, once the write counts as done: later
 	// calls wait for it, and a failure fails the handle. It must not block.
 	Acknowledge func()
@@ -64,7 +63,7 @@ func (h *Handle) Write(ctx context.Context, offset uint64, data []byte, options 
 		if err == nil {
 			h.noteSQLiteWrite(offset, data)
 		} else if h.getFailure() == nil && !options.IsSynchronous && s.isFenceError(ctx, err) {
-			s.reportRefusedWrite(h, options.Caller)
+			s.reportRefusedWrite(h)
 		}
 		if err != nil && h.getFailure() != nil {
 			h.reportsFailure.Store(true)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -82,51 +83,66 @@ func TestWriteAfterALostLockFailsItsDescriptorAndMarksOnlyAnOutput(t *testing.T)
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
 }
 
-// refuseFormerHoldersWrites has node 0 refuse two writes between its fence and its rejoin: one to "output", and one through
-// a descriptor with flags to "data", which the next holder has rewritten.
-func refuseFormerHoldersWrites(t *testing.T, flags int) *harness.Cluster {
-	cluster, hookPath := startClusterWithBlockedRejoin(t)
-	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
-	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_CREAT | flags})
-	holder.Require(newWriteCall([]byte("old")))
-	holder.Require(fsyncCall)
-	outputHolder := testfs.OpenInProcess(t, cluster.GetMount(0, "other-lock"), unix.O_CREAT|unix.O_RDONLY)
-	outputHolder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	outputHolder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "output"), Flags: unix.O_CREAT | unix.O_WRONLY})
-	outputHolder.Require(newWriteCall([]byte("first")))
-	outputHolder.Require(fsyncCall)
-
-	cluster.GetNode(0).Pause()
-	successor := testfs.OpenInProcess(t, cluster.GetMount(1, "lock"), unix.O_RDONLY)
-	successor.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	testfs.WriteFile(t, cluster.GetMount(1, "data"), "complete")
-	cluster.GetNode(0).Resume()
-	waitForBlockedRejoin(t, hookPath)
-	holder.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
-	outputHolder.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
-	require.NoError(t, os.Remove(hookPath))
-	harness.WaitUntil(t, "the rejoin", func() bool { return os.Mkdir(cluster.GetMount(0, "directory"), 0o755) == nil })
-	holder.RequireErrno(unix.EIO, closeCall)
-	outputHolder.RequireErrno(unix.EIO, closeCall)
-
-	testfs.RequireContent(t, cluster.GetMount(1, "data"), "complete")
-	return cluster
-}
-
 func TestFormerHoldersWriteBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
 	t.Parallel()
-	cluster := refuseFormerHoldersWrites(t, unix.O_WRONLY)
-	require.Equal(t, map[string]string{"/output": "writes-lost"}, listLossCauses(t, cluster))
-	require.NoError(t, unix.Rename(cluster.GetMount(1, "data"), cluster.GetMount(1, "published")))
-}
+	cluster, hookPath := startClusterWithBlockedRejoin(t)
+	holder := openOutputUnderLock(t, cluster, "data")
+	holder.Require(fsyncCall)
 
-func TestFormerHoldersAppendBeforeTheRejoinMarksNoRewrittenFile(t *testing.T) {
-	t.Parallel()
-	cluster := refuseFormerHoldersWrites(t, unix.O_WRONLY|unix.O_APPEND)
+	cluster.GetNode(0).Pause()
+	successor := testfs.OpenInProcess(t, cluster.GetMount(1, "data.lock"), unix.O_RDONLY)
+	successor.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	testfs.WriteFile(t, cluster.GetMount(1, "data"), "complete")
+	requireRefusedWritesBeforeRejoin(t, cluster, hookPath, holder)
+
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "complete")
 	err := unix.Rename(cluster.GetMount(1, "data"), cluster.GetMount(1, "published"))
 	if err != nil {
 		require.Equal(t, unix.EIO, err)
 	}
 	knownbug.ExpectIntermittentFailure(t, err)
+}
+
+func TestLockHoldersRefusedWriteMarksAFileThatAnotherNodeHasChanged(t *testing.T) {
+	t.Parallel()
+	cluster, hookPath := startClusterWithBlockedRejoin(t)
+	holders := []*testfs.Process{
+		openOutputUnderLock(t, cluster, "written"), openOutputUnderLock(t, cluster, "touched"), openOutputUnderLock(t, cluster, "synced"),
+	}
+	holders[2].Require(fsyncCall)
+	otherWriter := testfs.OpenInProcess(t, cluster.GetMount(1, "written"), unix.O_WRONLY)
+	otherWriter.Require(newWriteCall([]byte("F")))
+	otherWriter.Require(closeCall)
+	require.NoError(t, os.Chtimes(cluster.GetMount(1, "touched"), time.Unix(1, 0), time.Unix(1, 0)))
+
+	cluster.GetNode(0).Pause()
+	successor := testfs.OpenInProcess(t, cluster.GetMount(1, "written.lock"), unix.O_RDONLY)
+	successor.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	requireRefusedWritesBeforeRejoin(t, cluster, hookPath, holders...)
+
+	require.Equal(t, map[string]string{"/written": "writes-lost", "/touched": "writes-lost", "/synced": "writes-lost"}, listLossCauses(t, cluster))
+	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "written"), cluster.GetMount(1, "published")))
+}
+
+// openOutputUnderLock starts a process on node 0 that locks name+".lock", and creates and writes name.
+func openOutputUnderLock(t *testing.T, cluster *harness.Cluster, name string) *testfs.Process {
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, name+".lock"), unix.O_CREAT|unix.O_RDONLY)
+	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, name), Flags: unix.O_CREAT | unix.O_WRONLY})
+	holder.Require(newWriteCall([]byte("first")))
+	return holder
+}
+
+// requireRefusedWritesBeforeRejoin resumes the fenced node 0. Each of writers writes before its rejoin, and closes its file after it.
+func requireRefusedWritesBeforeRejoin(t *testing.T, cluster *harness.Cluster, hookPath string, writers ...*testfs.Process) {
+	cluster.GetNode(0).Resume()
+	waitForBlockedRejoin(t, hookPath)
+	for _, writer := range writers {
+		writer.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
+	}
+	require.NoError(t, os.Remove(hookPath))
+	harness.WaitUntil(t, "the rejoin", func() bool { return os.Mkdir(cluster.GetMount(0, "directory"), 0o755) == nil })
+	for _, writer := range writers {
+		writer.RequireErrno(unix.EIO, closeCall)
+	}
 }

@@ -141,3 +141,14 @@ From the code, the chunk cache keeps emptied segments until their eviction. With
 Two runs with 48 mounts had 174,657 calls and 49 faults. They reported 53 violations, attributed to `ENOTCONN` on old descriptors and to the reuse of inode numbers in the checker's ext4 reference.
 
 A later test settled the full volume: the checker's own files filled it. Used space equalled the files' blocks in 5 runs, and was 0 after their removal in 6 of 6.
+
+## The checker on c3a5447
+
+Twelve runs had 2.01 million calls and 842 fault slots, some of them without effect. They covered 3 and 5 replicas, etcd, 48 mounts and one run of 42 minutes. No synced or closed data was lost.
+Nine ended with a clean audit and `fsck --checksums`. Three, including the longest, hit a timeout of the harness before their audit.
+
+The checker printed 270 violations. The tester attributed 110 stalls and one torn append to large appends from absent pages, 94 `EIO` to the rule for lost locks, 36 slow calls to late retries of renames,
+and the rest to dead mounts, permitted errors and the harness. Of 14 `EINTR`, four were read.
+
+A node's RSS rose from 117 to 269 MiB in the 42 minutes. Its data cache grew from 3 to 45 MiB of 128, which `GOGC=400` multiplies; the live heap ended at 41 MiB, and the profiles showed no leak.
+With `--memory-limit 48Mi`, RSS stayed at 78 to 83 MiB for 13 minutes.

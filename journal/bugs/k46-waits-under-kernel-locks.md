@@ -7,3 +7,6 @@
 - **Tests:** `TestKilledCallerOfASnapshotMountExitsWithoutAQuorum`.
 - **Open:** the kernel repeats a call once, so a late retry that meets a new holder waits under the directory's lock
   (`TestLateRetryOfAStalledChangeBlocksNoOtherCall`). A longer reservation [made convoys](../lock-queues.md). The queue of `mkdir` calls for their parent's lock is unchanged.
+
+The independent checker saw renames between directories wait for up to 90 s, in two runs on etcd with saturated cores and back-to-back faults. They waited for the kernel's rename mutex of the mount,
+whose holder was a retry, which has no stall timeout. The same seed passed on cores of its own, and with one paused node an unrelated rename took at most 0.06 s in 20 cases.

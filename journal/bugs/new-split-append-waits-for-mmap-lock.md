@@ -12,3 +12,5 @@
   - A call of unknown length (io_uring, or several appends in one `io_submit`) is still inspected for each piece (`TestLargeRingAppendsBesideMmapStayWhole`). Any piece can start another call, with `RWF_NOAPPEND` or through a file table.
     Reusing the earlier result could then misplace its data or skip its publication, so that was rejected.
 - **Limit:** the node does not see a call end with a short count because of `EFAULT`. If the thread's next call has equal arguments and starts at that offset, it counts as the rest, up to a piece that cannot have been cut.
+
+Under the independent checker, 82 of 8,938 calls stalled with buffers that were not resident, for up to 42 s beside faults, and one append was torn. With resident buffers, 0 of 21,198 stalled.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -192,19 +193,36 @@ func (s *session) maintainInodes(ctx context.Context) error {
 // would otherwise mark their files with meta.PossibleLoss, and drops the pages that the dead mount would keep serving.
 // It also deletes the meta.ClassOpenWriter keys of released handles, which a restore would turn into marks.
 func (s *session) publishAll(ctx context.Context) error {
+	needsPublication := func(n *inode) bool {
+		return n.hasUnpublishedWrites() || n.getMode() == exclusive || n.appends.registeredSession.Load() == s
+	}
+	needsCleanup := func(n *inode) bool {
+		return needsPublication(n) || n.hasKernelPages() || n.unstoredOutcome.Load() != nil || s.mayHaveOpenWriterKey(n)
+	}
+	publishAndRelease := func(n *inode) error {
+		err := s.sync(ctx, n, n.dropLockIf(true))
+		_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.
+		return err
+	}
+	// maintainAppender stores a mark, which can wait for another node's lock. So all publications end first.
+	publishErr := s.runOnMatchingInodes(needsPublication, publishAndRelease)
+	cleanupErr := s.runOnMatchingInodes(needsCleanup, func(n *inode) error {
+		err := publishAndRelease(n)
+		n.appends.isActive.Store(false)
+		s.maintainAppender(ctx, n)
+		n.removeOpenWriterKey()
+		return err
+	})
+	return cmp.Or(publishErr, cleanupErr)
+}
+
+// runOnMatchingInodes runs up to leaveConcurrency calls of task at once, waits for all, and returns the first error.
+func (s *session) runOnMatchingInodes(matches func(*inode) bool, task func(*inode) error) error {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
-		if n.hasUnpublishedWrites() || n.getMode() == exclusive || n.hasKernelPages() || n.unstoredOutcome.Load() != nil || n.appends.registeredSession.Load() == s ||
-			s.mayHaveOpenWriterKey(n) {
-			group.Go(func() error {
-				err := s.sync(ctx, n, n.dropLockIf(true))
-				_ = s.releaseLock(n) // A failure leaves the file marked, and CountLostBuffers counts its dirty pages.
-				n.appends.isActive.Store(false)
-				s.maintainAppender(ctx, n)
-				n.removeOpenWriterKey()
-				return err
-			})
+		if matches(n) {
+			group.Go(func() error { return task(n) })
 		}
 	}
 	return group.Wait()

@@ -10,5 +10,7 @@
 - **Cost:** the open, unsynced output of a daemon that was started with `> log`, even an empty one, needs `lost-writes accept` before its rotation.
 - **Open:** there is no mark for a descriptor with `O_APPEND`, because `TestCleanStopPublishesEveryAcceptedWrite` requires that a log can be rotated. There is none for an existing file that is updated through `O_RDWR`,
   as by a database, nor between two programs of `{ A; B; } > tmp`, because `close` has followed the last write. `TestUnsyncedOutputWithoutTheLockIsMarkedAtTheEndOfItsNode` shows the first and the last.
+  An independent test of the marks at a stop found two more cases with `O_RDWR`: a new output before its first `write`, and one that is filled only through a mapping. No fix was tried, because
+  lock files and the shared memory of databases look the same. `TestCleanStopMarksOutputsThatAreOpenForReadingAndWriting` shows them and the update.
 - **Tests:** `TestCleanStopMarksOnlyOpenUnsyncedOutputs`, `TestWriteDuringACleanStopMarksASyncedOutput`, `TestStopAfterTheEndOfTheConnectionMarksOnlyAnOutputWithoutAFlush`. `TestCleanStopMarksNoSQLiteFile` guards against wrong marks.
   `TestNodeSavesBufferedWritesOnATerminatingSignal` had asserted the bug. It now requires the marks of its new outputs, and none for the same writes to existing files.

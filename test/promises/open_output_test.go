@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -77,4 +80,49 @@ func TestWriteDuringACleanStopMarksASyncedOutput(t *testing.T) {
 	writer.RequireErrno(unix.ENOTCONN, newWriteCall([]byte("refused")))
 	writer.Require(closeCall)
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
+}
+
+func TestCleanStopMarksNoCompleteFile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	for _, name := range []string{"rewritten-remotely", "rewritten-locally", "synced-remotely", "temporary"} {
+		startBufferedWriter(t, cluster.GetMount(0, name))
+	}
+	testfs.WriteFile(t, cluster.GetMount(1, "rewritten-remotely"), "complete")
+	testfs.WriteFile(t, cluster.GetMount(0, "rewritten-locally"), "complete")
+	testfs.OpenInProcess(t, cluster.GetMount(1, "synced-remotely"), unix.O_RDONLY).Require(fsyncCall)
+	require.NoError(t, unix.Rename(cluster.GetMount(0, "temporary"), cluster.GetMount(0, "renamed")))
+	daemon := testfs.OpenInProcess(t, cluster.GetMount(0, "pid"), unix.O_CREAT|unix.O_RDWR)
+	daemon.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	daemon.Require(newWriteCall([]byte("1\n")))
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC)
+
+	cluster.GetNode(0).Terminate()
+	var violation error
+	if causes := listLossCauses(t, cluster); len(causes) > 0 {
+		violation = fmt.Errorf("the stop marked complete files: %v", causes)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestCleanStopMarksOutputsThatAreOpenForReadingAndWriting(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.OpenInProcess(t, cluster.GetMount(0, "empty"), unix.O_CREAT|unix.O_EXCL|unix.O_RDWR)
+	mapper := testfs.OpenInProcess(t, cluster.GetMount(0, "mapped"), unix.O_CREAT|unix.O_EXCL|unix.O_RDWR)
+	require.NoError(t, unix.Truncate(cluster.GetMount(0, "mapped"), 100))
+	mapper.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
+	testfs.WriteFile(t, cluster.GetMount(0, "updated"), "the earlier version")
+	startBufferedWriter(t, cluster.GetMount(0, "updated"))
+
+	cluster.GetNode(0).Terminate()
+	var violation error
+	for _, name := range []string{"empty", "mapped", "updated"} {
+		if err := unix.Rename(cluster.GetMount(1, name), cluster.GetMount(1, "published")); err == nil {
+			violation = errors.Join(violation, fmt.Errorf("the rename of the partial output %q succeeded", name))
+		} else {
+			require.Equal(t, unix.EIO, err, name)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,0 +1,82 @@
+package vfs_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
+	"github.com/leasefs/leasefs/test/simulation/memvolume"
+)
+
+// stopBesidePausedNode stops a node that has buffered logs, and more open outputs than it handles at once, whose locks a paused node holds.
+// It returns the state after 1 s, which precedes both that node's fence and the publication of a buffer by its age.
+func stopBesidePausedNode(t *testing.T) (unpublishedLogCount int, hasReturned bool) {
+	const outputCount, logCount = 200, 20
+	v := memvolume.Format(t, 64)
+	var isPaused atomic.Bool
+	stoppingNode := startNode(t, v, nil)
+	pausedNode := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPaused.Load()} })
+	var outputInodes, logInodes []uint64
+	var logHandles []*vfs.Handle
+	for i := range outputCount {
+		handle, inode := createFile(t, stoppingNode, fmt.Sprint("output", i))
+		writeByte(t, handle, false)
+		outputInodes = append(outputInodes, inode)
+	}
+	for i := range logCount {
+		handle, attributes, err := stoppingNode.Create(t.Context(), describeFile(fmt.Sprint("log", i)), vfs.OpenOptions{IsWritable: true, IsAppend: true})
+		require.NoError(t, err)
+		logHandles, logInodes = append(logHandles, handle), append(logInodes, attributes.Inode)
+	}
+	for _, inode := range outputInodes {
+		writeByte(t, openFile(t, pausedNode, inode, writable), false)
+	}
+	for _, handle := range logHandles {
+		writeByte(t, handle, false)
+	}
+
+	isPaused.Store(true)
+	stoppingNode.MarkOpenOutputs(true)
+	result := make(chan error, 1)
+	go func() { result <- stoppingNode.PublishAll() }()
+	time.Sleep(time.Second)
+	hasReturned = len(result) > 0
+	for _, inode := range logInodes {
+		if record := readRecord(t, v, inode); record.Size != 1 || record.Writer != 0 {
+			unpublishedLogCount++
+		}
+	}
+	isPaused.Store(false)
+	require.NoError(t, <-result)
+	for _, inode := range outputInodes {
+		require.NotZero(t, readRecord(t, v, inode).LostWrites.State, "the mark of inode %d", inode)
+	}
+	return unpublishedLogCount, hasReturned
+}
+
+func TestStopPublishesWritesBeforeAMarkWaitsForAPausedNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		unpublishedLogCount, _ := stopBesidePausedNode(t)
+		require.Zero(t, unpublishedLogCount)
+	})
+}
+
+func TestStopDoesNotWaitForAPausedNode(t *testing.T) {
+	t.Parallel()
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		if _, hasReturned := stopBesidePausedNode(t); !hasReturned {
+			violation = errors.New("the stop waited for the locks of a paused node")
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
+}

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -74,6 +77,54 @@ func TestStoresSurviveAFailedWaitForTheirWriteback(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation)
+}
+
+// dropPagesBesideBlockedWriteback drops a dirty page for a recall or an unlock, while the kernel has no request slot for its
+// writeback during blockedTime. It reports whether the drop had ended by then, and returns the error of the writeback.
+func dropPagesBesideBlockedWriteback(t *testing.T, isRecall bool, blockedTime time.Duration) (hasEnded bool, writebackError error) {
+	synctest.Test(t, func(t *testing.T) {
+		v, kernel := memvolume.Format(t, 4), truncatingKernel{resumed: make(chan struct{}), copiesPages: true}
+		mapped, inode := createLog(t, startNodeWithKernel(t, v, nil, kernel))
+		reader, request := openFile(t, startNode(t, v, nil), inode, vfs.OpenOptions{}), meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true}
+		if !isRecall {
+			require.NoError(t, mapped.Lock(t.Context(), request, false))
+		}
+		resumeWriteback, result := kernel.storeToPage(t, mapped), make(chan error, 1)
+		go func() {
+			if !isRecall {
+				result <- mapped.Unlock(request)
+				return
+			}
+			_, err := reader.Read(t.Context(), 0, make([]byte, 1))
+			result <- err
+		}()
+		time.Sleep(blockedTime)
+		hasEnded, writebackError = len(result) > 0, resumeWriteback()
+		require.NoError(t, <-result)
+		if writebackError == nil {
+			require.Equal(t, "xaved", string(readLog(t, reader)))
+		}
+	})
+	return hasEnded, writebackError
+}
+
+func TestStoresSurviveATimeoutOfTheWritebackProbe(t *testing.T) {
+	t.Parallel()
+	for _, isRecall := range []bool{false, true} {
+		for _, blockedTime := range []time.Duration{6 * time.Second, 85 * time.Second} {
+			hasEnded, err := dropPagesBesideBlockedWriteback(t, isRecall, blockedTime)
+			assert.False(t, hasEnded, "isRecall=%t blockedTime=%v", isRecall, blockedTime)
+			assert.NoError(t, err, "isRecall=%t blockedTime=%v", isRecall, blockedTime)
+		}
+	}
+}
+
+// The fills that hold the request slots can be waiting for a node that waits for this recall.
+func TestDeadlockedWritebackEndsWithoutAFence(t *testing.T) {
+	t.Parallel()
+	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 100*time.Second)
+	require.True(t, hasEnded)
+	require.ErrorContains(t, err, "a lock that has been lost")
 }
 
 // queuingKernel invalidates pages at once, and has their writeback in its queue until delivered is closed.

@@ -209,10 +209,7 @@ func (s *session) lockInodeWithoutAnyPages(n *inode) error {
 	}
 	for errors.Is(err, errWritebackSuspended) {
 		s.noteProgress(n)
-		select {
-		case <-*retry.truncationAnswered:
-		case <-time.After(suspendedWritebackTimeout):
-		}
+		retry.waitForNextAttempt()
 		err = s.dropPagesAndLockInode(s.Lifetime, n, pageset.RangeFrom(0), &retry)
 	}
 	return err

@@ -151,24 +151,44 @@ func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error
 // maxRefusedProbes limits the repetition of a drop whose probes cannot see the kernel's queue, while one truncation follows another.
 const maxRefusedProbes = 30
 
-var errWritebackSuspended = errors.New("a truncation has suspended the writeback of the dropped pages")
+// maxProbeTimeouts limits the repetition of a drop whose probes time out without a truncation, as while fills hold all of the
+// kernel's request slots. The last probe ends after about 90 s, so only a deadlock between two such nodes should reach it.
+const maxProbeTimeouts = 6
 
-// dropRetry is the state of a drop of all pages that is repeated because a truncation has outlasted its probe.
+var errWritebackSuspended = errors.New("the writeback of the dropped pages is suspended")
+
+// dropRetry is the state of a drop of all pages that is repeated because a truncation or the writeback has outlasted its probe.
 type dropRetry struct {
 	// truncationAnswered belongs to the truncation that overlapped the latest probe, and is nil if none did.
 	truncationAnswered *chan struct{}
 	// refusedProbeCount counts the probes that have failed at once, and so not because of a truncation.
 	refusedProbeCount int
+	// timeoutCount counts the probes that have timed out without a truncation.
+	timeoutCount int
+	// nextProbeAt is 0 unless the latest probe is one of those. The delay doubles, because a probe's threads stay blocked.
+	nextProbeAt time.Duration
 }
 
 func (r *dropRetry) isDue() bool {
-	return r.truncationAnswered != nil && r.refusedProbeCount < maxRefusedProbes
+	return (r.truncationAnswered != nil && r.refusedProbeCount < maxRefusedProbes) || (r.nextProbeAt != 0 && r.timeoutCount < maxProbeTimeouts)
+}
+
+// waitForNextAttempt returns after suspendedWritebackTimeout, or earlier at the reply to the truncation.
+func (r *dropRetry) waitForNextAttempt() {
+	var answered <-chan struct{}
+	if r.truncationAnswered != nil {
+		answered = *r.truncationAnswered
+	}
+	select {
+	case <-answered:
+	case <-time.After(suspendedWritebackTimeout):
+	}
 }
 
 // probeSuspendedWriteback waits for the writeback of the invalidated pages, and updates retry. It probes only once during each
 // truncation, because a probe's threads stay blocked until that ends.
 func (s *session) probeSuspendedWriteback(ctx context.Context, n *inode, pages *kernelPages, retry *dropRetry) (mayHaveLateWriteback bool, _ error) {
-	if isTruncationRunning(retry.truncationAnswered) {
+	if isTruncationRunning(retry.truncationAnswered) || s.Now() < retry.nextProbeAt {
 		return true, nil
 	}
 	if n.released.Load() != nil && n.kernel.truncationAnswered.Load() != nil {
@@ -182,8 +202,11 @@ func (s *session) probeSuspendedWriteback(ctx context.Context, n *inode, pages *
 	if retry.truncationAnswered = n.kernel.truncationAnswered.Load(); retry.truncationAnswered == previous && !wasRunning {
 		retry.truncationAnswered = nil
 	}
-	if !isComplete && s.Now()-start < suspendedWritebackTimeout {
+	if retry.nextProbeAt = 0; !isComplete && s.Now()-start < suspendedWritebackTimeout {
 		retry.refusedProbeCount++
+	} else if !isComplete && retry.truncationAnswered == nil {
+		retry.timeoutCount++
+		retry.nextProbeAt = s.Now() + suspendedWritebackTimeout<<retry.timeoutCount
 	}
 	return !isComplete, nil
 }

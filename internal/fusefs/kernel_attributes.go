@@ -3,7 +3,6 @@ package fusefs
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -111,7 +110,7 @@ func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attri
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
 	}
-	err := o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) (bool, error) {
+	return o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) (bool, error) {
 		isCurrent, writerErr := o.applyAttributes(ctx, writer, file, needsSize)
 		if isCurrent {
 			return true, nil
@@ -123,10 +122,6 @@ func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attri
 		}
 		return false, cmp.Or(ctx.Err(), err, writerErr)
 	})
-	if errors.Is(err, unix.ESTALE) { // The file was reclaimed after the read of its attributes.
-		return nil
-	}
-	return err
 }
 
 // applyAttributes reports whether the kernel's mode and owner, and its size if needsSize, are those of file, or newer.

@@ -2,18 +2,22 @@ package fusefs
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -54,5 +58,96 @@ func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
 		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, func(uint64) bool { return true })
 		require.ErrorIs(t, err, kv.ErrFenced)
 		require.False(t, isCurrent)
+	})
+}
+
+// resizedFile is a file whose size another node has raised from 0 to 1. The empty file local, which has the same inode number,
+// stands for the kernel's copy, and its descriptor for the only path to it.
+type resizedFile struct {
+	*operations
+	t          *testing.T
+	volume     *memvolume.Volume
+	local      *os.File
+	attributes vfs.Attributes
+}
+
+// runWithResizedFile runs test in a bubble, which needs an idleIsolatedThreads of its own.
+func runWithResizedFile(t *testing.T, test func(t *testing.T, f *resizedFile)) {
+	original := idleIsolatedThreads
+	defer func() { idleIsolatedThreads = original }()
+	synctest.Test(t, func(t *testing.T) {
+		idleIsolatedThreads = make(chan isolatedTask)
+		test(t, createResizedFile(t))
+	})
+}
+
+func createResizedFile(t *testing.T) *resizedFile {
+	local, err := os.Create(t.TempDir() + "/file")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = local.Close() })
+	v, old := memvolume.Format(t, 4), readKernelCopy(local.Name())
+	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = fs.Close(context.Background()) })
+	server := &Server{device: &transport.Device{Number: old.device}, mountPoint: t.TempDir()}
+	server.operations = &operations{fs: fs, server: server}
+	f := &resizedFile{operations: server.operations, t: t, volume: v, local: local}
+	for size := range uint64(2) {
+		f.putRecord(meta.Inode{Number: old.inode, Size: size, Mode: old.mode, UID: old.uid, GID: old.gid, Links: 1})
+		f.attributes, err = fs.GetAttributes(t.Context(), old.inode)
+		require.NoError(t, err)
+		require.Equal(t, size, f.attributes.Size)
+	}
+	return f
+}
+
+func (f *resizedFile) putRecord(record meta.Inode) {
+	var operation kv.Operation
+	meta.PutInode(&operation, &record)
+	_, err := f.volume.Client.Apply(f.t.Context(), &operation)
+	require.NoError(f.t, err)
+}
+
+// checkPrivileges is the request that precedes a truncation. The kernel ignores its error.
+func (f *resizedFile) checkPrivileges() error {
+	header := fuse.InHeader{NodeId: f.attributes.Inode}
+	return f.fs.NotePrivilegeCheck(header.NodeId, uint32(os.Getpid()), func() error { return f.updateSizeBeforeTruncation(f.t.Context(), &header) })
+}
+
+// finishStat is the last step of a GETATTR that has read attributes.
+func (f *resizedFile) finishStat() error {
+	return f.updateKernelCopyForUse(f.t.Context(), &f.attributes, func() vfs.AttributeUse { return vfs.UseInStat })
+}
+
+// checkStatSize returns a violation if a stat whose GETATTR returned statError would report the kernel's old size.
+func (f *resizedFile) checkStatSize(statError error) error {
+	if size := readKernelCopy(f.local.Name()).size; statError == nil && size != f.attributes.Size {
+		return fmt.Errorf("the stat succeeds with the kernel's size %d instead of %d", size, f.attributes.Size)
+	}
+	return nil
+}
+
+func TestStatFailsIfItsFileIsReclaimedDuringTheSizeUpdate(t *testing.T) {
+	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
+		require.NoError(t, f.checkPrivileges())
+		f.putRecord(meta.Inode{Number: f.attributes.Inode})
+		require.ErrorIs(t, f.finishStat(), unix.ESTALE)
+	})
+}
+
+func TestStatWithoutAPathReturnsNoOldSize(t *testing.T) {
+	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
+		require.NoError(t, f.checkPrivileges())
+		require.NoError(t, f.local.Close())
+		knownbug.ExpectFailure(t, f.checkStatSize(f.finishStat()))
+	})
+}
+
+func TestStatBeforeAFenceReturnsNoOldSize(t *testing.T) {
+	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
+		statError := f.finishStat()
+		require.NoError(t, f.fs.Close(t.Context()))
+		require.ErrorIs(t, f.checkPrivileges(), kv.ErrFenced)
+		knownbug.ExpectFailure(t, f.checkStatSize(statError))
 	})
 }

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -31,7 +33,9 @@ func (k suspendedKernel) WaitForSuspendedWriteback(ctx context.Context, _ uint64
 	return waitForChannel(ctx, k.resumed) == nil
 }
 
-func TestTruncationBehindAnAbandonedRequestKeepsQueuedWriteback(t *testing.T) {
+// queueTruncationBehindAbandoned calls answer with a truncation of a file whose dirty page is being dropped. The server has an
+// abandoned request that runs until abandonedDuration has passed.
+func queueTruncationBehindAbandoned(t *testing.T, abandonedDuration time.Duration, answer func(*Server, transport.Request)) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), suspendedKernel{resumed: make(chan struct{})}
 		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
@@ -47,17 +51,39 @@ func TestTruncationBehindAnAbandonedRequestKeepsQueuedWriteback(t *testing.T) {
 
 		server := &Server{device: &transport.Device{}, operations: &operations{fs: fs}}
 		server.operations.server = server
-		server.abandoned.add(make(chan struct{}))
-		request, cancel := make(transport.Request, unsafe.Sizeof(fuse.SetAttrIn{})), make(chan struct{})
+		request, finished := make(transport.Request, unsafe.Sizeof(fuse.SetAttrIn{})), make(chan struct{})
+		server.abandoned.add(finished)
+		defer time.AfterFunc(abandonedDuration, func() { close(finished) }).Stop()
 		in := transport.CastPrefix[fuse.SetAttrIn](request)
 		in.InHeader, in.Valid = fuse.InHeader{Opcode: transport.OpSetAttributes, NodeId: file.Inode, Unique: answeredEarly}, fuse.FATTR_SIZE
 		var calls errgroup.Group
 		calls.Go(func() error { return mapped.Unlock(lock) }) // It drops the page.
-		time.AfterFunc(2*writebackProbeTimeout, func() { close(cancel) })
-		server.Answer(cancel, request, make([]byte, transport.ScratchBytes), &transport.ReplyClaim{})
+		answer(server, request)
 
 		assert.NoError(t, mapped.WritePages(ctx, 0, page))
 		close(kernel.resumed)
 		assert.NoError(t, calls.Wait())
 	})
+}
+
+func TestTruncationBehindAnAbandonedRequestKeepsQueuedWriteback(t *testing.T) {
+	queueTruncationBehindAbandoned(t, time.Hour, func(server *Server, request transport.Request) {
+		cancel := make(chan struct{})
+		time.AfterFunc(2*writebackProbeTimeout, func() { close(cancel) })
+		server.Answer(cancel, request, make([]byte, transport.ScratchBytes), &transport.ReplyClaim{})
+	})
+}
+
+// The test repeats the first steps of runRequest, because its device has no worker to interrupt.
+func TestTruncationBehindASlowAbandonedRequestIsNotInterrupted(t *testing.T) {
+	var violation error
+	queueTruncationBehindAbandoned(t, 25*time.Second, func(server *Server, request transport.Request) {
+		ctx, interrupt := context.WithCancel(context.Background())
+		defer interrupt()
+		defer server.operations.fs.StartTruncationRequest(request.GetHeader().NodeId, interrupt)()
+		if err := server.waitForAbandoned(ctx, request, &transport.ReplyClaim{}); err != nil {
+			violation = fmt.Errorf("truncation without a signal or a deadlock: %w", err)
+		}
+	})
+	knownbug.ExpectFailure(t, violation)
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -27,14 +28,35 @@ func startStoppedAppender(t *testing.T, bufferPath, logPath, appendSource string
 	return appender
 }
 
-// The store stops between two pieces of the append. If a timeout is too short for that order, the append is whole anyway.
 func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	require.EqualValues(t, 4<<20, signalAppendWithoutAQuorum(t, cluster, cluster.GetMount(0, "log")))
+}
+
+func TestHandledSignalDoesNotCutAHiddenAppendWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	const mountScript = `"$0" mount "$1" --endpoints "$2" --disk "$3" >/dev/null &
+		until [ "$(stat -f -c %t "$1")" = 65735546 ]; do kill -0 $! || exit; sleep 0.1; done; echo; read line; kill $!; wait`
+	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	cluster.GetNode(0).Terminate() // Nodes in different PID namespaces cannot fence each other.
+	pid := testfs.StartInNamespaces(t, mountScript, harness.GetBinary(t), mount, strings.Join(cluster.GetState().Endpoints, ","), cluster.GetState().Disk)
+	var violation error
+	if size := signalAppendWithoutAQuorum(t, cluster, fmt.Sprintf("/proc/%d/root%s/log", pid, mount)); size != 4<<20 {
+		violation = fmt.Errorf("the log has %d bytes of an append of 4 MiB", size)
+	}
+	knownbug.ExpectIntermittentFailure(t, violation)
+}
+
+// signalAppendWithoutAQuorum returns the size of the new file logPath after an append of 4 MiB. The store of cluster stops between
+// two of its pieces. If a timeout is too short for that order, the append is whole anyway.
+func signalAppendWithoutAQuorum(t *testing.T, cluster *harness.Cluster, logPath string) int64 {
 	const validityTimeout, interruptTimeout = 3 * time.Second, 4 * time.Second
-	cluster, source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(0, "log"), "")
-	appender := startStoppedAppender(t, source.GetMount(0, "buffer"), cluster.GetMount(0, "log"),
+	source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, logPath, "")
+	appender := startStoppedAppender(t, source.GetMount(0, "buffer"), logPath,
 		fmt.Sprintf(`syscall(%d, fileno(L), $address, 4 << 20); close(L) or die`, unix.SYS_WRITE))
 	isInFault := func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "filemap_fault") }
 	source.GetReplica(0).Pause()
@@ -50,7 +72,7 @@ func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
 	cluster.GetReplica(0).Resume()
 
 	appender.WaitForExit()
-	status, err := os.Stat(cluster.GetMount(0, "log"))
+	status, err := os.Stat(logPath)
 	require.NoError(t, err)
-	require.EqualValues(t, 4<<20, status.Size())
+	return status.Size()
 }

@@ -10,4 +10,4 @@
 ## What remains
 
 A fill of one page cannot be refused, because a program may be waiting for it. If such fills hold all slots, the node does not wait for a queue that cannot advance.
-On Linux 6.12 a page that background writeback has queued then arrives late, and its stores are lost with an error and a mark. No run has shown this.
+On Linux 6.12 a page that writeback has queued then arrives late. The node [waits about 90 s for it](writeback-probe-timeout-loses-stores.md).

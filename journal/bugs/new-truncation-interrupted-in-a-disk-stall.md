@@ -10,3 +10,4 @@
   A node whose disk stalls beyond the recall's deadline of 30 s is fenced, with or without a truncation.
 - **Why the interrupt behind an abandoned request stays:** it has no effect on the file, and lets the recall end. Without it the recall would reach its deadline, and the fence would lose the stores.
   It needs a caller that was killed without a quorum, a disk stall of 20 s and a recall of dirty pages at once, and was not reproduced on real mounts.
+  `TestTruncationBehindASlowAbandonedRequestIsNotInterrupted` simulates it, and is expected to fail.

@@ -5,5 +5,6 @@
 - **Cause:** the interrupt ended the later piece's wait with `EINTR`, which the kernel replaces with the count of the earlier pieces.
 - **Fix:** a later piece of an append of known length follows an interrupt only once the signal is known to end its thread.
 - **Cost:** the handler of a signal runs only after that piece, as it already did for the publication of a synchronous one.
-- **Open:** by reading, an append of unknown length, as by io_uring or a hidden caller, can still be cut in that way, because the node cannot tell its later piece from the next call.
+- **Open:** an append of unknown length can still be cut in that way, because the node cannot tell its later piece from the next call, nor a hidden caller's handled signal from a fatal one.
+  `TestHandledSignalDoesNotCutAHiddenAppendWithoutAQuorum` shows it on a real mount, and is expected to fail. For io_uring it comes from reading the code.
 - **Test:** `TestHandledSignalDoesNotCutAnAppendWithoutAQuorum` fails without the fix.

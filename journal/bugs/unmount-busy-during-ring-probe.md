@@ -5,4 +5,5 @@
 - **Cause:** `Serve` runs `probeRing` while the mount already answers, and the probe opened a file on it.
 - **Fix:** the probe uses a detached clone of the mount, which `Serve` makes before it answers any request. None of 300 unmounts failed, after 27 of 50.
 - **Still open:** a node that is not root cannot clone the mount, nor can any node an unbindable one. It probes the mount itself. The log line `serving` follows the probe, unless that takes over 2 s.
+  `TestUnmountSucceedsDuringTheRingProbeOfAnUnclonableMount` simulates the failed clone, and is expected to fail.
 - **Test:** `TestUnmountSucceedsDuringTheRingProbe`.

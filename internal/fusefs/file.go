@@ -28,6 +28,8 @@ type openFile struct {
 	splicedPages splicedPages
 	// isExecuting is set before the reply to the OPEN.
 	isExecuting atomic.Bool
+	// latestSplitWrite is nil until a call through this file has needed several pieces.
+	latestSplitWrite atomic.Pointer[splitWrite]
 }
 
 func getOpenOptions(header *fuse.InHeader, flags, fuseFlags uint32) vfs.OpenOptions {

@@ -35,6 +35,22 @@ func identifySplitWrite(call procinfo.Call) splitWrite {
 	return write
 }
 
+// identifyLaterPiece is identifySplitWrite for a piece at the offset where the latest splitWrite of f would continue.
+// A read of /proc can fail at any time, as with EMFILE, so only values that are known and differ show another call.
+func (f *openFile) identifyLaterPiece(call procinfo.Call, isCallKnown bool) splitWrite {
+	latest := f.latestSplitWrite.Load()
+	if latest == nil {
+		return identifySplitWrite(call)
+	} else if !isCallKnown && call.Thread == latest.call.Thread && isPlainWrite(latest.call) {
+		call = latest.call
+	}
+	write := identifySplitWrite(call)
+	if call == latest.call && (!write.hasCount || !latest.hasCount) {
+		return *latest
+	}
+	return write
+}
+
 // computeID returns the vfs.AppendCall.ID.
 func (w splitWrite) computeID() uint64 { return maphash.Comparable(callSeed, w) }
 

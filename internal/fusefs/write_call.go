@@ -44,7 +44,9 @@ func findLaterPieceOptions(ctx context.Context, handle *openFile, in *fuse.Write
 		if call, isKnown = readWriteCall(ctx, in); !isKnown {
 			err = ctx.Err()
 		}
-		return identifySplitWrite(call).computeID()
+		write := handle.identifyLaterPiece(call, isKnown)
+		call = write.call
+		return write.computeID()
 	})
 	if !isFound {
 		return vfs.WriteOptions{}, false, err
@@ -88,6 +90,7 @@ func (s *Server) applyWriteCall(ctx context.Context, in *fuse.WriteIn, wasAtEnd 
 	if length > uint64(in.Size) {
 		write = identifySplitWrite(call)
 		s.splitWrites.add(in.NodeId, write)
+		s.operations.files.get(in.Fh).latestSplitWrite.Store(new(write))
 	}
 	options.Call = vfs.AppendCall{ID: write.computeID(), Length: length, IsFullPiece: int(in.Size) >= fullRequestBytes}
 	return err

@@ -313,7 +313,7 @@ func TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite(t *testing.T) {
 		locked, _ := createFile(t, fs, "lock")
 		log, logInode := createFile(t, fs, "log")
 		require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
-		options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: 2}}
+		options := vfs.WriteOptions{Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: 2}} // The reservation of an append would start a probe of its own.
 		require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
 		start := time.Now()
 		require.NoError(t, locked.Unlock(descriptionLock))

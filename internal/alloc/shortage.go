@@ -258,7 +258,7 @@ func (a *Allocator) hasInlineOrphan(ctx context.Context, state *reclaimState, bo
 }
 
 // SetOpenCheck precedes the first allocation. isOpen must not block. If it reports false, this
-// node's pin of the inode must end without a further call of a program, and without an allocation.
+// node's pin of the inode must end without a further call of a program, an allocation or the mutex of any inode.
 func (a *Allocator) SetOpenCheck(isOpen func(inode uint64) bool) { a.isOpen = isOpen }
 
 // hasClosedOrphan ignores the files that a member has open, because their space is in use. Until the

@@ -59,7 +59,7 @@ func (h *Handle) isOutput() bool {
 }
 
 // markRefusedOutput is for the Flush of owner, and reports whether it has added an outcome. It marks a write-only output if a reserve has
-// refused the last write and owner has issued that, because exit(3) drops the error. A program that has repeated the write gets no mark.
+// refused the last write and owner has issued that, because exit(3) drops the error. A repetition of the write after that Flush does not clear the mark.
 func (h *Handle) markRefusedOutput(owner uint64) bool {
 	if h.output.lastWriter.Load() != owner || !h.output.isLastChangeRefused.Swap(false) {
 		return false

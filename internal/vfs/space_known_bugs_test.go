@@ -95,6 +95,17 @@ func TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter(t *testing.T) {
 	})
 }
 
+// createOutputBesideSpareFile creates root's file "spare", and returns a write-only handle of a user's file "log".
+func createOutputBesideSpareFile(t *testing.T, fs *vfs.FileSystem) *vfs.Handle {
+	time.Sleep(time.Second)
+	spare, _ := createFile(t, fs, "spare")
+	require.NoError(t, spare.Write(t.Context(), 0, make([]byte, 8*areaBytes), synchronousWrite))
+	spare.Close()
+	handle, _, err := fs.Create(t.Context(), describeUserFile("log"), vfs.OpenOptions{IsWritable: true, IsWriteOnly: true})
+	require.NoError(t, err)
+	return handle
+}
+
 func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 	t.Parallel()
 	const writerOwner, childOwner = 1, 2
@@ -104,12 +115,7 @@ func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v, ctx, options := memvolume.Format(t, 100), t.Context(), vfs.WriteOptions{Owner: writerOwner}
 				fs, other := startNode(t, v, nil), startNode(t, v, nil)
-				time.Sleep(time.Second)
-				spare, _ := createFile(t, fs, "spare")
-				require.NoError(t, spare.Write(ctx, 0, make([]byte, 8*areaBytes), synchronousWrite))
-				spare.Close()
-				handle, _, err := fs.Create(ctx, describeUserFile("log"), vfs.OpenOptions{IsWritable: true, IsWriteOnly: true})
-				require.NoError(t, err)
+				handle := createOutputBesideSpareFile(t, fs)
 				size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
 				require.NoError(t, handle.Flush(ctx, childOwner))
 				expectedError := vfs.ErrIncompleteFile
@@ -124,6 +130,27 @@ func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The Flush between the attempts is the exit of a child, or a shell's close of a duplicate descriptor.
+func TestWriteThatIsRepeatedAfterAFlushLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, options := memvolume.Format(t, 100), t.Context(), vfs.WriteOptions{Owner: 1}
+		fs := startNode(t, v, nil)
+		handle := createOutputBesideSpareFile(t, fs)
+		size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
+		require.NoError(t, handle.Flush(ctx, options.Owner))
+		require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))
+		require.NoError(t, handle.Flush(ctx, options.Owner))
+		err := renameLog(t, fs)
+		if err != nil {
+			require.ErrorIs(t, err, vfs.ErrIncompleteFile)
+		}
+		knownbug.ExpectFailure(t, err)
+	})
 }
 
 // The descriptor is also readable, as that of a database is.

@@ -80,10 +80,11 @@ func (s *session) startPublishingBuffers() {
 	}
 }
 
-// isOpen is the function for alloc.Allocator.SetOpenCheck. A file with unpublished writes counts as open, because its Close can wait for space.
+// isOpen is the function for alloc.Allocator.SetOpenCheck. A handle counts until the end of its Close, which can wait for space,
+// or for the mutex of any inode whose write or compaction waits for space.
 func (fs *FileSystem) isOpen(number uint64) bool {
 	n := fs.table.find(number)
-	return n != nil && (n.open.hasHandle((*Handle).isOpen) || n.hasUnpublishedWrites())
+	return n != nil && n.open.hasHandle(func(*Handle) bool { return true })
 }
 
 // lockReservedAppends is lockRegisteredAppends that also reserves the blocks for length more bytes. Unless isSynchronous, those

@@ -7,7 +7,7 @@
 - **Tried.** Passing that error through `reportIfFull` failed 10 tests of the reserve and of preallocations. They require that `fsync` through the same descriptor succeeds after the refusal.
   A failed descriptor also could not write to its preallocated ranges, which are promised never to give `ENOSPC`. A fix must reconcile these promises.
 - **Fix.** The descriptor stays usable. The `close` by the writing process marks the file if the refused write is the descriptor's last change, and the descriptor has created or truncated
-  the file, is write-only and has no `O_APPEND`. A program that repeats the write gets no mark. Checked on real mounts with `head`, a program that retries, and SQLite.
+  the file, is write-only and has no `O_APPEND`. A process that repeats the write before it closes any duplicate of the descriptor gets no mark. Checked on real mounts with `head`, a program that retries, and SQLite.
 - **Cost.** As for root's files, a partial output that is completed through a later descriptor keeps its mark.
 - **Still open.** Other descriptors leave no mark. A database handles the error, and a mark would fail the `fsync` of its other descriptors.
-- **Tests.** `TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput`. Expected to fail: `TestWriteThatTheReserveRefusesMarksTheFile`.
+- **Tests.** `TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput`. Expected to fail: `TestWriteThatTheReserveRefusesMarksTheFile`. See also [the false mark](open-repeated-write-is-marked.md) that this fix has introduced.

@@ -81,6 +81,14 @@ func (d *Device) ListExports() []nbdclient.ExportDescription {
 	return d.remote.ListExports()
 }
 
+// CountStripes returns the number of NBD servers of the disk, or 1 for a local one.
+func (d *Device) CountStripes() int64 {
+	if !d.IsRemote() {
+		return 1
+	}
+	return int64(d.remote.CountStripes())
+}
+
 // LacksStripeLabels reports whether the disk is striped, and a stripe cannot be told from another.
 func (d *Device) LacksStripeLabels() bool { return d.IsRemote() && d.remote.LacksLabels() }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/kv"
 )
 
@@ -13,20 +14,22 @@ const (
 	layoutSampleCount = 64
 	// maxLayoutScanKeys limits the search for chunks in each key class.
 	maxLayoutScanKeys = 100_000
+	// maxEqualSamples limits the samples with one checksum, because repeated content can match in any layout.
+	maxEqualSamples = 3
+	// maxSearchedChunks and maxOmittedStripes limit the search for mismatching chunks in other layouts.
+	maxSearchedChunks = 8
+	maxOmittedStripes = 16
 )
 
 // checkDiskLayout fails if v was written with other stripes than device has. The superblock cannot show this, because it has
 // offset 0 in every layout. The stamps and the file data move with the stripe count.
 func (v Volume) checkDiskLayout(ctx context.Context, client *kv.Client, device *disk.Device) error {
-	isStripe, err := device.IsLabeledStripe(v.UUID)
-	if err != nil {
-		return err
+	// An unreadable label or stamp counts as missing, so the chunks decide.
+	isStripe, _ := device.IsLabeledStripe(v.UUID)
+	var stamp GenerationStamp
+	if slots := disk.AllocateAligned(StampLength); device.ReadAt(slots, StampOffset) == nil {
+		stamp = v.DecodeStamps(slots)
 	}
-	slots := disk.AllocateAligned(StampLength)
-	if err := device.ReadAt(slots, StampOffset); err != nil {
-		return fmt.Errorf("read the generation stamps: %w", err)
-	}
-	stamp := v.DecodeStamps(slots)
 	if stamp.Generation > 0 && !isStripe && !device.LacksStripeLabels() {
 		return nil
 	}
@@ -47,19 +50,22 @@ func (v Volume) checkDiskLayout(ctx context.Context, client *kv.Client, device *
 	if err != nil {
 		return err
 	}
-	switch matchCount, mismatchCount := verifyChunks(device, chunks); {
-	case matchCount > 0 && matchCount >= mismatchCount:
+	matchCount, mismatches := verifyChunks(device, chunks)
+	switch {
+	case matchCount > 0 && matchCount >= len(mismatches):
 		return nil // This overrides a label, which may have been added by mistake to a volume without stripes.
 	case isStripe:
 		return fmt.Errorf("disk %q holds only stripe 0 of the volume: list all its NBD servers in --disk", device.Path())
-	case mismatchCount > 0:
-		return fmt.Errorf("disk %q does not have the stripes that the volume was written to: %d of %d sampled chunks fail their checksums; the count and order of stripes cannot change",
-			device.Path(), mismatchCount, len(chunks))
+	case len(mismatches) == 0:
+		return nil // A volume without data beyond the first row fits every layout that holds that data.
+	case (matchCount > 0 || stamp.Generation > 0) && estimateRelocatedCount(device, mismatches) <= matchCount:
+		return device.CheckConnections() // The chunks are damaged, unless a lost connection has failed the search.
 	}
-	return nil // A volume without data fits every layout.
+	return fmt.Errorf("disk %q does not have the stripes that the volume was written to: %d of %d sampled chunks fail their checksums; the count and order of stripes cannot change",
+		device.Path(), len(mismatches), len(chunks))
 }
 
-// sampleChunks returns one chunk from each of the first layoutSampleCount records that refer to data.
+// sampleChunks returns up to layoutSampleCount chunks that start in different stripe units.
 func sampleChunks(ctx context.Context, client *kv.Client) (chunks []Chunk, err error) {
 	for _, class := range []Class{ClassInode, ClassExtentBlock, ClassAppend, ClassSnapshotSegment} {
 		keyCount := 0
@@ -76,7 +82,7 @@ func sampleChunks(ctx context.Context, client *kv.Client) (chunks []Chunk, err e
 	return chunks, nil
 }
 
-// appendChunkSamples appends the last chunk of each record in pair. It skips records that do not decode, which fsck reports.
+// appendChunkSamples appends the chunks in pair that are independent of samples. It skips records that do not decode, which fsck reports.
 func appendChunkSamples(samples []Chunk, pair kv.Pair) []Chunk {
 	var chunks []Chunk
 	switch Class(pair.Key[:min(1, len(pair.Key))]) {
@@ -96,36 +102,85 @@ func appendChunkSamples(samples []Chunk, pair kv.Pair) []Chunk {
 		}
 	default:
 	}
-	for _, chunk := range slices.Backward(chunks) {
-		if !chunk.IsHole() {
-			return append(samples, chunk)
+	for _, chunk := range chunks {
+		if !chunk.IsHole() && len(samples) < layoutSampleCount && isIndependentSample(samples, chunk) {
+			samples = append(samples, chunk)
 		}
 	}
 	return samples
 }
 
-// verifyChunks counts an unreadable chunk as a mismatch. It does not count a matching chunk of zeros, which a blank stripe also has.
-func verifyChunks(device *disk.Device, chunks []Chunk) (matchCount, mismatchCount int) {
+func isIndependentSample(samples []Chunk, chunk Chunk) bool {
+	equalCount := 0
+	for _, sample := range samples {
+		if getStripeUnit(sample) == getStripeUnit(chunk) {
+			return false
+		} else if sample.Checksum == chunk.Checksum {
+			equalCount++
+		}
+	}
+	return equalCount < maxEqualSamples
+}
+
+// getStripeUnit returns the index of the stripe unit in which chunk starts.
+func getStripeUnit(chunk Chunk) int64 {
+	return int64(chunk.Runs[0].Block) * disk.BlockSize / nbdclient.StripeUnit
+}
+
+// verifyChunks counts an unreadable chunk as a mismatch. It does not count a matching chunk of zeros, which a blank stripe also has,
+// or one in the first row, which has the same location with other stripe counts.
+func verifyChunks(device *disk.Device, chunks []Chunk) (matchCount int, mismatches []Chunk) {
+	stripeCount := device.CountStripes()
 	for _, chunk := range chunks {
-		if data, err := readChunk(device, chunk); err != nil || !chunk.MatchesChecksum(data) {
-			mismatchCount++
-		} else if slices.Max(data) != 0 {
+		if isMatch, isZero := verifyChunk(device, chunk, stripeLayout{stripeCount: stripeCount}); !isMatch {
+			mismatches = append(mismatches, chunk)
+		} else if !isZero && getStripeUnit(chunk) >= stripeCount {
 			matchCount++
 		}
 	}
-	return matchCount, mismatchCount
+	return matchCount, mismatches
 }
 
-// readChunk returns the stored bytes of chunk, unverified. Package chunkio depends on this one.
-func readChunk(device *disk.Device, chunk Chunk) ([]byte, error) {
-	data := disk.AllocateAligned(int(chunk.CountBlocks()) * disk.BlockSize)
-	remaining := data
-	for _, run := range chunk.Runs {
-		length := run.Count * disk.BlockSize
-		if err := device.ReadAt(remaining[:length], int64(run.Block)*disk.BlockSize); err != nil {
-			return nil, err
+// stripeLayout is a layout in which a volume may have been written. Its stripe i is stripe i+rotation of the device, modulo the device's count.
+type stripeLayout struct{ stripeCount, rotation int64 }
+
+// estimateRelocatedCount estimates how many of mismatches, which must not be empty, are intact in another layout. Damaged chunks are not.
+func estimateRelocatedCount(device *disk.Device, mismatches []Chunk) int {
+	searchCount, relocatedCount := min(len(mismatches), maxSearchedChunks), 0
+	for index := range searchCount {
+		if isRelocated(device, mismatches[index*len(mismatches)/searchCount]) {
+			relocatedCount++
 		}
-		remaining = remaining[length:]
 	}
-	return data[:chunk.Length], nil
+	return relocatedCount * len(mismatches) / searchCount
+}
+
+func isRelocated(device *disk.Device, chunk Chunk) bool {
+	for stripeCount := int64(1); stripeCount <= device.CountStripes()+maxOmittedStripes; stripeCount++ {
+		for rotation := range device.CountStripes() {
+			if isMatch, isZero := verifyChunk(device, chunk, stripeLayout{stripeCount, rotation}); isMatch {
+				return !isZero
+			}
+		}
+	}
+	return false
+}
+
+// verifyChunk reads chunk from the location that it has in layout. Package chunkio depends on this one.
+func verifyChunk(device *disk.Device, chunk Chunk, layout stripeLayout) (isMatch, isZero bool) {
+	data := disk.AllocateAligned(int(chunk.CountBlocks()) * disk.BlockSize)
+	remaining, deviceStripeCount := data, device.CountStripes()
+	for _, run := range chunk.Runs {
+		for offset, end := int64(run.Block)*disk.BlockSize, int64(run.GetEnd())*disk.BlockSize; offset < end; {
+			unit, unitOffset := offset/nbdclient.StripeUnit, offset%nbdclient.StripeUnit
+			deviceUnit := unit/layout.stripeCount*deviceStripeCount + (unit%layout.stripeCount+layout.rotation)%deviceStripeCount
+			length := min(end-offset, nbdclient.StripeUnit-unitOffset)
+			if device.ReadAt(remaining[:length], deviceUnit*nbdclient.StripeUnit+unitOffset) != nil {
+				return false, false
+			}
+			remaining, offset = remaining[length:], offset+length
+		}
+	}
+	data = data[:chunk.Length]
+	return chunk.MatchesChecksum(data), slices.Max(data) == 0
 }

@@ -131,6 +131,9 @@ func (s *stripeSet) countRows() int64 { return s.stripeBytes / StripeUnit }
 
 func (s *stripeSet) getRowBytes() int64 { return StripeUnit * int64(len(s.stripes)) }
 
+// CountStripes returns the number of servers.
+func (d *Disk) CountStripes() int { return len(d.addresses) }
+
 // ListExports returns the description of each stripe's export, except for servers that give none.
 func (d *Disk) ListExports() (exports []ExportDescription) {
 	for _, stripe := range d.current.Load().stripes {

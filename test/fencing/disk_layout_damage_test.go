@@ -1,0 +1,148 @@
+package fencing
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+const blocksPerUnit = nbdclient.StripeUnit / disk.BlockSize
+
+// unlabeledVolume has the stamps of 0.4.0, and chunks at chosen blocks. The allocator would start in a random area.
+type unlabeledVolume struct {
+	*nbdVolume
+	client *kv.Client
+}
+
+func createUnlabeledVolume(t *testing.T, stripeCount int) unlabeledVolume {
+	volume := createNBDSite(t).createVolume("volume", stripeCount)
+	volume.startNode("a").Terminate()
+	volume.removeLayoutRecords(2)
+	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: []string{volume.endpoints}, Volume: volume.name})
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return unlabeledVolume{volume, client}
+}
+
+// writeChunks stores chunkCount records of one chunk each, from the start of unit.
+func (v unlabeledVolume) writeChunks(unit, chunkCount, firstSeed int) {
+	var operation kv.Operation
+	for index := range chunkCount {
+		block, data := uint64(unit*blocksPerUnit+index), testfs.GenerateBytes(firstSeed+index, disk.BlockSize)
+		testfs.Overwrite(v.t, v.servers[unit%len(v.servers)].diskPath, int64(unit/len(v.servers)*blocksPerUnit+index)*disk.BlockSize, data)
+		chunk := meta.Chunk{Length: disk.BlockSize, ValidLength: disk.BlockSize, Checksum: meta.ComputeChunkChecksum(data), Runs: []meta.Run{{Block: block, Count: 1}}}
+		operation.Put(meta.ClassExtentBlock.Key(block, 1), meta.ExtentBlock{chunk}.Encode())
+	}
+	_, err := v.client.Apply(v.t.Context(), &operation)
+	require.NoError(v.t, err)
+}
+
+func (v unlabeledVolume) eraseStripe(index int) {
+	require.NoError(v.t, os.Truncate(v.servers[index].diskPath, 0))
+	require.NoError(v.t, os.Truncate(v.servers[index].diskPath, stripeBytes))
+}
+
+// loadVolume may be called once, because its connections last until the end of the test.
+func (v unlabeledVolume) loadVolume() error {
+	_, err := meta.LoadVolume(v.t.Context(), v.client, openDisk(v.t, v.getDiskURL("b")))
+	return err
+}
+
+func TestEqualChunksOfBothLayoutsDoNotConfirmAnAddedStripe(t *testing.T) {
+	t.Parallel()
+	for _, isRepeated := range []bool{false, true} {
+		t.Run(fmt.Sprint("repeated=", isRepeated), func(t *testing.T) {
+			t.Parallel()
+			volume := createUnlabeledVolume(t, 5)
+			if isRepeated {
+				for unit := 10; unit < 100; unit++ {
+					volume.writeChunks(unit, 1, 0)
+				}
+				for unit := 101; unit < 105; unit++ {
+					volume.writeChunks(unit, 1, unit)
+				}
+			} else {
+				volume.writeChunks(4, blocksPerUnit, 0) // The first row.
+				volume.writeChunks(7, 1, blocksPerUnit)
+			}
+			volume.addBlankStripe()
+			require.ErrorContains(t, volume.loadVolume(), "does not have the stripes")
+		})
+	}
+}
+
+func TestUnlabeledVolumeOpensWithALostStripe(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stripeCount int
+		units       []int
+	}{"all data": {3, []int{7}}, "stamps and most data": {2, []int{5, 7, 8, 9}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			volume := createUnlabeledVolume(t, test.stripeCount)
+			for _, unit := range test.units {
+				volume.writeChunks(unit, 1, unit)
+			}
+			volume.eraseStripe(1)
+			require.NoError(t, volume.loadVolume())
+		})
+	}
+}
+
+func TestExchangedUnlabeledStripesAreRefused(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 3)
+	for unit := 6; unit < 12; unit++ {
+		volume.writeChunks(unit, 1, unit)
+	}
+	volume.restartWithServers([]*stripeServer{volume.servers[0], volume.servers[2], volume.servers[1]})
+	require.ErrorContains(t, volume.loadVolume(), "does not have the stripes")
+}
+
+func TestVolumeOpensWithUnreadableStamps(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 2)
+	volume.writeChunks(6, 1, 0)
+	device := openDisk(t, volume.getDiskURL("b"))
+	require.NoError(t, os.Truncate(volume.servers[1].diskPath, 0)) // The connection keeps its size, and each read fails.
+	require.Error(t, device.ReadAt(disk.AllocateAligned(meta.StampLength), meta.StampOffset))
+	_, err := meta.LoadVolume(t.Context(), volume.client, device)
+	require.NoError(t, err)
+}
+
+func TestUnlabeledVolumeOpensWithoutStampsAndIntactChunks(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 2)
+	volume.writeChunks(5, 1, 0)
+	volume.eraseStripe(1)
+	err := volume.loadVolume()
+	if err != nil {
+		require.ErrorContains(t, err, "does not have the stripes")
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestOmittedStripeWithAllDataIsRefused(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 5)
+	volume.writeChunks(9, 1, 0)
+	for _, server := range volume.servers {
+		require.NoError(t, os.Truncate(server.diskPath, 2*stripeBytes))
+	}
+	volume.restartWithServers(volume.servers[:4])
+	var violation error
+	if volume.loadVolume() == nil {
+		violation = errors.New("a volume of 5 stripes is opened with 4")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -129,6 +130,9 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	}
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.SetsAttributesByPath, func(ctx context.Context, inode uint64) error {
 		attributes, err := o.fs.SetAttributes(ctx, inode, change)
+		if err == nil && change.Size != nil {
+			o.fs.WatchExtensionCall(inode, change.Caller.PID, func() func() bool { return dcache.WatchSystemCall(ctx, in.Pid) })
+		}
 		out.Attr = convertAttributes(&attributes)
 		return err
 	})

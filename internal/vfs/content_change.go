@@ -128,6 +128,7 @@ func (s *session) waitForAttributeReplyWhile(n *inode, condition func() bool) {
 			}
 		}
 	})
+	go n.pollInodeLockCheck(ctx) // The check can block during its thread's execve, so the caller does not wait for it.
 	_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
 }
 

@@ -43,6 +43,17 @@ func (n *inode) delaysRelease(reply *attributeReply) bool {
 	return reply != nil && (reply.kind == allocationReply || (extended != nil && extended.reply == reply && extended.keepsLock))
 }
 
+// WatchExtensionCall follows a truncating SetAttributes by thread, and precedes its reply. It calls watchCall only if that reply
+// delays a release. hasReturned is AllocationCall.HasReturned.
+func (fs *FileSystem) WatchExtensionCall(number uint64, thread uint32, watchCall func() (hasReturned func() bool)) {
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	if reply := n.kernel.lastReply.Load(); n.delaysRelease(reply) && reply.kind == truncationReply && reply.thread == thread {
+		// Unlike that of a fallocate, a starved caller does not extend the timeout, because no fill waits for it afterwards.
+		reply.call.CompareAndSwap(nil, &AllocationCall{HasReturned: watchCall(), IsStarved: func() bool { return false }})
+	}
+}
+
 // noteTruncation requires the inode's mutex and the exclusive lock.
 func (n *inode) noteTruncation(oldSize, newSize uint64) {
 	z, pages := &n.kernel.size, n.kernelPages.Load()

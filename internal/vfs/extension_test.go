@@ -2,6 +2,8 @@ package vfs_test
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -112,5 +115,48 @@ func TestZeroingAfterALimitedRaiseKeepsARemoteWrite(t *testing.T) {
 		close(returned)
 		require.NoError(t, f.writeRemotely(t.Context()))
 		f.requireRemoteWriteAfterZeroing(t)
+	})
+}
+
+// No probe returns, as if the next holder of the kernel's lock were a write that waits for the remote node to fill its buffer.
+func TestExtensionKeepsTheLockOnlyUntilItsCallHasReturned(t *testing.T) {
+	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
+		f.fillPage(t)
+		f.extendFile(t)
+		var hasReturned atomic.Bool
+		f.local.WatchExtensionCall(f.inode, 0, func() func() bool { return hasReturned.Load })
+		writeErrors := make(chan error, 1)
+		go func() { writeErrors <- f.writeRemotely(t.Context()) }()
+		time.Sleep(time.Second)
+		require.Empty(t, writeErrors)
+		f.kernel.size.Store(sizeAfterExtension)
+		hasReturned.Store(true)
+		start := time.Now()
+		require.NoError(t, <-writeErrors)
+		require.Less(t, time.Since(start), time.Second)
+		// Under a size limit, the writeback would not save this zero.
+		page := f.fillPage(t)
+		require.EqualValues(t, 'w', page[remoteWriteOffset])
+		page[remoteWriteOffset] = 0
+		require.NoError(t, f.mapped.WritePages(t.Context(), 0, page))
+		_, err := f.mapped.Read(t.Context(), 0, page)
+		require.NoError(t, err)
+		require.Zero(t, page[remoteWriteOffset])
+	})
+}
+
+// The kernel has applied the reply, but its lock's next holder blocks the probe, and the caller is hidden.
+func TestHiddenExtensionDoesNotDelayARemoteWrite(t *testing.T) {
+	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
+		f.fillPage(t)
+		f.extendFile(t)
+		f.kernel.size.Store(sizeAfterExtension)
+		start := time.Now()
+		require.NoError(t, f.writeRemotely(t.Context()))
+		var violation error
+		if delay := time.Since(start); delay > time.Second {
+			violation = fmt.Errorf("the remote write took %v", delay)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }

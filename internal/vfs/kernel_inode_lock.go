@@ -37,7 +37,7 @@ type attributeReply struct {
 	size atomic.Uint64
 	// isProbablyApplied is set by noteProbableInodeLockHolder in an allocationReply.
 	isProbablyApplied atomic.Bool
-	// call is set by WatchAllocationCall in an allocationReply.
+	// call is set by WatchAllocationCall in an allocationReply, and by WatchExtensionCall in a truncationReply.
 	call atomic.Pointer[AllocationCall]
 }
 
@@ -186,7 +186,7 @@ func WithInodeLockCheck(ctx context.Context, holdsLock func(context.Context) boo
 	return context.WithValue(ctx, inodeLockCheckKey{}, holdsLock)
 }
 
-// AllocationCall inspects the thread of a fallocate that zeroes a range.
+// AllocationCall inspects the thread of a fallocate that zeroes a range, or of an extension.
 type AllocationCall struct {
 	// HasReturned must report true only once the system call has returned.
 	HasReturned func() bool
@@ -201,14 +201,14 @@ func (h *Handle) WatchAllocationCall(call *AllocationCall) {
 	}
 }
 
-// pollInodeLockCheck notes that the reply to a fallocate is applied once AllocationCall.HasReturned or the check of WithInodeLockCheck
+// pollInodeLockCheck notes that a reply that delaysRelease is applied once AllocationCall.HasReturned or the check of WithInodeLockCheck
 // succeeds. No probe can prove that if the lock's holder waits for the fill, or for another fill that waits. It returns when ctx ends.
 func (n *inode) pollInodeLockCheck(ctx context.Context) {
 	holdsLock, isSet := ctx.Value(inodeLockCheckKey{}).(func(context.Context) bool)
 	for wait.Sleep(ctx, inodeLockCheckInterval) == nil {
 		// The reply is loaded first, because the checks prove nothing about a later one.
 		reply := n.kernel.lastReply.Load()
-		if reply == nil || reply.kind != allocationReply {
+		if !n.delaysRelease(reply) {
 			continue
 		}
 		if call := reply.call.Load(); (call != nil && call.HasReturned()) || (isSet && holdsLock(ctx)) {

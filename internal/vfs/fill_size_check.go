@@ -12,7 +12,7 @@ import (
 
 // pageLockTimeout is how long a fill waits for a call that will change the kernel's size, and that may be waiting for the
 // lock of its page. A splice would return the padding of that page, so its fill then fails with EINTR. Any other is
-// answered, because the error would be SIGBUS. No data is lost.
+// answered, because the error would be SIGBUS. It also bounds needsLimitWait.
 const pageLockTimeout = 500 * time.Millisecond
 
 // fillSizeCheck makes the kernel's size agree with the file's for one fill; see kernel_size.go.
@@ -36,6 +36,8 @@ type fillSizeCheck struct {
 	// awaitedReply has been the last reply since replyWaitStart.
 	awaitedReply   *attributeReply
 	replyWaitStart time.Duration
+	// limitWaitStart is the time of the first call of needsLimitWait.
+	limitWaitStart time.Duration
 }
 
 func (c *fillSizeCheck) close() {
@@ -65,6 +67,14 @@ func (c *fillSizeCheck) tryAllowPadding(waitTime time.Duration) bool {
 	return isExpired && c.allowsPadding
 }
 
+// needsLimitWait is for a fill with data beyond a size limit, where the kernel would zero a store or omit it from writeback.
+// The timeout ends a deadlock with a truncation or write that holds the kernel's lock of the file, and waits for the fill's page.
+func (c *fillSizeCheck) needsLimitWait() bool {
+	now := c.session.Now()
+	c.limitWaitStart = cmp.Or(c.limitWaitStart, now)
+	return c.inode.allowsWritableMapping() && now-c.limitWaitStart < pageLockTimeout
+}
+
 // isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
@@ -88,7 +98,9 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 			return false
 		}
 	}
-	if mayOutgrowPage || limit < min(size, c.end) {
+	if isLimited := limit < min(size, c.end); isLimited && c.needsLimitWait() {
+		return false
+	} else if mayOutgrowPage || isLimited {
 		pages.sizeLimit.Store(min(limit, size, pages.sizeLimit.Load()))
 		n.kernel.mayBeStale.Store(true)
 		c.session.subscribeInBackground(n) // The refresh drops the pages.

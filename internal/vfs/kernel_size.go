@@ -19,8 +19,8 @@ import (
 //   - The node raises the kernel's size itself, which truncates nothing, before a reply reports it.
 //   - The kernel must not apply a program's GETATTR or LOOKUP reply with a smaller size. The node's own stat lowers it.
 //   - The size in that stat's reply, or in one to SETATTR or LINK, is a size limit until the kernel has finished applying it.
-//     The kernel's size does not rise above a limit. A fill cannot wait, because the truncation may be waiting for its page.
-//     Its pages inherit the limit, and keep it until they are dropped.
+//     The kernel's size does not rise above a limit. A fill waits only if its pages can be dirtied, and only for pageLockTimeout,
+//     because the truncation may be waiting for its page. Its pages then inherit the limit, and keep it until they are dropped.
 //   - A write whose reply is already on its way can still raise the size. So writeback saves no zeros from beyond that limit.
 
 const (

@@ -52,6 +52,13 @@ func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration) error {
 	return nil
 }
 
+func TestStoreAfterARemoteExtensionOutlastsAShortSizeLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, storeAfterRemoteExtension(t, 600*time.Millisecond))
+	})
+}
+
 func TestStoreAfterARemoteExtensionOutlastsALongSizeLimit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -216,16 +216,22 @@ func (s *session) publishAll(ctx context.Context) error {
 	return cmp.Or(publishErr, cleanupErr)
 }
 
-// runOnMatchingInodes runs up to leaveConcurrency calls of task at once, waits for all, and returns the first error.
+// runOnMatchingInodes runs up to leaveConcurrency calls of task at once, waits for all, and returns an error if any failed.
+// Inodes with pending shared appends do not count toward that limit, as in maintainInodes: their publication can wait for
+// another node's lock, and must not delay the other inodes.
 func (s *session) runOnMatchingInodes(matches func(*inode) bool, task func(*inode) error) error {
-	var group errgroup.Group
-	group.SetLimit(leaveConcurrency)
+	var limitedGroup, appendGroup errgroup.Group
+	limitedGroup.SetLimit(leaveConcurrency)
 	for _, n := range s.fs.table.listAll() {
 		if matches(n) {
+			group := &limitedGroup
+			if n.appends.isPending.Load() {
+				group = &appendGroup
+			}
 			group.Go(func() error { return task(n) })
 		}
 	}
-	return group.Wait()
+	return cmp.Or(limitedGroup.Wait(), appendGroup.Wait())
 }
 
 // close drops the session's state and records its tombstone. It may be called again after a failure.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -79,4 +80,54 @@ func TestStopDoesNotWaitForAPausedNode(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestStopPublishesWritesWhileSharedAppendsWaitForAPausedNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const sharedLogCount, privateFileCount = 128, 20
+		v, ctx := memvolume.Format(t, 128), t.Context()
+		var isPaused atomic.Bool
+		stoppingNode := startNode(t, v, nil)
+		pausedNode := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPaused.Load()} })
+		appenders, privateFiles := map[uint64]*vfs.Handle{}, map[uint64]*vfs.Handle{}
+		for i := range sharedLogCount {
+			appender, inode := createFile(t, stoppingNode, fmt.Sprint("log", i))
+			holder, options := openFile(t, pausedNode, inode, writable), vfs.WriteOptions{IsAppend: true, IsSynchronous: true}
+			require.NoError(t, appender.Write(ctx, 0, []byte("0"), options))
+			require.NoError(t, holder.Write(ctx, 0, []byte("1"), options))
+			require.NoError(t, appender.Write(ctx, 0, []byte("2"), options))
+			appenders[inode] = appender
+			require.Equal(t, 1, v.CountKeys(meta.ClassAppendGate))
+			writeByte(t, holder, false) // It closes the gate, and keeps the exclusive lock.
+		}
+		for i := range privateFileCount {
+			handle, inode := createFile(t, stoppingNode, fmt.Sprint("private", i))
+			privateFiles[inode] = handle
+		}
+
+		isPaused.Store(true)
+		for _, handle := range appenders {
+			require.NoError(t, handle.Write(ctx, 0, []byte("3"), vfs.WriteOptions{IsAppend: true}))
+		}
+		for _, handle := range privateFiles {
+			writeByte(t, handle, false)
+		}
+		result := make(chan error, 1)
+		go func() { result <- stoppingNode.PublishAll() }()
+		time.Sleep(time.Second) // This precedes both the fence and the publication of a buffer by its age.
+		hasReturned, publishedCount := len(result) > 0, 0
+		for inode := range privateFiles {
+			if record := readRecord(t, v, inode); record.Size == 1 && record.Writer == 0 {
+				publishedCount++
+			}
+		}
+		isPaused.Store(false)
+		require.NoError(t, <-result)
+		require.False(t, hasReturned, "the shared appends did not wait for the paused node")
+		require.Equal(t, privateFileCount, publishedCount)
+		for _, handle := range appenders {
+			require.Equal(t, "123", string(readLog(t, handle)[1:]))
+		}
+	})
 }

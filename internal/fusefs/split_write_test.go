@@ -35,6 +35,11 @@ const appenderIO, laterAppenderIO = "syscw: 5\n", "syscw: 6\n"
 
 // isSecondPieceANewCall appends both pieces of appenderCall. If the node takes the second for a new call, it lets another node write before it.
 func isSecondPieceANewCall(t *testing.T, first, second procSample) (isNewCall bool) {
+	return isSecondPieceANewCallWithHook(t, first, second, func(string, int) {})
+}
+
+// isSecondPieceANewCallWithHook calls beforePiece with the fake /proc after it has stored the sample of each piece.
+func isSecondPieceANewCallWithHook(t *testing.T, first, second procSample, beforePiece func(procRoot string, pieceIndex int)) (isNewCall bool) {
 	root, host := t.TempDir(), procinfo.Host
 	procinfo.Host = procinfo.NewFakeWithMemory(root, func(uint32, uint64, []byte) int { return 0 })
 	defer func() { procinfo.Host = host }()
@@ -55,6 +60,7 @@ func isSecondPieceANewCall(t *testing.T, first, second procSample) (isNewCall bo
 		writePiece := func(sample procSample) (callID uint64) {
 			require.NoError(t, os.WriteFile(callPath, []byte(sample.call), 0o600))
 			require.NoError(t, os.WriteFile(ioPath, []byte(sample.io), 0o600))
+			beforePiece(root, int(in.Offset/appendPieceBytes))
 			require.NoError(t, o.writeForCaller(ctx, o.files.get(in.Fh), &in, make([]byte, appendPieceBytes)))
 			in.Offset += appendPieceBytes
 			return o.server.splitWrites.byNode.get(in.NodeId).computeID()
@@ -90,6 +96,42 @@ func TestAppendStaysWholeAfterAFailedReadOfItsFirstCall(t *testing.T) {
 	var violation error
 	if isSecondPieceANewCall(t, procSample{}, procSample{appenderCall, appenderIO}) {
 		violation = errors.New("the second piece counts as a new call")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestAppendOfA32BitProgramStaysWholeAfterAFailedOpenOfAuxv(t *testing.T) {
+	// write(2) has the number 4 on i386 and on arm.
+	sample := procSample{fmt.Sprintf("4 0x3 0x0 %#x 0x0 0x0 0x0 0xffc00000 0xf7000000\n", 2*appendPieceBytes), appenderIO}
+	isSplit := func(isOpenFailing bool) bool {
+		return isSecondPieceANewCallWithHook(t, sample, sample, func(procRoot string, pieceIndex int) {
+			auxvPath := fmt.Sprintf("%s/%d/auxv", procRoot, appenderThread)
+			require.NoError(t, os.WriteFile(auxvPath, []byte{32, 0, 0, 0, 0, 0, 0, 0xf7}, 0o600))
+			call, _ := procinfo.Host.ReadCall(context.Background(), appenderThread) // The node has inspected the thread before.
+			require.True(t, call.Is32Bit)
+			if isOpenFailing && pieceIndex == 0 {
+				require.NoError(t, os.Remove(auxvPath))
+			}
+		})
+	}
+	require.False(t, isSplit(false))
+	var violation error
+	if isSplit(true) {
+		violation = errors.New("the second piece counts as a new call")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// EFAULT has ended the first call after one piece. If the next call inherits its remaining length, the node releases the lock inside that call.
+func TestAppendAfterEFAULTIsANewCallAfterAFailedOpenOfTheWriteCount(t *testing.T) {
+	isNewCall := isSecondPieceANewCallWithHook(t, procSample{appenderCall, appenderIO}, procSample{appenderCall, laterAppenderIO}, func(procRoot string, pieceIndex int) {
+		if pieceIndex == 1 { // As with EMFILE, an open fails, but an existing descriptor reads the new count.
+			require.NoError(t, os.Remove(fmt.Sprintf("%s/%d/task/%[2]d/io", procRoot, appenderThread)))
+		}
+	})
+	var violation error
+	if !isNewCall {
+		violation = errors.New("the first piece of the next call counts as a continuation")
 	}
 	knownbug.ExpectFailure(t, violation)
 }

@@ -7,5 +7,5 @@
 - **Cost.** While the count is unreadable, a call with equal arguments after `EFAULT` counts as a continuation, as on a kernel without `CONFIG_TASK_IO_ACCOUNTING`.
 - **Still open.** If the arguments are unreadable for the first piece and readable for a later one, that one counts as a new call. This needs a thread whose `/proc/TID/syscall` the node does not have open yet.
   With a new thread for each append, 2 of 40 records were torn, and 6 of 40 in 0.4.0. The node cannot tell such a piece from the start of the thread's next call, and no fix was tried.
-  From reading the code, the same holds for any piece of an `io_submit`.
+  From reading the code, the same holds for any piece of an `io_submit`. A later test found [two more cases](open-append-torn-at-descriptor-limit-in-more-cases.md).
 - **Tests.** `TestAppendStaysWholeAfterAFailedReadOfProc` failed before. `TestChangedWriteCountEndsAnAppend` checks the converse. Expected to fail: `TestAppendStaysWholeAfterAFailedReadOfItsFirstCall`.

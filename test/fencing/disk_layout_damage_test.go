@@ -146,3 +146,35 @@ func TestOmittedStripeWithAllDataIsRefused(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+func TestUnlabeledVolumeOpensWithDamageAmongIdenticalChunks(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 2)
+	for unit := 4; unit < 20; unit++ {
+		volume.writeChunks(unit, 1, 0)
+	}
+	for unit := 4; unit < 8; unit++ {
+		testfs.Overwrite(t, volume.servers[unit%2].diskPath, int64(unit/2)*nbdclient.StripeUnit, make([]byte, disk.BlockSize))
+	}
+	err := volume.loadVolume()
+	if err != nil {
+		require.ErrorContains(t, err, "does not have the stripes")
+	}
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestExchangedStripesWithAMinorityOfChunksAreRefused(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 6)
+	for unit := 6; unit < 18; unit++ {
+		volume.writeChunks(unit, 1, unit)
+	}
+	volume.restartWithServers(append(volume.servers[:4:4], volume.servers[5], volume.servers[4]))
+	var violation error
+	if err := volume.loadVolume(); err == nil {
+		violation = errors.New("a volume of 6 stripes is opened with stripes 4 and 5 exchanged")
+	} else {
+		require.ErrorContains(t, err, "does not have the stripes")
+	}
+	knownbug.ExpectFailure(t, violation)
+}

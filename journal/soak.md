@@ -152,3 +152,10 @@ and the rest to dead mounts, permitted errors and the harness. Of 14 `EINTR`, fo
 
 A node's RSS rose from 117 to 269 MiB in the 42 minutes. Its data cache grew from 3 to 45 MiB of 128, which `GOGC=400` multiplies; the live heap ended at 41 MiB, and the profiles showed no leak.
 With `--memory-limit 48Mi`, RSS stayed at 78 to 83 MiB for 13 minutes.
+
+## The checker on e794221
+
+Three runs of 90 to 200 s, one of them with 48 mounts and 11 of the 28 workloads, had 301,074 operations and 63 faults. Two more ran on slightly earlier commits. All five ended with a clean audit and `fsck --checksums`,
+and none lost confirmed data or read a stale value. They printed 30 violations: 15 slow calls in one stall of large appends, 8 `ENOTCONN` on a killed mount, and 7 marks.
+Six of the marks were of files that had no `fsync` or `close` before a crash. The seventh followed an append that was refused between a fence and the rejoin, and another node's `link` succeeded before it appeared.
+That was seen once, and was not reproduced. Only a part of the checker's self-test ran.

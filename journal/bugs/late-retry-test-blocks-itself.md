@@ -6,3 +6,4 @@
 - **Reproduction:** with the lane count forced to 1, the write did not return before the commit was allowed.
 - **Fix:** the test waits 10 s for the write. After that it allows the commit, and requires the write and both renames to succeed. The retry is not late in such a run, so the known bug cannot show.
   All other runs make the same assertions as before.
+- **Review:** an independent check confirmed the cause, in 3 of 3 runs with one lane. It found the test less strict in one respect: any stall of the write for 10 s now passes, where it used to hang. No promise bounds that wait while a commit is blocked.

@@ -15,3 +15,5 @@
 | Wait 6 s for the limit of a LINK or `chmod` | It kept the store in the directed script at 1.2 s. The original script lost none of the 58 stores before which the size was too small. But 31 waits lasted the whole 6 s, and none of the 23 that succeeded took over 300 ms. Kernel stacks showed writes that wait for a locked page before they send their request, which blocks the probe. So a wait without a timeout would deadlock |
 | Fail the fill at the timeout (not built) | About 220 waits expired in runs that lost no store. Each could have been a `SIGBUS`, also for a load |
 | Raise the kernel's size at the timeout (not built) | A later fill waits without a timeout while that size is above the reply's, which would deadlock with such a write |
+
+An independent test of the fix lost 2 of 66,124 stores with it, and 8 of 67,777 without it. Six of those 8 were in one page, so a lower rate is not proven.

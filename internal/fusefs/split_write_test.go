@@ -115,11 +115,7 @@ func TestAppendOfA32BitProgramStaysWholeAfterAFailedOpenOfAuxv(t *testing.T) {
 		})
 	}
 	require.False(t, isSplit(false))
-	var violation error
-	if isSplit(true) {
-		violation = errors.New("the second piece counts as a new call")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.False(t, isSplit(true))
 }
 
 // EFAULT has ended the first call after one piece. If the next call inherits its remaining length, the node releases the lock inside that call.

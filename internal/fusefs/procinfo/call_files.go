@@ -17,6 +17,9 @@ const (
 type callFile struct {
 	thread     uint32
 	descriptor int
+	// is32Bit is the latest known result of Is32Bit, for a call at programCounter.
+	is32Bit        bool
+	programCounter uint64
 }
 
 type callFileSet struct {
@@ -34,11 +37,15 @@ func (r *Reader) readCallFile(thread uint32, line []byte, awaitsReply bool) (int
 		}
 		_ = unix.Close(file.descriptor) // It can belong to an earlier thread with the same id.
 	}
-	descriptor, err := unix.Open(r.getThreadPath(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	var descriptor int
+	err := r.retryOnResourceError(func() (err error) {
+		descriptor, err = unix.Open(r.getThreadPath(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}
-	file := callFile{thread, descriptor}
+	file := callFile{thread: thread, descriptor: descriptor}
 	defer r.cacheCallFile(file, true)
 	return file.read(line, awaitsReply)
 }
@@ -47,7 +54,7 @@ func (r *Reader) takeCallFile(thread uint32) (file callFile, isCached bool) {
 	set := &r.callFiles[thread%callFileSetCount]
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	index := slices.IndexFunc(set.files, func(f callFile) bool { return f.thread == thread })
+	index := set.findIndex(thread)
 	if index >= 0 {
 		file = set.files[index]
 		set.files = slices.Delete(set.files, index, index+1)
@@ -64,6 +71,29 @@ func (r *Reader) cacheCallFile(file callFile, evictsExited bool) {
 		set.files = slices.Delete(set.files, 0, 1)
 	}
 	set.files = append(set.files, file)
+}
+
+// isCall32Bit is Is32Bit for a call at programCounter. If that read fails, it returns the thread's previous result for the
+// same programCounter. A call at another address can follow an execve(2) that has changed the ABI.
+func (r *Reader) isCall32Bit(thread uint32, programCounter uint64) (is32Bit, isKnown bool) {
+	is32Bit, isKnown = r.Is32Bit(thread)
+	set := &r.callFiles[thread%callFileSetCount]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	index := set.findIndex(thread)
+	if index < 0 {
+		return is32Bit, isKnown
+	}
+	file := &set.files[index]
+	if isKnown {
+		file.is32Bit, file.programCounter = is32Bit, programCounter
+	}
+	return file.is32Bit, file.programCounter == programCounter
+}
+
+// findIndex returns -1 if s has no file of thread. It requires s.mutex.
+func (s *callFileSet) findIndex(thread uint32) int {
+	return slices.IndexFunc(s.files, func(f callFile) bool { return f.thread == thread })
 }
 
 func (r *Reader) hasExited(thread uint32) bool {

@@ -117,7 +117,7 @@ func (r *Reader) parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	call := Call{Thread: thread, Number: values[0], Arguments: [6]uint64(values[1:])}
 	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
 	if max(stackPointer, programCounter) <= math.MaxUint32 {
-		if is32Bit, isKnown := r.Is32Bit(thread); !isKnown {
+		if is32Bit, isKnown := r.isCall32Bit(thread, programCounter); !isKnown {
 			return Call{}, Unknown
 		} else if is32Bit {
 			call = translateCompatCall(call)

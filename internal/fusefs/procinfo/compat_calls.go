@@ -32,7 +32,7 @@ var compatCalls = []struct{ x86, arm, native uint64 }{
 // Is32Bit reports whether thread runs a 32-bit program. The first 8 bytes of its auxiliary vector then have a
 // type and its value, and otherwise only a type.
 func (r *Reader) Is32Bit(thread uint32) (is32Bit, isKnown bool) {
-	vector, _ := r.readThreadFile(thread, "auxv")
+	vector := r.readThreadFileWithRetry(thread, "auxv")
 	if len(vector) < 8 {
 		return false, false
 	}

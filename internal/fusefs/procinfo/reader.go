@@ -12,6 +12,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 )
 
 // Reader reads one proc file system. It is safe for concurrent use.
@@ -22,6 +24,8 @@ type Reader struct {
 	// readMemory returns the number of bytes that it has copied from address to buffer.
 	readMemory func(thread uint32, address uint64, buffer []byte) int
 	callFiles  [callFileSetCount]callFileSet
+	// resourceRetryDeadline is nil after a success of retryOnResourceError.
+	resourceRetryDeadline atomic.Pointer[time.Time]
 }
 
 // Host reads /proc.

@@ -19,6 +19,8 @@ const (
 	// maxSearchedChunks and maxOmittedStripes limit the search for mismatching chunks in other layouts.
 	maxSearchedChunks = 8
 	maxOmittedStripes = 16
+	// minExchangedChunks exceeds 1, because a single overwritten chunk may have a copy in its row.
+	minExchangedChunks = 2
 )
 
 // checkDiskLayout fails if v was written with other stripes than device has. The superblock cannot show this, because it has
@@ -51,6 +53,14 @@ func (v Volume) checkDiskLayout(ctx context.Context, client *kv.Client, device *
 		return err
 	}
 	matchCount, mismatches := verifyChunks(device, chunks)
+	if len(mismatches) > 0 && device.LacksStripeLabels() {
+		if exchangedCount := countExchangedChunks(device, chunks); exchangedCount >= minExchangedChunks {
+			return fmt.Errorf("disk %q does not have the stripes that the volume was written to: %d of %d sampled chunks are on another stripe; the order of stripes cannot change",
+				device.Path(), exchangedCount, len(chunks))
+		} else if err := device.CheckConnections(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case matchCount > 0 && matchCount >= len(mismatches):
 		return nil // This overrides a label, which may have been added by mistake to a volume without stripes.
@@ -164,6 +174,42 @@ func isRelocated(device *disk.Device, chunk Chunk) bool {
 		}
 	}
 	return false
+}
+
+// countExchangedChunks counts the chunks that are intact at the same offset of another stripe, while their own stripe has no intact chunk.
+// It ignores chunks of zeros and repeated checksums, which can match on any stripe.
+func countExchangedChunks(device *disk.Device, chunks []Chunk) (exchangedCount int) {
+	stripeCount, countByChecksum := device.CountStripes(), map[uint32]int{}
+	for _, chunk := range chunks {
+		countByChecksum[chunk.Checksum]++
+	}
+	chunksByStripe := make([][]Chunk, stripeCount)
+	for _, chunk := range chunks {
+		if stripe := getStripeUnit(chunk) % stripeCount; countByChecksum[chunk.Checksum] == 1 {
+			chunksByStripe[stripe] = append(chunksByStripe[stripe], chunk)
+		}
+	}
+	for _, stripeChunks := range chunksByStripe {
+		if countIntactChunks(device, stripeChunks, stripeLayout{stripeCount, 0}) > 0 {
+			continue
+		}
+		maxIntactCount := 0
+		for rotation := int64(1); rotation < stripeCount; rotation++ {
+			maxIntactCount = max(maxIntactCount, countIntactChunks(device, stripeChunks, stripeLayout{stripeCount, rotation}))
+		}
+		exchangedCount += maxIntactCount
+	}
+	return exchangedCount
+}
+
+// countIntactChunks counts the chunks that match in layout and are not all zeros.
+func countIntactChunks(device *disk.Device, chunks []Chunk, layout stripeLayout) (intactCount int) {
+	for _, chunk := range chunks {
+		if isMatch, isZero := verifyChunk(device, chunk, layout); isMatch && !isZero {
+			intactCount++
+		}
+	}
+	return intactCount
 }
 
 // verifyChunk reads chunk from the location that it has in layout. Package chunkio depends on this one.

@@ -170,6 +170,26 @@ func TestExchangedStripesWithAMinorityOfChunksAreRefused(t *testing.T) {
 		volume.writeChunks(unit, 1, unit)
 	}
 	volume.restartWithServers(append(volume.servers[:4:4], volume.servers[5], volume.servers[4]))
+	require.ErrorContains(t, volume.loadVolume(), "4 of 12 sampled chunks are on another stripe")
+}
+
+func TestCopiesOfALostStripeAreNotTakenForAnExchange(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 6)
+	for unit := 6; unit < 18; unit++ {
+		volume.writeChunks(unit, 1, unit/2) // Stripes 4 and 5 have equal content.
+	}
+	volume.eraseStripe(5)
+	require.NoError(t, volume.loadVolume())
+}
+
+func TestExchangedStripesWithOneChunkAreRefused(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 6)
+	for unit := 6; unit < 11; unit++ {
+		volume.writeChunks(unit, 1, unit)
+	}
+	volume.restartWithServers(append(volume.servers[:4:4], volume.servers[5], volume.servers[4]))
 	var violation error
 	if err := volume.loadVolume(); err == nil {
 		violation = errors.New("a volume of 6 stripes is opened with stripes 4 and 5 exchanged")
@@ -177,4 +197,14 @@ func TestExchangedStripesWithAMinorityOfChunksAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, "does not have the stripes")
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestAddedStripeIsRefusedWithOnlyIdenticalChunks(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 5)
+	for unit := 10; unit < 30; unit++ {
+		volume.writeChunks(unit, 1, 0)
+	}
+	volume.addBlankStripe()
+	require.ErrorContains(t, volume.loadVolume(), "does not have the stripes")
 }

@@ -22,6 +22,7 @@ func stopNode(config Config, server *fusefs.Server, fs *vfs.FileSystem) (err err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
+	fs.StartEarlyPublication()
 	server.RefuseChanges(ctx)
 	fs.MarkOpenOutputs(server.ReceiveReleases(ctx))
 	if publishErr := fs.PublishAll(); publishErr != nil {

@@ -107,6 +107,8 @@ type FileSystem struct {
 	stalledFillCount      atomic.Int32
 	lostBufferCount       atomic.Uint64
 	abortedMappingCount   atomic.Uint64
+	// isPublishingEarly makes maintainInodes ignore maxBufferAge.
+	isPublishingEarly atomic.Bool
 
 	lifetime context.Context
 	stop     context.CancelFunc

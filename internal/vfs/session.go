@@ -173,7 +173,7 @@ func (s *session) maintainInodes(ctx context.Context) error {
 		switch {
 		case n.unstoredOutcome.Load() != nil:
 			s.runInBackground(n, &n.isMaintained, func() { s.storeOutcome(ctx, n) })
-		case bufferedSince != 0 && now-bufferedSince > maxBufferAge:
+		case bufferedSince != 0 && (now-bufferedSince > maxBufferAge || s.fs.isPublishingEarly.Load()):
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.sync(ctx, n, keepLock) })
 		case s.isLockIdle(n):
 			s.runInBackground(n, &n.isMaintained, func() { _ = s.releaseLock(n) })

@@ -12,9 +12,14 @@ func (fs *FileSystem) CountLostBuffersBeforeAbort() uint64 {
 	return lostCount - min(lostCount, fs.abortedMappingCount.Load())
 }
 
+// StartEarlyPublication precedes a stop's wait for running changes, which can wait for another node's lock. Until PublishAll,
+// each buffer is published within maintenanceInterval. That keeps its lock, so a crash before MarkOpenOutputs still marks the file.
+func (fs *FileSystem) StartEarlyPublication() { fs.isPublishingEarly.Store(true) }
+
 // PublishAll precedes Close, once the caller admits no more changes. It has no timeout: while the store or the disk is
 // unavailable, it waits until the buffered writes and dirty pages are published, or the incarnation is over.
 func (fs *FileSystem) PublishAll() error {
+	fs.isPublishingEarly.Store(false)
 	if !slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool {
 		return n.hasUnpublishedWrites() || (n.getMode() == exclusive && n.hasKernelPages())
 	}) {

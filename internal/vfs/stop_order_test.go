@@ -82,6 +82,49 @@ func TestStopDoesNotWaitForAPausedNode(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
+func TestStopPublishesWritesBesideABlockedWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// publicationTimeout is virtual time, and precedes both the fence and the publication of a buffer by its age.
+		const publicationTimeout, pollInterval = 2 * time.Second, 10 * time.Millisecond
+		v, ctx := memvolume.Format(t, 64), t.Context()
+		var isPaused atomic.Bool
+		stoppingNode := startNode(t, v, nil)
+		pausedNode := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPaused.Load()} })
+		blockedHandle, lockedInode := createFile(t, stoppingNode, "locked")
+		writeByte(t, openFile(t, pausedNode, lockedInode, writable), false)
+		output, outputInode := createFile(t, stoppingNode, "output")
+		log, logAttributes, err := stoppingNode.Create(ctx, describeFile("log"), vfs.OpenOptions{IsWritable: true, IsAppend: true})
+		require.NoError(t, err)
+		writeByte(t, output, false)
+		writeByte(t, log, false)
+
+		isPaused.Store(true)
+		writeResult := make(chan error, 1)
+		go func() { writeResult <- blockedHandle.Write(ctx, 0, []byte("b"), vfs.WriteOptions{}) }()
+		synctest.Wait()
+		stoppingNode.StartEarlyPublication()
+		arePublished := func() bool {
+			return readRecord(t, v, outputInode).Size == 1 && readRecord(t, v, logAttributes.Inode).Size == 1
+		}
+		for deadline := time.Now().Add(publicationTimeout); !arePublished() && time.Now().Before(deadline); {
+			time.Sleep(pollInterval)
+		}
+		werePublished, wasBlocked, outputRecord := arePublished(), len(writeResult) == 0, readRecord(t, v, outputInode)
+		isPaused.Store(false)
+		require.NoError(t, <-writeResult)
+		require.True(t, wasBlocked, "the write did not wait for the paused node")
+		require.True(t, werePublished, "the buffers were not published within %v", publicationTimeout)
+		require.NotZero(t, outputRecord.Writer, "the output's lock was released before MarkOpenOutputs")
+		require.False(t, outputRecord.WriterIsClean)
+
+		stoppingNode.MarkOpenOutputs(true)
+		require.NoError(t, stoppingNode.PublishAll())
+		require.Equal(t, meta.PossibleLoss, readRecord(t, v, outputInode).LostWrites.State)
+		require.Zero(t, readRecord(t, v, logAttributes.Inode).LostWrites.State)
+	})
+}
+
 func TestStopPublishesWritesWhileSharedAppendsWaitForAPausedNode(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -208,3 +208,20 @@ func TestAddedStripeIsRefusedWithOnlyIdenticalChunks(t *testing.T) {
 	volume.addBlankStripe()
 	require.ErrorContains(t, volume.loadVolume(), "does not have the stripes")
 }
+
+func TestFreedCopiesOfALostStripeAreNotTakenForAnExchange(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 6)
+	for _, unit := range []int{6, 7, 8, 9, 11, 17, 23, 29} {
+		volume.writeChunks(unit, 1, unit)
+	}
+	for _, unit := range []int{11, 17} { // Stripe 4 has earlier copies of two chunks of stripe 5, in free blocks.
+		testfs.Overwrite(t, volume.servers[4].diskPath, int64(unit/6)*nbdclient.StripeUnit, testfs.GenerateBytes(unit, disk.BlockSize))
+	}
+	volume.eraseStripe(5)
+	err := volume.loadVolume()
+	if err != nil {
+		require.ErrorContains(t, err, "are on another stripe")
+	}
+	knownbug.ExpectFailure(t, err)
+}

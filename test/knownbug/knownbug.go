@@ -1,7 +1,7 @@
 // Package knownbug marks the tests of open bugs as expected to fail.
 //
 // Such a test checks its setup with ordinary assertions, so that any other failure still fails it. It passes only
-// the violation of the promised behavior to this package, and has an entry in the README's known issues.
+// the violation of the promised behavior to this package, and has an entry in docs/known-issues.md.
 //
 // With LEASEFS_TEST_KNOWN_BUGS=fail, a violation fails its test.
 package knownbug
@@ -16,7 +16,7 @@ import (
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil && !isStrict() {
-		t.Error("the known bug did not show: assert the promised behavior, and remove its entry from README.md")
+		t.Error("the known bug did not show: assert the promised behavior, and remove its entry from docs/known-issues.md")
 		return
 	}
 	ExpectIntermittentFailure(t, violation)

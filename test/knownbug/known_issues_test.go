@@ -11,21 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadmeNamesEachTestOfAKnownBug(t *testing.T) {
+func TestKnownIssuesNameEachTestOfAKnownBug(t *testing.T) {
 	t.Parallel()
 	root := os.DirFS("../..")
-	readme, err := fs.ReadFile(root, "README.md")
+	knownIssues, err := fs.ReadFile(root, "docs/known-issues.md")
 	require.NoError(t, err)
-	listedNames := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(readme), -1)
+	listedNames := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(knownIssues), -1)
 	require.NotEmpty(t, listedNames)
 	sources := readTestFunctions(t, root)
 	for name, source := range sources {
 		if strings.Contains(source, "knownbug.Expect") && name != t.Name() {
-			assert.Contains(t, listedNames, name, "README.md has no known issue for this test")
+			assert.Contains(t, listedNames, name, "docs/known-issues.md has no known issue for this test")
 		}
 	}
 	for _, name := range listedNames {
-		assert.NotEmpty(t, sources[name], "README.md names %s, which does not exist", name)
+		assert.NotEmpty(t, sources[name], "docs/known-issues.md names %s, which does not exist", name)
 	}
 }
 

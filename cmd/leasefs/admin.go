@@ -15,7 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 // runWithStore connects to the store that flags address.
@@ -52,7 +52,7 @@ func runWithDisk(ctx context.Context, flags *volumeFlags, operation func(*kv.Cli
 // runWithVolume is runWithDisk that checks that the disk and the store hold the same volume.
 func runWithVolume(ctx context.Context, flags *volumeFlags, operation func(*kv.Client, *disk.Device) error) error {
 	return runWithDisk(ctx, flags, func(client *kv.Client, device *disk.Device) error {
-		if _, err := meta.LoadVolume(ctx, client, device); err != nil {
+		if _, err := volume.Load(ctx, client, device); err != nil {
 			return err
 		}
 		return operation(client, device)

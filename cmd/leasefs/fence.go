@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -53,7 +54,7 @@ func newFenceCommand() *cobra.Command {
 				return fenceNode(ctx, command.OutOrStdout(), config, arguments[0], true)
 			}
 			return runWithFenceMethod(target.Disk, fenceConfig, func(device *disk.Device, method fence.Method) error {
-				if _, err := meta.LoadVolume(ctx, client, device); err != nil {
+				if _, err := volume.Load(ctx, client, device); err != nil {
 					return err
 				}
 				config.Fence = method

@@ -16,7 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
-	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 func newFenceCheckCommand() *cobra.Command {
@@ -74,7 +74,7 @@ func checkInitiators(ctx context.Context, volumeSettings *volumeFlags, device *d
 		return nil
 	}
 	return runWithStore(ctx, volumeSettings, func(client *kv.Client) error {
-		if _, err := meta.LoadVolume(ctx, client, device); err != nil {
+		if _, err := volume.Load(ctx, client, device); err != nil {
 			return err
 		}
 		return membership.CheckInitiators(ctx, membership.Config{Client: client, Fence: method})

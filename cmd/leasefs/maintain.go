@@ -17,7 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
-	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -112,7 +112,7 @@ func newRecoverCommand() *cobra.Command {
 
 // runAsRecovery makes command call recoverVolume with the means to fence members, and print its report.
 func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, membership.Config, *disk.Device, fsck.Options) (fsck.Report, error)) *cobra.Command {
-	volume, fenceSettings, isJSON := addVolumeFlags(command), addFenceFlags(command), addJSONFlag(command)
+	volumeSettings, fenceSettings, isJSON := addVolumeFlags(command), addFenceFlags(command), addJSONFlag(command)
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
 	assumesFenced := command.Flags().Bool("assume-fenced", false, "the nodes of 0.4 or earlier that mounted after the backup are stopped or fenced")
@@ -128,8 +128,8 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 		if err != nil {
 			return err
 		}
-		return runWithDisk(ctx, volume, func(client *kv.Client, device *disk.Device) error {
-			record, err := meta.LoadVolume(ctx, client, device)
+		return runWithDisk(ctx, volumeSettings, func(client *kv.Client, device *disk.Device) error {
+			record, err := volume.Load(ctx, client, device)
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -75,11 +76,11 @@ func Grow(ctx context.Context, client *kv.Client, device *disk.Device, diskSize 
 }
 
 // checkStripeLabels passes unlabeled stripes only if no mount may label them before volume has grown.
-func checkStripeLabels(ctx context.Context, client *kv.Client, device *disk.Device, volume meta.Volume) error {
+func checkStripeLabels(ctx context.Context, client *kv.Client, device *disk.Device, record meta.Volume) error {
 	if !device.LacksStripeLabels() {
 		return nil
 	}
-	if mayHaveBeenLarger, err := volume.MayHaveBeenLarger(device); err != nil {
+	if mayHaveBeenLarger, err := volume.MayHaveBeenLarger(record, device); err != nil {
 		return err
 	} else if !mayHaveBeenLarger {
 		return fmt.Errorf("the stripes of disk %q have no labels yet: enlarge them, mount it once, and repeat the command", device.Path())

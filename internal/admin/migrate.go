@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 // Migrate moves a volume without members from the store of source to that of target, which must be empty
@@ -25,26 +26,26 @@ func Migrate(ctx context.Context, source, target *kv.Client, device *disk.Device
 	if err != nil {
 		return err
 	}
-	volume, _, err := meta.ReadVolume(ctx, source)
+	record, _, err := meta.ReadVolume(ctx, source)
 	var revision int64
 	if errors.Is(err, meta.ErrRetired) {
-		volume, revision, err = findCompleteCopy(ctx, target, volume, superblock.UUID)
+		record, revision, err = findCompleteCopy(ctx, target, record, superblock.UUID)
 	} else if err != nil {
 		err = fmt.Errorf("source: %w", err)
 	} else {
-		volume, revision, err = copyAndRetire(ctx, source, target, device, progress)
+		record, revision, err = copyAndRetire(ctx, source, target, device, progress)
 	}
 	if err != nil {
 		return err
 	}
-	volume.UUID, volume.MigrationRole, volume.DiskUUID = superblock.UUID, "", uuid.Nil
+	record.UUID, record.MigrationRole, record.DiskUUID = superblock.UUID, "", uuid.Nil
 	var operation kv.Operation
 	operation.RequireRevision(meta.ClassVolume.Key(), revision)
-	operation.Put(meta.ClassVolume.Key(), volume.Encode())
+	operation.Put(meta.ClassVolume.Key(), record.Encode())
 	if _, err := target.Apply(ctx, &operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
-	_, err = meta.LoadVolume(ctx, target, device) // Resolves the outcome after a conflict, which a retry can also cause.
+	_, err = volume.Load(ctx, target, device) // Resolves the outcome after a conflict, which a retry can also cause.
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 const (
@@ -148,9 +149,9 @@ func markOpenWriters(ctx context.Context, client *kv.Client, offline *records.Of
 // CheckNotRestored fails if the volume on device needs RecoverVolume. It precedes each other change by a
 // program that is no member, which could reuse inode numbers or hide the restore.
 func CheckNotRestored(ctx context.Context, client *kv.Client, device *disk.Device) error {
-	volume, err := meta.LoadVolume(ctx, client, device)
+	record, err := volume.Load(ctx, client, device)
 	if err != nil {
 		return err
 	}
-	return membership.CheckNotRestored(ctx, client, device, volume)
+	return membership.CheckNotRestored(ctx, client, device, record)
 }

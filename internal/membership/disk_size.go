@@ -7,16 +7,17 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 // SetDiskBytes sets DiskBytes and ReadDiskBytes for a member of volume that uses device. It makes each join add missing stripe labels.
-func (c *Config) SetDiskBytes(device *disk.Device, volume meta.Volume) (err error) {
-	c.addStripeLabels = func(writer fence.Writer) error { return volume.AddMissingStripeLabels(device, writer) }
+func (c *Config) SetDiskBytes(device *disk.Device, record meta.Volume) (err error) {
+	c.addStripeLabels = func(writer fence.Writer) error { return volume.AddMissingStripeLabels(record, device, writer) }
 	if device.IsBlockDevice() || device.LacksStripeLabels() {
-		c.ReadDiskBytes = func() (int64, error) { return volume.GetReachableBytes(device) }
+		c.ReadDiskBytes = func() (int64, error) { return volume.GetReachableBytes(record, device) }
 	}
 	if device.IsBlockDevice() || device.IsRemote() {
-		c.DiskBytes, err = volume.GetReachableBytes(device)
+		c.DiskBytes, err = volume.GetReachableBytes(record, device)
 	}
 	return err
 }

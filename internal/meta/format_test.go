@@ -15,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/snapshot"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/test/admin/testvolume"
 )
 
@@ -87,9 +88,9 @@ func checkStoredVolume(t *testing.T, endpoints []string, version uint32) {
 
 	v := testvolume.LoadImage(t, endpoints, stored.Image)
 	requireVersion := func(expected uint32) {
-		volume, err := meta.LoadVolume(t.Context(), v.Client, v.Device)
+		record, err := volume.Load(t.Context(), v.Client, v.Device)
 		require.NoError(t, err)
-		require.Equal(t, expected, volume.FormatVersion)
+		require.Equal(t, expected, record.FormatVersion)
 	}
 	require.Empty(t, v.Check().Violations)
 	requireVersion(version)

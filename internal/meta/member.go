@@ -26,7 +26,7 @@ type Member struct {
 	JoinLease int64 `json:"join_lease,omitempty"`
 	// HasLongLease means that the store does not expire Lease in time, so the other members revoke it.
 	HasLongLease bool `json:"-"`
-	// DiskBytes is Volume.GetReachableBytes of the node's block device or NBD disk, or 0 for a file.
+	// DiskBytes is volume.GetReachableBytes of the node's block device or NBD disk, or 0 for a file.
 	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// FenceError is the error of the last failed attempt to fence the member.
 	FenceError string `json:"fence_error,omitempty"`

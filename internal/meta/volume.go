@@ -120,7 +120,7 @@ func DecodeVolume(pair kv.Pair) (Volume, error) {
 	if err := json.Unmarshal(pair.Value, &volume); err != nil {
 		return Volume{}, fmt.Errorf("volume: %w: %w", ErrCorrupt, err)
 	}
-	if err := checkFormatVersion("key store", volume.FormatVersion); err != nil {
+	if err := CheckFormatVersion("key store", volume.FormatVersion); err != nil {
 		return Volume{}, err
 	}
 	if volume.CheckGeometry() != nil {
@@ -140,33 +140,6 @@ func ReadVolume(ctx context.Context, client *kv.Client) (volume Volume, revision
 	return volume, pair.ModRevision, err
 }
 
-// LoadVolume reads the volume record and checks that device is that volume's disk, with the stripes that it was written to.
-func LoadVolume(ctx context.Context, client *kv.Client, device *disk.Device) (Volume, error) {
-	superblock, err := device.ReadSuperblock()
-	if err != nil {
-		return Volume{}, err
-	}
-	if err := checkFormatVersion("disk", superblock.FormatVersion); err != nil {
-		return Volume{}, err
-	}
-	volume, _, err := ReadVolume(ctx, client)
-	if err != nil {
-		return Volume{}, err
-	}
-	if superblock.UUID == volume.DiskUUID && volume.MigrationRole == MigrationTarget {
-		return Volume{}, volume.CheckComplete()
-	} else if superblock.UUID != volume.UUID {
-		return Volume{}, fmt.Errorf("disk %q belongs to volume %s, but the key store holds a different volume, %s", device.Path(), superblock.UUID, volume.UUID)
-	}
-	diskSize, err := device.Size()
-	if err == nil && volume.CountAreas(diskSize) < volume.AreaCount {
-		err = fmt.Errorf("disk %q has %d bytes, but the volume needs %d", device.Path(), diskSize, volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize)
-	} else if err == nil {
-		err = volume.checkDiskLayout(ctx, client, device)
-	}
-	return volume, err
-}
-
 // PlanFormat returns the operation that creates an empty volume where there is none.
 func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
 	root := &Inode{
@@ -183,7 +156,8 @@ func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
 	return operation
 }
 
-func checkFormatVersion(location string, version uint32) error {
+// CheckFormatVersion fails unless this program reads version, which is stored at location.
+func CheckFormatVersion(location string, version uint32) error {
 	if version < 1 || version > FormatVersion {
 		return fmt.Errorf("the %s has format version %d, but this program supports only versions 1 to %d", location, version, FormatVersion)
 	}

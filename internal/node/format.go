@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 )
 
 // FormatConfig describes a volume to create.
@@ -37,7 +38,7 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	volume, err := meta.NewVolume(diskSize)
+	record, err := meta.NewVolume(diskSize)
 	if err != nil {
 		return err
 	}
@@ -59,17 +60,17 @@ func Format(ctx context.Context, config FormatConfig) (err error) {
 	if err := eraseVolume(ctx, client, previous); err != nil {
 		return err
 	}
-	if err := device.LabelStripes(volume.UUID, volume.GetDiskBytes()); err != nil {
+	if err := device.LabelStripes(record.UUID, record.GetDiskBytes()); err != nil {
 		return err
 	}
-	if err := device.WriteSuperblock(disk.Superblock{UUID: volume.UUID, FormatVersion: volume.FormatVersion}); err != nil {
+	if err := device.WriteSuperblock(disk.Superblock{UUID: record.UUID, FormatVersion: record.FormatVersion}); err != nil {
 		return err
 	}
-	operation := meta.PlanFormat(volume, uint32(os.Geteuid()), uint32(os.Getegid()), time.Now().UnixNano())
+	operation := meta.PlanFormat(record, uint32(os.Geteuid()), uint32(os.Getegid()), time.Now().UnixNano())
 	if _, err := client.Apply(ctx, operation); err != nil && !errors.Is(err, kv.ErrConflict) {
 		return err
 	}
-	_, err = meta.LoadVolume(ctx, client, device) // Resolves the outcome after a conflict, which a retry can also cause.
+	_, err = volume.Load(ctx, client, device) // Resolves the outcome after a conflict, which a retry can also cause.
 	return err
 }
 

@@ -19,8 +19,8 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
-	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -100,27 +100,27 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, device.Close()) }()
 	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	volume, err := meta.LoadVolume(joinContext, client, device)
+	record, err := volume.Load(joinContext, client, device)
 	if err != nil {
 		return err
 	}
 	if config.Snapshot != "" {
 		return serveSnapshot(ctx, config, client, device)
 	}
-	method, err := fence.New(config.Fence, device, volume.UUID)
+	method, err := fence.New(config.Fence, device, record.UUID)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, method.Close()) }()
 
 	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime}
-	if err := member.SetDiskBytes(device, volume); err != nil {
+	if err := member.SetDiskBytes(device, record); err != nil {
 		return err
 	}
 
 	server := fusefs.NewServer()
 	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: member, Volume: volume, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
+		Membership: member, Volume: record, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})
 	if err != nil {
 		return err

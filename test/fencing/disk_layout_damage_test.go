@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -54,7 +55,7 @@ func (v unlabeledVolume) eraseStripe(index int) {
 
 // loadVolume may be called once, because its connections last until the end of the test.
 func (v unlabeledVolume) loadVolume() error {
-	_, err := meta.LoadVolume(v.t.Context(), v.client, openDisk(v.t, v.getDiskURL("b")))
+	_, err := volume.Load(v.t.Context(), v.client, openDisk(v.t, v.getDiskURL("b")))
 	return err
 }
 
@@ -111,12 +112,12 @@ func TestExchangedUnlabeledStripesAreRefused(t *testing.T) {
 
 func TestVolumeOpensWithUnreadableStamps(t *testing.T) {
 	t.Parallel()
-	volume := createUnlabeledVolume(t, 2)
-	volume.writeChunks(6, 1, 0)
-	device := openDisk(t, volume.getDiskURL("b"))
-	require.NoError(t, os.Truncate(volume.servers[1].diskPath, 0)) // The connection keeps its size, and each read fails.
+	fixture := createUnlabeledVolume(t, 2)
+	fixture.writeChunks(6, 1, 0)
+	device := openDisk(t, fixture.getDiskURL("b"))
+	require.NoError(t, os.Truncate(fixture.servers[1].diskPath, 0)) // The connection keeps its size, and each read fails.
 	require.Error(t, device.ReadAt(disk.AllocateAligned(meta.StampLength), meta.StampOffset))
-	_, err := meta.LoadVolume(t.Context(), volume.client, device)
+	_, err := volume.Load(t.Context(), fixture.client, device)
 	require.NoError(t, err)
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
-	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -41,19 +41,19 @@ func Join(ctx context.Context, store kv.Config, device *disk.Device, fenceConfig
 }
 
 func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence.Config) error {
-	volume, err := meta.LoadVolume(ctx, n.client, device)
+	record, err := volume.Load(ctx, n.client, device)
 	if err != nil {
 		return err
 	}
-	if n.method, err = fence.New(fenceConfig, device, volume.UUID); err != nil {
+	if n.method, err = fence.New(fenceConfig, device, record.UUID); err != nil {
 		return err
 	}
 	member := membership.Config{Client: n.client, Fence: n.method, NodeName: fenceConfig.NodeName, Now: wait.GetBootTime}
-	if err := member.SetDiskBytes(device, volume); err != nil {
+	if err := member.SetDiskBytes(device, record); err != nil {
 		return errors.Join(err, n.method.Close())
 	}
 	n.FileSystem, err = vfs.Start(ctx, vfs.Config{
-		Membership: member, Volume: volume, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+		Membership: member, Volume: record, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
 	})
 	if err != nil {
 		return errors.Join(err, n.method.Close())

@@ -1,4 +1,4 @@
-package meta
+package volume
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 const (
@@ -25,21 +26,21 @@ const (
 
 // checkDiskLayout fails if v was written with other stripes than device has. The superblock cannot show this, because it has
 // offset 0 in every layout. The stamps and the file data move with the stripe count.
-func (v Volume) checkDiskLayout(ctx context.Context, client *kv.Client, device *disk.Device) error {
+func checkDiskLayout(ctx context.Context, client *kv.Client, device *disk.Device, v meta.Volume) error {
 	// An unreadable label or stamp counts as missing, so the chunks decide.
 	isStripe, _ := device.IsLabeledStripe(v.UUID)
-	var stamp GenerationStamp
-	if slots := disk.AllocateAligned(StampLength); device.ReadAt(slots, StampOffset) == nil {
+	var stamp meta.GenerationStamp
+	if slots := disk.AllocateAligned(meta.StampLength); device.ReadAt(slots, meta.StampOffset) == nil {
 		stamp = v.DecodeStamps(slots)
 	}
 	if stamp.Generation > 0 && !isStripe && !device.LacksStripeLabels() {
 		return nil
 	}
-	pair, err := client.ReadKey(ctx, ClassGeneration.Key())
+	pair, err := client.ReadKey(ctx, meta.ClassGeneration.Key())
 	if err != nil {
 		return err
 	}
-	generation, _ := DecodeNumber(pair.Value) // A counter that does not decode counts as 0.
+	generation, _ := meta.DecodeNumber(pair.Value) // A counter that does not decode counts as 0.
 	// The stamps have the same location for all stripe counts above 3, so unlabeled stripes also need matching data,
 	// unless the store is a backup, whose chunks may all be overwritten.
 	if stamp.Generation > 0 && !isStripe && (stamp.Generation > generation || v.RecoveryID != "") {
@@ -76,8 +77,8 @@ func (v Volume) checkDiskLayout(ctx context.Context, client *kv.Client, device *
 }
 
 // sampleChunks returns up to layoutSampleCount chunks that start in different stripe units.
-func sampleChunks(ctx context.Context, client *kv.Client) (chunks []Chunk, err error) {
-	for _, class := range []Class{ClassInode, ClassExtentBlock, ClassAppend, ClassSnapshotSegment} {
+func sampleChunks(ctx context.Context, client *kv.Client) (chunks []meta.Chunk, err error) {
+	for _, class := range []meta.Class{meta.ClassInode, meta.ClassExtentBlock, meta.ClassAppend, meta.ClassSnapshotSegment} {
 		keyCount := 0
 		for pair, err := range client.Scan(ctx, class.GetSpan()) {
 			if err != nil {
@@ -93,20 +94,20 @@ func sampleChunks(ctx context.Context, client *kv.Client) (chunks []Chunk, err e
 }
 
 // appendChunkSamples appends the chunks in pair that are independent of samples. It skips records that do not decode, which fsck reports.
-func appendChunkSamples(samples []Chunk, pair kv.Pair) []Chunk {
-	var chunks []Chunk
-	switch Class(pair.Key[:min(1, len(pair.Key))]) {
-	case ClassInode:
-		if inode, _ := DecodeInode(pair); inode != nil && !inode.IsReclaimed() {
+func appendChunkSamples(samples []meta.Chunk, pair kv.Pair) []meta.Chunk {
+	var chunks []meta.Chunk
+	switch meta.Class(pair.Key[:min(1, len(pair.Key))]) {
+	case meta.ClassInode:
+		if inode, _ := meta.DecodeInode(pair); inode != nil && !inode.IsReclaimed() {
 			chunks = inode.FirstExtentBlock
 		}
-	case ClassExtentBlock:
-		chunks, _ = DecodeExtentBlock(pair)
-	case ClassAppend:
-		record, _ := DecodeAppend(pair)
+	case meta.ClassExtentBlock:
+		chunks, _ = meta.DecodeExtentBlock(pair)
+	case meta.ClassAppend:
+		record, _ := meta.DecodeAppend(pair)
 		chunks = record.Chunks
-	case ClassSnapshotSegment:
-		pairs, _ := DecodeSegment(pair)
+	case meta.ClassSnapshotSegment:
+		pairs, _ := meta.DecodeSegment(pair)
 		for _, inner := range pairs {
 			samples = appendChunkSamples(samples, inner)
 		}
@@ -120,7 +121,7 @@ func appendChunkSamples(samples []Chunk, pair kv.Pair) []Chunk {
 	return samples
 }
 
-func isIndependentSample(samples []Chunk, chunk Chunk) bool {
+func isIndependentSample(samples []meta.Chunk, chunk meta.Chunk) bool {
 	equalCount := 0
 	for _, sample := range samples {
 		if getStripeUnit(sample) == getStripeUnit(chunk) {
@@ -133,13 +134,13 @@ func isIndependentSample(samples []Chunk, chunk Chunk) bool {
 }
 
 // getStripeUnit returns the index of the stripe unit in which chunk starts.
-func getStripeUnit(chunk Chunk) int64 {
+func getStripeUnit(chunk meta.Chunk) int64 {
 	return int64(chunk.Runs[0].Block) * disk.BlockSize / nbdclient.StripeUnit
 }
 
 // verifyChunks counts an unreadable chunk as a mismatch. It does not count a matching chunk of zeros, which a blank stripe also has,
 // or one in the first row, which has the same location with other stripe counts.
-func verifyChunks(device *disk.Device, chunks []Chunk) (matchCount int, mismatches []Chunk) {
+func verifyChunks(device *disk.Device, chunks []meta.Chunk) (matchCount int, mismatches []meta.Chunk) {
 	stripeCount := device.CountStripes()
 	for _, chunk := range chunks {
 		if isMatch, isZero := verifyChunk(device, chunk, stripeLayout{stripeCount: stripeCount}); !isMatch {
@@ -155,7 +156,7 @@ func verifyChunks(device *disk.Device, chunks []Chunk) (matchCount int, mismatch
 type stripeLayout struct{ stripeCount, rotation int64 }
 
 // estimateRelocatedCount estimates how many of mismatches, which must not be empty, are intact in another layout. Damaged chunks are not.
-func estimateRelocatedCount(device *disk.Device, mismatches []Chunk) int {
+func estimateRelocatedCount(device *disk.Device, mismatches []meta.Chunk) int {
 	searchCount, relocatedCount := min(len(mismatches), maxSearchedChunks), 0
 	for index := range searchCount {
 		if isRelocated(device, mismatches[index*len(mismatches)/searchCount]) {
@@ -165,7 +166,7 @@ func estimateRelocatedCount(device *disk.Device, mismatches []Chunk) int {
 	return relocatedCount * len(mismatches) / searchCount
 }
 
-func isRelocated(device *disk.Device, chunk Chunk) bool {
+func isRelocated(device *disk.Device, chunk meta.Chunk) bool {
 	for stripeCount := int64(1); stripeCount <= device.CountStripes()+maxOmittedStripes; stripeCount++ {
 		for rotation := range device.CountStripes() {
 			if isMatch, isZero := verifyChunk(device, chunk, stripeLayout{stripeCount, rotation}); isMatch {
@@ -178,12 +179,12 @@ func isRelocated(device *disk.Device, chunk Chunk) bool {
 
 // countExchangedChunks counts the chunks that are intact at the same offset of another stripe, while their own stripe has no intact chunk.
 // It ignores chunks of zeros and repeated checksums, which can match on any stripe.
-func countExchangedChunks(device *disk.Device, chunks []Chunk) (exchangedCount int) {
+func countExchangedChunks(device *disk.Device, chunks []meta.Chunk) (exchangedCount int) {
 	stripeCount, countByChecksum := device.CountStripes(), map[uint32]int{}
 	for _, chunk := range chunks {
 		countByChecksum[chunk.Checksum]++
 	}
-	chunksByStripe := make([][]Chunk, stripeCount)
+	chunksByStripe := make([][]meta.Chunk, stripeCount)
 	for _, chunk := range chunks {
 		if stripe := getStripeUnit(chunk) % stripeCount; countByChecksum[chunk.Checksum] == 1 {
 			chunksByStripe[stripe] = append(chunksByStripe[stripe], chunk)
@@ -203,7 +204,7 @@ func countExchangedChunks(device *disk.Device, chunks []Chunk) (exchangedCount i
 }
 
 // countIntactChunks counts the chunks that match in layout and are not all zeros.
-func countIntactChunks(device *disk.Device, chunks []Chunk, layout stripeLayout) (intactCount int) {
+func countIntactChunks(device *disk.Device, chunks []meta.Chunk, layout stripeLayout) (intactCount int) {
 	for _, chunk := range chunks {
 		if isMatch, isZero := verifyChunk(device, chunk, layout); isMatch && !isZero {
 			intactCount++
@@ -213,7 +214,7 @@ func countIntactChunks(device *disk.Device, chunks []Chunk, layout stripeLayout)
 }
 
 // verifyChunk reads chunk from the location that it has in layout. Package chunkio depends on this one.
-func verifyChunk(device *disk.Device, chunk Chunk, layout stripeLayout) (isMatch, isZero bool) {
+func verifyChunk(device *disk.Device, chunk meta.Chunk, layout stripeLayout) (isMatch, isZero bool) {
 	data := disk.AllocateAligned(int(chunk.CountBlocks()) * disk.BlockSize)
 	remaining, deviceStripeCount := data, device.CountStripes()
 	for _, run := range chunk.Runs {

@@ -1,4 +1,4 @@
-package meta
+package volume
 
 import (
 	"log/slog"
@@ -6,11 +6,12 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 // MayHaveBeenLarger reports whether a backup of v may span more of device than v does. That requires a restore of the
 // store, and room for another area. A restore leaves a RecoveryID, but can go unnoticed in format 1, which has no stamps.
-func (v Volume) MayHaveBeenLarger(device *disk.Device) (bool, error) {
+func MayHaveBeenLarger(v meta.Volume, device *disk.Device) (bool, error) {
 	superblock, err := device.ReadSuperblock()
 	if err != nil {
 		return false, err
@@ -21,11 +22,11 @@ func (v Volume) MayHaveBeenLarger(device *disk.Device) (bool, error) {
 
 // AddMissingStripeLabels labels the stripes of device after the end of v, unless a backup may refer to the blocks that this
 // overwrites and shifts. writer must be that of a member that reports GetReachableBytes, so that the volume cannot grow until it is fenced.
-func (v Volume) AddMissingStripeLabels(device *disk.Device, writer fence.Writer) error {
+func AddMissingStripeLabels(v meta.Volume, device *disk.Device, writer fence.Writer) error {
 	if !device.LacksStripeLabels() {
 		return nil
 	}
-	if mayHaveBeenLarger, err := v.MayHaveBeenLarger(device); err != nil {
+	if mayHaveBeenLarger, err := MayHaveBeenLarger(v, device); err != nil {
 		return err
 	} else if mayHaveBeenLarger {
 		slog.Warn("exchanged stripes cannot be detected", "disk", device.Path(), "volume_bytes", v.GetDiskBytes(),
@@ -38,7 +39,7 @@ func (v Volume) AddMissingStripeLabels(device *disk.Device, writer fence.Writer)
 
 // GetReachableBytes returns the size up to which v may grow while a member uses device. Without stripe labels that is the
 // size of v, because another member may label the next row, which device would not skip.
-func (v Volume) GetReachableBytes(device *disk.Device) (int64, error) {
+func GetReachableBytes(v meta.Volume, device *disk.Device) (int64, error) {
 	if device.LacksStripeLabels() {
 		return v.GetDiskBytes(), nil
 	}

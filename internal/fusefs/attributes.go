@@ -32,7 +32,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
 		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, o.files.get(in.Fh()))
-		out.Attr = convertAttributes(&attributes)
+		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)
 	}
 	inode := o.getInode(in.NodeId)
@@ -41,7 +41,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 			return fuse.EINTR
 		}
 		o.server.device.InvalidateInode(in.NodeId)
-		out.Attr = convertAttributes(stat.ignoredReply)
+		out.Attr = o.convertAttributes(stat.ignoredReply)
 		return fuse.OK
 	} else if stat != nil { // It must need no kernel lock, as followMove would.
 		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
@@ -51,7 +51,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 				return current.size, current.device == o.server.device.Number && current.inode == inode
 			}, stat.returned)
 		}
-		out.Attr = convertAttributes(&attributes)
+		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)
 	}
 	if err := o.server.WalkBarriers.WaitForRemoval(interruption(cancel), in.Pid, inode); err != nil {
@@ -87,7 +87,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
 		return toStatus(err)
 	}
-	out.Attr = convertAttributes(&attributes)
+	out.Attr = o.convertAttributes(&attributes)
 	isCurrent, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
 	if isCurrent && out.IsDir() && mayBeRename {
 		err = o.followAncestors(interruption(cancel), &in.InHeader)
@@ -133,7 +133,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 		if err == nil && change.Size != nil {
 			o.fs.WatchExtensionCall(inode, change.Caller.PID, func() func() bool { return dcache.WatchSystemCall(ctx, in.Pid) })
 		}
-		out.Attr = convertAttributes(&attributes)
+		out.Attr = o.convertAttributes(&attributes)
 		return err
 	})
 }

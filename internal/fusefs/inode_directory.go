@@ -49,7 +49,7 @@ func (o *operations) tryLookUpByNumber(ctx context.Context, header *fuse.InHeade
 		return true, unix.ENOENT
 	}
 	attributes, err := o.fs.GetAttributesForRefresh(ctx, out.NodeId)
-	if out.Attr = convertAttributes(&attributes); out.IsDir() {
+	if out.Attr = o.convertAttributes(&attributes); out.IsDir() {
 		return true, unix.EISDIR // The kernel would move its only dentry here.
 	} else if o.fs.NeedsSizeCheck(&attributes) {
 		o.server.device.InvalidateInode(out.NodeId)

@@ -94,6 +94,6 @@ func (o *operations) tryKeepRenamedDentry(ctx context.Context, thread uint32, de
 	if err != nil || attributes.Links == 0 || !o.server.directories.TryRepeatLookup(r.node) {
 		return false, nil
 	}
-	out.NodeId, out.Attr = r.node, convertAttributes(&attributes)
+	out.NodeId, out.Attr = r.node, o.convertAttributes(&attributes)
 	return true, nil
 }

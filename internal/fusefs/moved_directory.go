@@ -214,6 +214,6 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 		return false
 	}
 	move.offered.Store(&entry)
-	out.NodeId, out.Attr = move.node, convertAttributes(&attributes)
+	out.NodeId, out.Attr = move.node, o.convertAttributes(&attributes)
 	return true
 }

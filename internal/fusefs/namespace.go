@@ -46,7 +46,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	_, _ = o.rememberLookup(interruption(cancel), header, entry, nil, false)
 	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
-		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), convertAttributes(&attributes)
+		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), o.convertAttributes(&attributes)
 		return fuse.OK
 	}
 	return o.fillEntry(header, name, attributes, err, out)
@@ -80,6 +80,7 @@ func (o *operations) Symlink(cancel <-chan struct{}, header *fuse.InHeader, targ
 
 func (o *operations) Readlink(cancel <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	target, err := o.fs.ReadLink(interruption(cancel), o.getInode(header.NodeId))
+	o.fs.NoteRead(o.getInode(header.NodeId), o.accessTimePolicy)
 	o.parentLinks.noteLink(interruption(cancel), header.Pid, target)
 	return []byte(target), toStatus(err)
 }
@@ -170,6 +171,7 @@ func (o *operations) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.
 }
 
 func (o *operations) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	defer o.fs.NoteRead(o.getInode(in.NodeId), o.getReadPolicy(in))
 	return toStatus(o.listings.get(in.Fh).Read(interruption(cancel), in.Offset, func(entry vfs.DirectoryEntry) bool {
 		return out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: entry.Inode, Mode: entry.Type, Off: entry.NextOffset})
 	}))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
@@ -24,6 +25,8 @@ const preferredIOBytes = 128 << 10
 
 // operations translates FUSE requests to vfs calls.
 type operations struct {
+	accessTimePolicy atime.Policy
+
 	fs       *vfs.FileSystem
 	server   *Server
 	files    handleTable[openFile]
@@ -90,12 +93,12 @@ func splitTime(nanoseconds int64) (uint64, uint32) {
 	return uint64(t.Unix()), uint32(t.Nanosecond())
 }
 
-func convertAttributes(a *vfs.Attributes) fuse.Attr {
+func (o *operations) convertAttributes(a *vfs.Attributes) fuse.Attr {
 	out := fuse.Attr{
 		Ino: a.Inode, Size: a.Size, Blocks: a.Blocks * (disk.BlockSize / 512), Mode: a.Mode, Nlink: a.Links,
 		Owner: fuse.Owner{Uid: a.UID, Gid: a.GID}, Rdev: a.Device, Blksize: preferredIOBytes,
 	}
-	out.Atime, out.Atimensec = splitTime(a.AccessTime)
+	out.Atime, out.Atimensec = splitTime(o.fs.GetAccessTime(a))
 	out.Mtime, out.Mtimensec = splitTime(a.ModifyTime)
 	out.Ctime, out.Ctimensec = splitTime(a.ChangeTime)
 	return out
@@ -111,7 +114,7 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if err != nil {
 		return toStatus(err)
 	}
-	out.NodeId, out.Attr = cmp.Or(out.NodeId, attributes.Inode), convertAttributes(&attributes)
+	out.NodeId, out.Attr = cmp.Or(out.NodeId, attributes.Inode), o.convertAttributes(&attributes)
 	if out.IsDir() {
 		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
 		o.server.directories.NotePermissions(out.NodeId, getPermissions(&attributes))

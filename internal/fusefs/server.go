@@ -86,7 +86,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
 	s.presence = announcePresence(resolvedMountPoint, s.device.Number)
-	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
+	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }
 

@@ -41,6 +41,9 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}
+	if change.AccessTime != nil {
+		fs.accessTimes.Forget(number)
+	}
 	if err := s.setAttributes(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}

@@ -207,12 +207,25 @@ func appendSorted(empty, inodes []*inode) []*inode {
 // edit returns copies of the records of distinct inodes, which are written at commit. It publishes
 // their buffered writes first. An attempt calls it at most once.
 func (t *transaction) edit(inodes ...*inode) ([]*meta.Inode, error) {
+	if err := t.lockInodes(inodes...); err != nil {
+		return nil, err
+	}
+	return t.editLocked(inodes...)
+}
+
+// lockInodes holds the mutexes of inodes until the attempt ends.
+func (t *transaction) lockInodes(inodes ...*inode) error {
 	for _, n := range appendSorted(make([]*inode, 0, maxEdits), inodes) {
 		if err := t.session.lockInode(t.ctx, n); err != nil {
-			return nil, err
+			return err
 		}
 		t.locked = append(t.locked, n)
 	}
+	return nil
+}
+
+// editLocked is edit after lockInodes.
+func (t *transaction) editLocked(inodes ...*inode) ([]*meta.Inode, error) {
 	records := t.editedBuffer[:len(inodes)]
 	for index, n := range inodes {
 		if n.buffer != nil {

@@ -37,9 +37,10 @@ var genericOptions = map[string]struct {
 	"nodev": {unix.MOUNT_ATTR_NODEV, true, false}, "dev": {attribute: unix.MOUNT_ATTR_NODEV},
 	"noexec": {unix.MOUNT_ATTR_NOEXEC, true, false}, "exec": {attribute: unix.MOUNT_ATTR_NOEXEC},
 	"sync": {isSuperblock: true}, "async": {isSuperblock: true},
-	"noatime": {unix.MOUNT_ATTR_NOATIME, true, false}, "relatime": {},
-	// These have no effect: reads never update atime, and the other features are always on.
-	"atime": {}, "diratime": {}, "nodiratime": {}, "norelatime": {}, "lazytime": {}, "nolazytime": {},
+	"noatime": {unix.MOUNT_ATTR_NOATIME, true, false}, "atime": {attribute: unix.MOUNT_ATTR_NOATIME}, "relatime": {attribute: unix.MOUNT_ATTR_NOATIME},
+	"nodiratime": {unix.MOUNT_ATTR_NODIRATIME, true, false}, "diratime": {attribute: unix.MOUNT_ATTR_NODIRATIME},
+	// These have no effect, because the features are always on.
+	"norelatime": {}, "lazytime": {}, "nolazytime": {},
 	"acl": {}, "user_xattr": {}, "default_permissions": {}, "defaults": {},
 }
 
@@ -56,21 +57,28 @@ func CheckMountOptions(options []string) error {
 	return nil
 }
 
+// GetMountAttributes returns the MOUNT_ATTR flags that options select. The defaults are nosuid, nodev and relatime.
+func GetMountAttributes(options []string) int {
+	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	for _, option := range options {
+		generic := genericOptions[option]
+		if attributes &^= generic.attribute; generic.isSet {
+			attributes |= generic.attribute
+		}
+	}
+	return attributes
+}
+
 // MountDescriptor returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
-// The defaults are nosuid and nodev.
 func MountDescriptor(subtype, source, mountPoint string, options []string) (int, error) {
 	if err := CheckMountOptions(options); err != nil {
 		return 0, err
 	}
-	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	// The deferred create relies on default_permissions; see operations.Create.
 	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + subtype}
 	var attributeOptions []string
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]
-		if attributes &^= generic.attribute; generic.isSet {
-			attributes |= generic.attribute
-		}
 		if !isGeneric || generic.isSuperblock {
 			superblockOptions = append(superblockOptions, option)
 		} else if generic.attribute != 0 {
@@ -96,7 +104,7 @@ func MountDescriptor(subtype, source, mountPoint string, options []string) (int,
 	}
 	superblockOptions = append(superblockOptions, "source="+source[:min(len(source), maxSourceLength)], fmt.Sprintf("fd=%d", descriptor),
 		fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", fmt.Sprintf("group_id=%d", os.Getegid()))
-	detached, err := createDetachedMount("fuse", superblockOptions, attributes)
+	detached, err := createDetachedMount("fuse", superblockOptions, GetMountAttributes(options))
 	if err == nil {
 		err = errors.Join(attachMount(detached, mountPoint), unix.Close(detached))
 	}

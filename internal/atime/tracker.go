@@ -1,0 +1,148 @@
+package atime
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// FlushInterval is the time between calls of FlushDue.
+	FlushInterval = 500 * time.Millisecond
+	// StoreDelay is how long a read stays in memory if the stored time is younger than MaxAge, and after a failed attempt.
+	// A file that is removed meanwhile costs no commit.
+	StoreDelay = 30 * time.Second
+
+	// storeConcurrency is the number of updates that run at once, and can therefore share a batch.
+	storeConcurrency = 256
+	// storeTimeout bounds how long an update that waits for a dead node's lock delays the next pass.
+	storeTimeout = 15 * time.Second
+)
+
+// Update is the request to store the time of one read.
+type Update struct {
+	Inode uint64
+	// MayRecall permits the recall of other nodes' locks. It is set if the stored time is older than MaxAge, so
+	// that a file which is always locked still does not look unused.
+	MayRecall bool
+}
+
+// StoreFunc stores the result of Tracker.GetAccessTime for an inode. After an error, the update is repeated later.
+type StoreFunc func(ctx context.Context, update Update) error
+
+type entry struct {
+	Read
+	dueAt time.Time
+	// A stored entry stays until the next pass, for attributes that were read before its commit.
+	isStored bool
+}
+
+// Tracker holds a node's reads until they are stored. Its zero value is ready, and it is safe for concurrent use.
+type Tracker struct {
+	// mutex is a leaf.
+	mutex   sync.Mutex
+	entries map[uint64]entry
+}
+
+// NoteRead records a read at now of an inode with the stored times observed.
+func (t *Tracker) NoteRead(inode uint64, observed Times, now int64) {
+	if !observed.IsUpdatedByRead(now) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous, exists := t.entries[inode]
+	if exists && !(Times{previous.GetAccessTime(observed), observed.Modify, observed.Change}).IsUpdatedByRead(now) {
+		return
+	}
+	next := entry{Read: Read{Time: now, Observed: observed}, dueAt: time.Now()}
+	if exists && !previous.isStored && !observed.isExpired(now) {
+		next.dueAt = previous.dueAt
+	} else if !observed.isExpired(now) {
+		next.dueAt = next.dueAt.Add(StoreDelay)
+	}
+	if t.entries == nil {
+		t.entries = map[uint64]entry{}
+	}
+	t.entries[inode] = next
+}
+
+// Forget discards the noted read of an inode. It precedes a call that sets the access time.
+func (t *Tracker) Forget(inode uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.entries, inode)
+}
+
+// GetAccessTime returns the access time of an inode that has the stored times current, including its noted read.
+func (t *Tracker) GetAccessTime(inode uint64, current Times) int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if noted, exists := t.entries[inode]; exists {
+		return noted.GetAccessTime(current)
+	}
+	return current.Access
+}
+
+// FlushDue stores the reads whose delay has passed. now is on the clock of NoteRead.
+func (t *Tracker) FlushDue(ctx context.Context, now int64, store StoreFunc) {
+	t.flush(ctx, now, time.Now(), store)
+}
+
+// FlushAll makes one attempt to store each noted read.
+func (t *Tracker) FlushAll(ctx context.Context, now int64, store StoreFunc) {
+	t.flush(ctx, now, time.Now().Add(StoreDelay), store)
+}
+
+type dueRead struct {
+	inode uint64
+	Read
+}
+
+func (t *Tracker) flush(ctx context.Context, now int64, dueBy time.Time, store StoreFunc) {
+	var group errgroup.Group
+	group.SetLimit(storeConcurrency)
+	for _, due := range t.listDueReads(dueBy) {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+			defer cancel()
+			t.finishAttempt(due, store(ctx, Update{Inode: due.inode, MayRecall: due.Observed.isExpired(now)}) == nil)
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+}
+
+// listDueReads also removes the stored entries. The result is in order of inode, which is that of the store's keys.
+func (t *Tracker) listDueReads(dueBy time.Time) (reads []dueRead) {
+	t.mutex.Lock()
+	for inode, noted := range t.entries {
+		if noted.isStored {
+			delete(t.entries, inode)
+		} else if !noted.dueAt.After(dueBy) {
+			reads = append(reads, dueRead{inode, noted.Read})
+		}
+	}
+	if len(t.entries) == 0 {
+		t.entries = nil // A map keeps the memory of its greatest size.
+	}
+	t.mutex.Unlock()
+	slices.SortFunc(reads, func(x, y dueRead) int { return cmp.Compare(x.inode, y.inode) })
+	return reads
+}
+
+func (t *Tracker) finishAttempt(due dueRead, isStored bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if noted, exists := t.entries[due.inode]; exists {
+		noted.dueAt, noted.isStored = time.Now().Add(StoreDelay), isStored && noted.Read == due.Read
+		t.entries[due.inode] = noted
+	}
+}

@@ -1,0 +1,98 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/atime"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// finalAccessFlushTimeout bounds how long a clean stop stores access times.
+const finalAccessFlushTimeout = 5 * time.Second
+
+var errAccessTimeDeferred = errors.New("the inode is locked or has buffered writes")
+
+// NoteRead updates the access time of an inode that a program has just read, as far as policy includes it.
+func (fs *FileSystem) NoteRead(number uint64, policy atime.Policy) {
+	if n := fs.table.find(number); n != nil {
+		fs.noteRead(n, policy)
+	}
+}
+
+// NoteRead is FileSystem.NoteRead for the handle's file.
+func (h *Handle) NoteRead(policy atime.Policy) { h.fs.noteRead(h.inode, policy) }
+
+func (fs *FileSystem) noteRead(n *inode, policy atime.Policy) {
+	record := n.record.Load()
+	if record == nil || record.Links == 0 || !policy.Includes(record.IsDirectory()) {
+		return
+	}
+	times, now := getTimesOf(record), fs.clock.getNext()
+	if version := n.times.latest.Load(); version != nil {
+		times.Modify = max(version.ModifyTime, version.ChangeTime)
+	}
+	if times.Modify = max(times.Modify, n.lastTouch.Load()); record.SharedAppend || n.hasUnpublishedWrites() {
+		times.Modify = now // The record lacks the time of the latest write.
+	}
+	fs.accessTimes.NoteRead(n.number, times, now)
+}
+
+// GetAccessTime returns the access time of an inode, including this node's reads that are not yet stored.
+func (fs *FileSystem) GetAccessTime(a *Attributes) int64 {
+	return fs.accessTimes.GetAccessTime(a.Inode, atime.Times{Access: a.AccessTime, Modify: a.ModifyTime, Change: a.ChangeTime})
+}
+
+func getTimesOf(record *meta.Inode) atime.Times {
+	return atime.Times{Access: record.AccessTime, Modify: record.ModifyTime, Change: record.ChangeTime}
+}
+
+func (fs *FileSystem) flushAccessTimesUntilStopped() {
+	wait.Repeat(fs.lifetime, atime.FlushInterval, func() {
+		fs.accessTimes.FlushDue(fs.lifetime, fs.clock.getNext(), fs.storeAccessTime)
+	})
+}
+
+func (fs *FileSystem) flushAccessTimesAtStop(ctx context.Context) {
+	if fs.CheckHealth() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, finalAccessFlushTimeout)
+	defer cancel()
+	fs.accessTimes.FlushAll(ctx, fs.clock.getNext(), fs.storeAccessTime)
+}
+
+// storeAccessTime changes no other field, and publishes no buffer, which may hold a part of a running write.
+func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) error {
+	s, n, err := fs.enter(ctx, update.Inode)
+	if err != nil {
+		return err
+	}
+	defer fs.table.release(n)
+	v, err := fs.readPartialView(ctx, n, 0, 0, false)
+	if err == nil && v.record.Links > 0 && fs.accessTimes.GetAccessTime(n.number, getTimesOf(v.record)) != v.record.AccessTime {
+		err = s.transact(ctx, func(t *transaction) error { return t.storeAccessTime(n, update.MayRecall) })
+	}
+	if isGone(err) {
+		return nil
+	}
+	return err
+}
+
+func (t *transaction) storeAccessTime(n *inode, mayRecall bool) error {
+	if err := t.lockInodes(n); err != nil {
+		return err
+	} else if n.buffer != nil {
+		return errAccessTimeDeferred
+	}
+	records, err := t.editLocked(n)
+	if errors.Is(err, errNeedsTicket) && !mayRecall {
+		return errAccessTimeDeferred
+	} else if err != nil {
+		return err
+	}
+	records[0].AccessTime = t.session.fs.accessTimes.GetAccessTime(n.number, getTimesOf(records[0]))
+	return nil
+}

@@ -20,8 +20,8 @@ var version string
 
 var commandConstructors []func() *cobra.Command
 
-// registerCommand adds a top-level command. Each command file calls it from init. A command must not set
-// PersistentPreRunE, which would replace the root's loading of the configuration.
+// registerCommand adds a top-level command. Each command file calls it from init. A command's own
+// PersistentPreRunE must call the root's, which loads the configuration.
 func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }

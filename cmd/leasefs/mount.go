@@ -40,10 +40,18 @@ func newMountCommand() *cobra.Command {
 	flags.StringSliceVarP(&config.MountOptions, "options", "o", nil, "mount `options`, such as ro, noexec, suid or dev (default: nosuid,nodev)")
 	flags.BoolVar(&allowOther, "allow-other", os.Geteuid() == 0, "let all users access the mount, subject to file permissions; on by default for root")
 	flags.StringVar(&config.Snapshot, "snapshot", "", "serve the snapshot with this `name` read-only, without joining the volume")
-	flags.BoolVar(&config.KeepsMount, "keep-mount", false, "stay mounted after a stop, so that calls fail until the next node replaces the mount")
+	flags.BoolVar(&config.KeepsMount, "keep-mount", false, "mount at once, and stay mounted after a stop or a failed start, so that calls fail while no node serves")
 	flags.BoolVar(&detach, detachFlagName, false, "return when the mount serves, and leave the node running")
 	flags.StringVar(&logFile, "log-file", "/var/log/leasefs.log", "`file` that receives the log with --detach")
 
+	command.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		// A start that fails on its configuration must not expose the directory beneath either.
+		err := command.Root().PersistentPreRunE(command, arguments)
+		if config.KeepsMount {
+			err = errors.Join(err, node.ReserveMountPoint(arguments[0]))
+		}
+		return err
+	}
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.Changed("snapshot") && config.Snapshot == "" {
 			return errors.New("--snapshot is empty, expected a name from 'leasefs snapshot list'")

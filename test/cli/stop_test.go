@@ -147,7 +147,7 @@ func TestCleanRestartNeverExposesTheUnderlyingDirectory(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
 	unit := readFile(t, filepath.Join(harness.GetModuleRoot(t), "packaging/systemd/leasefs-mount@.service"))
-	unitFlags := strings.Fields(regexp.MustCompile(`(?m)^ExecStart=/usr/bin/leasefs mount (.*)%f$`).FindStringSubmatch(unit)[1])
+	unitFlags := strings.Fields(regexp.MustCompile(`(?m)^ExecStart=/usr/bin/leasefs mount (.*)--config \S+ %f$`).FindStringSubmatch(unit)[1])
 	unitMount := harness.CreateDirectory(t)
 	for mount, node := range map[string]*harness.Process{cluster.GetMount(0): cluster.GetNode(0), unitMount: startMount(t, cluster, unitMount, unitFlags...)} {
 		node.Terminate()

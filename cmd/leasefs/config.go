@@ -26,6 +26,7 @@ const (
 // setting could destroy data.
 var commandLineOnlyFlags = []string{
 	"force", "assume-fenced", "repair", "accept-data-loss", "trust-data", "fence-skip-reset", "user", "group", "bytes", "inodes", "help", "version", configFlagName,
+	ownerFlagName, endOfInputFlagName,
 }
 
 // volumeAddressFlags name a volume explicitly; --dir is the alternative. Whichever of the two is on the

@@ -25,14 +25,22 @@ func init() {
 
 func newUpCommand() *cobra.Command {
 	var options localcluster.Options
-	var detach bool
+	var detach, stopsAtEndOfInput bool
+	var owner localcluster.Owner
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Run a whole cluster on this machine",
 		Long: "Run a key store and several nodes as separate processes over one disk file, with mounts at DIR/mnt/0 and so on.\n" +
-			"On an existing DIR, keep the data and settings and start only the missing processes.",
+			"On an existing DIR, keep the data and settings and start only the missing processes.\n" +
+			"Nodes need root, so for any other user it starts them through sudo. That user owns the new volume's root.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed(ownerFlagName) {
+				options.Owner = &owner
+			}
+			if stopsAtEndOfInput {
+				command.SetContext(cancelAtEndOfInput(command.Context()))
+			}
 			return runUp(command, options, detach)
 		},
 	}
@@ -47,6 +55,9 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&settings.MaxTxnRate, "max-txn-rate", 0, "limit of the built-in store in transactions per second; 0 for none")
 	flags.BoolVar(&settings.StoreOnly, "store-only", false, "run only the key store, without a disk, a volume or nodes")
 	flags.BoolVar(&detach, "detach", false, "return when all mounts serve, and leave the cluster running")
+	flags.Var(&owner, ownerFlagName, "user who owns the cluster and runs its replicas")
+	flags.BoolVar(&stopsAtEndOfInput, endOfInputFlagName, false, "treat the end of the standard input as Ctrl-C")
+	flags.Lookup(ownerFlagName).Hidden, flags.Lookup(endOfInputFlagName).Hidden = true, true
 	return command
 }
 
@@ -71,6 +82,12 @@ func runUp(command *cobra.Command, options localcluster.Options, detach bool) er
 		var stop context.CancelFunc
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
+	}
+	if needsSudo(options.Directory, options.Settings.NodeCount > 0 && !options.Settings.StoreOnly) {
+		if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+			return err
+		}
+		return repeatWithSudo(ctx, fmt.Sprintf("--%s=%d:%d", ownerFlagName, os.Geteuid(), os.Getegid()), "--"+endOfInputFlagName)
 	}
 	state, err := localcluster.Up(ctx, options)
 	if err != nil {
@@ -135,6 +152,9 @@ func newDownCommand() *cobra.Command {
 		Short: "Stop a local cluster and keep its data",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if needsSudo(directory, false) {
+				return repeatWithSudo(command.Context())
+			}
 			return localcluster.Down(command.Context(), directory, shutdownTimeout)
 		},
 	}

@@ -27,6 +27,12 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	}
 	entry := nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
+	// The kernel completes a rename without a request if both names lead to one file. The refusal of a directory would detach the mounts below it.
+	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		if err := o.server.callers.checkThread(header.Pid); err != nil {
+			return toStatus(err)
+		}
+	}
 	if isAnswered, err := o.tryKeepRenamedDentry(interruption(cancel), header.Pid, dentry, startTime, attributes.Inode, out); isAnswered {
 		return toStatus(err)
 	}

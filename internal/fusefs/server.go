@@ -59,6 +59,7 @@ type Server struct {
 	hasDeclinedPolls atomic.Bool
 	ringProbe        ringProbe
 	changes          changeGate
+	callers          callerGate
 	ready            chan struct{}
 	// retryingThreads have got ESTALE since their last open.
 	retryingThreads sparse.Map[uint32, *int]
@@ -75,6 +76,10 @@ func NewServer() *Server {
 
 // Mount attaches fs at mountPoint. Calls block until Serve runs.
 func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []string) error {
+	if err := procinfo.Host.CheckRoot(); err != nil {
+		return fmt.Errorf("a node must inspect the callers of its mount: %w", err)
+	}
+	s.callers.mayTraceAllUsers = procinfo.Host.MayTraceAllUsers()
 	resolvedMountPoint, err := resolvePath(mountPoint)
 	if err == nil {
 		s.device, err = transport.Mount(source, mountPoint, options, fs.GetMemoryLimit()/requestMemoryShare)
@@ -220,6 +225,9 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
+	if err := s.callers.checkRequest(e.request, s.directories.HasNode); err != nil {
+		return toStatus(err)
+	}
 	if header := e.request.GetHeader(); isTruncation(e.request) {
 		unique := header.Unique
 		interrupt := func() { s.device.Interrupt(unique, func(uint32) bool { return true }) }

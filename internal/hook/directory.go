@@ -3,7 +3,6 @@
 package hook
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,8 +33,7 @@ func init() {
 	if directory == "" {
 		return
 	}
-	// LEASEFS_HOOK_PID is the id of this process in the test's PID namespace, if that is another one.
-	source := &directorySource{directory: directory, pid: cmp.Or(os.Getenv("LEASEFS_HOOK_PID"), strconv.Itoa(os.Getpid()))}
+	source := &directorySource{directory: directory, pid: strconv.Itoa(os.Getpid())}
 	source.readFiles()
 	Install(source)
 	go func() {

@@ -38,6 +38,8 @@ type State struct {
 	Replicas  []Replica `json:"replicas"`
 	Nodes     []Node    `json:"nodes"`
 	Settings  Settings  `json:"settings"`
+	// Owner is nil for a cluster that no user has run through sudo.
+	Owner *Owner `json:"owner,omitempty"`
 	// FormatPending is true until the first format succeeds. No node has run before that.
 	FormatPending bool `json:"format_pending,omitempty"`
 }
@@ -80,7 +82,18 @@ func (s *State) write(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, stateFileName), append(content, '\n'), 0o600, renameio.WithTempDir(directory))
+	file, err := renameio.NewPendingFile(filepath.Join(directory, stateFileName), renameio.WithTempDir(directory),
+		renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // It removes the file only after a failure.
+	if _, err := file.Write(append(content, '\n')); err != nil {
+		return err
+	} else if err := s.Owner.changeOwnership(file.Name()); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
 
 // setPaths derives all paths from directory, so that a stopped cluster can be moved or copied.

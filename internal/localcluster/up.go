@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Options struct {
 	Executable string
 	// CommonArguments are passed to every process.
 	CommonArguments []string
+	// Owner, if not nil, applies to a cluster that has none yet.
+	Owner *Owner
 }
 
 // launcher is one run of Up.
@@ -103,6 +106,7 @@ func (l *launcher) loadState() error {
 	} else if err != nil {
 		return err
 	}
+	l.state.Owner = cmp.Or(l.state.Owner, l.Owner)
 	return l.addresses.ReserveCluster(l.state)
 }
 
@@ -129,6 +133,7 @@ func (l *launcher) createState() error {
 		Replicas:      make([]Replica, settings.ReplicaCount),
 		Nodes:         make([]Node, settings.NodeCount),
 		Settings:      settings,
+		Owner:         l.Owner,
 		FormatPending: !settings.StoreOnly,
 	}
 	l.state.setPaths(l.Directory)
@@ -151,6 +156,8 @@ func (l *launcher) startCluster(ctx context.Context) error {
 	}
 	for name, mode := range map[string]fs.FileMode{storeDirectoryName: 0o700, logDirectoryName: 0o700, mountDirectoryName: 0o755} {
 		if err := os.MkdirAll(filepath.Join(l.Directory, name), mode); err != nil {
+			return err
+		} else if err := l.state.Owner.changeOwnership(filepath.Join(l.Directory, name)); err != nil {
 			return err
 		}
 	}
@@ -181,6 +188,8 @@ func (l *launcher) createDisk() error {
 	}
 	if err := disk.CreateFile(l.state.Disk, settings.DiskSize-settings.DiskSize%disk.BlockSize, settings.Preallocate); err != nil {
 		return err
+	} else if err := l.state.Owner.changeOwnership(l.state.Disk); err != nil {
+		return err
 	}
 	device, err := disk.Open(l.state.Disk)
 	if err != nil {
@@ -191,7 +200,8 @@ func (l *launcher) createDisk() error {
 
 func (l *launcher) formatVolume() error {
 	// --force replaces the volume record of an earlier, interrupted attempt.
-	if output, err := l.buildCommand(append([]string{"format", "--force"}, l.listVolumeArguments()...)).CombinedOutput(); err != nil {
+	command := l.buildCommand(append([]string{"format", "--force"}, l.listVolumeArguments()...))
+	if output, err := l.state.Owner.setCredentials(command).CombinedOutput(); err != nil {
 		return fmt.Errorf("format the volume: %w: %s", err, bytes.TrimSpace(output))
 	}
 	l.state.FormatPending = false
@@ -253,6 +263,8 @@ func (l *launcher) startMissingDaemons(daemons []*daemon) (err error) {
 		command.ExtraFiles = []*os.File{l.addresses.file}
 		if err := daemon.Start(command); err != nil {
 			return err
+		} else if err := l.state.Owner.changeOwnership(daemon.Log); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -274,7 +286,7 @@ func (l *launcher) listReplicaDaemons() []*daemon {
 			"--listen-peer", replica.PeerAddress, "--initial-cluster", strings.Join(members, ","))
 		daemons = append(daemons, &daemon{
 			Process:        &replica.Process,
-			prepareCommand: func() (*exec.Cmd, error) { return l.buildCommand(arguments), nil },
+			prepareCommand: func() (*exec.Cmd, error) { return l.state.Owner.setCredentials(l.buildCommand(arguments)), nil },
 			probe:          func(ctx context.Context) error { return probeReplica(ctx, endpoint) },
 		})
 	}

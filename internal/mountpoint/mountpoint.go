@@ -3,11 +3,8 @@
 package mountpoint
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -39,14 +36,8 @@ func DetachUnder(path string) error {
 	return errors.Join(failures...)
 }
 
-// Detach detaches the FUSE mount at path, even if files are open in it. As root it also aborts the requests in flight.
+// Detach detaches the FUSE mount at path, even if files are open in it. It also aborts the requests in flight.
 func Detach(path string) error {
-	if os.Geteuid() != 0 {
-		if output, err := exec.Command("fusermount3", "-u", "-z", "--", path).CombinedOutput(); err != nil {
-			return fmt.Errorf("unmount %q: %w: %s", path, err, bytes.TrimSpace(output))
-		}
-		return nil
-	}
 	// EINVAL means that the daemon has removed the mount in the meantime.
 	if err := unix.Unmount(path, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); err != nil && !errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("unmount %q: %w", path, err)

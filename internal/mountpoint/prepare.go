@@ -11,8 +11,12 @@ import (
 
 const fuseDevicePath = "/dev/fuse"
 
-// CheckDevice returns an error if this user cannot mount a FUSE file system.
+// CheckDevice returns an error unless this process is root and can mount a FUSE file system. Only root can inspect
+// the callers of a mount, and replace a dead mount without exposing the directory beneath it.
 func CheckDevice() error {
+	if os.Geteuid() != 0 {
+		return fmt.Errorf("a mount needs root, but this process runs as user %d", os.Geteuid())
+	}
 	if err := unix.Access(fuseDevicePath, unix.R_OK|unix.W_OK); err != nil {
 		return fmt.Errorf("user %d needs read and write access to %s: %w", os.Getuid(), fuseDevicePath, err)
 	}

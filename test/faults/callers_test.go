@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -106,36 +105,9 @@ func forEachThread(pid int, call func(thread int) error) error {
 
 // selectUser returns command for an odd seed. For an even one, a test that runs as root gets it for the user nobody.
 func (c *cluster) selectUser(command []string, seed uint64) []string {
-	if seed%2 == 1 || os.Geteuid() != 0 || c.nodes[0].pidNamespace != "" { // Only root may use the path into a namespace.
+	if seed%2 == 1 || os.Geteuid() != 0 {
 		return command
 	}
 	require.NoError(c.t, cmp.Or(os.Chmod(c.nodes[0].mount, 0o777), os.Chmod(filepath.Join(c.directory, "records"), 0o777)))
 	return append([]string{"setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"}, command...)
-}
-
-// useNamespacesOf makes the node start in the namespaces that the process owner has created.
-func (n *node) useNamespacesOf(owner int) {
-	const script = `read pid rest </proc/self/stat && export LEASEFS_HOOK_PID=$pid && exec nsenter --mount="$0/ns/mnt" "$@"`
-	directory := fmt.Sprint("/proc/", owner)
-	n.arguments = slices.Concat([]string{"sh", "-c", script, directory}, n.arguments)
-	n.pidNamespace, n.mount = directory+"/ns/pid_for_children", directory+"/root"+n.mount
-}
-
-// runInPIDNamespace calls start on a thread whose children join the PID namespace at path, unless that is empty.
-func runInPIDNamespace(path string, start func() error) error {
-	if path == "" {
-		return start()
-	}
-	namespace, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer namespace.Close()
-	return startCall(func() error {
-		runtime.LockOSThread() // The thread ends with the goroutine.
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWPID); err != nil {
-			return os.NewSyscallError("setns", err)
-		}
-		return start()
-	}).wait()
 }

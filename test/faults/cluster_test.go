@@ -38,8 +38,8 @@ type clusterOptions struct {
 	store     string
 	// dataDirectory, if set, holds the disk file and the replicas' data.
 	dataDirectory string
-	// namespaceOwner, if set, is the result of testfs.StartInNamespaces. The nodes run in its namespaces.
-	namespaceOwner int
+	// afterStart, if set, is called by runRandomFaults before the first round.
+	afterStart func(*cluster)
 	// workloads selects the clients of each round.
 	workloads history.WorkloadSet
 }
@@ -60,7 +60,6 @@ type cluster struct {
 	diskPath      string
 	hookDirectory string
 	workloads     history.WorkloadSet
-	hidesCallers  bool
 	// endpoints and connections reach the replicas directly.
 	endpoints   []string
 	connections []*grpc.ClientConn
@@ -109,10 +108,6 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 			"--endpoints", strings.Join(storeProxy.Endpoints, ","), "--metrics-listen", n.metricsAddress)
 		n.mount = mount
 		require.NoError(t, os.MkdirAll(mount, 0o755))
-		if options.namespaceOwner != 0 {
-			n.useNamespacesOf(options.namespaceOwner)
-			c.hidesCallers = true
-		}
 		c.nodes = append(c.nodes, n)
 	}
 	require.NoError(t, c.recoverAll())

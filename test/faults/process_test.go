@@ -39,8 +39,6 @@ type daemon struct {
 	env       []string
 	// mount is empty unless the daemon is a node.
 	mount string
-	// pidNamespace, if set, is the path of the PID namespace in which the daemon runs.
-	pidNamespace string
 
 	mutex      sync.Mutex
 	process    atomic.Pointer[localcluster.Process]
@@ -65,7 +63,7 @@ func (d *daemon) start() error {
 	command.Env = append(os.Environ(), d.env...)
 	process := &localcluster.Process{Name: d.name, Log: d.logPath}
 	defer d.process.Store(process)
-	return runInPIDNamespace(d.pidNamespace, func() error { return process.Start(command) })
+	return process.Start(command)
 }
 
 // kill sends SIGKILL and waits for the exit. A node leaves a dead mount, which its successor has to replace.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
-	"github.com/leasefs/leasefs/test/testfs"
 )
 
 var (
@@ -43,15 +41,6 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// The nodes run in a PID namespace of their own, so they cannot identify the recorders' threads.
-func TestHiddenCallersUnderRandomFaults(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("a PID namespace needs root")
-	} else if !runInOwnProcess(t) {
-		runRandomFaults(t, clusterOptions{namespaceOwner: testfs.StartInNamespaces(t, "echo; cat")}, *seedFlag)
-	}
-}
-
 func TestMixedCallsUnderRandomFaults(t *testing.T) {
 	if !runInOwnProcess(t) {
 		*rateFlag *= float64(len(history.Workloads)) // The mounts get the same load from one workload.
@@ -74,6 +63,9 @@ func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	require.NoError(t, err, "-faults.kinds")
 	options.nodeCount, options.diskSize = *mountsFlag, *diskSizeFlag<<20
 	c := startCluster(t, options)
+	if options.afterStart != nil {
+		options.afterStart(c)
+	}
 	t.Logf("-faults.stores %s -faults.seed %d", c.store, seed)
 	runRounds(c, newSchedule(c, seed, func(kind faultKind) bool {
 		// A snapshot would keep the file that fills the volume, or the damaged one.

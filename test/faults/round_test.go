@@ -118,7 +118,7 @@ func (r *round) finish(auditor *node) []check.Violation {
 	operations = r.addSnapshotAudits(operations)
 	r.operationCount = len(operations)
 	r.t.Logf("%s: %s", r.name, check.FormatSummary(operations))
-	return check.CheckHistory(operations, check.Options{HasHiddenCallers: r.hidesCallers})
+	return check.CheckHistory(operations, check.Options{})
 }
 
 func (r *round) listRecords() []string {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -33,21 +32,6 @@ func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
 	require.EqualValues(t, 4<<20, signalAppendWithoutAQuorum(t, cluster, cluster.GetMount(0, "log")))
-}
-
-func TestHandledSignalDoesNotCutAHiddenAppendWithoutAQuorum(t *testing.T) {
-	t.Parallel()
-	testfs.SkipUnlessRoot(t)
-	const mountScript = `"$0" mount "$1" --endpoints "$2" --disk "$3" >/dev/null &
-		until [ "$(stat -f -c %t "$1")" = 65735546 ]; do kill -0 $! || exit; sleep 0.1; done; echo; read line; kill $!; wait`
-	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	cluster.GetNode(0).Terminate() // Nodes in different PID namespaces cannot fence each other.
-	pid := testfs.StartInNamespaces(t, mountScript, harness.GetBinary(t), mount, strings.Join(cluster.GetState().Endpoints, ","), cluster.GetState().Disk)
-	var violation error
-	if size := signalAppendWithoutAQuorum(t, cluster, fmt.Sprintf("/proc/%d/root%s/log", pid, mount)); size != 4<<20 {
-		violation = fmt.Errorf("the log has %d bytes of an append of 4 MiB", size)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
 // signalAppendWithoutAQuorum returns the size of the new file logPath after an append of 4 MiB. The store of cluster stops between

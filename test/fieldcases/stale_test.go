@@ -119,7 +119,7 @@ func TestStaleCaches(t *testing.T) {
 	})
 }
 
-func TestSeekBesideStat(t *testing.T) { testfs.RunWithVisibleAndHiddenCallers(t, addSeekCase) }
+func TestSeekBesideStat(t *testing.T) { addSeekCase(testfs.NewSuite(t, 2)) }
 
 func addSeekCase(suite *testfs.Suite) {
 	suite.Run("each version is visible at once under concurrent stat", func(t *testing.T, a, b string) {

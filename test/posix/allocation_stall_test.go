@@ -39,5 +39,6 @@ func TestRenameDoesNotStallBesideFallocateAndRemoteAppends(t *testing.T) {
 		require.NoError(t, appender.Sync())
 		require.NoError(t, violation)
 	}
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) { suite.Run("buffered appends", runCase) })
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("buffered appends", runCase)
 }

@@ -65,7 +65,7 @@ func TestOperationsBetweenSharedAppends(t *testing.T) {
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these calls.
 func TestLargeAppendsStayWhole(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, addLargeAppendCases)
+	addLargeAppendCases(testfs.NewSuite(t, 2))
 }
 
 func addLargeAppendCases(suite *testfs.Suite) {
@@ -76,9 +76,6 @@ func addLargeAppendCases(suite *testfs.Suite) {
 		"large buffers":              {unix.O_APPEND, 0, 3, 700 * kib},
 		"small buffers with O_DSYNC": {unix.O_APPEND | unix.O_DSYNC, 0, 1024, 3},
 	} {
-		if testCase.writeFlags != 0 && suite.HidesCallers {
-			continue // No request has the flags of a call.
-		}
 		suite.Run(name, func(t *testing.T, a, b string) {
 			files := []*os.File{
 				testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|testCase.openFlags),

@@ -27,37 +27,35 @@ func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfe
 }
 
 func TestAsynchronousReadsPassTheOldSize(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, submit := range asynchronousInterfaces {
-			suite.Run(name, func(t *testing.T, a, b string) {
-				expected, buffer := testfs.GenerateBytes(1, 20*kib), allocateAligned(t, 8*kib)
-				testfs.WriteFile(t, a+"/f", expected[:kib])
-				file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY|unix.O_DIRECT)
-				testfs.Append(t, a+"/f", expected[kib:])
-				var actual []byte
-				for length := 1; length > 0; actual = append(actual, buffer[:length]...) {
-					length = requireTransfer(t, submit, transfer{file: file, buffer: buffer, offset: len(actual)})
-				}
-				testfs.RequireBytes(t, expected, actual, name)
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			expected, buffer := testfs.GenerateBytes(1, 20*kib), allocateAligned(t, 8*kib)
+			testfs.WriteFile(t, a+"/f", expected[:kib])
+			file := testfs.OpenFile(t, b+"/f", unix.O_RDONLY|unix.O_DIRECT)
+			testfs.Append(t, a+"/f", expected[kib:])
+			var actual []byte
+			for length := 1; length > 0; actual = append(actual, buffer[:length]...) {
+				length = requireTransfer(t, submit, transfer{file: file, buffer: buffer, offset: len(actual)})
+			}
+			testfs.RequireBytes(t, expected, actual, name)
+		})
+	}
 }
 
 func TestAsynchronousAppendsStayWhole(t *testing.T) {
 	const recordBytes = 3*mib + 1
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, submit := range asynchronousInterfaces {
-			suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
-				var transfers []transfer
-				for _, directory := range directories {
-					file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
-					transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
-				}
-				requireWholeAsynchronousAppends(t, submit, transfers)
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
+			var transfers []transfer
+			for _, directory := range directories {
+				file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
+				transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
+			}
+			requireWholeAsynchronousAppends(t, submit, transfers)
+		})
+	}
 }
 
 func TestAppendFlagsOfIOSubmit(t *testing.T) {
@@ -77,71 +75,68 @@ func TestAppendFlagsOfIOSubmit(t *testing.T) {
 }
 
 func TestFailedAsynchronousWriteKeepsRemoteData(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, submit := range asynchronousInterfaces {
-			for expected, offset := range map[unix.Errno]int{unix.EFAULT: 0, unix.EFBIG: 1 << 62} {
-				suite.Run(name+" "+unix.ErrnoName(expected), func(t *testing.T, a, b string) {
-					file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 4*kib)
-					require.Zero(t, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
-					testfs.Append(t, b+"/f", "remote")
-					if expected == unix.EFAULT {
-						require.NoError(t, unix.Mprotect(buffer, unix.PROT_NONE))
-					}
-					for _, entryFlags := range []uint8{0, registeredFile} {
-						_, err := submit(transfer{file: file, isWrite: true, buffer: buffer, offset: offset, entryFlags: entryFlags})
-						require.ErrorIs(t, err, expected)
-						testfs.RequireContent(t, b+"/f", "remote")
-					}
-					require.NoError(t, file.Truncate(2))
-					testfs.RequireContent(t, b+"/f", "re")
-				})
-			}
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		for expected, offset := range map[unix.Errno]int{unix.EFAULT: 0, unix.EFBIG: 1 << 62} {
+			suite.Run(name+" "+unix.ErrnoName(expected), func(t *testing.T, a, b string) {
+				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 4*kib)
+				require.Zero(t, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
+				testfs.Append(t, b+"/f", "remote")
+				if expected == unix.EFAULT {
+					require.NoError(t, unix.Mprotect(buffer, unix.PROT_NONE))
+				}
+				for _, entryFlags := range []uint8{0, registeredFile} {
+					_, err := submit(transfer{file: file, isWrite: true, buffer: buffer, offset: offset, entryFlags: entryFlags})
+					require.ErrorIs(t, err, expected)
+					testfs.RequireContent(t, b+"/f", "remote")
+				}
+				require.NoError(t, file.Truncate(2))
+				testfs.RequireContent(t, b+"/f", "re")
+			})
 		}
-	})
+	}
 }
 
 func TestReadsAcrossTheEndOfAFile(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		readers := maps.Clone(asynchronousInterfaces)
-		readers["pread"] = transferByPread
-		for name, read := range readers {
-			suite.Run(name, func(t *testing.T, a, _ string) {
-				testfs.WriteFile(t, a+"/f", "abc")
-				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 4*kib)
-				// Each of the last two has the length that the read before it did not get.
-				for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
-					require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
-				}
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	readers := maps.Clone(asynchronousInterfaces)
+	readers["pread"] = transferByPread
+	for name, read := range readers {
+		suite.Run(name, func(t *testing.T, a, _ string) {
+			testfs.WriteFile(t, a+"/f", "abc")
+			file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 4*kib)
+			// Each of the last two has the length that the read before it did not get.
+			for _, length := range []int{4 * kib, 4 * kib, 9, 6, 3} {
+				require.Equal(t, "abc", string(buffer[:requireTransfer(t, read, transfer{file: file, buffer: buffer[:length]})]))
+			}
+		})
+	}
 }
 
 // A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-			{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
-		} {
-			suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
-				expected := testfs.GenerateBytes(1, testCase.fileBytes)
-				testfs.WriteFile(t, a+"/f", expected)
-				file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
-				buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-				// Each read also shows that the node does not take it for a continuation of the previous one.
-				for index, read := range []transfer{
-					{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
-					{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
-					{buffer: buffer, entryFlags: registeredFile | forceWorker},
-					{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
-				} {
-					clear(buffer)
-					read.file = file
-					testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
-				}
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
+		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+	} {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+			expected := testfs.GenerateBytes(1, testCase.fileBytes)
+			testfs.WriteFile(t, a+"/f", expected)
+			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
+			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
+			// Each read also shows that the node does not take it for a continuation of the previous one.
+			for index, read := range []transfer{
+				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+				{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
+				{buffer: buffer, entryFlags: registeredFile | forceWorker},
+				{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
+			} {
+				clear(buffer)
+				read.file = file
+				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+			}
+		})
+	}
 }
 
 // Depending on the kernel, the position advances or the second transfer fails.

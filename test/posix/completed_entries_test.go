@@ -35,38 +35,37 @@ func describeWrite(t *testing.T, file *os.File, data string, offset int) transfe
 }
 
 func TestCompletedRingEntriesDoNotAffectLaterCalls(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, flags := range map[string]int{"buffered": unix.O_RDWR, "O_DIRECT": unix.O_RDWR | unix.O_DIRECT} {
-			run := func(caseName string, testCase func(t *testing.T, file *os.File, submit func(transfer) (int, error))) {
-				suite.Run(name+" "+caseName, func(t *testing.T, a, _ string) {
-					testfs.WriteFile(t, a+"/f", "123")
-					file := testfs.OpenFile(t, a+"/f", flags)
-					testCase(t, file, openLastingRing(t, file))
-				})
-			}
-			run("an overwrite of a registered file after RWF_APPEND", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
-				appending, overwrite := describeWrite(t, file, "A", 0), describeWrite(t, file, "B", 1)
-				appending.flags, overwrite.entryFlags = unix.RWF_APPEND, registeredFile
-				requireTransfer(t, submit, appending)
-				require.NoError(t, file.Sync()) // While the file has buffered writes, the offset alone rules out an append.
-				requireTransfer(t, submit, overwrite)
-				testfs.RequireDescriptorContent(t, file, "1B3A")
-			})
-			run("a repeated offset after offset -1", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
-				for _, offset := range []int{2, 1, -1, 0, 0, 1, 1} { // The queue wraps around.
-					requireTransfer(t, submit, describeWrite(t, file, "A", offset))
-				}
-				testfs.RequireDescriptorContent(t, file, "AAA")
-			})
-			run("pread across the end after a ring's read", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
-				buffer := allocateAligned(t, 2*mib)
-				require.Equal(t, 3, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
-				for _, length := range []int{9, 6, 3, 2 * mib, 2 * mib} {
-					require.Equal(t, 3, requireTransfer(t, transferByPread, transfer{file: file, buffer: buffer[:length]}))
-				}
+	suite := testfs.NewSuite(t, 2)
+	for name, flags := range map[string]int{"buffered": unix.O_RDWR, "O_DIRECT": unix.O_RDWR | unix.O_DIRECT} {
+		run := func(caseName string, testCase func(t *testing.T, file *os.File, submit func(transfer) (int, error))) {
+			suite.Run(name+" "+caseName, func(t *testing.T, a, _ string) {
+				testfs.WriteFile(t, a+"/f", "123")
+				file := testfs.OpenFile(t, a+"/f", flags)
+				testCase(t, file, openLastingRing(t, file))
 			})
 		}
-	})
+		run("an overwrite of a registered file after RWF_APPEND", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
+			appending, overwrite := describeWrite(t, file, "A", 0), describeWrite(t, file, "B", 1)
+			appending.flags, overwrite.entryFlags = unix.RWF_APPEND, registeredFile
+			requireTransfer(t, submit, appending)
+			require.NoError(t, file.Sync()) // While the file has buffered writes, the offset alone rules out an append.
+			requireTransfer(t, submit, overwrite)
+			testfs.RequireDescriptorContent(t, file, "1B3A")
+		})
+		run("a repeated offset after offset -1", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
+			for _, offset := range []int{2, 1, -1, 0, 0, 1, 1} { // The queue wraps around.
+				requireTransfer(t, submit, describeWrite(t, file, "A", offset))
+			}
+			testfs.RequireDescriptorContent(t, file, "AAA")
+		})
+		run("pread across the end after a ring's read", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
+			buffer := allocateAligned(t, 2*mib)
+			require.Equal(t, 3, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
+			for _, length := range []int{9, 6, 3, 2 * mib, 2 * mib} {
+				require.Equal(t, 3, requireTransfer(t, transferByPread, transfer{file: file, buffer: buffer[:length]}))
+			}
+		})
+	}
 }
 
 // Only the submission queue has these flags, and its entries may be completed ones.

@@ -11,19 +11,18 @@ import (
 )
 
 func TestSmallCopyFileRange(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("from an extended file to one with O_DSYNC", func(t *testing.T, a, b string) {
-			testfs.WriteFile(t, a+"/f", "12")
-			source, destination := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), testfs.OpenFile(t, a+"/copy", unix.O_CREAT|unix.O_WRONLY|unix.O_DSYNC)
-			_, err := destination.WriteString("header")
-			require.NoError(t, err)
-			testfs.Append(t, b+"/f", "remote")
-			copyRange(t, source, destination)
-			testfs.RequireContent(t, b+"/copy", "header12remote")
-			flags, err := unix.FcntlInt(source.Fd(), unix.F_GETFL, 0)
-			require.NoError(t, err)
-			require.Zero(t, flags&unix.O_DIRECT, "O_DIRECT of the source")
-		})
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("from an extended file to one with O_DSYNC", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", "12")
+		source, destination := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), testfs.OpenFile(t, a+"/copy", unix.O_CREAT|unix.O_WRONLY|unix.O_DSYNC)
+		_, err := destination.WriteString("header")
+		require.NoError(t, err)
+		testfs.Append(t, b+"/f", "remote")
+		copyRange(t, source, destination)
+		testfs.RequireContent(t, b+"/copy", "header12remote")
+		flags, err := unix.FcntlInt(source.Fd(), unix.F_GETFL, 0)
+		require.NoError(t, err)
+		require.Zero(t, flags&unix.O_DIRECT, "O_DIRECT of the source")
 	})
 }
 

@@ -106,16 +106,15 @@ func TestFormerOwnerNeedsACapabilityToChangeAnOpenFile(t *testing.T) {
 
 func TestFormerOwnerIsRefusedWithoutEvidenceOfACapability(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, flags := range accessModes {
-			suite.Run(name, func(t *testing.T, a, b string) {
-				file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|flags)
-				require.NoError(t, file.Chown(owner.uid, owner.gid))
-				require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
-				require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
-				require.ErrorIs(t, owner.runCall(func() error { return file.Chmod(0o777) }), unix.EPERM)
-				requireMode(t, b+"/f", 0o600)
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for name, flags := range accessModes {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|flags)
+			require.NoError(t, file.Chown(owner.uid, owner.gid))
+			require.NoError(t, owner.runCall(func() error { return file.Chmod(0o600) }))
+			require.NoError(t, unix.Chown(b+"/f", outsider.uid, outsider.gid))
+			require.ErrorIs(t, owner.runCall(func() error { return file.Chmod(0o777) }), unix.EPERM)
+			requireMode(t, b+"/f", 0o600)
+		})
+	}
 }

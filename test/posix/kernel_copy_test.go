@@ -53,23 +53,22 @@ func TestCallsFromTheOldEndOfAFile(t *testing.T) {
 			return readAsynchronouslyFrom(t, file, offset)
 		},
 	}
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, read := range readers {
-			for _, flags := range []int{unix.O_RDONLY, unix.O_RDWR} {
-				suite.Run(fmt.Sprintf("%s with access mode %d", name, flags), func(t *testing.T, a, b string) {
-					file := testfs.OpenFile(t, b+"/f", flags|unix.O_CREAT)
-					mapping, err := unix.Mmap(int(file.Fd()), 0, mib, unix.PROT_READ, unix.MAP_SHARED)
-					require.NoError(t, err)
-					defer func() { require.NoError(t, unix.Munmap(mapping)) }()
-					for index := range 10 {
-						expected := testfs.GenerateBytes(index, step)
-						testfs.Append(t, a+"/f", expected)
-						testfs.RequireBytes(t, expected, read(t, file, mapping, int64(index*step)), fmt.Sprint("append ", index))
-					}
-				})
-			}
+	suite := testfs.NewSuite(t, 2)
+	for name, read := range readers {
+		for _, flags := range []int{unix.O_RDONLY, unix.O_RDWR} {
+			suite.Run(fmt.Sprintf("%s with access mode %d", name, flags), func(t *testing.T, a, b string) {
+				file := testfs.OpenFile(t, b+"/f", flags|unix.O_CREAT)
+				mapping, err := unix.Mmap(int(file.Fd()), 0, mib, unix.PROT_READ, unix.MAP_SHARED)
+				require.NoError(t, err)
+				defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+				for index := range 10 {
+					expected := testfs.GenerateBytes(index, step)
+					testfs.Append(t, a+"/f", expected)
+					testfs.RequireBytes(t, expected, read(t, file, mapping, int64(index*step)), fmt.Sprint("append ", index))
+				}
+			})
 		}
-	})
+	}
 }
 
 // Each reader creates its file, so that no result depends on whether its node runs within a read lease.
@@ -150,24 +149,23 @@ func TestKernelPermissionsFollowOtherNodes(t *testing.T) {
 		"locked directory":  {`mkdir f; for i in {1..20}; do stat "$1/f"; done`, unix.O_RDONLY, 0},
 		"moved directory":   {`mkdir g; stat "$1/g"; mv g f`, unix.O_RDONLY, 0},
 	}
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, descriptor := range descriptors {
-			suite.Run(name, func(t *testing.T, a, b string) {
-				const aclName = "system.posix_acl_access"
-				testfs.RunScript(t, a, descriptor.script, b)
-				file := testfs.OpenFile(t, b+"/f", descriptor.flags)
-				time.Sleep(descriptor.age)
-				for _, newOwner := range []user{owner, member} {
-					require.NoError(t, unix.Chown(a+"/f", newOwner.uid, newOwner.gid))
-					assert.NoError(t, newOwner.runCall(func() error { return file.Chmod(0o700) }), "fchmod by the new owner")
-				}
-				for _, entry := range []string{"u:1001:r", "u:1002:r", "g:1003:r"} {
-					testfs.RunScript(t, a, "setfacl -m "+entry+" f")
-					require.Equal(t, getXattr(t, a+"/f", aclName), readSizedValue(t, func(buffer []byte) (int, error) {
-						return unix.Fgetxattr(int(file.Fd()), aclName, buffer)
-					}))
-				}
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for name, descriptor := range descriptors {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			const aclName = "system.posix_acl_access"
+			testfs.RunScript(t, a, descriptor.script, b)
+			file := testfs.OpenFile(t, b+"/f", descriptor.flags)
+			time.Sleep(descriptor.age)
+			for _, newOwner := range []user{owner, member} {
+				require.NoError(t, unix.Chown(a+"/f", newOwner.uid, newOwner.gid))
+				assert.NoError(t, newOwner.runCall(func() error { return file.Chmod(0o700) }), "fchmod by the new owner")
+			}
+			for _, entry := range []string{"u:1001:r", "u:1002:r", "g:1003:r"} {
+				testfs.RunScript(t, a, "setfacl -m "+entry+" f")
+				require.Equal(t, getXattr(t, a+"/f", aclName), readSizedValue(t, func(buffer []byte) (int, error) {
+					return unix.Fgetxattr(int(file.Fd()), aclName, buffer)
+				}))
+			}
+		})
+	}
 }

@@ -15,7 +15,7 @@ import (
 
 // The kernel decrements its link count after an unlink, and refuses to link a file whose count is 0.
 func TestUnlinkOfOneOfSeveralNames(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, addUnlinkCases)
+	addUnlinkCases(testfs.NewSuite(t, 2))
 }
 
 func addUnlinkCases(suite *testfs.Suite) {
@@ -58,24 +58,23 @@ func addUnlinkCases(suite *testfs.Suite) {
 
 // The kernel marks the directory that it has looked up as removed, even if the call replaces another or none.
 func TestDirectoryThatEscapesARenameOverItStaysUsable(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("mkdirat", func(t *testing.T, a, b string) {
-			for round := range 100 {
-				base := fmt.Sprint("/", round)
-				testfs.MakeDirectory(t, b+base+"/source")
-				inode := testfs.GetStat(t, testfs.MakeDirectory(t, b+base+"/target")).Ino
-				target := testfs.OpenFile(t, a+base+"/target", unix.O_PATH)
-				testfs.RunConcurrently(t, 2, func(index int) error {
-					if index == 0 {
-						return unix.Rename(b+base+"/target", b+base+"/moved")
-					}
-					time.Sleep(time.Duration(round%10) * 200 * time.Microsecond)
-					return unix.Rename(a+base+"/source", a+base+"/target")
-				})
-				if testfs.GetStat(t, b+base+"/moved").Ino == inode {
-					require.NoError(t, unix.Mkdirat(int(target.Fd()), "child", 0o755), "round %d", round)
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("mkdirat", func(t *testing.T, a, b string) {
+		for round := range 100 {
+			base := fmt.Sprint("/", round)
+			testfs.MakeDirectory(t, b+base+"/source")
+			inode := testfs.GetStat(t, testfs.MakeDirectory(t, b+base+"/target")).Ino
+			target := testfs.OpenFile(t, a+base+"/target", unix.O_PATH)
+			testfs.RunConcurrently(t, 2, func(index int) error {
+				if index == 0 {
+					return unix.Rename(b+base+"/target", b+base+"/moved")
 				}
+				time.Sleep(time.Duration(round%10) * 200 * time.Microsecond)
+				return unix.Rename(a+base+"/source", a+base+"/target")
+			})
+			if testfs.GetStat(t, b+base+"/moved").Ino == inode {
+				require.NoError(t, unix.Mkdirat(int(target.Fd()), "child", 0o755), "round %d", round)
 			}
-		})
+		}
 	})
 }

@@ -161,68 +161,64 @@ func (r *errorRecorder) getFirst() error {
 	return nil
 }
 
-// The kernel repeats a call only once, and a request can lack its thread id.
+// The kernel repeats a call only once.
 func TestRacesThatOutlastTheKernelsRetry(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("open with O_CREAT beside the creation of a FIFO", func(t *testing.T, a, b string) {
-			violations := errorRecorder{errno: unix.EEXIST}
-			repeatConcurrently(t, 2, func(worker int) error {
-				if worker == 0 {
-					return violations.filter(testfs.TryOpen(a+"/name", unix.O_RDWR|unix.O_CREAT))
-				}
-				_ = unix.Mkfifo(b+"/name", 0o644) // The other worker can have created the name.
-				return ignoreMissing(os.Remove(b + "/name"))
-			})
-			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
-		})
-		if !suite.HidesCallers {
-			return
-		}
-
-		suite.Run("link beside the removal of an opened name", func(t *testing.T, a, _ string) {
-			testfs.WriteFile(t, a+"/file", "")
-			paths, violations := [2]string{testfs.MakeDirectory(t, a+"/0") + "/link", testfs.MakeDirectory(t, a+"/1") + "/link"}, errorRecorder{errno: unix.ENOENT}
-			repeatConcurrently(t, 3, func(worker int) error {
-				if worker == len(paths) {
-					_ = testfs.TryOpen(paths[0], unix.O_RDONLY) // The name is often absent.
-					return nil
-				} else if err := os.Link(a+"/file", paths[worker]); err != nil {
-					return violations.filter(err)
-				}
-				return os.Remove(paths[worker])
-			})
-			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
-		})
-
-		suite.Run("open of a republished file beside lookups of its temporary name", func(t *testing.T, a, b string) {
-			testfs.WriteFile(t, a+"/file", "")
-			violations := errorRecorder{errno: unix.ESTALE}
-			repeatConcurrently(t, 6, func(worker int) error {
-				switch worker {
-				case 0:
-					return errors.Join(os.WriteFile(a+"/temporary", []byte("data"), 0o644), unix.Rename(a+"/temporary", a+"/file"))
-				case 1:
-					return errors.Join(unix.Mkdir(b+"/other", 0o755), unix.Rmdir(b+"/other"))
-				case 2, 3:
-					return ignoreMissing(unix.Access(b+"/temporary", unix.F_OK))
-				}
-				return violations.filter(testfs.TryOpen(b+"/file", unix.O_RDONLY))
-			})
-			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
-		})
-
-		suite.RunOnAllMounts("equal renames without replacement", func(t *testing.T, directories []string) {
-			violations := errorRecorder{errno: unix.EEXIST}
-			for index := range 100 {
-				source, target := fmt.Sprint("/source", index), fmt.Sprint("/target", index)
-				testfs.WriteFile(t, directories[0]+source, "")
-				testfs.RunConcurrently(t, 2, func(worker int) error {
-					directory := directories[worker]
-					return violations.filter(ignoreMissing(unix.Renameat2(unix.AT_FDCWD, directory+source, unix.AT_FDCWD, directory+target, unix.RENAME_NOREPLACE)))
-				})
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("open with O_CREAT beside the creation of a FIFO", func(t *testing.T, a, b string) {
+		violations := errorRecorder{errno: unix.EEXIST}
+		repeatConcurrently(t, 2, func(worker int) error {
+			if worker == 0 {
+				return violations.filter(testfs.TryOpen(a+"/name", unix.O_RDWR|unix.O_CREAT))
 			}
-			knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+			_ = unix.Mkfifo(b+"/name", 0o644) // The other worker can have created the name.
+			return ignoreMissing(os.Remove(b + "/name"))
 		})
+		knownbug.ExpectIntermittentFailure(t, violations.getFirst())
+	})
+
+	suite.Run("link beside the removal of an opened name", func(t *testing.T, a, _ string) {
+		testfs.WriteFile(t, a+"/file", "")
+		paths, violations := [2]string{testfs.MakeDirectory(t, a+"/0") + "/link", testfs.MakeDirectory(t, a+"/1") + "/link"}, errorRecorder{errno: unix.ENOENT}
+		repeatConcurrently(t, 3, func(worker int) error {
+			if worker == len(paths) {
+				_ = testfs.TryOpen(paths[0], unix.O_RDONLY) // The name is often absent.
+				return nil
+			} else if err := os.Link(a+"/file", paths[worker]); err != nil {
+				return violations.filter(err)
+			}
+			return os.Remove(paths[worker])
+		})
+		require.NoError(t, violations.getFirst())
+	})
+
+	suite.Run("open of a republished file beside lookups of its temporary name", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/file", "")
+		violations := errorRecorder{errno: unix.ESTALE}
+		repeatConcurrently(t, 6, func(worker int) error {
+			switch worker {
+			case 0:
+				return errors.Join(os.WriteFile(a+"/temporary", []byte("data"), 0o644), unix.Rename(a+"/temporary", a+"/file"))
+			case 1:
+				return errors.Join(unix.Mkdir(b+"/other", 0o755), unix.Rmdir(b+"/other"))
+			case 2, 3:
+				return ignoreMissing(unix.Access(b+"/temporary", unix.F_OK))
+			}
+			return violations.filter(testfs.TryOpen(b+"/file", unix.O_RDONLY))
+		})
+		require.NoError(t, violations.getFirst())
+	})
+
+	suite.RunOnAllMounts("equal renames without replacement", func(t *testing.T, directories []string) {
+		violations := errorRecorder{errno: unix.EEXIST}
+		for index := range 100 {
+			source, target := fmt.Sprint("/source", index), fmt.Sprint("/target", index)
+			testfs.WriteFile(t, directories[0]+source, "")
+			testfs.RunConcurrently(t, 2, func(worker int) error {
+				directory := directories[worker]
+				return violations.filter(ignoreMissing(unix.Renameat2(unix.AT_FDCWD, directory+source, unix.AT_FDCWD, directory+target, unix.RENAME_NOREPLACE)))
+			})
+		}
+		require.NoError(t, violations.getFirst())
 	})
 }

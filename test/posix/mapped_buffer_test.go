@@ -96,24 +96,23 @@ func TestReadIntoAMappingWithoutReadPermission(t *testing.T) {
 // A read of the capabilities also precedes fallocate, chown and truncate. vmsplice references the page as a read into the mapping
 // does, so the pipe shows a later store only if that page is still the file's.
 func TestReadOfCapabilitiesKeepsAPinnedPage(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.RunWithTimeout("getxattr beside a remote descriptor", func(t *testing.T, a, b string) {
-			testfs.WriteFile(t, a+"/f", make([]byte, pageBytes))
-			requireKernelSize(t, testfs.OpenFile(t, b+"/f", unix.O_RDONLY), pageBytes)
-			time.Sleep(2 * time.Second) // The other node should have subscribed.
-			file := testfs.OpenFile(t, a+"/f", unix.O_RDWR)
-			mapping := testfs.MapFile(t, file, pageBytes, unix.MAP_SHARED)
-			require.NoError(t, testfs.CopyInKernel(mapping, []byte("a")))
-			reader, writer, err := os.Pipe()
-			require.NoError(t, err)
-			defer func() { require.NoError(t, errors.Join(reader.Close(), writer.Close())) }()
-			require.NoError(t, ignoreLength(unix.Vmsplice(int(writer.Fd()), []unix.Iovec{{Base: &mapping[0], Len: 1}}, 0)))
-			_, err = unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
-			require.ErrorIs(t, err, unix.ENODATA)
-			require.NoError(t, testfs.CopyInKernel(mapping, []byte("b")))
-			actual := make([]byte, 1)
-			require.NoError(t, ignoreLength(reader.Read(actual)))
-			require.Equal(t, "b", string(actual), "the first byte of the pinned page")
-		})
+	suite := testfs.NewSuite(t, 2)
+	suite.RunWithTimeout("getxattr beside a remote descriptor", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", make([]byte, pageBytes))
+		requireKernelSize(t, testfs.OpenFile(t, b+"/f", unix.O_RDONLY), pageBytes)
+		time.Sleep(2 * time.Second) // The other node should have subscribed.
+		file := testfs.OpenFile(t, a+"/f", unix.O_RDWR)
+		mapping := testfs.MapFile(t, file, pageBytes, unix.MAP_SHARED)
+		require.NoError(t, testfs.CopyInKernel(mapping, []byte("a")))
+		reader, writer, err := os.Pipe()
+		require.NoError(t, err)
+		defer func() { require.NoError(t, errors.Join(reader.Close(), writer.Close())) }()
+		require.NoError(t, ignoreLength(unix.Vmsplice(int(writer.Fd()), []unix.Iovec{{Base: &mapping[0], Len: 1}}, 0)))
+		_, err = unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
+		require.ErrorIs(t, err, unix.ENODATA)
+		require.NoError(t, testfs.CopyInKernel(mapping, []byte("b")))
+		actual := make([]byte, 1)
+		require.NoError(t, ignoreLength(reader.Read(actual)))
+		require.Equal(t, "b", string(actual), "the first byte of the pinned page")
 	})
 }

@@ -89,33 +89,32 @@ func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
 }
 
 func TestRenameBelowAnAncestorThatAnotherNodeHasMoved(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, useCount := range map[string]int{"uncached": 0, "cached": 200} {
-			// moveAncestor returns a descriptor of p/d/e, after d has left p.
-			moveAncestor := func(t *testing.T, a, b string) int {
-				inner := int(testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/p/d/e"), unix.O_PATH).Fd())
-				testfs.MakeDirectory(t, a+"/p/d/e/child")
-				testfs.MakeDirectory(t, a+"/q")
-				for range useCount {
-					require.DirExists(t, a+"/p/d/e/child")
-					time.Sleep(10 * time.Millisecond)
-				}
-				testfs.RepeatDuring(t, func() error {
-					time.Sleep(time.Millisecond)
-					return errors.Join(unix.Access(a+"/p", unix.F_OK), unix.Fstatat(inner, "child", new(unix.Stat_t), 0))
-				}, func() error { return unix.Rename(b+"/p/d", b+"/q/d") })
-				return inner
+	suite := testfs.NewSuite(t, 2)
+	for name, useCount := range map[string]int{"uncached": 0, "cached": 200} {
+		// moveAncestor returns a descriptor of p/d/e, after d has left p.
+		moveAncestor := func(t *testing.T, a, b string) int {
+			inner := int(testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/p/d/e"), unix.O_PATH).Fd())
+			testfs.MakeDirectory(t, a+"/p/d/e/child")
+			testfs.MakeDirectory(t, a+"/q")
+			for range useCount {
+				require.DirExists(t, a+"/p/d/e/child")
+				time.Sleep(10 * time.Millisecond)
 			}
-			suite.Run("the source is a former ancestor, "+name, func(t *testing.T, a, b string) {
-				require.NoError(t, unix.Renameat(unix.AT_FDCWD, a+"/p", moveAncestor(t, a, b), "p"))
-				require.DirExists(t, b+"/q/d/e/p")
-			})
-			suite.Run("the target is a former ancestor, "+name, func(t *testing.T, a, b string) {
-				require.NoError(t, unix.Renameat(moveAncestor(t, a, b), "child", unix.AT_FDCWD, a+"/p"))
-				require.Empty(t, testfs.ListNames(t, b+"/q/d/e"))
-			})
+			testfs.RepeatDuring(t, func() error {
+				time.Sleep(time.Millisecond)
+				return errors.Join(unix.Access(a+"/p", unix.F_OK), unix.Fstatat(inner, "child", new(unix.Stat_t), 0))
+			}, func() error { return unix.Rename(b+"/p/d", b+"/q/d") })
+			return inner
 		}
-	})
+		suite.Run("the source is a former ancestor, "+name, func(t *testing.T, a, b string) {
+			require.NoError(t, unix.Renameat(unix.AT_FDCWD, a+"/p", moveAncestor(t, a, b), "p"))
+			require.DirExists(t, b+"/q/d/e/p")
+		})
+		suite.Run("the target is a former ancestor, "+name, func(t *testing.T, a, b string) {
+			require.NoError(t, unix.Renameat(moveAncestor(t, a, b), "child", unix.AT_FDCWD, a+"/p"))
+			require.Empty(t, testfs.ListNames(t, b+"/q/d/e"))
+		})
+	}
 }
 
 func TestParentThatTheNodeCannotCorrectIsRefused(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -128,20 +127,15 @@ func TestRacingCreatesOpenOneFile(t *testing.T) {
 func TestRacingCreatesUseSupplementaryGroups(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.RunOnAllMounts("the group of the directory", func(t *testing.T, directories []string) {
-			require.NoError(t, errors.Join(os.Chown(directories[0], 0, projectGroup), unix.Chmod(directories[0], 0o2775)))
-			require.NoError(t, raceCreates(t, directories, []user{owner, member}))
-		})
+	suite := testfs.NewSuite(t, 2)
+	suite.RunOnAllMounts("the group of the directory", func(t *testing.T, directories []string) {
+		require.NoError(t, errors.Join(os.Chown(directories[0], 0, projectGroup), unix.Chmod(directories[0], 0o2775)))
+		require.NoError(t, raceCreates(t, directories, []user{owner, member}))
+	})
 
-		suite.RunOnAllMounts("another group", func(t *testing.T, directories []string) {
-			require.NoError(t, unix.Chmod(directories[0], 0o777))
-			groups := []int{owner.gid, member.gid}
-			if denial := raceCreates(t, directories, []user{{owner.uid, owner.gid, groups}, {member.uid, member.gid, groups}}); suite.HidesCallers {
-				knownbug.ExpectIntermittentFailure(t, denial)
-			} else {
-				require.NoError(t, denial)
-			}
-		})
+	suite.RunOnAllMounts("another group", func(t *testing.T, directories []string) {
+		require.NoError(t, unix.Chmod(directories[0], 0o777))
+		groups := []int{owner.gid, member.gid}
+		require.NoError(t, raceCreates(t, directories, []user{{owner.uid, owner.gid, groups}, {member.uid, member.gid, groups}}))
 	})
 }

@@ -50,55 +50,54 @@ func (c *paddingCheck) getViolation() error {
 }
 
 func TestWritebackKeepsOtherChangesToItsPage(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for name, writeBack := range map[string]func(file *os.File, mapping []byte) error{
-			"msync":     func(_ *os.File, mapping []byte) error { return unix.Msync(mapping, unix.MS_SYNC) },
-			"fallocate": func(file *os.File, _ []byte) error { return unix.Fallocate(int(file.Fd()), 0, 0, 100) },
-			"ftruncate": func(file *os.File, _ []byte) error { return file.Truncate(100) },
-		} {
-			suite.RunWithTimeout("a remote append, then "+name, func(t *testing.T, a, b string) {
-				testfs.WriteFile(t, a+"/f", "header")
-				file, appender := testfs.OpenFile(t, a+"/f", unix.O_RDWR), testfs.OpenInProcess(t, b+"/f", unix.O_WRONLY|unix.O_APPEND)
-				mapping := testfs.MapFile(t, file, len("header"), unix.MAP_SHARED)
-				appender.Require(testfs.Call{Operation: testfs.Write, Data: []byte("record")})
-				require.NoError(t, testfs.CopyInKernel(mapping, []byte("H")))
-				require.NoError(t, writeBack(file, mapping))
-				appender.Require(testfs.Call{Operation: testfs.Close})
-				spliced, err := testfs.ReadBySendfile(file, 0)
-				require.NoError(t, err)
-				require.Equal(t, "Headerrecord", strings.TrimRight(string(spliced), "\x00"))
-				require.NoError(t, storeAndSync(mapping, 1, "E"))
-				content, err := os.ReadFile(b + "/f")
-				require.NoError(t, err)
-				require.Equal(t, "HEaderrecord", strings.TrimRight(string(content), "\x00"))
-			})
-		}
+	suite := testfs.NewSuite(t, 2)
+	for name, writeBack := range map[string]func(file *os.File, mapping []byte) error{
+		"msync":     func(_ *os.File, mapping []byte) error { return unix.Msync(mapping, unix.MS_SYNC) },
+		"fallocate": func(file *os.File, _ []byte) error { return unix.Fallocate(int(file.Fd()), 0, 0, 100) },
+		"ftruncate": func(file *os.File, _ []byte) error { return file.Truncate(100) },
+	} {
+		suite.RunWithTimeout("a remote append, then "+name, func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "header")
+			file, appender := testfs.OpenFile(t, a+"/f", unix.O_RDWR), testfs.OpenInProcess(t, b+"/f", unix.O_WRONLY|unix.O_APPEND)
+			mapping := testfs.MapFile(t, file, len("header"), unix.MAP_SHARED)
+			appender.Require(testfs.Call{Operation: testfs.Write, Data: []byte("record")})
+			require.NoError(t, testfs.CopyInKernel(mapping, []byte("H")))
+			require.NoError(t, writeBack(file, mapping))
+			appender.Require(testfs.Call{Operation: testfs.Close})
+			spliced, err := testfs.ReadBySendfile(file, 0)
+			require.NoError(t, err)
+			require.Equal(t, "Headerrecord", strings.TrimRight(string(spliced), "\x00"))
+			require.NoError(t, storeAndSync(mapping, 1, "E"))
+			content, err := os.ReadFile(b + "/f")
+			require.NoError(t, err)
+			require.Equal(t, "HEaderrecord", strings.TrimRight(string(content), "\x00"))
+		})
+	}
 
-		for name, flags := range map[string]int{"pwrite": 0, "append": unix.O_APPEND} {
-			suite.RunWithTimeout("a local "+name, func(t *testing.T, a, b string) {
-				const recordCount = 150
-				testfs.WriteFile(t, a+"/f", "h")
-				mapping, writer := testfs.MapFile(t, testfs.OpenFile(t, a+"/f", unix.O_RDWR), 1, unix.MAP_SHARED), testfs.OpenFile(t, a+"/f", unix.O_WRONLY|flags)
-				store := func() error {
-					return repeatCall(20, func(int) error { return testfs.CopyInKernel(mapping, []byte("x")) })
-				}
-				require.NoError(t, store())
-				runBesideLoad(t, func() error {
-					return repeatCall(recordCount, func(round int) error {
-						_, err := unix.Pwrite(int(writer.Fd()), []byte("x"), int64(1+round))
-						return errors.Join(err, writer.Sync())
-					})
-				}, store, store)
-				testfs.RequireContent(t, b+"/f", strings.Repeat("x", 1+recordCount))
-			})
-		}
-	})
+	for name, flags := range map[string]int{"pwrite": 0, "append": unix.O_APPEND} {
+		suite.RunWithTimeout("a local "+name, func(t *testing.T, a, b string) {
+			const recordCount = 150
+			testfs.WriteFile(t, a+"/f", "h")
+			mapping, writer := testfs.MapFile(t, testfs.OpenFile(t, a+"/f", unix.O_RDWR), 1, unix.MAP_SHARED), testfs.OpenFile(t, a+"/f", unix.O_WRONLY|flags)
+			store := func() error {
+				return repeatCall(20, func(int) error { return testfs.CopyInKernel(mapping, []byte("x")) })
+			}
+			require.NoError(t, store())
+			runBesideLoad(t, func() error {
+				return repeatCall(recordCount, func(round int) error {
+					_, err := unix.Pwrite(int(writer.Fd()), []byte("x"), int64(1+round))
+					return errors.Join(err, writer.Sync())
+				})
+			}, store, store)
+			testfs.RequireContent(t, b+"/f", strings.Repeat("x", 1+recordCount))
+		})
+	}
 }
 
 // The kernel ignores every smaller size during a fallocate without FALLOC_FL_KEEP_SIZE, and ends that call only after the
 // fill of the zeroed page (fuse_file_fallocate). The node refuses that fill only if it sees that the caller is a splice.
 func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
-	testfs.RunWithVisibleAndHiddenCallers(t, addZeroRangeCase)
+	addZeroRangeCase(testfs.NewSuite(t, 2))
 }
 
 func addZeroRangeCase(suite *testfs.Suite) {
@@ -123,10 +122,7 @@ func addZeroRangeCase(suite *testfs.Suite) {
 			}
 			return nil
 		})
-		if !suite.HidesCallers {
-			require.NoError(t, padding.getViolation())
-		}
-		knownbug.ExpectIntermittentFailure(t, padding.getViolation())
+		require.NoError(t, padding.getViolation())
 		testfs.RequireContent(t, b+"/f", append(make([]byte, headerBytes), content[headerBytes:]...))
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -73,16 +72,10 @@ func TestSendfileHasTheWritesThatOtherCallsHavePublished(t *testing.T) {
 	}
 }
 
-func TestSendfileHasTheWritesThatAHiddenRenameHasPublished(t *testing.T) {
+func TestSendfileHasTheWritesThatARenameHasPublished(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("rename", func(t *testing.T, a, b string) {
-			violation := checkPublication(t, a, b, func(directory string) error { return os.Rename(a+directory+"/file", a+directory+"/new") })
-			if suite.HidesCallers {
-				knownbug.ExpectIntermittentFailure(t, violation)
-			} else {
-				require.NoError(t, violation)
-			}
-		})
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("rename", func(t *testing.T, a, b string) {
+		require.NoError(t, checkPublication(t, a, b, func(directory string) error { return os.Rename(a+directory+"/file", a+directory+"/new") }))
 	})
 }

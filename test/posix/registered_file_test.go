@@ -14,31 +14,25 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // The kernel sends no FLUSH when io_uring closes a file of its own table.
 func TestCloseOfARegisteredFilePublishesItsWrites(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for _, keepsDescriptor := range []bool{false, true} {
-			suite.Run(fmt.Sprintf("keeps descriptor=%t", keepsDescriptor), func(t *testing.T, a, b string) {
-				requireRing(t)
-				for index := range 10 {
-					name, data := fmt.Sprint("/f", index), testfs.GenerateBytes(1, 4*kib)
-					writeAndCloseRegisteredFile(t, a+name, data, keepsDescriptor)
-					status, err := os.Stat(b + name)
-					require.NoError(t, err)
-					if suite.HidesCallers && status.Size() < int64(len(data)) {
-						knownbug.ExpectIntermittentFailure(t, fmt.Errorf("size %d after the close, expected %d", status.Size(), len(data)))
-						return
-					}
-					require.EqualValues(t, len(data), status.Size())
-				}
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for _, keepsDescriptor := range []bool{false, true} {
+		suite.Run(fmt.Sprintf("keeps descriptor=%t", keepsDescriptor), func(t *testing.T, a, b string) {
+			requireRing(t)
+			for index := range 10 {
+				name, data := fmt.Sprint("/f", index), testfs.GenerateBytes(1, 4*kib)
+				writeAndCloseRegisteredFile(t, a+name, data, keepsDescriptor)
+				status, err := os.Stat(b + name)
+				require.NoError(t, err)
+				require.EqualValues(t, len(data), status.Size())
+			}
+		})
+	}
 }
 
 func TestCloseOfARegisteredFileBesideAReaderPublishesAnOverwrittenEntry(t *testing.T) {

@@ -92,34 +92,33 @@ func TestRenamesBesideAnOpenDirectory(t *testing.T) {
 
 func TestRemovalThroughTheParentOfAMovedDirectoryKeepsTheOldFile(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("moved and removed", func(t *testing.T, a, b string) {
-			work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
-			testfs.WriteFile(t, a+"/old/file", "")
-			require.NoError(t, errors.Join(unix.Rename(b+"/old/work", b+"/work"), unix.Rmdir(b+"/work")))
-			require.ErrorIs(t, unix.Unlinkat(int(work.Fd()), "../file", 0), unix.ESTALE)
-			require.FileExists(t, b+"/old/file")
-		})
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("moved and removed", func(t *testing.T, a, b string) {
+		work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
+		testfs.WriteFile(t, a+"/old/file", "")
+		require.NoError(t, errors.Join(unix.Rename(b+"/old/work", b+"/work"), unix.Rmdir(b+"/work")))
+		require.ErrorIs(t, unix.Unlinkat(int(work.Fd()), "../file", 0), unix.ESTALE)
+		require.FileExists(t, b+"/old/file")
+	})
 
-		// A rename across directories holds the mount's rename mutex, without which the kernel moves no dentry.
-		suite.Run("moved beside local renames", func(t *testing.T, a, b string) {
-			source, target := testfs.MakeDirectory(t, a+"/incoming")+"/job", testfs.MakeDirectory(t, a+"/done")+"/job"
-			work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
-			for _, path := range []string{source, a + "/old/file", a + "/file"} {
-				testfs.WriteFile(t, path, "")
-			}
-			var unlinkErr error
-			testfs.RepeatDuring(t, func() error { return errors.Join(unix.Rename(source, target), unix.Rename(target, source)) }, func() error {
-				err := unix.Rename(b+"/old/work", b+"/work")
-				unlinkErr = unix.Unlinkat(int(work.Fd()), "../file", 0)
-				return err
-			})
-			if require.FileExists(t, b+"/old/file"); unlinkErr == nil {
-				require.NoFileExists(t, b+"/file")
-			} else {
-				require.ErrorIs(t, unlinkErr, unix.ESTALE)
-				require.FileExists(t, b+"/file")
-			}
+	// A rename across directories holds the mount's rename mutex, without which the kernel moves no dentry.
+	suite.Run("moved beside local renames", func(t *testing.T, a, b string) {
+		source, target := testfs.MakeDirectory(t, a+"/incoming")+"/job", testfs.MakeDirectory(t, a+"/done")+"/job"
+		work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
+		for _, path := range []string{source, a + "/old/file", a + "/file"} {
+			testfs.WriteFile(t, path, "")
+		}
+		var unlinkErr error
+		testfs.RepeatDuring(t, func() error { return errors.Join(unix.Rename(source, target), unix.Rename(target, source)) }, func() error {
+			err := unix.Rename(b+"/old/work", b+"/work")
+			unlinkErr = unix.Unlinkat(int(work.Fd()), "../file", 0)
+			return err
 		})
+		if require.FileExists(t, b+"/old/file"); unlinkErr == nil {
+			require.NoFileExists(t, b+"/file")
+		} else {
+			require.ErrorIs(t, unlinkErr, unix.ESTALE)
+			require.FileExists(t, b+"/file")
+		}
 	})
 }

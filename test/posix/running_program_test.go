@@ -37,42 +37,41 @@ func startSleepProgram(t *testing.T, path string) (stop func()) {
 
 func TestRunningProgramRefusesWritersOnOtherNodes(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("until its last process has exited", func(t *testing.T, a, b string) {
-			copySleepProgram(t, a)
-			for range 5 {
-				stopFirst, stopSecond := startSleepProgram(t, a+"/sleep"), startSleepProgram(t, a+"/sleep")
-				stopFirst()
-				require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY), unix.ETXTBSY)
-				require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC), unix.ETXTBSY)
-				require.ErrorIs(t, unix.Truncate(b+"/sleep", 0), unix.ETXTBSY)
-				stopSecond()
-				require.NoError(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY))
-			}
-		})
-
-		// Frequent locks lead to a delegation, which keeps a node's locks out of the store.
-		suite.Run("beside advisory locks", func(t *testing.T, a, b string) {
-			copySleepProgram(t, b)
-			descriptor := int(testfs.OpenFile(t, a+"/sleep", unix.O_RDONLY).Fd())
-			repeatLocks := func() {
-				for range 10 {
-					require.NoError(t, errors.Join(unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB), unix.Flock(descriptor, unix.LOCK_UN)))
-				}
-			}
-			repeatLocks()
-			startSleepProgram(t, a+"/sleep")
-			repeatLocks()
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("until its last process has exited", func(t *testing.T, a, b string) {
+		copySleepProgram(t, a)
+		for range 5 {
+			stopFirst, stopSecond := startSleepProgram(t, a+"/sleep"), startSleepProgram(t, a+"/sleep")
+			stopFirst()
 			require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY), unix.ETXTBSY)
-			require.NoError(t, unix.Flock(int(testfs.OpenFile(t, b+"/sleep", unix.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB))
-		})
+			require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC), unix.ETXTBSY)
+			require.ErrorIs(t, unix.Truncate(b+"/sleep", 0), unix.ETXTBSY)
+			stopSecond()
+			require.NoError(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY))
+		}
+	})
 
-		suite.Run("but a script does not, nor a replaced program", func(t *testing.T, a, b string) {
-			testfs.RunScript(t, a, `printf '#!/bin/sh\n: >>"$1"\n' >script; chmod +x script; ./script "$1/script"`, b)
-			copySleepProgram(t, a)
-			startSleepProgram(t, a+"/sleep")
-			testfs.RunScript(t, b, `cp sleep new; mv new sleep; : >sleep`)
-		})
+	// Frequent locks lead to a delegation, which keeps a node's locks out of the store.
+	suite.Run("beside advisory locks", func(t *testing.T, a, b string) {
+		copySleepProgram(t, b)
+		descriptor := int(testfs.OpenFile(t, a+"/sleep", unix.O_RDONLY).Fd())
+		repeatLocks := func() {
+			for range 10 {
+				require.NoError(t, errors.Join(unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB), unix.Flock(descriptor, unix.LOCK_UN)))
+			}
+		}
+		repeatLocks()
+		startSleepProgram(t, a+"/sleep")
+		repeatLocks()
+		require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY), unix.ETXTBSY)
+		require.NoError(t, unix.Flock(int(testfs.OpenFile(t, b+"/sleep", unix.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	})
+
+	suite.Run("but a script does not, nor a replaced program", func(t *testing.T, a, b string) {
+		testfs.RunScript(t, a, `printf '#!/bin/sh\n: >>"$1"\n' >script; chmod +x script; ./script "$1/script"`, b)
+		copySleepProgram(t, a)
+		startSleepProgram(t, a+"/sleep")
+		testfs.RunScript(t, b, `cp sleep new; mv new sleep; : >sleep`)
 	})
 
 	t.Run("until the fence of its node", func(t *testing.T) {

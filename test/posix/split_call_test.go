@@ -15,13 +15,12 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
 func TestRingReadsIntoManyBuffersEndWithTheFile(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, addVectorReadCases)
+	addVectorReadCases(testfs.NewSuite(t, 2))
 }
 
 func addVectorReadCases(suite *testfs.Suite) {
@@ -34,10 +33,6 @@ func addVectorReadCases(suite *testfs.Suite) {
 				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
 				length, err := ring.Run(entry, nil)
 				require.NoError(t, err)
-				if suite.HidesCallers && length > len(expected) {
-					knownbug.ExpectIntermittentFailure(t, fmt.Errorf("read %d bytes from a file of %d", length, len(expected)))
-					return
-				}
 				testfs.RequireBytes(t, expected[max(int64(entry.Offset), 0):], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
 			}
 		})
@@ -46,7 +41,7 @@ func addVectorReadCases(suite *testfs.Suite) {
 
 func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, addOverlappingWriteCases)
+	addOverlappingWriteCases(testfs.NewSuite(t, 2))
 }
 
 func addOverlappingWriteCases(suite *testfs.Suite) {
@@ -63,19 +58,12 @@ func addOverlappingWriteCases(suite *testfs.Suite) {
 				testfs.RunConcurrently(t, len(files), func(index int) error {
 					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
 					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)
-					if suite.HidesCallers && errors.Is(err, unix.EINTR) { // The offset was the old size.
-						_, err = unix.Pwritev(int(files[index].Fd()), buffers, 0)
-					}
 					return errors.Join(err, files[index].Close())
 				})
 				content, err := os.ReadFile(directories[0] + "/f")
 				require.NoError(t, err)
 				require.Len(t, content, testCase.bufferCount*testCase.bufferBytes)
 				count := bytes.Count(content, content[:1])
-				if suite.HidesCallers && testCase.bufferCount > 1 && count < len(content) {
-					knownbug.ExpectIntermittentFailure(t, fmt.Errorf("%d of %d bytes are from the first writer", count, len(content)))
-					return
-				}
 				require.Equal(t, len(content), count, "bytes of the first writer")
 			}
 		})
@@ -85,28 +73,27 @@ func addOverlappingWriteCases(suite *testfs.Suite) {
 // The other node is a subscriber, whose refresh first publishes its own appends.
 func TestSynchronousLargeAppendBesideSharedAppends(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		suite.Run("O_SYNC", func(t *testing.T, a, b string) {
-			files, record := openSharedAppenders(t, a, b), bytes.Repeat([]byte("L"), 3*mib)
-			synchronous := testfs.OpenFile(t, a+"/f", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
-			testfs.RepeatDuring(t, func() error {
-				_, firstErr := files[0].WriteString("a")
-				_, secondErr := files[1].WriteString("b")
-				time.Sleep(time.Millisecond)
-				return errors.Join(firstErr, secondErr)
-			}, func() error {
-				for range 5 {
-					time.Sleep(100 * time.Millisecond) // The small appends start shared append mode again.
-					if length, err := unix.Write(int(synchronous.Fd()), record); err != nil || length != len(record) {
-						return errors.Join(err, fmt.Errorf("appended %d of %d bytes", length, len(record)))
-					}
+	suite := testfs.NewSuite(t, 2)
+	suite.Run("O_SYNC", func(t *testing.T, a, b string) {
+		files, record := openSharedAppenders(t, a, b), bytes.Repeat([]byte("L"), 3*mib)
+		synchronous := testfs.OpenFile(t, a+"/f", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC)
+		testfs.RepeatDuring(t, func() error {
+			_, firstErr := files[0].WriteString("a")
+			_, secondErr := files[1].WriteString("b")
+			time.Sleep(time.Millisecond)
+			return errors.Join(firstErr, secondErr)
+		}, func() error {
+			for range 5 {
+				time.Sleep(100 * time.Millisecond) // The small appends start shared append mode again.
+				if length, err := unix.Write(int(synchronous.Fd()), record); err != nil || length != len(record) {
+					return errors.Join(err, fmt.Errorf("appended %d of %d bytes", length, len(record)))
 				}
-				return nil
-			})
-			content, err := os.ReadFile(b + "/f")
-			require.NoError(t, err)
-			require.Equal(t, 5, bytes.Count(content, record))
+			}
+			return nil
 		})
+		content, err := os.ReadFile(b + "/f")
+		require.NoError(t, err)
+		require.Equal(t, 5, bytes.Count(content, record))
 	})
 }
 

@@ -118,21 +118,17 @@ func TestRingWritesWithOverwrittenEntries(t *testing.T) {
 
 func TestAppendFlagKeepsRemoteAppends(t *testing.T) {
 	t.Parallel()
-	testfs.RunWithVisibleAndHiddenCallers(t, func(suite *testfs.Suite) {
-		for _, length := range []int{1, 3 * mib} {
-			suite.Run(fmt.Sprint(length, " bytes"), func(t *testing.T, a, b string) {
-				testfs.WriteFile(t, a+"/f", "12")
-				file, data := testfs.OpenFile(t, a+"/f", unix.O_WRONLY), testfs.GenerateBytes(1, length)
-				testfs.Append(t, b+"/f", "remote")
-				_, err := unix.Pwritev2(int(file.Fd()), [][]byte{data}, 0, unix.RWF_APPEND)
-				if suite.HidesCallers && errors.Is(err, unix.EINTR) {
-					_, err = unix.Pwritev2(int(file.Fd()), [][]byte{data}, 0, unix.RWF_APPEND)
-				}
-				require.NoError(t, errors.Join(err, file.Close()))
-				testfs.RequireContent(t, b+"/f", "12remote"+string(data))
-			})
-		}
-	})
+	suite := testfs.NewSuite(t, 2)
+	for _, length := range []int{1, 3 * mib} {
+		suite.Run(fmt.Sprint(length, " bytes"), func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "12")
+			file, data := testfs.OpenFile(t, a+"/f", unix.O_WRONLY), testfs.GenerateBytes(1, length)
+			testfs.Append(t, b+"/f", "remote")
+			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{data}, 0, unix.RWF_APPEND)
+			require.NoError(t, errors.Join(err, file.Close()))
+			testfs.RequireContent(t, b+"/f", "12remote"+string(data))
+		})
+	}
 }
 
 // describeVectorRead returns a read of path into 1024 buffers that are not aligned, and the memory of each.

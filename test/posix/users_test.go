@@ -185,7 +185,7 @@ func writeByte(path string, flags int) error {
 
 func TestModeChangesBesideOtherCalls(t *testing.T) {
 	testfs.SkipUnlessRoot(t)
-	testfs.RunWithVisibleAndHiddenCallers(t, addModeChangeCases)
+	addModeChangeCases(testfs.NewSuite(t, 2))
 }
 
 func addModeChangeCases(suite *testfs.Suite) {

@@ -197,33 +197,3 @@ func TestAbandonedCloseKeepsItsLocksThroughALongOutage(t *testing.T) {
 	require.Zero(t, successor.WaitResult().Errno)
 	testfs.RequireContent(t, cluster.GetMount(1, "output"), strings.Repeat("data", 25000))
 }
-
-// pausableClusterScript runs a cluster, and sends its replica each signal that is named in the FIFO $2.
-const pausableClusterScript = `"$0" up --detach --dir "$1" --nodes 1 --replicas 1 --store builtin >/dev/null || exit
-replica=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["replicas"][0]["pid"])' < "$1/cluster.json")
-while read name; do kill -s "$name" "$replica" && mkdir "$2.$name"; done 0<> "$2" &
-echo; read line; kill -s CONT "$replica"; "$0" down --dir "$1" >/dev/null`
-
-// The node cannot tell the two jobs apart, because an INTERRUPT does not name its signal.
-func TestInterruptedCloseOfAHiddenCallerOutlastsALongOutage(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "python3")
-	directory, signalPath := harness.CreateDirectory(t), t.TempDir()+"/signal"
-	require.NoError(t, unix.Mkfifo(signalPath, 0o600))
-	pid := testfs.StartInNamespaces(t, pausableClusterScript, harness.GetBinary(t), directory, signalPath)
-	signalReplica := func(name string) {
-		require.NoError(t, os.WriteFile(signalPath, []byte(name+"\n"), 0o600))
-		harness.WaitUntil(t, "the replica has got SIG"+name, func() bool { return unix.Access(signalPath+"."+name, 0) == nil })
-	}
-	mount := fmt.Sprintf("/proc/%d/root%s/mnt/0", pid, directory)
-	killedPath, redirectedPath := mount+"/killed", mount+"/redirected"
-	jobs := startOutputJobs(t, map[string]string{redirectedPath: interruptedRedirection, killedPath: ""})
-	signalReplica("STOP")
-	require.NoError(t, errors.Join(jobs[redirectedPath].input.Close(), jobs[killedPath].Process.Kill()))
-	time.Sleep(longOutageDuration)
-	assert.False(t, jobs[redirectedPath].hasExited(), "the job has exited before its output could be published")
-	signalReplica("CONT")
-	require.NoError(t, jobs[redirectedPath].Wait())
-	require.ErrorContains(t, jobs[killedPath].Wait(), "signal")
-	testfs.RequireContent(t, redirectedPath, "data")
-}

@@ -85,37 +85,3 @@ func TestParentWritesToAnOutputThatItSharesWithAFormerHolder(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
-
-// The nodes run in their own PID namespace, so all callers are hidden.
-func TestHiddenBystanderWritesAfterALostLockIsClosed(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "nsenter")
-	const script = `"$0" up --detach --dir "$1" --nodes 2 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
-	cluster := harness.NewCluster(t)
-	pid := testfs.StartInNamespaces(t, script, harness.GetBinary(t), cluster.Directory)
-	getPath := func(node int, name string) string {
-		return fmt.Sprintf("/proc/%d/root%s", pid, cluster.GetMount(node, name))
-	}
-	signalNode := func(signal string) {
-		command := fmt.Sprintf("nsenter --pid=/proc/%d/ns/pid_for_children bash -c 'kill -%s %d'", pid, signal, cluster.GetState().Nodes[0].PID)
-		require.Empty(t, testfs.StartShell(t).Execute(command))
-	}
-	lock := testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX}
-	holder := testfs.OpenInProcess(t, getPath(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
-	holder.Require(lock)
-	bystander := testfs.OpenInProcess(t, getPath(0, "log"), unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND)
-	signalNode("STOP")
-	testfs.OpenInProcess(t, getPath(1, "lock"), unix.O_RDONLY).Require(lock)
-	signalNode("CONT")
-	harness.WaitUntil(t, "the rejoin", func() bool { return unix.Access(getPath(0, "missing"), unix.F_OK) == unix.ENOENT })
-
-	bystander.Run(newWriteCall([]byte("first")))
-	holder.Run(closeCall)
-	harness.WaitUntil(t, "the end of the refusals", func() bool { return unix.Mkdir(getPath(0, "directory"), 0o755) == nil })
-	var violation error
-	if errno := bystander.Run(newWriteCall([]byte("second"))).Errno; errno != 0 {
-		require.Equal(t, unix.EIO, errno)
-		violation = fmt.Errorf("the write of a process without a lock failed: %w", errno)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
-}

@@ -236,30 +236,6 @@ func TestRestoreMarksAnOutputRightAfterTheCloseOfADuplicate(t *testing.T) {
 	require.Equal(t, map[string]string{"/output": "writer-died"}, restoreAndListLosses(t, cluster))
 }
 
-// The node runs in its own PID namespace, so the requests of the test and of its children all have the thread id 0.
-func TestRestoreMarksAnOutputOfAHiddenCallersChild(t *testing.T) {
-	t.Parallel()
-	const script = `"$0" up --detach --dir "$1" --nodes 1 --replicas 1 >/dev/null || exit; echo; read line; "$0" down --dir "$1" >/dev/null`
-	cluster, hasSnapshot := harness.NewCluster(t), false
-	t.Run("create the snapshot", func(t *testing.T) { // Its cleanup stops the cluster.
-		pid := testfs.StartInNamespaces(t, script, harness.GetBinary(t), cluster.Directory)
-		mount := fmt.Sprintf("/proc/%d/root%s/", pid, cluster.GetMount(0))
-		require.NoError(t, exec.Command("sh", "-ec", `echo complete | tee "$0.tmp"; mv "$0.tmp" "$0"`, mount+"renamed").Run())
-		// The subshell sends the first FLUSH, because open returns descriptor 3.
-		runUntilPause(t, `exec 3> "$0"; (printf half >&3); pause`, mount+"output")
-		// With --dir, the cluster would count as down, because its process ids are those of the namespace.
-		harness.Run(t, "snapshot", "create", "busy", "--endpoints", cluster.GetState().Endpoints[0]).RequireSuccess(t)
-		hasSnapshot = true
-	})
-	if !hasSnapshot {
-		t.SkipNow()
-	}
-	cluster.Up()
-	cluster.GetNode(0).Terminate()
-	cluster.Run("snapshot", "restore", "busy").RequireSuccess(t)
-	require.Equal(t, map[string]string{"/output": "writer-died"}, listLossCauses(t, cluster))
-}
-
 func TestRestoreMarksAnOpenOutputOfAKilledNode(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})

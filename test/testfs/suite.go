@@ -19,8 +19,6 @@ type Suite struct {
 	mounts []string
 	// Cluster is nil if LEASEFS_TEST_MOUNTS is set.
 	Cluster *harness.Cluster
-	// HidesCallers means that the nodes cannot find the threads of the test.
-	HidesCallers bool
 }
 
 // NewSuite starts a cluster of mountCount nodes, and checks it with fsck after the last case.

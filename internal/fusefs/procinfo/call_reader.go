@@ -3,11 +3,7 @@ package procinfo
 import (
 	"bytes"
 	"context"
-	"errors"
-	"log/slog"
 	"math"
-	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,7 +25,7 @@ const (
 type ThreadState int
 
 const (
-	// Unknown means that the thread is hidden, has exited, or has blocked outside a system call.
+	// Unknown means that the thread has exited, or has blocked outside a system call.
 	Unknown ThreadState = iota
 	// BlockedInCall means that the Call is valid.
 	BlockedInCall
@@ -74,22 +70,10 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 }
 
 func (r *Reader) sampleCall(thread uint32, awaitsReply bool) (Call, ThreadState) {
-	if thread == 0 {
-		warnOfHiddenCaller()
-		return Call{}, Unknown
-	}
 	var line [256]byte
-	length, err := r.readCallFile(thread, line[:], awaitsReply)
-	if errors.Is(err, os.ErrPermission) {
-		warnOfHiddenCaller()
-	}
+	length, _ := r.readCallFile(thread, line[:], awaitsReply)
 	return r.parseCall(thread, line[:length])
 }
-
-var warnOfHiddenCaller = sync.OnceFunc(func() {
-	slog.Warn("cannot read a caller's system call from /proc, so some of its calls are not coherent; " +
-		"run the node as root in the host's PID namespace, and see docs/consistency.md")
-})
 
 func (r *Reader) parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	if line = bytes.TrimSpace(line); string(line) == "running" {

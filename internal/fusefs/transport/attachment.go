@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,9 +64,6 @@ func (a Attachment) Detach(connection int) error {
 	if deviceNumber != a.deviceNumber || hasEnded(connection) {
 		slog.Info("the mount point no longer has this process's mount", "mount", a.mountPoint)
 		return nil
-	}
-	if os.Geteuid() != 0 {
-		return runHelper(exec.Command("fusermount3", "-u", "-z", "--", a.mountPoint)) //nolint:noctx // A lazy unmount does not block.
 	}
 	return unix.Unmount(fmt.Sprint("/proc/self/fd/", root), unix.MNT_DETACH)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 
@@ -76,24 +75,11 @@ func MountDescriptor(subtype, source, mountPoint string, options []string) (int,
 	}
 	// The deferred create relies on default_permissions; see operations.Create.
 	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + subtype}
-	var attributeOptions []string
 	for _, option := range options {
 		generic, isGeneric := genericOptions[option]
 		if !isGeneric || generic.isSuperblock {
 			superblockOptions = append(superblockOptions, option)
-		} else if generic.attribute != 0 {
-			attributeOptions = append(attributeOptions, option)
 		}
-	}
-	if os.Geteuid() != 0 {
-		// fusermount3 accepts only a directory that it can inspect, and to which the user can write.
-		if mountpoint.IsDead(mountPoint) {
-			if err := mountpoint.Detach(mountPoint); err != nil {
-				return 0, err
-			}
-		}
-		escapedSource := strings.NewReplacer(`\`, `\\`, `,`, `\,`).Replace(source)
-		return mountWithHelper(mountPoint, slices.Concat(superblockOptions, attributeOptions, []string{"fsname=" + escapedSource}))
 	}
 	if err := checkMountReplacement(); err != nil {
 		return 0, err
@@ -149,37 +135,4 @@ func attachMount(detached int, mountPoint string) error {
 		return os.NewSyscallError("move_mount", err)
 	}
 	return mountpoint.Detach(mountPoint)
-}
-
-// mountWithHelper has the setuid program fusermount3 mount, and receives the descriptor from it.
-func mountWithHelper(mountPoint string, options []string) (int, error) {
-	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(sockets[0])
-	helperSocket := os.NewFile(uintptr(sockets[1]), "fusermount3 socket")
-	helper := exec.Command("fusermount3", "-o", strings.Join(options, ","), "--", mountPoint) //nolint:noctx // It does not block.
-	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{helperSocket}
-	if err := errors.Join(runHelper(helper), helperSocket.Close()); err != nil {
-		return 0, err
-	}
-	control := make([]byte, unix.CmsgSpace(4))
-	_, controlLength, _, _, err := unix.Recvmsg(sockets[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC)
-	if err != nil {
-		return 0, err
-	}
-	if messages, _ := unix.ParseSocketControlMessage(control[:controlLength]); len(messages) == 1 {
-		if descriptors, _ := unix.ParseUnixRights(&messages[0]); len(descriptors) == 1 {
-			return descriptors[0], nil
-		}
-	}
-	return 0, errors.New("fusermount3 sent no descriptor")
-}
-
-func runHelper(helper *exec.Cmd) error {
-	if output, err := helper.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, strings.TrimSpace(string(output)))
-	}
-	return nil
 }

@@ -43,8 +43,6 @@ func newViolation(message string, evidence ...operation) *Violation {
 type Options struct {
 	// HasUnrecordedFaults accepts a fault's errno at any time, not only near a recorded fault.
 	HasUnrecordedFaults bool
-	// HasHiddenCallers means that the nodes could not inspect the recorders. It only affects Violation.IsKnownBug.
-	HasHiddenCallers bool
 }
 
 // objectCheckers return the first violation among the operations of one object, in call order.

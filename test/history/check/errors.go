@@ -77,10 +77,8 @@ func checkErrors(operations []operation, options Options) []Violation {
 		}
 		if reason != "" && isSendfileBlockedByAppend(o, operations) {
 			reason = besideOwnAppend
-		} else if reason != "" && options.HasHiddenCallers && isStaleOpenBesideRebinding(o, operations) {
-			reason = besideRebinding
 		}
-		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, operations, faults, options) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, operations, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}
@@ -90,7 +88,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		evidence := failures[message]
 		violations = append(violations, Violation{
 			Message: fmt.Sprintf("%s (count %d)", message, len(evidence)), Evidence: evidence[:min(len(evidence), evidenceLimit)],
-			IsKnownBug: strings.HasSuffix(message, besideOwnAppend) || strings.HasSuffix(message, besideRebinding),
+			IsKnownBug: strings.HasSuffix(message, besideOwnAppend),
 		})
 	}
 	return violations
@@ -106,19 +104,6 @@ func isSendfileBlockedByAppend(failure operation, operations []operation) bool {
 		failure.Return-failure.Call >= int64(fillTimeout) && slices.ContainsFunc(operations, func(o operation) bool {
 		return o.Action == history.Write && o.Object == getFileName(failure) && o.Node == failure.Node &&
 			o.Call <= failure.Return && failure.Call <= o.Return
-	})
-}
-
-const besideRebinding = "in a hidden caller's open beside a rename or link to its name"
-
-// isStaleOpenBesideRebinding reports whether the kernel's retry of failure can have found a file that had just got its name.
-// The node must take that lookup for the target of a rename.
-func isStaleOpenBesideRebinding(failure operation, operations []operation) bool {
-	isOpen := failure.Action == history.Open || failure.Action == history.Create
-	return failure.Workload == history.Names && isOpen && failure.Error == "ESTALE" && slices.ContainsFunc(operations, func(o operation) bool {
-		// Only a rename or link has a Target.
-		bindsName := o.Target == failure.Name || o.Action == history.RenameExchange && o.Name == failure.Name
-		return bindsName && o.Object == failure.Object && o.Answer == "" && o.Call <= failure.Return && failure.Call <= o.Return
 	})
 }
 

@@ -23,7 +23,7 @@ var (
 
 // isRefusedForLostLock reports whether failure is a change that began while its process still counted as the holder of
 // a lock that an earlier fault had ended. A later error from the locked descriptor shows that it was open, and had lost its lock.
-func isRefusedForLostLock(failure operation, operations, faults []operation, options Options) bool {
+func isRefusedForLostLock(failure operation, operations, faults []operation) bool {
 	isChange := slices.Contains(certainChanges, failure.Action) || slices.Contains(possibleChanges, failure.Action)
 	return failure.Error == "EIO" && !failure.IsAudit && isChange && slices.ContainsFunc(operations, func(holder operation) bool {
 		if holder.Node != failure.Node || holder.Return < failure.Call || !mayReportLostLock(holder) {
@@ -32,7 +32,7 @@ func isRefusedForLostLock(failure operation, operations, faults []operation, opt
 		heldTime := findLastSuccessTime(holder, operations)
 		return heldTime < failure.Return && slices.ContainsFunc(faults, func(fault operation) bool {
 			return MayFailCalls(fault, holder.Node, heldTime) && mayCauseError(fault, failure) && mayCauseError(fault, holder) &&
-				(holder.Process == failure.Process || options.HasHiddenCallers || hasOpenFileSince(fault, failure, getOpenPath(holder), operations))
+				(holder.Process == failure.Process || hasOpenFileSince(fault, failure, getOpenPath(holder), operations))
 		})
 	})
 }

@@ -28,8 +28,8 @@ func TestRefusalsForALostLock(t *testing.T) {
 	lateSuccess := success
 	lateSuccess.Call, lateSuccess.Return = 301*second, 1000*second
 	for name, testCase := range map[string]struct {
-		operations                  []operation
-		hasHiddenCallers, isExcused bool
+		operations []operation
+		isExcused  bool
 	}{
 		"holder":                                {operations: []operation{fault, {}, refusal, lostLock}, isExcused: true},
 		"successful change before the refusal":  {operations: []operation{fault, {}, success, refusal, laterFault, lostLock}},
@@ -44,7 +44,6 @@ func TestRefusalsForALostLock(t *testing.T) {
 		"open of an existing file":              {operations: []operation{fault, {}, refusal, {Action: history.Create}, lostLock}, isExcused: true},
 		"store to a mapping":                    {operations: []operation{fault, {}, refusal, {Workload: history.Mixed, Action: history.Write}, lostLock}, isExcused: true},
 		"another process":                       {operations: []operation{fault, {}, inOtherProcess(refusal), lostLock}},
-		"another hidden process":                {operations: []operation{fault, {}, inOtherProcess(refusal), lostLock}, hasHiddenCallers: true, isExcused: true},
 		"another process with the file":         {operations: []operation{fault, {}, inOtherProcess(refusal), newRead("log", 60), lostLock}, isExcused: true},
 		"another process with another file":     {operations: []operation{fault, {}, inOtherProcess(refusal), newRead("data", 60), lostLock}},
 		"another process with a later open":     {operations: []operation{fault, {}, inOtherProcess(refusal), newRead("log", 250), lostLock}},
@@ -64,6 +63,6 @@ func TestRefusalsForALostLock(t *testing.T) {
 				failure = o
 			}
 		}
-		assert.Equal(t, testCase.isExcused, isRefusedForLostLock(failure, operations, faults, Options{HasHiddenCallers: testCase.hasHiddenCallers}), name)
+		assert.Equal(t, testCase.isExcused, isRefusedForLostLock(failure, operations, faults), name)
 	}
 }

@@ -185,6 +185,9 @@ type peerProxy struct {
 	// byteLimit, if not 0, stalls a connection that has carried that many bytes.
 	byteLimit  int
 	stallCount int
+	// snapshotDelay precedes each piece of a snapshot, and snapshotPieceCount counts those.
+	snapshotDelay      time.Duration
+	snapshotPieceCount int
 }
 
 func startPeerProxy(t *testing.T, target string) *peerProxy {
@@ -223,8 +226,13 @@ func (proxy *peerProxy) forwardConnection(source net.Conn, target string) {
 		if isStalled {
 			proxy.stallCount++
 		}
+		var delay time.Duration
+		if strings.Contains(hello, `"Purpose":"snapshot"`) {
+			delay = proxy.snapshotDelay
+			proxy.snapshotPieceCount++
+		}
 		proxy.mutex.Unlock()
-		if isStalled {
+		if time.Sleep(delay); isStalled {
 			_, _ = io.Copy(io.Discard, source)
 		}
 		if err != nil || isBlocked || isStalled {

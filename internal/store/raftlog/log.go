@@ -27,6 +27,8 @@ const (
 	segmentSize      = 8 << 20
 	segmentSuffix    = ".log"
 	maxSpareSegments = 48
+	// maxRemovalCount bounds the deletions for each new segment, for which Append may be waiting.
+	maxRemovalCount = 16
 	// demandHistoryLength is the number of calls of Release after which the spare segments of a peak are deleted.
 	demandHistoryLength = 16
 	// zeroFillSize is small enough that filling a segment does not delay concurrent appends.
@@ -45,8 +47,8 @@ type preparedSegment struct {
 	err  error
 }
 
-// Log is a sequence of frames in numbered segments. One goroutine calls Append; Release may run
-// concurrently. A background goroutine prepares the next segment. Segments are reused or deleted
+// Log is a sequence of frames in numbered segments. One goroutine calls Append; Release and ReadEntries
+// may run concurrently. A background goroutine prepares the next segment. Segments are reused or deleted
 // oldest first, so the files on disk always hold consecutive frames.
 type Log struct {
 	directory   string
@@ -59,6 +61,7 @@ type Log struct {
 	// neededBytes of the next segment are filled without a pause.
 	neededBytes atomic.Int64
 
+	// mutex also guards current.number against ReadEntries.
 	mutex         sync.Mutex
 	full          []segment
 	releasedIndex uint64
@@ -184,10 +187,11 @@ func (log *Log) switchSegment() error {
 	}
 	log.mutex.Lock()
 	log.full = append(log.full, log.current)
+	log.current = segment{number: log.current.number + 1}
 	log.demand[0]++
 	log.mutex.Unlock()
 	err := log.file.Close()
-	log.file, log.current, log.offset = prepared.file, segment{number: log.current.number + 1}, 0
+	log.file, log.offset = prepared.file, 0
 	log.startPreparation()
 	return err
 }
@@ -230,7 +234,11 @@ func (log *Log) prepareSegment(number uint64) (*os.File, error) {
 	log.mutex.Lock()
 	spareCount := min(slices.Max(log.demand[:])+1, maxSpareSegments)
 	log.mutex.Unlock()
-	for excess, found := log.takeReleased(spareCount); found; excess, found = log.takeReleased(spareCount) {
+	for range maxRemovalCount {
+		excess, found := log.takeReleased(spareCount)
+		if !found {
+			break
+		}
 		if err := errors.Join(os.Remove(excess), durable.SyncDirectory(log.directory)); err != nil {
 			return nil, err
 		}

@@ -71,7 +71,11 @@ func (replica *Replica) hasUnsavedMembers() bool {
 
 // isResponsive reports whether this replica leads and id has answered a recent heartbeat.
 func (replica *Replica) isResponsive(id uint64) bool {
-	return replica.isLeader() && (id == replica.id || readBootTime()-replica.acknowledged[id] < int64(time.Second))
+	return replica.hasAnsweredWithin(id, time.Second)
+}
+
+func (replica *Replica) hasAnsweredWithin(id uint64, interval time.Duration) bool {
+	return replica.isLeader() && (id == replica.id || readBootTime()-replica.acknowledged[id] < int64(interval))
 }
 
 func (replica *Replica) hasCaughtUp(id uint64) bool {

@@ -18,5 +18,6 @@ var (
 	speculatedWrites  = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_speculated_writes_total", Help: "Writes that the leader executed while they were replicated."})
 	decidedEntries    = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_decided_entries_total", Help: "Log entries that a follower applied with the leader's outcomes of their compares."})
 	leaderChanges     = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_leader_changes_total", Help: "Changes of the known leader, including to none."})
+	entriesRead       = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_catch_up_entries_total", Help: "Log entries that the leader read from its disk for a follower that is catching up."})
 	snapshotsReceived = promauto.NewCounter(prometheus.CounterOpts{Name: "leasefs_store_snapshots_installed_total", Help: "Snapshots installed from the leader."})
 )

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/leasefs/leasefs/internal/store/catchup"
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
 	"github.com/leasefs/leasefs/internal/store/state"
@@ -102,7 +103,8 @@ type Replica struct {
 	log           *raftlog.Log
 	highWaterMark *highWaterMark
 	identityFile  *identityFile
-	storage       logStorage
+	// The Snapshot of storage is a placeholder, which sendSnapshot replaces with a current export.
+	storage       *catchup.Storage
 	serveRequests func(net.Conn)
 
 	status atomic.Pointer[Status]
@@ -278,6 +280,7 @@ func (replica *Replica) startRaft() error {
 	replica.startWorker(func() error { return replica.runQueueWorker(&replica.applyQueue) })
 	replica.startWorker(replica.runSpeculator)
 	replica.startWorker(replica.runCheckpointer)
+	replica.workers.Go(func() { replica.storage.LoadEntries(replica.ctx, replica.readLog) })
 	replica.startWorker(replica.runPeerChecker)
 	replica.startWorker(func() error {
 		ticker := time.NewTicker(tickInterval)

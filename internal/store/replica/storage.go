@@ -1,17 +1,13 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/leasefs/leasefs/internal/store/catchup"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
@@ -27,15 +23,7 @@ const (
 	// checkpointEntryCount applied entries also trigger a checkpoint. Each may take a block of 4 KiB, so under
 	// small commits the log's size would otherwise grow with the speed of the disk, and double at a restart.
 	checkpointEntryCount = 16 << 10
-	// maxCatchUpBytes bounds the log that is kept in memory for a follower that is catching up.
-	maxCatchUpBytes = 768 << 20
-	// scanEntryCount bounds one read of the in-memory log, which holds its lock.
-	scanEntryCount = 512
 )
-
-// logStorage is the part of the log that Raft reads. It is in memory; package raftlog is only read
-// at startup. Its Snapshot is a placeholder, which sendSnapshot replaces with a current export.
-type logStorage = *raft.MemoryStorage
 
 func buildSnapshot(metadata state.Metadata) *raftpb.Snapshot {
 	confState := &raftpb.ConfState{}
@@ -78,7 +66,7 @@ func checkLogStart(entries []*raftpb.Entry, stateIndex uint64) error {
 // loadStorage initializes the in-memory log from the engine and the entries from its index on.
 func (replica *Replica) loadStorage(entries []*raftpb.Entry) error {
 	metadata := replica.Engine.GetMetadata()
-	replica.storage = raft.NewMemoryStorage()
+	replica.storage = catchup.NewStorage()
 	replica.clusterID, replica.members = metadata.ClusterID, metadata.Members
 	replica.applied = entryID{metadata.Term, metadata.Index}
 	replica.lastEntry = replica.applied
@@ -190,49 +178,8 @@ func (replica *Replica) runCheckpointer() error {
 		}
 		// The replicas reach checkpointBytes together; a random interval keeps them apart otherwise.
 		ticker.Reset(replica.config.CheckpointInterval - rand.N(replica.config.CheckpointInterval/4))
-		replica.log.Release(index)
-		if err := replica.compactStorage(index); err != nil {
+		if err := replica.trimLog(index); err != nil {
 			return err
 		}
 	}
 }
-
-// compactStorage drops in-memory entries up to checkpointIndex, except those that a follower needs.
-func (replica *Replica) compactStorage(checkpointIndex uint64) error {
-	neededIndex := uint64(math.MaxUint64)
-	replica.driveRaft(func() {
-		checkpointIndex = min(checkpointIndex, replica.raw.BasicStatus().Applied)
-		replica.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if replica.isResponsive(id) {
-				neededIndex = min(neededIndex, max(progress.Match, progress.PendingSnapshot, replica.sentSnapshotIndex[id]))
-			}
-		})
-	})
-	firstIndex, _ := replica.storage.FirstIndex() // never fails
-	if lastIndex, _ := replica.storage.LastIndex(); checkpointIndex < firstIndex || checkpointIndex > lastIndex {
-		return nil // a snapshot is replacing the log
-	}
-	for end, retainedBytes := checkpointIndex+1, 0; end > firstIndex; end -= min(end, scanEntryCount) {
-		entries, err := replica.storage.Entries(max(end-min(end, scanEntryCount), firstIndex), end, math.MaxUint64)
-		if err != nil {
-			return ignoreCompacted(err)
-		}
-		for _, entry := range slices.Backward(entries) {
-			retainedBytes += len(entry.Data) + entryOverheadBytes
-			if retainedBytes > maxCatchUpBytes || retainedBytes > replica.config.RetainedLogBytes && entry.GetIndex() <= neededIndex {
-				return ignoreCompacted(replica.storage.Compact(entry.GetIndex()))
-			}
-		}
-	}
-	return nil
-}
-
-// ignoreCompacted drops the error that a concurrently installed snapshot causes.
-func ignoreCompacted(err error) error {
-	if errors.Is(err, raft.ErrCompacted) {
-		return nil
-	}
-	return err
-}
-
-const entryOverheadBytes = 160

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/model"
@@ -61,6 +62,7 @@ func (c *client) readRange(f *openFile, offset, length uint64, read readFunction
 		destination := append([]byte(nil), model.GetData(0, length)...)
 		byteCount, err := read(ctx, offset, destination)
 		operation.Data = destination[:byteCount]
+		f.handle.NoteRead(atime.AllInodes)
 		return err
 	})
 }

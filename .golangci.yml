@@ -7,6 +7,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -21,6 +22,30 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        store-clients:
+          files: ["**/internal/{kv,kvproto,lock,vfs,fusefs,alloc,membership,meta,quota}/**", "!$test"]
+          deny:
+            - pkg: github.com/leasefs/leasefs/internal/store
+              desc: a node knows the store only through its protocol, in kvproto
+        protocol:
+          files: ["**/internal/kvproto/**", "**/internal/store/**", "!$test"]
+          deny:
+            - pkg: github.com/leasefs/leasefs/internal/meta$
+              desc: the store knows nothing about files
+        records:
+          files: ["**/internal/meta/**", "!$test"]
+          deny:
+            - pkg: github.com/leasefs/leasefs/internal/disk/nbdclient
+              desc: disk I/O belongs to package volume
+        file-operations:
+          files: ["**/internal/vfs/**", "!$test"]
+          deny:
+            - pkg: github.com/leasefs/leasefs/internal/fusefs
+              desc: vfs reaches the kernel only through its Kernel interface
+            - pkg: github.com/leasefs/leasefs/internal/migrate
+              desc: vfs handles only the current format
     errcheck:
       exclude-functions:
         - fmt.Fprint

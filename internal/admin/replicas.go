@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 const replicaTimeout = 2 * time.Second

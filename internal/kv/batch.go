@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 // submission is an operation in a Committer's queue.

@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 // Transactions are encoded and decoded without the generated message types, which allocate several

@@ -21,8 +21,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/rawio"
-	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 

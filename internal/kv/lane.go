@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/metrics"
-	"github.com/leasefs/leasefs/internal/store/readlease"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 

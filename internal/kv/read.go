@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/metrics"
-	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 const (

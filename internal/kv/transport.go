@@ -11,7 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/leasefs/leasefs/internal/kv/unary"
-	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 

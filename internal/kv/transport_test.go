@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 )
 
 // grpcOnlyStore is a leader without the frame protocol.

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/peer"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // flowControlWindow is fixed, which also turns off gRPC's bandwidth-estimation pings.

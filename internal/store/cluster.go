@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/leasefs/leasefs/internal/store/frame"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 func (current *server) formatURLs(address string) []string {

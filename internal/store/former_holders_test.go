@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/test/harness"
 )
 

@@ -10,11 +10,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/replica"
 	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // maxPooledBytes keeps the buffers of rare large requests out of the pools.

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/harness"
 )

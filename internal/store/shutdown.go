@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/store/readlease"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/store/wire"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 )

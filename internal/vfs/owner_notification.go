@@ -8,8 +8,8 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // ownerTracking keeps the kernel's owner and ACLs current for the descriptors without a subscription: write-only ones, and

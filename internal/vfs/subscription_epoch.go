@@ -6,9 +6,9 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/store/readlease"
 )
 
 // A full store refuses the key of a subscription or pin, but accepts a deletion. So the opener holds its read horizon, and

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
-	"github.com/leasefs/leasefs/internal/store/readlease"
+	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 

@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // savedVolume is the state of a volume in a backup.

@@ -13,7 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 )
 
 const (

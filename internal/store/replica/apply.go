@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasefs/leasefs/internal/hook"
-	"github.com/leasefs/leasefs/internal/store/prefetch"
+	"github.com/leasefs/leasefs/internal/prefetch"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 

@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 // Command kinds beyond those of package wire.

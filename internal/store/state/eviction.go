@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 const (

@@ -3,7 +3,7 @@ package state
 import (
 	"sync"
 
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 const (

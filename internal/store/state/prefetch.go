@@ -3,7 +3,7 @@ package state
 import (
 	"unsafe"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 const (

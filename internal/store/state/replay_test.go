@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 var replayedLog = flag.String("replay-log", "", "copy of the log directory of a new replica, taken before it has reused a segment")

@@ -3,7 +3,7 @@ package state
 import (
 	"iter"
 
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 // RevocationRequest stands for the revocation of a lease, whose keys are unknown until it is applied.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"strings"
 
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 )
 
 // paddedKey is the start of a key, padded with zeros. Its order agrees with that of keys, apart from ties.

@@ -3,7 +3,7 @@ package state
 import (
 	"unsafe"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 // snapshot is a subtree as it was at the end of generation. It can be read while the tree is written.

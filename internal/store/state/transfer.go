@@ -15,8 +15,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/durable"
-	"github.com/leasefs/leasefs/internal/store/wire"
 )
 
 // Export creates directory with a copy of the applied state, made of hard links where possible.

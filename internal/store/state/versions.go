@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 // maxFreeLeaves bounds the leaves that wait for reuse.

@@ -1,8 +1,8 @@
 package state
 
 import (
-	"github.com/leasefs/leasefs/internal/store/prefetch"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 // warmedBytes of commands are prepared at a time. What they touch fits a processor's second-level cache.

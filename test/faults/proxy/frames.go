@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/leasefs/leasefs/internal/store/frame"
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 )
 
 // grpcListener accepts the connections that do not use the frame protocol.

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/leasefs/leasefs/internal/store/prefetch"
-	"github.com/leasefs/leasefs/internal/store/wire"
+	"github.com/leasefs/leasefs/internal/kvproto/wire"
+	"github.com/leasefs/leasefs/internal/prefetch"
 )
 
 // maxEndedRanges is how many completed range deletions a WriteTracker remembers one by one.

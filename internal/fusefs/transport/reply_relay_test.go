@@ -16,7 +16,7 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// startRelay returns a relay that writes to a pipe, and polls on the CPU of the main thread.
+// startRelay returns a relay that writes to a pipe, and sleeps at the normal priority on the CPU of the main thread.
 func startRelay(t *testing.T) (relay *replyRelay, output, input *os.File) {
 	if os.Geteuid() != 0 || hasRaceDetector() {
 		t.Skip("the relay needs CAP_SYS_NICE and a build without -race")
@@ -38,7 +38,17 @@ func startRelay(t *testing.T) (relay *replyRelay, output, input *os.File) {
 		relay.follow(uint32(os.Getpid()), wait.GetMonotonicTime())
 		return atomic.LoadUint32(&relay.command) == relayPolls
 	}, time.Minute, time.Millisecond)
+	relay.suspend()
 	return relay, output, input
+}
+
+// offerReply is tryWrite for a loaded machine. It wakes a relay that has stopped polling because its senders had no CPU,
+// and leaves it at the normal priority, because any busy thread starves one under SCHED_IDLE.
+func offerReply(relay *replyRelay, parts ...unix.Iovec) bool {
+	if relay.tryChangeCommand(relaySleeps, relayPolls) {
+		relay.wakeThread()
+	}
+	return relay.tryWrite(parts...)
 }
 
 func TestEachReplyIsWrittenOnceByTheRelayOrItsSender(t *testing.T) {
@@ -47,12 +57,16 @@ func TestEachReplyIsWrittenOnceByTheRelayOrItsSender(t *testing.T) {
 	var lastID, relayedCount atomic.Uint64
 	var expectedIDs [senderCount][]uint64
 	var senders sync.WaitGroup
-	deadline := time.Now().Add(time.Second)
+	startTime := time.Now()
+	needsMoreReplies := func() bool {
+		count, elapsed := relayedCount.Load(), time.Since(startTime)
+		return (count < minRelayedCount && elapsed < time.Minute) || (count < 100*minRelayedCount && elapsed < time.Second)
+	}
 	for index := range senderCount {
 		senders.Go(func() {
-			for count := uint64(0); count < minRelayedCount || (count < 100*minRelayedCount && time.Now().Before(deadline)); count = relayedCount.Load() {
+			for needsMoreReplies() {
 				id := lastID.Add(1)
-				if half := binary.LittleEndian.AppendUint64(nil, id); relay.tryWrite(NewPart(half), NewPart(half)) {
+				if half := binary.LittleEndian.AppendUint64(nil, id); offerReply(relay, NewPart(half), NewPart(half)) {
 					expectedIDs[index] = append(expectedIDs[index], id)
 					relayedCount.Add(1)
 					clear(half)
@@ -61,6 +75,8 @@ func TestEachReplyIsWrittenOnceByTheRelayOrItsSender(t *testing.T) {
 		})
 	}
 	senders.Wait()
+	require.GreaterOrEqual(t, relayedCount.Load(), uint64(minRelayedCount), "replies that the relay took within a minute")
+	require.NoError(t, output.SetReadDeadline(time.Now().Add(time.Minute)))
 	var writtenIDs []uint64
 	for reply := make([]byte, replyBytes); len(writtenIDs) < int(relayedCount.Load()); {
 		_, err := io.ReadFull(output, reply)
@@ -77,9 +93,12 @@ func TestStalledRelayDeclinesRepliesAndFinishesAtNormalPriority(t *testing.T) {
 	require.NoError(t, err)
 	_, err = input.Write(make([]byte, capacity))
 	require.NoError(t, err)
-	for !relay.tryWrite(NewPart([]byte("taken"))) {
-		runtime.Gosched()
+	for deadline := time.Now().Add(time.Minute); !offerReply(relay, NewPart([]byte("taken"))); {
+		require.True(t, time.Now().Before(deadline), "the relay took no reply within a minute")
 	}
+	relay.suspend()
+	relay.follow(uint32(os.Getpid()), wait.GetMonotonicTime())
+	require.Equal(t, relayPolls, atomic.LoadUint32(&relay.command))
 	require.False(t, relay.tryWrite(NewPart([]byte("other"))))
 
 	getPolicy := func() uint32 {

@@ -127,6 +127,9 @@ func returnsWithin(t *testing.T, timeout time.Duration, resume func(), operation
 }
 
 func TestBarrierDrainsStalledWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the tests that run programs")
+	}
 	if _, err := os.Stat("/dev/loop-control"); err != nil || exec.Command("unshare", "--mount", "true").Run() != nil {
 		t.Skip("needs loop devices and the privilege to mount")
 	}

@@ -2,6 +2,8 @@
 //
 // LEASEFS_TEST_BINARY names a binary to use in place of one built from this module.
 // LEASEFS_TEST_STORE (etcd or builtin) selects the key store of clusters that name none.
+//
+// With -short, each function that builds or runs a program, or prepares for one, skips its test.
 package harness
 
 import (
@@ -28,6 +30,7 @@ const CommandTimeout = 3 * time.Minute
 // GetModuleRoot returns the directory of go.mod.
 func GetModuleRoot(t testing.TB) string {
 	t.Helper()
+	SkipInShortMode(t)
 	root, err := findModuleRoot()
 	require.NoError(t, err)
 	return root
@@ -42,6 +45,7 @@ var findModuleRoot = sync.OnceValues(func() (string, error) {
 // if the test is.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	SkipInShortMode(t)
 	path, err := buildBinary()
 	require.NoError(t, err)
 	return path
@@ -118,6 +122,7 @@ func RunWithEnv(t testing.TB, env []string, arguments ...string) Result {
 // RunProgram is RunWithEnv for any program.
 func RunProgram(t testing.TB, env []string, program string, arguments ...string) Result {
 	t.Helper()
+	SkipInShortMode(t)
 	ctx, cancel := context.WithTimeout(context.Background(), CommandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, arguments...)

@@ -68,6 +68,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 // logs are printed if the test has failed. A test that hangs has its processes killed shortly before its deadline.
 func NewCluster(t testing.TB, env ...string) *Cluster {
 	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("a node needs root")
+	}
 	GetBinary(t)
 	cluster := &Cluster{t: t, env: env, addresses: createAddressAllocator(t), Directory: CreateDirectory(t)}
 	runBeforeDeadline(t, cluster.killProcesses)
@@ -151,6 +154,7 @@ func (c *Cluster) Fsck(arguments ...string) {
 // FUSE mounts in it are detached and it is removed.
 func CreateDirectory(t testing.TB) string {
 	t.Helper()
+	SkipInShortMode(t)
 	directory, err := os.MkdirTemp("", "leasefs-test-")
 	require.NoError(t, err)
 	directory, err = filepath.EvalSymlinks(directory)

@@ -38,6 +38,7 @@ func StartProcess(t testing.TB, env []string, arguments ...string) *Process {
 // StartProgram is StartProcess for another build of leasefs.
 func StartProgram(t testing.TB, env []string, program string, arguments ...string) *Process {
 	t.Helper()
+	SkipInShortMode(t)
 	process := &Process{t: t, Process: localcluster.Process{Name: arguments[0], Log: filepath.Join(t.TempDir(), arguments[0]+".log")}}
 	command := exec.Command(program, arguments...)
 	command.Env = buildEnvironment(env)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
 )
 
 const seedsPerCore = 150
@@ -75,6 +76,7 @@ func TestSeedsReplay(t *testing.T) {
 
 // This build has the stock runtime and real parallelism, so its seeds do not replay.
 func TestSeedsWithRaceDetector(t *testing.T) {
+	harness.SkipInShortMode(t)
 	binary, err := compileWorker(filepath.Join(buildDirectory, "race"), "-race")
 	require.NoError(t, err)
 	reportResults(t, worker{binary: binary, threadCount: 2}.runSeeds(1, 4*uint64(*coreCount), *maxFailureCount))

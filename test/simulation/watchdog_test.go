@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/harness"
 )
 
 // progressLimits bound the time between two outputs of a process. Only cpuTime is independent of the machine's load.
@@ -65,6 +67,7 @@ func readCPUTime(pid int) time.Duration {
 }
 
 func TestWatchdogEndsOnlyAProcessWithoutProgress(t *testing.T) {
+	harness.SkipInShortMode(t)
 	t.Parallel()
 	const short, long = 300 * time.Millisecond, time.Hour
 	runScript := func(limits progressLimits, script string) error {

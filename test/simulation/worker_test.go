@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/simulation/scenario"
 )
 
@@ -63,6 +64,7 @@ type worker struct {
 }
 
 func getDeterministicWorker(t *testing.T, arguments ...string) worker {
+	harness.SkipInShortMode(t)
 	binary, err := compileDeterministicWorker()
 	require.NoError(t, err)
 	return worker{binary, 1, arguments}

@@ -7,3 +7,10 @@
 - **Fix:** the test waits 10 s for the write. After that it allows the commit, and requires the write and both renames to succeed. The retry is not late in such a run, so the known bug cannot show.
   All other runs make the same assertions as before.
 - **Review:** an independent check confirmed the cause, in 3 of 3 runs with one lane. It found the test less strict in one respect: any stall of the write for 10 s now passes, where it used to hang. No promise bounds that wait while a commit is blocked.
+
+## The test could not show its bug
+
+- **Found by:** a review of the first fix, and then by requiring the violation, which showed in 0 of 4 runs.
+- **Cause:** two. The early return above skipped the scenario. And the holder never used its file, so it released the idle lock during the test's 1 s sleep, although its recall was blocked.
+- **Fix:** the test runs on etcd, whose client always has two lanes, and the early return is gone. The holder keeps using the file. The test asserts that the retry has recalled the lock,
+  and still waits for it after the create. The violation showed in 5 of 5 runs.

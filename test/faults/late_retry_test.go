@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/wait"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/knownbug"
 )
@@ -24,12 +25,14 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
 	}
-	c := startCluster(t, clusterOptions{nodeCount: 2})
+	// A congested client of the bundled store has one commit lane, which the slow rename would occupy. One of etcd has two.
+	c := startCluster(t, clusterOptions{nodeCount: 2, store: "etcd"})
 	a, holder, slowName := c.nodes[0], c.nodes[1], newFileName()
 	for _, name := range []string{"source", "target", "other/directory"} {
 		require.NoError(t, os.MkdirAll(a.getPath(name), 0o755))
 	}
 	file := c.openWithBufferedData(holder, "source/file")
+	go wait.Repeat(t.Context(), 10*time.Millisecond, func() { _, _ = file.Stat() }) // An idle lock would be released without a recall.
 	answerRecall, err := c.setHook(holder, hook.BeforeRecall, blockCaller)
 	require.NoError(t, err)
 	rename := startCall(func() error { return unix.Rename(a.getPath("source/file"), a.getPath("target/file")) })
@@ -38,6 +41,8 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 	var isSlowRenameSent atomic.Bool
 	var commitAllowed sync.WaitGroup
 	commitAllowed.Add(1)
+	allowCommit := sync.OnceFunc(commitAllowed.Done)
+	defer allowCommit()
 	defer interceptName(a, slowName, func(ctx context.Context, send proxy.Sender) (*pb.TxnResponse, error) {
 		isSlowRenameSent.Store(true)
 		commitAllowed.Wait()
@@ -51,25 +56,21 @@ func TestLateRetryOfAStalledChangeBlocksNoOtherCall(t *testing.T) {
 		_, err := file.WriteString("data")
 		return err
 	})
-	if !write.hasReturned(10 * time.Second) {
-		// A congested node has one commit lane, so the commit that precedes the retry of rename queues behind the blocked one.
-		t.Log("the write waits for the commit of the slow rename")
-		commitAllowed.Done()
-		require.NoError(t, errors.Join(write.wait(), slowRename.wait(), rename.wait()))
-		knownbug.ExpectIntermittentFailure(t, nil)
-		return
-	}
+	require.True(t, write.hasReturned(10*time.Second), "the holder did not get its lock back while the slow rename was blocked")
+	c.waitForPause(hook.BeforeRecall, 0, holder) // This removes the marker of a repeated recall.
 	answerRecall, err = c.setHook(holder, hook.BeforeRecall, blockCaller)
-	commitAllowed.Done()
+	allowCommit()
 	require.NoError(t, errors.Join(write.wait(), err, slowRename.wait()))
 
+	require.NotNil(t, c.waitForPause(hook.BeforeRecall, time.Minute, holder), "the retry of the rename did not recall the lock")
 	time.Sleep(time.Second)
 	create := startCall(func() error { return os.WriteFile(a.getPath("source/new"), nil, 0o644) })
 	var violation error
 	if !create.hasReturned(3 * time.Second) {
 		violation = errors.New("a create waits behind the retry of a rename in its directory")
 	}
+	require.False(t, rename.hasReturned(time.Millisecond), "the retry of the rename did not wait for the holder")
 	answerRecall()
 	require.NoError(t, errors.Join(rename.wait(), create.wait()))
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolation(t, "E33", "a create waits", violation)
 }

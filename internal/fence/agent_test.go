@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -85,6 +86,9 @@ func TestAgentResultIsConfirmedAndRetried(t *testing.T) {
 }
 
 func TestAgentTimeoutKillsDescendants(t *testing.T) {
+	if _, err := exec.LookPath("flock"); err != nil {
+		t.Skip(err)
+	}
 	// The descendant holds the lock until it is killed.
 	agent := createMockAgent(t, `flock lock sleep 600 & wait`)
 	method := agent.createMethod(t, "a")

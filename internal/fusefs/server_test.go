@@ -85,5 +85,5 @@ func TestTruncationBehindASlowAbandonedRequestIsNotInterrupted(t *testing.T) {
 			violation = fmt.Errorf("truncation without a signal or a deadlock: %w", err)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectViolation(t, "E31", "truncation without a signal.*context canceled", violation)
 }

@@ -73,7 +73,9 @@ func TestTwoFencersOfOneVictimDoNotResetTheDiskAtOnce(t *testing.T) {
 }
 
 func TestKnownBugFencersOfTwoVictimsResetTheDiskAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { knownbug.ExpectFailure(t, checkConcurrentResets(t, 2)) })
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectViolation(t, "E12", "two hosts have reset", checkConcurrentResets(t, 2))
+	})
 }
 
 // timedReset is a fakeReservation that records the time of its fence.

@@ -40,7 +40,7 @@ func TestIntactMajorityServesAfterAReboot(t *testing.T) {
 	others[1].simulateReboot(t)
 	cluster.startReplica(others[1])
 	_, err := others[1].readValueWithin(t, 5*time.Second)
-	knownbug.ExpectFailure(t, err)
+	knownbug.ExpectViolation(t, "E1", "code = (DeadlineExceeded|Unavailable)", err)
 
 	cluster.startReplica(others[0])
 	survivor.requireValue(t, "key", "value")

@@ -266,7 +266,7 @@ func TestTruncationByPathBesideAMappingReleasesItsLock(t *testing.T) {
 		time.Sleep(600 * time.Millisecond)
 		require.Zero(t, readRecord(t, v, inode).Writer, "after a maintenance pass")
 	})
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectViolation(t, "E39", "has an exclusive lock", violation)
 }
 
 func TestConcurrentClosesReleaseTheLock(t *testing.T) {

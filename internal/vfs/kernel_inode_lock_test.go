@@ -184,7 +184,7 @@ func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
 
 				_, err = local.ReadPages(vfs.WithInodeLockCheck(ctx, func(context.Context) bool { return c.isProvenHolder }), 0, page)
 				if !c.isProvenHolder && !c.hasCallReturned {
-					knownbug.ExpectFailure(t, err)
+					knownbug.ExpectViolation(t, "E3", "the kernel may yet zero the page", err)
 					return
 				}
 				require.NoError(t, err)

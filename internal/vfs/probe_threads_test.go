@@ -66,5 +66,5 @@ func TestBlockedWritebackProbesStayBelowTheThreadLimit(t *testing.T) {
 			violation = fmt.Errorf("the probes of %d files block %d threads, and the runtime's limit is %d", fileCount, threadCount, runtimeThreadLimit)
 		}
 	})
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectViolation(t, "E9", "the probes of .* block", violation)
 }

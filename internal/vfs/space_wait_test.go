@@ -71,7 +71,7 @@ func expectENOSPCDuringSlowClose(t *testing.T, v *memvolume.Volume, closer, writ
 	if err != nil {
 		require.ErrorIs(t, err, syscall.ENOSPC)
 	}
-	knownbug.ExpectFailure(t, err)
+	knownbug.ExpectViolation(t, "E37", "no space left on device", err)
 }
 
 func TestWriteWaitsForASlowCloseOfAnOrphan(t *testing.T) {

@@ -53,5 +53,5 @@ func TestUnmountSucceedsAfterAMappedJobInAChroot(t *testing.T) {
 	require.Empty(t, job.Execute(fmt.Sprintf(`syscall(%d, $address, 4096) == 0 or die $!`, unix.SYS_MUNMAP)))
 	violation := checkUnmountSucceeds(t, mount)
 	node.Resume()
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolation(t, "E42", "device or resource busy", violation)
 }

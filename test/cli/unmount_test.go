@@ -130,14 +130,16 @@ func TestMountWaitsForMetricsAddressOfUnmountedNode(t *testing.T) {
 func TestUnmountOfUnclonableMountMarksNoFile(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	node := startMount(t, cluster, mount)
-	require.NoError(t, unix.Mount("", mount, "", unix.MS_UNBINDABLE, ""))
-	var violation error
-	if unmountBeforeRelease(t, cluster, mount, node) {
-		violation = errors.New("a file that was synced and unmapped before the unmount is marked")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolationInAttempts(t, "E41", "is marked", 5, func(t *testing.T) error {
+		cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+		node := startMount(t, cluster, mount)
+		require.NoError(t, unix.Mount("", mount, "", unix.MS_UNBINDABLE, ""))
+		var violation error
+		if unmountBeforeRelease(t, cluster, mount, node) {
+			violation = errors.New("a file that was synced and unmapped before the unmount is marked")
+		}
+		return violation
+	})
 }
 
 func TestCleanStopMarksNoFileWithDirtyPages(t *testing.T) {

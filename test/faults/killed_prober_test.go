@@ -32,9 +32,11 @@ func TestKilledNodeExitsWhileAnAppenderWaitsForAnotherMount(t *testing.T) {
 
 func TestKilledNodeExitsWhileASubmittedAppendWaitsForAnotherMount(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, killNodeBesideStalledAppend(t, fmt.Sprintf(`$context = pack("Q", 0); syscall(%d, 1, $context) == 0 or die;
+	knownbug.ExpectViolationInAttempts(t, "E7", "the killed node cannot exit", 3, func(t *testing.T) error {
+		return killNodeBesideStalledAppend(t, fmt.Sprintf(`$context = pack("Q", 0); syscall(%d, 1, $context) == 0 or die;
 		$block = pack("QQSSLQQQQQ", 0, 0, 1, 0, fileno(L), $address, 4 << 20, 0, 0, 0); $blocks = pack("P", $block);
-		syscall(%d, unpack("Q", $context), 1, $blocks)`, unix.SYS_IO_SETUP, unix.SYS_IO_SUBMIT)))
+		syscall(%d, unpack("Q", $context), 1, $blocks)`, unix.SYS_IO_SETUP, unix.SYS_IO_SUBMIT))
+	})
 }
 
 // killNodeBesideStalledAppend returns an error if the node cannot exit.

@@ -68,6 +68,6 @@ func TestFutexWakesAWaiterOnAnotherNode(t *testing.T) {
 			harness.WaitUntil(t, "a local wake reaches the waiter", func() bool { return findFutexWaiter(t, localMapping, futexWake) })
 		}
 		require.NoError(t, <-waitErr)
-		knownbug.ExpectFailure(t, violation)
+		knownbug.ExpectViolation(t, "E2", "woke 0 waiters", violation)
 	})
 }

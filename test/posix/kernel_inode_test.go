@@ -87,5 +87,5 @@ func TestDescriptorWithoutAnOpenSurvivesAnUnlink(t *testing.T) {
 	if violation != nil {
 		require.ErrorIs(t, violation, unix.ESTALE)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolation(t, "E44", "stale file handle", violation)
 }

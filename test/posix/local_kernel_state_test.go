@@ -166,15 +166,17 @@ func TestRacesThatOutlastTheKernelsRetry(t *testing.T) {
 	t.Parallel()
 	suite := testfs.NewSuite(t, 2)
 	suite.Run("open with O_CREAT beside the creation of a FIFO", func(t *testing.T, a, b string) {
-		violations := errorRecorder{errno: unix.EEXIST}
-		repeatConcurrently(t, 2, func(worker int) error {
-			if worker == 0 {
-				return violations.filter(testfs.TryOpen(a+"/name", unix.O_RDWR|unix.O_CREAT))
-			}
-			_ = unix.Mkfifo(b+"/name", 0o644) // The other worker can have created the name.
-			return ignoreMissing(os.Remove(b + "/name"))
+		knownbug.ExpectViolationInAttempts(t, "E34", "file exists", 20, func(t *testing.T) error {
+			violations := errorRecorder{errno: unix.EEXIST}
+			repeatConcurrently(t, 2, func(worker int) error {
+				if worker == 0 {
+					return violations.filter(testfs.TryOpen(a+"/name", unix.O_RDWR|unix.O_CREAT))
+				}
+				_ = unix.Mkfifo(b+"/name", 0o644) // The other worker can have created the name.
+				return ignoreMissing(os.Remove(b + "/name"))
+			})
+			return violations.getFirst()
 		})
-		knownbug.ExpectIntermittentFailure(t, violations.getFirst())
 	})
 
 	suite.Run("link beside the removal of an opened name", func(t *testing.T, a, _ string) {

@@ -105,29 +105,31 @@ func TestIdleReaderOfManyGrowingFilesNeedsFewThreads(t *testing.T) {
 // The node keeps reading one request a second to receive interrupts, and the kernel offers no way to skip a large one.
 func TestBlockedLargeWritesStopGrowing(t *testing.T) {
 	const writerCount = 40
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Env: []string{"LEASEFS_MEMORY_LIMIT=32MiB"}})
-	var files []*os.File
-	for index := range writerCount {
-		files = append(files, testfs.OpenFile(t, cluster.GetMount(0, strconv.Itoa(index)), unix.O_CREAT|unix.O_WRONLY))
-		testfs.WriteAt(t, files[index], 0, "x")
-	}
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	cluster.GetReplica(0).Pause()
-	defer cluster.GetReplica(0).Resume()
-	time.Sleep(3 * time.Second) // The node's caches expire.
-	data := []byte(strings.Repeat("x", mib))
-	for _, file := range files {
-		writers.Go(func() { _, _ = file.Write(data) }) // The store can revoke the lease.
-	}
-	time.Sleep(2 * time.Second)
-	before := readStatusField(t, cluster.GetNode(0), "VmRSS")
-	time.Sleep(6 * time.Second)
-	var violation error
-	if growth := (readStatusField(t, cluster.GetNode(0), "VmRSS") - before) * kib; growth > 3*mib {
-		violation = fmt.Errorf("the node grew by %d bytes in 6 s after blocked calls had used their share", growth)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolationInAttempts(t, "E45", "the node grew by", 3, func(t *testing.T) error {
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Env: []string{"LEASEFS_MEMORY_LIMIT=32MiB"}})
+		var files []*os.File
+		for index := range writerCount {
+			files = append(files, testfs.OpenFile(t, cluster.GetMount(0, strconv.Itoa(index)), unix.O_CREAT|unix.O_WRONLY))
+			testfs.WriteAt(t, files[index], 0, "x")
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		cluster.GetReplica(0).Pause()
+		defer cluster.GetReplica(0).Resume()
+		time.Sleep(3 * time.Second) // The node's caches expire.
+		data := []byte(strings.Repeat("x", mib))
+		for _, file := range files {
+			writers.Go(func() { _, _ = file.Write(data) }) // The store can revoke the lease.
+		}
+		time.Sleep(2 * time.Second)
+		before := readStatusField(t, cluster.GetNode(0), "VmRSS")
+		time.Sleep(6 * time.Second)
+		var violation error
+		if growth := (readStatusField(t, cluster.GetNode(0), "VmRSS") - before) * kib; growth > 3*mib {
+			violation = fmt.Errorf("the node grew by %d bytes in 6 s after blocked calls had used their share", growth)
+		}
+		return violation
+	})
 }
 
 func TestOpenListingsShareAPartOfTheMemoryLimit(t *testing.T) {

@@ -36,9 +36,11 @@ func TestCrashMarksNoSyncedFileThatWasJustCopied(t *testing.T) {
 
 func TestCrashMarksNoCopiedFileThatIsOpenForReadingAndWriting(t *testing.T) {
 	t.Parallel()
-	violation := renameCopiedLogAfterCrash(t, unix.O_RDWR)
-	if violation != nil {
-		require.ErrorIs(t, violation, unix.EIO)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolationInAttempts(t, "E21", "input/output error", 5, func(t *testing.T) error {
+		violation := renameCopiedLogAfterCrash(t, unix.O_RDWR)
+		if violation != nil {
+			require.ErrorIs(t, violation, unix.EIO)
+		}
+		return violation
+	})
 }

@@ -78,51 +78,55 @@ func TestKilledCallerExitsBehindTheWalker(t *testing.T) {
 func TestKilledCallerExitsBehindAnotherCaller(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	writers := make([]*os.Process, 2)
-	for index := range writers {
-		writers[index] = startPerl(t, `use Fcntl; sysopen(F, shift, O_WRONLY | O_CREAT | O_APPEND | O_SYNC) or die; syswrite(F, "x"); mkdir shift;
+	knownbug.ExpectViolationInAttempts(t, "E28", "has not exited", 3, func(t *testing.T) error {
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+		writers := make([]*os.Process, 2)
+		for index := range writers {
+			writers[index] = startPerl(t, `use Fcntl; sysopen(F, shift, O_WRONLY | O_CREAT | O_APPEND | O_SYNC) or die; syswrite(F, "x"); mkdir shift;
 			syswrite(F, "x") while 1`, cluster.GetMount(0, "file"), cluster.GetMount(0, fmt.Sprint(index)))
-		harness.WaitUntil(t, "the writer runs", func() bool { return testfs.TryOpen(cluster.GetMount(0, fmt.Sprint(index)), os.O_RDONLY) == nil })
-	}
-	replica := cluster.GetReplica(0)
-	replica.Pause()
-	defer replica.Resume()
-	waiterIndex, pollCount := -1, 0
-	harness.WaitUntil(t, "one writer stays in the wait for the lock", func() bool {
-		index := slices.IndexFunc(writers, func(writer *os.Process) bool { return hasProcessState(writer, "D") })
-		if pollCount++; index < 0 || index != waiterIndex {
-			waiterIndex, pollCount = index, 0
+			harness.WaitUntil(t, "the writer runs", func() bool { return testfs.TryOpen(cluster.GetMount(0, fmt.Sprint(index)), os.O_RDONLY) == nil })
 		}
-		return pollCount >= 20
+		replica := cluster.GetReplica(0)
+		replica.Pause()
+		defer replica.Resume()
+		waiterIndex, pollCount := -1, 0
+		harness.WaitUntil(t, "one writer stays in the wait for the lock", func() bool {
+			index := slices.IndexFunc(writers, func(writer *os.Process) bool { return hasProcessState(writer, "D") })
+			if pollCount++; index < 0 || index != waiterIndex {
+				waiterIndex, pollCount = index, 0
+			}
+			return pollCount >= 20
+		})
+		var violation error
+		if !killAndAwaitExit(t, 6*time.Second, writers[waiterIndex]) {
+			violation = errors.New("the killed writer has not exited after 6 s")
+		}
+		return violation
 	})
-	var violation error
-	if !killAndAwaitExit(t, 6*time.Second, writers[waiterIndex]) {
-		violation = errors.New("the killed writer has not exited after 6 s")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
 // The exit unmaps the file, and the kernel then waits for the writeback of its dirty pages.
 func TestKilledProcessWithDirtyMappedPagesExits(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	readyPath := t.TempDir() + "/ready"
-	// The read from /dev/zero stores a byte to the mapping.
-	process := startPerl(t, `my ($path, $ready, $mmap, $read) = @ARGV; open(F, "+>", $path) or die; truncate(F, 4096) or die; open(Z, "</dev/zero") or die;
+	knownbug.ExpectViolationInAttempts(t, "E30", "has not exited", 3, func(t *testing.T) error {
+		cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+		readyPath := t.TempDir() + "/ready"
+		// The read from /dev/zero stores a byte to the mapping.
+		process := startPerl(t, `my ($path, $ready, $mmap, $read) = @ARGV; open(F, "+>", $path) or die; truncate(F, 4096) or die; open(Z, "</dev/zero") or die;
 		$address = syscall($mmap + 0, 0, 4096, 3, 1, fileno(F), 0); syscall($read + 0, fileno(Z), $address, 1) == 1 or die; mkdir $ready; sleep`,
-		cluster.GetMount(0, "file"), readyPath, fmt.Sprint(unix.SYS_MMAP), fmt.Sprint(unix.SYS_READ))
-	harness.WaitUntil(t, "the process has stored to its mapping", func() bool { return testfs.TryOpen(readyPath, os.O_RDONLY) == nil })
-	replica := cluster.GetReplica(0)
-	replica.Pause()
-	defer replica.Resume()
-	time.Sleep(3 * time.Second) // The node serves from its caches for up to 2 s.
-	var violation error
-	if !killAndAwaitExit(t, 6*time.Second, process) {
-		violation = errors.New("the killed process has not exited after 6 s")
-	}
-	replica.Resume()
-	harness.WaitUntil(t, "the process exits with a quorum", func() bool { return hasProcessState(process, "Z") })
-	knownbug.ExpectIntermittentFailure(t, violation) // The kernel can write the page back before the pause.
+			cluster.GetMount(0, "file"), readyPath, fmt.Sprint(unix.SYS_MMAP), fmt.Sprint(unix.SYS_READ))
+		harness.WaitUntil(t, "the process has stored to its mapping", func() bool { return testfs.TryOpen(readyPath, os.O_RDONLY) == nil })
+		replica := cluster.GetReplica(0)
+		replica.Pause()
+		defer replica.Resume()
+		time.Sleep(3 * time.Second) // The node serves from its caches for up to 2 s.
+		var violation error
+		if !killAndAwaitExit(t, 6*time.Second, process) {
+			violation = errors.New("the killed process has not exited after 6 s")
+		}
+		replica.Resume()
+		harness.WaitUntil(t, "the process exits with a quorum", func() bool { return hasProcessState(process, "Z") })
+		return violation // The kernel can write the page back before the pause.
+	})
 }

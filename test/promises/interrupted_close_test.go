@@ -122,7 +122,7 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 	cases := []struct {
 		name, statement string
 		signal          syscall.Signal
-		// isKnownBug means that the job could still exit without the signal.
+		// isKnownBug means that the job stays until the quorum returns.
 		isKnownBug bool
 	}{
 		{"SIGABRT outside a call", "time.sleep(100)", unix.SIGABRT, false},
@@ -151,9 +151,11 @@ func TestFatalSignalsEndAJobWithoutAQuorum(t *testing.T) {
 	}
 	for index, testCase := range cases {
 		if job := jobs[cluster.GetMount(index, testCase.name)]; testCase.isKnownBug {
+			var violation error
 			if time.Sleep(killedExitTimeout); !job.hasExited() {
-				knownbug.ExpectIntermittentFailure(t, fmt.Errorf("%s: the job has not exited", testCase.name))
+				violation = fmt.Errorf("%s: the job has not exited", testCase.name)
 			}
+			knownbug.ExpectViolation(t, "E29", "has not exited", violation)
 		} else if assert.Eventually(t, job.hasExited, killedExitTimeout, 10*time.Millisecond, testCase.name) {
 			assert.ErrorContains(t, job.Wait(), testCase.signal.String())
 		}

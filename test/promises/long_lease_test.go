@@ -31,17 +31,19 @@ func TestLockOfANodeThatDiedWithoutAPeerIsNotReported(t *testing.T) {
 func TestStallOfEtcdAtItsQuotaKeepsTheLease(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 7 * time.Second
-	cluster := startSmallEtcd(t)
-	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDWR|unix.O_CREAT)
-	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	fillEtcd(t, cluster)
-	cluster.GetReplica(0).Pause()
-	time.Sleep(stallDuration)
-	cluster.GetReplica(0).Resume()
-	time.Sleep(validityTimeout)
-	var violation error
-	if strings.Contains(cluster.GetNode(0).ReadLog(), "an advisory lock was lost") {
-		violation = fmt.Errorf("the node has lost its locks in a stall of %v", stallDuration)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolationInAttempts(t, "E38", "has lost its locks", 3, func(t *testing.T) error {
+		cluster := startSmallEtcd(t)
+		holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDWR|unix.O_CREAT)
+		holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+		fillEtcd(t, cluster)
+		cluster.GetReplica(0).Pause()
+		time.Sleep(stallDuration)
+		cluster.GetReplica(0).Resume()
+		time.Sleep(validityTimeout)
+		var violation error
+		if strings.Contains(cluster.GetNode(0).ReadLog(), "an advisory lock was lost") {
+			violation = fmt.Errorf("the node has lost its locks in a stall of %v", stallDuration)
+		}
+		return violation
+	})
 }

@@ -147,7 +147,7 @@ func TestSendfileReadsAtTheQuotaOfEtcd(t *testing.T) {
 		err = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
-	knownbug.ExpectIntermittentFailure(t, compareSendfileWithRead(t, cluster.GetMount(1, "saved")))
+	knownbug.ExpectViolation(t, "E13", "sendfile.*no space left on device", compareSendfileWithRead(t, cluster.GetMount(1, "saved")))
 }
 
 // createDamagedSharedLog returns the content of "log" before an append that cannot be compacted.
@@ -199,7 +199,7 @@ func TestSendfileReadsASharedLogWithADamagedLastChunk(t *testing.T) {
 func TestSendfileReadsADamagedSharedLogThroughAWritableDescriptor(t *testing.T) {
 	t.Parallel()
 	cluster, content := createDamagedSharedLog(t)
-	knownbug.ExpectIntermittentFailure(t, sendFirstKiB(t, testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDWR), content))
+	knownbug.ExpectViolation(t, "E13", "input/output error", sendFirstKiB(t, testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDWR), content))
 }
 
 // SQLite in WAL mode gets the same failure of its mapped index as SIGBUS.

@@ -81,7 +81,7 @@ func TestFirstWritesUseAPreallocationAfterASnapshotOfAFullVolume(t *testing.T) {
 	cluster, file := createPartlyWrittenPreallocation(t)
 	fillUnreservedSpace(t, cluster)
 	cluster.Run("snapshot", "create", "partial").RequireSuccess(t)
-	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+	knownbug.ExpectViolation(t, "E14", "no space left on device", writeStartOfEachChunk(t, file))
 }
 
 func TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds(t *testing.T) {
@@ -93,7 +93,7 @@ func TestFirstWritesUseAPreallocationAfterASnapshotOfChunkEnds(t *testing.T) {
 	require.NoError(t, file.Sync())
 	cluster.Run("snapshot", "create", "ends").RequireSuccess(t)
 	fillUnreservedSpace(t, cluster)
-	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+	knownbug.ExpectViolation(t, "E14", "no space left on device", writeStartOfEachChunk(t, file))
 }
 
 func TestFirstWritesUseAPreallocationThatFollowsASnapshot(t *testing.T) {
@@ -107,7 +107,7 @@ func TestFirstWritesUseAPreallocationThatFollowsASnapshot(t *testing.T) {
 	cluster.Run("snapshot", "create", "unreserved").RequireSuccess(t)
 	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, preallocatedBytes))
 	fillUnreservedSpace(t, cluster)
-	knownbug.ExpectIntermittentFailure(t, writeStartOfEachChunk(t, file))
+	knownbug.ExpectViolation(t, "E14", "no space left on device", writeStartOfEachChunk(t, file))
 }
 
 // writeStartOfEachChunk returns the first ENOSPC, and requires that the earlier writes are saved.
@@ -225,7 +225,7 @@ func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
 					break
 				}
 			}
-			knownbug.ExpectFailure(t, refusal)
+			knownbug.ExpectViolation(t, "E16", "no space left on device|bad address", refusal)
 			require.NoError(t, file.Sync())
 			require.InDelta(t, 220, end/testfs.MiB, 20)
 			actual := make([]byte, len(data))

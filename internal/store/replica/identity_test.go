@@ -76,5 +76,5 @@ func TestReplacementOfTheSameNameFindsItsOwner(t *testing.T) {
 	if id != replacement.ID {
 		violation = fmt.Errorf("the moved replacement has member ID %d, expected %d", id, replacement.ID)
 	}
-	knownbug.ExpectFailure(t, violation)
+	knownbug.ExpectViolation(t, "E32", "the moved replacement has member ID", violation)
 }

@@ -1,10 +1,14 @@
 package alloc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/meta"
 )
 
 // Reservation is a number of free blocks of the active areas that only its own allocations can take. It exists only in memory,
@@ -99,6 +103,35 @@ func (r *Reservation) TakeBlocks(source *Reservation, blockCount uint64) {
 	defer r.allocator.mutex.Unlock()
 	blockCount = min(blockCount, source.blockCount)
 	r.blockCount, source.blockCount = r.blockCount+blockCount, source.blockCount-blockCount
+}
+
+// Recycle is FinishAllocation for chunks that were written but never logged, and adds their blocks to the reservation.
+func (r *Reservation) Recycle(chunks []meta.Chunk) {
+	a := r.allocator
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, chunk := range chunks {
+		for _, run := range chunk.Runs {
+			area := a.areas[a.volume.GetArea(run.Block)]
+			if area.isRetired {
+				index, _ := slices.BinarySearchFunc(a.active, area.claimedAt, func(other *ownedArea, claimedAt time.Duration) int { return cmp.Compare(other.claimedAt, claimedAt) })
+				area.isRetired, a.active, a.freeBlocks = false, slices.Insert(a.active, index, area), a.freeBlocks+area.freeBlocks
+			}
+			area.addFreeRun(run)
+			a.freeBlocks, a.reservedBlocks, r.blockCount = a.freeBlocks+run.Count, a.reservedBlocks+run.Count, r.blockCount+run.Count
+		}
+	}
+}
+
+// addFreeRun returns an unfinished run to the free ones, which stay in order.
+func (area *ownedArea) addFreeRun(run meta.Run) {
+	area.freeBlocks, area.unfinishedBlocks = area.freeBlocks+run.Count, area.unfinishedBlocks-run.Count
+	index, _ := slices.BinarySearchFunc(area.free, run.Block, func(free meta.Run, block uint64) int { return cmp.Compare(free.Block, block) })
+	if index > 0 && area.free[index-1].GetEnd() == run.Block {
+		area.free[index-1].Count += run.Count
+	} else {
+		area.free = slices.Insert(area.free, index, run)
+	}
 }
 
 // Release empties the reservation.

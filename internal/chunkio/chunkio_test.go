@@ -20,13 +20,17 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/random"
 )
 
-// Concurrent writes share disk requests, so each must get the outcome of the request that it joined.
+// Concurrent writes share disk requests, so each must get the outcome of the request that it joined. One in ten attempts
+// fails, and all do during an outage that outlasts RetryTimeout.
 func TestSuccessfulWritesReadBackDespiteFailedRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, source := memvolume.Format(t, 1024), random.New(1)
+		var isInOutage atomic.Bool
 		member := v.Join(v.NewConfig(nil, func(memdisk.Request) memdisk.Plan {
-			return memdisk.Plan{Latency: time.Millisecond, Fails: source.DrawBool(0.1)}
+			return memdisk.Plan{Latency: time.Millisecond, Fails: source.DrawBool(0.1) || isInOutage.Load()}
 		}))
+		time.AfterFunc(150*time.Millisecond, func() { isInOutage.Store(true) })
+		time.AfterFunc(chunkio.RetryTimeout+time.Second, func() { isInOutage.Store(false) })
 		writer := chunkio.NewWriter(member, alloc.NewAllocator(member, v.Volume))
 		var successCount atomic.Int32
 		var callers sync.WaitGroup

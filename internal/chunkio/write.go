@@ -69,6 +69,15 @@ func (w *Writer) WriteReserved(ctx context.Context, reservation *alloc.Reservati
 	chunks := make([]meta.Chunk, 0, len(contents))
 	pieces := make([]piece, 0, len(contents))
 	byteCount, start := 0, w.incarnation.Now()
+	if reservation != nil && len(contents) > 1 { // A shortage must leave the reservation to the next attempt.
+		var blockCount uint64
+		for _, data := range contents {
+			blockCount += meta.CountBlocks(len(data))
+		}
+		if err := reservation.Extend(ctx, reservation.CountMissingBlocks(blockCount), start); err != nil {
+			return nil, err
+		}
+	}
 	for _, data := range contents {
 		runs, err := w.allocator.AllocateReserved(ctx, reservation, meta.CountBlocks(len(data)), start)
 		if err != nil {
@@ -148,7 +157,13 @@ func (w *Writer) writePieces(pieces []piece) error {
 	}
 }
 
+// writeSegments repeats a failed write with the same blocks and data, so a late completion of an earlier attempt changes nothing.
 func (w *Writer) writeSegments(block uint64, segments [][]byte) error {
+	lifetime := w.incarnation.Lifetime
+	return retryRequest(lifetime, lifetime, func() error { return w.tryWriteSegments(block, segments) })
+}
+
+func (w *Writer) tryWriteSegments(block uint64, segments [][]byte) error {
 	start := time.Now()
 	time.Sleep(hook.GetDuration(hook.DiskDelay))
 	hook.Pause(hook.BeforeDiskWrite)

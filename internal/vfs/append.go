@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -52,12 +53,16 @@ type appendBuffer struct {
 	// These two are guarded by publishing.
 	uncheckedChunks int
 	gateOpenUntil   time.Duration
+	// retention is written under publishing.
+	retention retention.State
 	// committingRecord orders the commit of an append record with the addition of a checkpoint. It is taken after publishing,
 	// and its holder waits only for the store.
 	committingRecord wait.Mutex
 
 	mutex sync.Mutex
 	data  []byte
+	// hasAcceptedData means that data has an append whose call does not wait for the publication.
+	hasAcceptedData bool
 	// reservation has the blocks for data, and is valid only if that is not empty.
 	reservation *alloc.Reservation
 	// endOffset counts all bytes that were ever buffered, and startOffset those that were published or discarded.
@@ -84,22 +89,24 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte, isSy
 	} else if err := s.lockReservedAppends(ctx, h, len(data), isSynchronous); err != nil {
 		return err
 	}
-	a.data = append(a.data, data...)
+	a.data, a.hasAcceptedData = append(a.data, data...), a.hasAcceptedData || !isSynchronous
 	a.endOffset += uint64(len(data))
 	a.isPending.Store(true)
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
 	// A later publication could not drop the last page during a truncation, which suspends writeback.
 	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || n.hasKernelPages() || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
-		return errors.Join(s.publishAppends(s.Lifetime, n), h.getFailure())
+		return errors.Join(ignoreRetention(s.publishAppends(s.Lifetime, n)), h.getFailure())
 	}
 	return nil
 }
 
-// waitForAppends publishes this node's appends before a call that must see them. A failed
-// publication is reported to the writers, not to that call.
+// waitForAppends publishes this node's appends before a call that must see them. Their
+// loss is reported to the writers, not to that call.
 func (s *session) waitForAppends(ctx context.Context, n *inode) error {
-	if err := s.publishAppends(ctx, n); err != nil && (ctx.Err() != nil || errors.Is(err, kv.ErrFenced)) {
+	if !n.appends.isPending.Load() {
+		return nil
+	} else if err := retention.Retry(ctx, nil, func() error { return s.publishAppends(ctx, n) }); err != nil && (ctx.Err() != nil || errors.Is(err, kv.ErrFenced)) {
 		return err
 	}
 	return nil
@@ -119,13 +126,17 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 		return err
 	}
 	a.mutex.Lock()
-	data, reservation := a.data, a.reservation
-	a.data = nil
+	data, reservation, hasAcceptedData := a.data, a.reservation, a.hasAcceptedData
+	a.data, a.hasAcceptedData = nil, false
 	a.mutex.Unlock()
 	if len(data) == 0 {
 		return nil
 	}
 	err := s.commitAppends(n, data, reservation)
+	if n.mayRetain(err) && a.tryRetain(data, reservation, hasAcceptedData, err) {
+		return a.retention.Retain(n.number, err)
+	}
+	a.retention.Clear()
 	reservation.Release()
 	s.fs.dirtyBytes.Add(-int64(len(data)))
 	if err != nil {
@@ -147,10 +158,18 @@ func (s *session) discardAppends(n *inode, cause error) {
 	defer a.mutex.Unlock()
 	if len(a.data) > 0 {
 		s.reportLostWrites(n, cause)
+	}
+	a.dropData(&s.fs.dirtyBytes)
+}
+
+// dropData requires publishing and mutex.
+func (a *appendBuffer) dropData(dirtyBytes *atomic.Int64) {
+	if len(a.data) > 0 {
 		a.reservation.Release()
 	}
-	s.fs.dirtyBytes.Add(-int64(len(a.data)))
-	a.data = nil
+	dirtyBytes.Add(-int64(len(a.data)))
+	a.data, a.hasAcceptedData = nil, false
+	a.retention.Clear()
 	a.finishPublication()
 }
 
@@ -161,25 +180,25 @@ func (s *session) commitAppends(n *inode, data []byte, reservation *alloc.Reserv
 	if err := s.limitUncompactedAppends(ctx, n); err != nil {
 		return err
 	}
-	var chunks []meta.Chunk
-	finishAllocation := sync.OnceFunc(func() { s.allocator.FinishAllocation(chunks) })
-	defer finishAllocation()
 	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
 		mayShare := !hasPrivileges(n.record.Load()) && !n.appends.hasCheckpoint()
 		if mayShare && isGateOpen {
-			var err error
-			if chunks == nil {
-				if chunks, err = s.storage.Writer.WriteReserved(ctx, reservation, slices.Collect(slices.Chunk(data, meta.ChunkSize))); err != nil {
-					return err
-				}
-				n.appends.uncheckedChunks += len(chunks)
+			chunks, err := s.storage.Writer.WriteReserved(ctx, reservation, slices.Collect(slices.Chunk(data, meta.ChunkSize)))
+			if err != nil {
+				return err
 			}
-			if err = s.commitAppendRecord(n, chunks); !errors.Is(err, kv.ErrConflict) {
+			n.appends.uncheckedChunks += len(chunks)
+			if err = s.commitAppendRecord(n, chunks); errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrStoreFull) {
+				reservation.Recycle(chunks) // No other write may take the blocks of the next copy.
+			} else {
+				s.allocator.FinishAllocation(chunks)
+			}
+			if !errors.Is(err, kv.ErrConflict) {
 				return err
 			}
 		}
-		if err := s.appendExclusively(ctx, n, data, reservation, mayShare, finishAllocation); !errors.Is(err, errSharedAppend) {
+		if err := s.appendExclusively(ctx, n, data, reservation, mayShare); !errors.Is(err, errSharedAppend) {
 			return err
 		}
 	}
@@ -225,23 +244,22 @@ func hasPrivileges(record *meta.Inode) bool {
 	return hasCapabilities || record.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 }
 
-// appendExclusively calls discardFirstCopy once it has the lock, so that it can reuse the blocks that were written for an append record.
-func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool, discardFirstCopy func()) error {
+// appendExclusively succeeds once data is in the inode's buffer, even if that is retained.
+func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool) error {
 	n.appends.lockWait.Store(&appendLockWait{len(data)})
 	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
 	if n.appends.lockWait.Store(nil); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()
-	discardFirstCopy()
 	if data = n.trimTruncatedAppends(data); len(data) == 0 {
 		return nil
 	}
-	s.getBuffer(n).Reservation.Merge(reservation)
-	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, WriteOptions{ClearsPrivileges: true, IsSynchronous: true}); err != nil || n.buffer == nil {
+	options := WriteOptions{ClearsPrivileges: true, IsSynchronous: true, reservesSpace: true, callReservation: reservation}
+	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options); err != nil || n.buffer == nil {
 		return err
 	}
-	return s.publish(n, keepLock, &kv.Operation{})
+	return ignoreRetention(s.publish(n, keepLock, &kv.Operation{}))
 }
 
 func (s *session) limitUncompactedAppends(ctx context.Context, n *inode) error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
 // Once shared append mode has ended, buffered appends need the exclusive lock. Its holder can keep that until this node has
@@ -34,7 +35,7 @@ func (s *session) getAttributesForRefresh(ctx context.Context, n *inode) (Attrib
 	s.fs.table.retain(n)
 	s.tasks.Go(func() {
 		defer s.fs.table.release(n)
-		published <- s.waitForAppends(s.Lifetime, n)
+		published <- n.tryPublishAppends(s.Lifetime, s)
 	})
 	for {
 		if lockWait := a.lockWait.Load(); lockWait != nil {
@@ -47,6 +48,8 @@ func (s *session) getAttributesForRefresh(ctx context.Context, n *inode) (Attrib
 		case err := <-published:
 			if err != nil {
 				return Attributes{}, err
+			} else if a.retention.GetCause() != retention.None {
+				return n.getAttributesWithRetainedAppends(ctx, s)
 			}
 			return s.getAttributesWithoutAppends(ctx, n)
 		case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
 // Attributes is the result of stat.
@@ -210,8 +211,10 @@ func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inod
 }
 
 func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, error) {
-	if err := s.waitForAppends(ctx, n); err != nil {
+	if err := n.tryPublishAppends(ctx, s); err != nil {
 		return Attributes{}, err
+	} else if n.appends.retention.GetCause() != retention.None {
+		return n.getAttributesWithRetainedAppends(ctx, s)
 	}
 	return s.getAttributesWithoutAppends(ctx, n)
 }

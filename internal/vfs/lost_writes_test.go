@@ -26,6 +26,7 @@ func startNodeWithFailingDisk(t *testing.T, v *memvolume.Volume, isFailing *atom
 
 func startNodeWithKernelAndFailingDisk(t *testing.T, v *memvolume.Volume, kernel vfs.Kernel, isFailing *atomic.Bool) *vfs.FileSystem {
 	config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{Fails: isFailing.Load()} })
+	config.Fence = damagingFence{config.Fence}
 	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
 	require.NoError(t, err)
 	t.Cleanup(func() {

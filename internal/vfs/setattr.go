@@ -161,9 +161,13 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	if s.getBuffer(n).Record = changed; keepsPermissions {
 		return true, nil
 	}
-	// A failure is reported to the writers, and the change is then made without their data.
+	// A loss is reported to the writers, and the change is then made without their data.
 	// The lock stays, because it marks the unsynced file after a crash.
-	return s.publishBuffer(n, keepLock) == nil, nil
+	if err = s.publishBuffer(n, keepLock); n.buffer != nil {
+		n.buffer.Record = current
+		return false, err
+	}
+	return err == nil, nil
 }
 
 func (c AttributeChange) setsPermissions() bool { return c.Mode != nil || c.UID != nil || c.GID != nil }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -36,16 +35,14 @@ func TestAcceptedWriteIsKeptWhenTheStoreIsFull(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 8), t.Context()
-		handle, _ := createFile(t, startNode(t, v, nil), "output")
+		handle, number := createFile(t, startNode(t, v, nil), "output")
 		require.NoError(t, handle.Write(ctx, 0, []byte("result"), vfs.WriteOptions{}))
 		v.Store.SetFull(true)
 		time.AfterFunc(time.Second, func() { v.Store.SetFull(false) })
-		err := handle.Flush(ctx, 0)
-		time.Sleep(2 * time.Second)
-		if err != nil {
-			require.ErrorIs(t, err, kv.ErrStoreFull)
-		}
-		knownbug.ExpectFailure(t, err)
+		start := time.Now()
+		require.NoError(t, handle.Flush(ctx, 0))
+		require.GreaterOrEqual(t, time.Since(start), time.Second)
+		require.Equal(t, "result", readFileContent(t, startNode(t, v, nil), number))
 	})
 }
 
@@ -91,7 +88,7 @@ func TestSharedAppendIsKeptWhenItsGateClosesOnAFullVolume(t *testing.T) {
 func TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectIntermittentFailure(t, closeGateDuringAppend(t, func(fs *vfs.FileSystem) { fillAllBlocks(t, fs, "competitor") }))
+		require.NoError(t, closeGateDuringAppend(t, func(fs *vfs.FileSystem) { fillAllBlocks(t, fs, "competitor") }))
 	})
 }
 

@@ -252,7 +252,7 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 	n := h.inode
 	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) && !pending.hasShortTimeout {
-		if err := cmp.Or(s.sync(s.Lifetime, n, keepLock), h.getFailure()); err != nil || !pending.mayBeComplete {
+		if err := cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure()); err != nil || !pending.mayBeComplete {
 			return err
 		}
 		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return s.mayNotificationNeedLock(n) })

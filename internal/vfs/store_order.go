@@ -95,7 +95,8 @@ func (h *Handle) PublishEarlierWrites() error {
 		if other.inode == h.inode || !owned.mayBelongTo(owners) {
 			continue
 		}
-		_ = s.syncBuffer(s.Lifetime, other.inode, keepLock) // A failure fails the handle, or has ended the session.
+		// A loss fails the handle, or has ended the session.
+		_ = other.inode.waitForPublication(s.Lifetime, func() error { return s.syncBuffer(s.Lifetime, other.inode, keepLock) })
 		if err := other.getFailure(); err != nil && !other.reportsFailure.Load() && s.writeOwners.removeWriters(other, owners) {
 			err = fmt.Errorf("stores to a mapping follow lost writes to inode %d: %w", other.inode.number, err)
 			s.reportLostWrites(h.inode, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -55,6 +56,8 @@ type transaction struct {
 	resolved []binding
 	edits    []editedInode
 	touched  []*inode
+	// victim is the inode that loses a name. Its edit does not depend on the publication of its buffer.
+	victim *inode
 	// orphaned is the edited record that loses its last name.
 	orphaned *meta.Inode
 	// locked and referenced are released after each attempt.
@@ -131,7 +134,7 @@ func (s *session) transact(ctx context.Context, plan func(*transaction) error) e
 			return err
 		}
 		t.Reset()
-		t.now, t.isFresh, t.keepsMutex = s.fs.clock.getNext(), t.attempt > 0, false
+		t.now, t.isFresh, t.keepsMutex, t.victim = s.fs.clock.getNext(), t.attempt > 0, false, nil
 		err := plan(t)
 		if err == nil {
 			err = t.commit()
@@ -228,11 +231,14 @@ func (t *transaction) lockInodes(inodes ...*inode) error {
 func (t *transaction) editLocked(inodes ...*inode) ([]*meta.Inode, error) {
 	records := t.editedBuffer[:len(inodes)]
 	for index, n := range inodes {
-		if n.buffer != nil {
+		if n.buffer != nil && (n != t.victim || n.retention.GetCause() == retention.None) {
 			if err := t.session.waitForPublicationSpace(t.ctx, n.buffer.CountUnallocatedBlocks()); err != nil {
 				return nil, err
 			}
-			_ = t.session.publish(n, keepLock, &kv.Operation{}) // A failure is reported to the file's writers.
+			// A loss is reported to the file's writers.
+			if err := t.session.publish(n, keepLock, &kv.Operation{}); n != t.victim && retention.GetCause(err) != retention.None {
+				return nil, err
+			}
 		}
 		record, err := t.requireUnlocked(n)
 		if err == nil {
@@ -347,7 +353,9 @@ func (t *transaction) commit() error {
 			n.hasCreationLock.Store(true)
 		}
 		record.Revision = revision
-		s.fs.observe(n, record, revision)
+		if s.fs.observe(n, record, revision); n == t.victim && n.buffer != nil {
+			n.rebaseBuffer(record)
+		}
 		n.keepClosingLease(edit.leased)
 		n.unstoredOutcome.CompareAndSwap(edit.outcome, nil)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.

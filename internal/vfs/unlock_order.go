@@ -58,7 +58,10 @@ func (h *Handle) isUnsettled() bool {
 func (s *session) publishForUnlock(h *Handle) error {
 	n := s.fs.table.acquire(h.inode.number)
 	defer s.fs.table.release(n)
-	err := cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID), s.notifySubscribers(s.Lifetime, n))
+	err := n.waitForPublication(s.Lifetime, func() error {
+		return cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID))
+	})
+	err = cmp.Or(ignoreRetention(err), s.notifySubscribers(s.Lifetime, n))
 	s.storeOutcome(s.Lifetime, n)
 	return cmp.Or(h.getFailure(), err)
 }

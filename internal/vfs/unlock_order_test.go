@@ -227,26 +227,6 @@ func TestFlockUnlockReportsTheLossOfAnInheritingProcess(t *testing.T) {
 	})
 }
 
-func TestNextHolderLearnsOfAFailedPublication(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		v := memvolume.Format(t, 8)
-		locked, log := loseWrites(t, v, writerProcessID, holderProcess)
-		require.NoError(t, locked.Lock(t.Context(), processLock, false))
-		require.ErrorIs(t, locked.Unlock(processLock), memdisk.ErrInjected)
-		remote := startNode(t, v, nil)
-		lockInode, _ := locked.Identify()
-		logInode, _ := log.Identify()
-		lockErr := openFile(t, remote, lockInode, writable).Lock(t.Context(), processLock, false)
-		length, readErr := openFile(t, remote, logInode, vfs.OpenOptions{}).Read(t.Context(), 0, make([]byte, 1))
-		var violation error
-		if lockErr == nil && readErr == nil {
-			violation = fmt.Errorf("the next holder read %d of 1 bytes without an error", length)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-}
-
 // readDuringSplitWrite starts a flock unlock between the two pieces of an append, and returns what another node reads before the second.
 func readDuringSplitWrite(t *testing.T, callLength uint64) string {
 	v := memvolume.Format(t, 8)

@@ -129,10 +129,10 @@ func listExtentBlocks(number, firstExtentBlock, endExtentBlock uint64) kv.Query 
 	return kv.Query{Span: kv.Span{Start: meta.ClassExtentBlock.Key(number, firstExtentBlock), End: meta.ClassExtentBlock.Key(number, endExtentBlock)}}
 }
 
-// lockIfCached publishes this node's shared appends. It then reports whether the inode is under a
+// lockIfCached publishes this node's shared appends, unless they are retained. It then reports whether the inode is under a
 // valid lock, and if so returns with its mutex held.
 func (s *session) lockIfCached(ctx context.Context, n *inode) (bool, error) {
-	if err := s.waitForAppends(ctx, n); err != nil {
+	if err := n.tryPublishAppends(ctx, s); err != nil {
 		return false, err
 	}
 	return s.lockIfCachedWithoutAppends(ctx, n)

@@ -22,10 +22,9 @@ func TestASyncAfterAnAcknowledgementReportsTheOutcomeOfTheWrite(t *testing.T) {
 	for _, isDiskFailing := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			v, ctx, data := memvolume.Format(t, 16), t.Context(), model.GetData(1, 16*meta.ChunkSize)
-			writer, err := vfs.Start(ctx, vfs.Config{
-				Membership: v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{IsRefused: isDiskFailing} }),
-				Volume:     v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now,
-			})
+			config := v.NewConfig(nil, func(memdisk.Request) memdisk.Plan { return memdisk.Plan{IsRefused: isDiskFailing} })
+			config.Fence = damagingFence{config.Fence}
+			writer, err := vfs.Start(ctx, vfs.Config{Membership: config, Volume: v.Volume, Disk: v.Disk, Kernel: cachelessKernel{}, WallClock: time.Now})
 			require.NoError(t, err)
 			defer func() { assert.NoError(t, writer.Close(context.Background())) }()
 			output, inode := createFile(t, writer, "file")

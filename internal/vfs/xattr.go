@@ -120,10 +120,15 @@ func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string
 	if n.buffer == nil || !ownerCheck.allowsChange(n.buffer.Record) {
 		return false
 	}
-	changed := n.buffer.Record.Clone()
+	current := n.buffer.Record
+	changed := current.Clone()
 	if changed.ChangeTime = s.fs.clock.getNext(); name == meta.LostWritesXattr || change(changed) != nil {
 		return false
 	}
 	n.buffer.Record = changed
-	return s.publishBuffer(n, n.dropLockIf(name == accessACLXattr && n.open.countWriters() == 1)) == nil
+	err := s.publishBuffer(n, n.dropLockIf(name == accessACLXattr && n.open.countWriters() == 1))
+	if n.buffer != nil { // It is retained.
+		n.buffer.Record = current
+	}
+	return err == nil
 }

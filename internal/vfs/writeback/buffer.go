@@ -36,6 +36,8 @@ type dirtyChunk struct {
 	data   []byte
 	stored meta.Chunk
 	patch  patch
+	// writtenData, if not nil, is the content of stored, for ReplaceCachedChunks.
+	writtenData []byte
 	// isStaged means that stored was written for this buffer, and is in no extent map yet.
 	isStaged bool
 	// isCompact means that stored has one run and replaces a hole. It is cleared by the next change.
@@ -64,7 +66,7 @@ type Storage struct {
 
 // Buffer is the next version of a file. Chunks that a sequential writer has filled go to the
 // disk in the background, so that publication has little left to write. It is not safe for
-// concurrent use, and must be discarded after any error from a disk write.
+// concurrent use. A chunk whose disk write fails stays in memory, so a failed publication can be repeated.
 type Buffer struct {
 	storage *Storage
 	// number is that of Record, for background writes, which must not use Record.
@@ -93,8 +95,9 @@ type Buffer struct {
 	staged []meta.Chunk
 	// compactCount is the number of chunks with isCompact.
 	compactCount int
-	writeErr     error
-	release      rangeRelease
+	// writeErr is the first failure of a request since the start of WriteOut.
+	writeErr error
+	release  rangeRelease
 
 	// These save the allocations for a file of one chunk.
 	firstChunk   dirtyChunk
@@ -154,9 +157,6 @@ func (b *Buffer) CountUnallocatedBlocks() (blockCount uint64) {
 	return blockCount
 }
 
-// GetWriteError returns the first failure of a disk write, or of the read for a patch.
-func (b *Buffer) GetWriteError() error { return b.writeErr }
-
 // KeepSmallWrites precedes Prepare. It leaves the chunks of a small publication in memory for ReplaceCachedChunks.
 func (b *Buffer) KeepSmallWrites() { b.keepsWrittenData = len(b.chunks) <= maxKeptChunks }
 
@@ -181,16 +181,22 @@ func (b *Buffer) setData(chunk *dirtyChunk, data []byte) {
 	chunk.data = data
 }
 
+func (b *Buffer) releaseWrittenData(chunk *dirtyChunk) {
+	b.storage.DirtyBytes.Add(-int64(cap(chunk.writtenData)))
+	chunkio.PutBuffer(chunk.writtenData)
+	chunk.writtenData = nil
+}
+
 // getChunk returns the dirty chunk at index, with no write in flight. It starts as the published one.
 func (b *Buffer) getChunk(ctx context.Context, index uint64) (*dirtyChunk, error) {
 	if chunk := b.findChunk(index); chunk != nil {
 		for chunk.request != nil {
 			b.finishOldestRequest()
 		}
-		if chunk.isCompact {
+		if b.releaseWrittenData(chunk); chunk.isCompact {
 			chunk.isCompact, b.compactCount = false, b.compactCount-1
 		}
-		return chunk, b.writeErr
+		return chunk, nil
 	}
 	extentBlock, err := b.getExtentBlock(ctx, index/meta.ChunksPerExtentBlock)
 	if err != nil {
@@ -234,7 +240,7 @@ func (b *Buffer) Write(ctx context.Context, offset uint64, data []byte) error {
 		return err
 	}
 	b.ApplyWrite(offset, data)
-	return b.writeErr
+	return nil
 }
 
 // PrepareWrite does every read that a write needs, and leaves the file's content unchanged.
@@ -252,7 +258,7 @@ func (b *Buffer) PrepareWrite(ctx context.Context, offset uint64, length int) er
 	return nil
 }
 
-// ApplyWrite follows PrepareWrite. A failed disk write is left to GetWriteError.
+// ApplyWrite follows PrepareWrite. A failed disk write is repeated by WriteOut.
 func (b *Buffer) ApplyWrite(offset uint64, data []byte) {
 	first, end := meta.GetChunkRange(offset, len(data))
 	endOffset, mayRetain := offset+uint64(len(data)), len(data) >= minRetainedBytes
@@ -315,7 +321,8 @@ func (b *Buffer) CutChunk(ctx context.Context, index uint64, validLength uint32)
 }
 
 // Prepare makes the data durable, then adds the new extent map and its space accounting to operation,
-// and updates Record. It returns the changed extent blocks other than the first. The caller writes the record.
+// and updates Record. It returns the changed extent blocks other than the first. The caller writes the record, and
+// restores Record before any further use of a buffer that it has not published.
 func (b *Buffer) Prepare(ctx context.Context, operation *kv.Operation, alsoFreed []meta.Chunk) (extentBlocks map[uint64]meta.ExtentBlock, err error) {
 	if err := b.WriteOut(); err != nil {
 		return nil, err
@@ -379,8 +386,8 @@ func (b *Buffer) storeExtentBlock(operation *kv.Operation, index uint64, extentB
 // ReplaceCachedChunks follows the publication of a buffer with a CachedFile.
 func (b *Buffer) ReplaceCachedChunks() {
 	for _, chunk := range b.chunks {
-		if b.storage.Cache.DropChunk(b.CachedFile, chunk.index); chunk.data != nil {
-			b.storage.Cache.InsertLoaded(b.CachedFile, chunk.index, chunk.stored, chunkio.CopyToContents(chunk.data))
+		if b.storage.Cache.DropChunk(b.CachedFile, chunk.index); chunk.writtenData != nil {
+			b.storage.Cache.InsertLoaded(b.CachedFile, chunk.index, chunk.stored, chunkio.CopyToContents(chunk.writtenData))
 		}
 	}
 }
@@ -393,6 +400,7 @@ func (b *Buffer) Close() {
 	for _, chunk := range b.chunks {
 		b.setData(chunk, nil)
 		b.setPatch(chunk, 0, nil)
+		b.releaseWrittenData(chunk)
 	}
 	b.Reservation.Release()
 	b.storage.Allocator.FinishAllocation(b.staged)

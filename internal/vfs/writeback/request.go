@@ -86,7 +86,9 @@ func (b *Buffer) finishRequest(r *request) {
 			b.setPatch(chunk, 0, nil)
 		}
 		if r.err == nil {
-			if !b.keepsWrittenData {
+			if b.keepsWrittenData {
+				chunk.writtenData, chunk.data = chunk.data, nil
+			} else {
 				b.setData(chunk, nil)
 			}
 			if chunk.isCompact = chunk.stored.IsHole() && len(r.chunks[position].Runs) == 1; chunk.isCompact {
@@ -97,8 +99,9 @@ func (b *Buffer) finishRequest(r *request) {
 	}
 }
 
-// WriteOut returns once every chunk is on the disk.
+// WriteOut returns nil once every chunk is on the disk. It repeats the requests that have failed before the call.
 func (b *Buffer) WriteOut() error {
+	b.writeErr = nil
 	// Patches grow to whole chunks, so requests of a limited size bound their memory.
 	var patched []*dirtyChunk
 	for _, chunk := range b.chunks {
@@ -115,5 +118,6 @@ func (b *Buffer) WriteOut() error {
 		b.finishOldestRequest()
 	}
 	b.finishRequest(&b.finalRequest)
+	b.keepsWrittenData = false
 	return b.writeErr
 }

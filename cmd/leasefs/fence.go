@@ -62,7 +62,7 @@ func newFenceCommand() *cobra.Command {
 			})
 		})
 	}
-	command.AddCommand(newFenceCheckCommand(), newNBDServerCommand(), newNBDAgentCommand())
+	command.AddCommand(newFenceCheckCommand(), newFenceReleaseCommand(), newNBDServerCommand(), newNBDAgentCommand())
 	return command
 }
 
@@ -95,6 +95,11 @@ func fenceNode(ctx context.Context, output io.Writer, config membership.Config, 
 		fmt.Fprintf(output, "Fenced node %q, incarnation %d.\n", nodeName, member.Incarnation)
 	}
 	if isPoweredOff {
+		if hasRetained, err := releaseRetainers(ctx, output, config.Client, nodeName); err != nil {
+			return err
+		} else if hasRetained {
+			nodeNames = append(nodeNames, nodeName)
+		}
 		if hasReleased, err := membership.ReleaseInitiators(ctx, config.Client, nodeName); err != nil {
 			return err
 		} else if hasReleased {

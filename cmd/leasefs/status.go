@@ -50,6 +50,18 @@ func quoteIfSet(text string) string {
 	return strconv.Quote(text)
 }
 
+func printRetainers(table, notes io.Writer, retainers []admin.Retainer) {
+	if len(retainers) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "\nFENCED NODE\tINCARNATION\tRETAINED SPACE\tOPEN FILES\tDELAYS DELETIONS")
+	for _, retainer := range retainers {
+		fmt.Fprintf(table, "%q\t%d\t%s\t%d\t%t\n", retainer.NodeName, retainer.Incarnation, humanize.IBytes(retainer.AreaBytes), retainer.PinCount, retainer.HasHorizon)
+	}
+	fmt.Fprintln(notes, "\nA fenced node keeps its space and open files until its process resumes, or is restarted on its host.\n"+
+		"If that host has rebooted or is powered off, run: leasefs fence release NODE")
+}
+
 func printStatus(output io.Writer, status admin.Status) error {
 	var notes strings.Builder
 	table := newColumnWriter(output)
@@ -72,10 +84,14 @@ func printStatus(output io.Writer, status admin.Status) error {
 			fmt.Fprintf(table, "%q\t%d\t%s\t%x\t%s\t%s\n", member.NodeName, member.Incarnation, member.State, member.Lease,
 				cmp.Or(member.LeasefsVersion, "-"), quoteIfSet(member.FenceError))
 		}
+		printRetainers(table, &notes, volume.Retainers)
 		fmt.Fprintf(table, "\nVolume:\t%s, format version %d\n", volume.UUID, volume.FormatVersion)
 		fmt.Fprintf(table, "Space:\t%s used of %s\n", humanize.IBytes(volume.UsedBytes), humanize.IBytes(volume.TotalBytes))
 		if volume.PreallocatedBytes > 0 {
 			fmt.Fprintf(table, "Preallocated:\t%s more\n", humanize.IBytes(volume.PreallocatedBytes))
+		}
+		if volume.RetainedBytes > 0 {
+			fmt.Fprintf(table, "Retained:\t%s of that, for fenced nodes\n", humanize.IBytes(volume.RetainedBytes))
 		}
 		fmt.Fprintf(table, "Snapshots:\t%s\n", describeSnapshotSpace(volume.SnapshotCount, volume.SnapshotBytes))
 		if volume.FileCount != nil {

@@ -122,6 +122,10 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if err := markOpenWriters(ctx, config.Client, offline); err != nil {
 		return err
 	}
+	// No process joins again after a recovery, so none needs its pins. Retained areas stay.
+	if err := membership.ReleasePins(ctx, config.Client, func(uint64) bool { return true }); err != nil {
+		return err
+	}
 	offline.LastIncarnation = lastID + skippedCount
 	// Older nodes would ignore RecoveryID and the generation.
 	offline.Volume.RecoveryID, offline.Volume.FormatVersion = recovered.RecoveryID, meta.FormatVersion

@@ -46,6 +46,9 @@ type VolumeStatus struct {
 	SnapshotCount     int    `json:"snapshot_count"`
 	// SnapshotBytes is the part of UsedBytes that only snapshots refer to.
 	SnapshotBytes uint64 `json:"snapshot_bytes"`
+	// RetainedBytes is the part of UsedBytes that is free in the areas of Retainers.
+	RetainedBytes uint64     `json:"retained_bytes"`
+	Retainers     []Retainer `json:"retainers"`
 	// FileCount counts the inodes that are not directories, including orphans. Both counts are nil
 	// if they were not requested.
 	FileCount      *int64 `json:"file_count,omitempty"`
@@ -109,6 +112,10 @@ func readVolumeStatus(ctx context.Context, client *kv.Client) (*VolumeStatus, er
 		return nil, err
 	}
 	status.PreallocatedBytes = uint64(max(counters.UnwrittenBlocks, 0)) * disk.BlockSize
+	status.RetainedBytes = usage.RetainedBlocks * disk.BlockSize
+	if status.Retainers, err = listRetainers(ctx, client, volume); err != nil {
+		return nil, err
+	}
 	members, err := membership.ListMembers(ctx, client)
 	for _, member := range members {
 		status.Members = append(status.Members, describeMember(member))

@@ -52,6 +52,7 @@ type Merger struct {
 	// pauseRevision created the last meta.ClassMergePause key, which was first seen at the boot time pausedAt.
 	pauseRevision int64
 	pausedAt      time.Duration
+	retained      retainedCount
 }
 
 // NewMerger returns a Merger that commits as incarnation.
@@ -59,7 +60,7 @@ func NewMerger(incarnation *membership.Incarnation, volume meta.Volume) *Merger 
 	return &Merger{incarnation: incarnation, volume: volume}
 }
 
-// MergeLogs applies the space logs to the bitmaps, and makes released and revoked areas claimable.
+// MergeLogs applies the space logs to the bitmaps, and makes areas claimable that are released, or revoked and not retained.
 func (merger *Merger) MergeLogs(ctx context.Context) error {
 	incarnation, start := merger.incarnation, merger.incarnation.Now()
 	safeRevision, _, err := ReadSafeRevision(ctx, incarnation.Client)
@@ -67,7 +68,8 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 		return err
 	}
 	snapshot, err := incarnation.Client.Read(ctx, kv.Get(meta.ClassMergeState.Key()), kv.List(meta.ClassAreaOwner.Key()),
-		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}, kv.List(meta.ClassSnapshotCreator.Key()), kv.Get(meta.ClassMergePause.Key()))
+		kv.Query{Span: kv.Prefix(meta.ClassMember.Key()), KeysOnly: true}, kv.List(meta.ClassSnapshotCreator.Key()), kv.Get(meta.ClassMergePause.Key()),
+		meta.RetainedAreas.GetQuery())
 	if err != nil {
 		return err
 	} else if isPaused, err := merger.isPaused(snapshot.Results[4].GetFirst()); isPaused || err != nil {
@@ -80,7 +82,8 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	if m.state, err = meta.DecodeMergeState(statePair); err != nil {
 		return err
 	}
-	finishedOwners, err := findFinishedOwners(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
+	retainedAreas := meta.FindRetainedAreas(snapshot.Results[1].Pairs, snapshot.Results[5].Pairs)
+	finishedOwners, err := findFinishedOwners(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs, retainedAreas)
 	if err != nil {
 		return err
 	}
@@ -105,6 +108,9 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := m.updateRetainedBlocks(ctx, retainedAreas, &merger.retained); err != nil {
+		return err
+	}
 	areFreesDue := hasLaterFrees && safeRevision > m.state.FreeBound && incarnation.Now()+MergeInterval >= merger.nextFreeAt
 	if !areFreesDue && !m.startsProvisionalHolds(safeRevision) {
 		return nil
@@ -113,7 +119,7 @@ func (merger *Merger) MergeLogs(ctx context.Context) error {
 	return m.commit(&kv.Operation{})
 }
 
-func findFinishedOwners(owners, members []kv.Pair) (finished []kv.Pair, err error) {
+func findFinishedOwners(owners, members []kv.Pair, retainedAreas map[uint64]uint64) (finished []kv.Pair, err error) {
 	isMember := map[uint64]bool{}
 	for _, pair := range members {
 		isMember[meta.GetKeyNumber(pair.Key, 0)] = true
@@ -123,7 +129,7 @@ func findFinishedOwners(owners, members []kv.Pair) (finished []kv.Pair, err erro
 		if err != nil {
 			return nil, err
 		}
-		if owner.Released || !isMember[owner.Incarnation] {
+		if _, isRetained := retainedAreas[meta.GetKeyNumber(pair.Key, 0)]; owner.Released || (!isMember[owner.Incarnation] && !isRetained) {
 			finished = append(finished, pair)
 		}
 	}
@@ -202,9 +208,9 @@ func (m *merge) applyStep(ctx context.Context, class meta.Class, step logStep) e
 	return nil
 }
 
-// Usage is the capacity and use of a volume in blocks, as of the last merge. HeldBlocks is the part of
-// UsedBlocks that only snapshots refer to.
-type Usage struct{ TotalBlocks, UsedBlocks, HeldBlocks uint64 }
+// Usage is the capacity and use of a volume in blocks, as of the last merge. UsedBlocks includes HeldBlocks, which
+// only snapshots refer to, and RetainedBlocks, which are free in the areas of revoked incarnations.
+type Usage struct{ TotalBlocks, UsedBlocks, HeldBlocks, RetainedBlocks uint64 }
 
 // ReadUsage returns the current Usage.
 func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
@@ -217,5 +223,5 @@ func ReadUsage(ctx context.Context, client *kv.Client) (Usage, error) {
 		return Usage{}, err
 	}
 	state, err := meta.DecodeMergeState(snapshot.Results[1].GetFirst())
-	return Usage{volume.CountBlocks(), state.UsedBlocks, state.HeldBlocks}, err
+	return Usage{volume.CountBlocks(), min(state.UsedBlocks+state.RetainedBlocks, volume.CountBlocks()), state.HeldBlocks, state.RetainedBlocks}, err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -38,6 +39,8 @@ type reclaimStage struct {
 	// getProgress ends a round by exceeding the revision at which that began.
 	getProgress func(*reclaimState) int64
 	roundLimit  int
+	// awaitsOrphans means that a retained horizon blocks the stage.
+	awaitsOrphans bool
 }
 
 // stageProgress is the state of a wait for one reclaimStage.
@@ -49,11 +52,14 @@ type stageProgress struct {
 	lastPendingAt time.Duration
 }
 
-// reclaimState is a snapshot of the members' read horizons and of the area owners.
+// reclaimState is a snapshot of the members' read horizons and of the area owners, except for those of retained areas.
 type reclaimState struct {
 	horizons
 	horizonPairs, ownerPairs []kv.Pair
 	owners                   []meta.AreaOwner
+	// retainsPins has the revoked incarnations whose pins stay.
+	retainsPins        map[uint64]bool
+	hasRetainedHorizon bool
 }
 
 // WaitForBlockedAllocations returns once the allocations that now wait for space have ended.
@@ -121,10 +127,10 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	defer a.isShort.Store(false)
 	defer a.isStalled.Store(false)
 	for _, stage := range []reclaimStage{
-		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasClosedOrphan(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds},
-		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds, true},
+		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds, true},
+		{a.hasClosedOrphan(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds, true},
+		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds, false},
 	} {
 		var progress stageProgress
 		err := a.claimDuringStage(ctx, blockCount, stage, &progress)
@@ -138,9 +144,9 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	if writeStart > a.search.ownerWait.lastPendingAt+OwnerWaitLifetime {
 		a.search.ownerWait = stageProgress{}
 	}
-	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds}, &a.search.ownerWait)
+	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds, false}, &a.search.ownerWait)
 	if errors.Is(err, errNoCandidate) {
-		err = a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds}, &stageProgress{})
+		err = a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds, false}, &stageProgress{})
 	}
 	if errors.Is(err, errNoCandidate) {
 		err = a.claimMissing(ctx, blockCount)
@@ -166,6 +172,11 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 		} else if !isPending || p.roundCount >= stage.roundLimit {
 			return errNoCandidate
 		}
+		if stage.awaitsOrphans && state.hasRetainedHorizon {
+			if err := membership.ReleaseHorizons(ctx, a.incarnation.Client); err != nil {
+				return err
+			}
+		}
 		a.isStalled.Store(state.byMember[a.incarnation.ID] >= p.roundStart)
 		p.lastPendingAt = max(a.incarnation.Now(), 1)
 		if err := wait.Sleep(ctx, shortagePoll); err != nil {
@@ -179,11 +190,16 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 }
 
 func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error) {
-	snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassHorizon.Key()), kv.List(meta.ClassAreaOwner.Key()))
+	snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassHorizon.Key()), kv.List(meta.ClassAreaOwner.Key()),
+		meta.RetainedAreas.GetQuery(), meta.RetainedPins.GetQuery(), meta.RetainedHorizon.GetQuery())
 	if err != nil {
 		return nil, err
 	}
-	state := &reclaimState{horizonPairs: snapshot.Results[0].Pairs, ownerPairs: snapshot.Results[1].Pairs}
+	state := &reclaimState{
+		horizonPairs: snapshot.Results[0].Pairs, retainsPins: meta.CollectRetainers(snapshot.Results[3].Pairs), hasRetainedHorizon: len(snapshot.Results[4].Pairs) > 0,
+	}
+	retainedAreas := meta.FindRetainedAreas(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
+	state.ownerPairs = slices.DeleteFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return retainedAreas[meta.GetKeyNumber(pair.Key, 0)] != 0 })
 	for _, pair := range state.ownerPairs {
 		owner, err := meta.DecodeAreaOwner(pair)
 		if err != nil {
@@ -291,5 +307,5 @@ func (a *Allocator) isPinCurrent(state *reclaimState, bound int64, inode, member
 	if member == a.incarnation.ID {
 		return a.isOpen(inode)
 	}
-	return state.byMember[member] > bound
+	return state.retainsPins[member] || state.byMember[member] > bound
 }

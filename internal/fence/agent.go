@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -34,6 +35,7 @@ type agentMethod struct {
 	volume uuid.UUID
 	// lockOffset is the byte whose lock is the claim on this node's name in volume.
 	lockOffset int64
+	claim      hostClaim
 }
 
 // agentTarget is the identity of a writer under the agent method.
@@ -43,6 +45,9 @@ type agentTarget struct {
 	Hostname string `json:"hostname"`
 	// OptionsDigest is the result of computeOptionsDigest. It is empty in format 1.
 	OptionsDigest string `json:"options_digest,omitempty"`
+	// BootID and the random ProcessToken are absent before format 4.
+	BootID       string `json:"boot_id,omitempty"`
+	ProcessToken int64  `json:"process_token,omitempty"`
 }
 
 func (t agentTarget) String() string {
@@ -54,8 +59,9 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 	if err != nil {
 		return nil, err
 	}
-	hostname, err := os.Hostname()
-	if err != nil {
+	hostname, hostnameErr := os.Hostname()
+	bootID, bootErr := readBootID()
+	if err := errors.Join(hostnameErr, bootErr); err != nil {
 		return nil, fmt.Errorf("identify this host: %w", err)
 	}
 	digest := sha256.Sum256(append(volume[:], config.NodeName...))
@@ -65,7 +71,7 @@ func newAgentMethod(config Config, device *disk.Device, volume uuid.UUID) (Metho
 		volume: volume,
 		local: agentTarget{
 			Agent: filepath.Base(config.Agent), NodeName: config.NodeName, Hostname: hostname,
-			OptionsDigest: computeOptionsDigest(config.AgentOptions),
+			OptionsDigest: computeOptionsDigest(config.AgentOptions), BootID: bootID, ProcessToken: rand.Int64(),
 		},
 		lockOffset: int64(binary.BigEndian.Uint64(digest[:]) >> 1),
 	}, nil
@@ -114,6 +120,7 @@ func (m *agentMethod) Attach(ctx context.Context, _ uint64) (Writer, error) {
 	var switchOffOnce sync.Once
 	w.identity, w.nameClaim = identity, claim.file
 	w.isFenced = func(writeErr error) bool { return m.resolveFailedWrite(writeErr, &switchOffOnce) }
+	m.claim.latest.Store(w)
 	return w, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -31,7 +32,8 @@ type fileMethod struct {
 	device *disk.Device
 	local  fileTarget
 	// drainsAIO is false if the barrier waits only for synchronous writes.
-	drainsAIO bool
+	drainsAIO   bool
+	closeMarker func() error
 }
 
 // fileTarget is the identity of a writer under the file method.
@@ -42,6 +44,9 @@ type fileTarget struct {
 	BufferDescriptor int `json:"buffer_descriptor"`
 	// Token is random. It is the offset of the writer's lock and part of its buffer file's name.
 	Token int64 `json:"token"`
+	// MarkerDescriptor refers to the memfd that getMarkerName names after the random ProcessToken.
+	MarkerDescriptor int   `json:"marker_descriptor,omitempty"`
+	ProcessToken     int64 `json:"process_token,omitempty"`
 }
 
 func (t fileTarget) String() string {
@@ -65,7 +70,12 @@ func newFileMethod(device *disk.Device) (Method, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileMethod{device: device, local: fileTarget{Process: process, DiskFile: diskFile}, drainsAIO: drainsAIO}, nil
+	local := fileTarget{Process: process, DiskFile: diskFile, ProcessToken: rand.Int64()}
+	if local.MarkerDescriptor, err = unix.MemfdCreate(getMarkerName(local.ProcessToken), unix.MFD_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("create the memfd that identifies this process: %w", err)
+	}
+	closeMarker := sync.OnceValue(func() error { return unix.Close(local.MarkerDescriptor) })
+	return &fileMethod{device: device, local: local, drainsAIO: drainsAIO, closeMarker: closeMarker}, nil
 }
 
 func (m *fileMethod) Attach(_ context.Context, _ uint64) (Writer, error) {
@@ -105,7 +115,7 @@ func (m *fileMethod) Fence(ctx context.Context, victim Identity) error {
 	})
 }
 
-func (m *fileMethod) Close() error { return nil }
+func (m *fileMethod) Close() error { return m.closeMarker() }
 
 // applyToLiveWriter calls operation with a path to the buffer file of the writer with identity. It
 // returns nil without that call if the writer has provably ended.
@@ -125,7 +135,7 @@ func (m *fileMethod) applyToLiveWriter(ctx context.Context, identity Identity, o
 			return errors.Join(operation(target, getDescriptorPath(buffers)), unix.Close(buffers))
 		}
 		// An exiting process hides its descriptors (ENOENT, ESRCH or EACCES) before it drops its lock.
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) && !errors.Is(err, fs.ErrPermission) {
+		if !isHiddenByExit(err) {
 			return fmt.Errorf("%s is alive and out of reach: %w", target, err)
 		}
 		if wait.Sleep(ctx, processExitPollInterval) != nil {
@@ -156,31 +166,36 @@ func (m *fileMethod) hasEnded(target fileTarget) (bool, error) {
 	return lock.Type == unix.F_UNLCK, nil
 }
 
-// openPeerBuffers returns an O_PATH descriptor of the buffer file of target. The PID and the
-// descriptor number may have been reused, so it verifies the name of the file that it holds.
+// openPeerBuffers returns an O_PATH descriptor of the buffer file of target.
 func (m *fileMethod) openPeerBuffers(target fileTarget) (int, error) {
 	if err := m.local.Process.checkAccessTo(target.Process); err != nil {
 		return 0, err
 	}
+	return openPeerMemfd(target.Process.PID, target.BufferDescriptor, target.getBufferName())
+}
+
+// openPeerMemfd returns an O_PATH descriptor of a memfd of process pid. The PID and the
+// descriptor number may have been reused, so it verifies the name of the file that it holds.
+func openPeerMemfd(pid, peerDescriptor int, name string) (int, error) {
 	// /proc/PID/fd is empty once the main thread has exited, but another thread of a killed process can stay in the kernel.
-	tasks := fmt.Sprintf("/proc/%d/task", target.Process.PID)
+	tasks := fmt.Sprintf("/proc/%d/task", pid)
 	threads, err := os.ReadDir(tasks)
 	for _, thread := range threads {
 		var descriptor int
-		if descriptor, err = openBufferFile(fmt.Sprintf("%s/%s/fd/%d", tasks, thread.Name(), target.BufferDescriptor), target); err == nil {
+		if descriptor, err = openMemfd(fmt.Sprintf("%s/%s/fd/%d", tasks, thread.Name(), peerDescriptor), name); err == nil {
 			return descriptor, nil
 		}
 	}
 	return 0, cmp.Or(err, fs.ErrNotExist)
 }
 
-func openBufferFile(path string, target fileTarget) (int, error) {
+func openMemfd(path, expectedName string) (int, error) {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w", path, err)
 	}
 	name, err := os.Readlink(getDescriptorPath(descriptor))
-	if err == nil && name != "/memfd:"+target.getBufferName()+" (deleted)" {
+	if err == nil && name != "/memfd:"+expectedName+" (deleted)" {
 		err = fmt.Errorf("%s refers to %q: %w", path, name, fs.ErrNotExist)
 	}
 	if err != nil {

@@ -62,6 +62,7 @@ type reservationMethod struct {
 	local     reservationTarget
 	// reportsAborts is set if the disk is known to complete the commands that a fence aborts.
 	reportsAborts atomic.Bool
+	claim         hostClaim
 
 	// mutex serializes Attach and Fence.
 	mutex sync.Mutex
@@ -86,7 +87,7 @@ func newReservationMethod(config Config, device *disk.Device) (Method, error) {
 		directory: directory,
 		skipReset: config.SkipLogicalUnitReset,
 		local: reservationTarget{
-			Hostname: hostname, BootID: bootID, NodeName: config.NodeName,
+			Hostname: hostname, BootID: bootID, NodeName: config.NodeName, ProcessToken: rand.Int64(),
 			ProductUUID: readAttribute("/sys/class/dmi/id/product_uuid"), MACAddresses: readMACAddresses("/sys/class/net"),
 		},
 	}, nil
@@ -112,6 +113,7 @@ func (m *reservationMethod) Attach(ctx context.Context, incarnation uint64) (Wri
 		return nil, err
 	}
 	m.attached = w
+	m.claim.latest.Store(w.writer)
 	return w, nil
 }
 

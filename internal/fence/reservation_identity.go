@@ -40,6 +40,8 @@ type reservationTarget struct {
 	// MACAddresses differ even between clones of a whole virtual machine, if they share a network.
 	MACAddresses []string `json:"mac_addresses,omitempty"`
 	Initiators   []string `json:"initiators,omitempty"`
+	// ProcessToken is random for each process. It is absent before format 4.
+	ProcessToken int64 `json:"process_token,omitempty"`
 	// IsCheck marks a writer that is not a member of a volume.
 	IsCheck bool `json:"is_check,omitempty"`
 }

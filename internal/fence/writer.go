@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +29,7 @@ type writer struct {
 	nameClaim io.Closer
 
 	mutex  sync.RWMutex
-	closed bool
+	closed atomic.Bool
 }
 
 // defaultBufferName names the memfd of a writer that is not fenced through its buffers.
@@ -50,7 +51,7 @@ func (w *writer) FindHole(offset int64) int64 { return w.device.FindHole(offset)
 func (w *writer) Write(offset int64, segments [][]byte) error {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	if w.closed {
+	if w.closed.Load() {
 		return fmt.Errorf("%w: the writer is closed", ErrFenced)
 	}
 	length := 0
@@ -110,10 +111,10 @@ func roundUpToBlock(length int) int {
 func (w *writer) Close() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.closed {
+	if w.closed.Load() {
 		return nil
 	}
-	w.closed = true
+	w.closed.Store(true)
 	err := errors.Join(w.device.Close(), w.buffers.close())
 	if w.nameClaim != nil {
 		err = errors.Join(err, w.nameClaim.Close())
@@ -124,5 +125,5 @@ func (w *writer) Close() error {
 func (w *writer) isClosed() bool {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return w.closed
+	return w.closed.Load()
 }

@@ -35,7 +35,7 @@ func CountPendingWork(ctx context.Context, client *kv.Client) (PendingWork, erro
 var controlClasses = []meta.Class{
 	meta.ClassIncarnation, meta.ClassMember, meta.ClassHorizon, meta.ClassAreaOwner, meta.ClassAdvisory, meta.ClassAdvisoryWait,
 	meta.ClassOrphan, meta.ClassOrphanLog, meta.ClassCompactionOwner, meta.ClassFencedHost, meta.ClassPreallocation, meta.ClassSnapshot,
-	meta.ClassAccountUsage, meta.ClassUsageLog, meta.ClassUsageState, meta.ClassLimits,
+	meta.ClassAccountUsage, meta.ClassUsageLog, meta.ClassUsageState, meta.ClassLimits, meta.ClassRetention,
 }
 
 // checkControlKeys checks the records of members and their locks.

@@ -45,9 +45,13 @@ func (r *repairer) repairSpace(ctx context.Context, _ []Violation) error {
 			used.setRun(run, true)
 		}
 	}
+	retainedAreas, err := r.readRetainedAreas(ctx)
+	if err != nil {
+		return err
+	}
 	if occupied, _, err := used.addHolds(ctx, r.client, meta.ClassSnapshotHold.GetSpan()); err != nil {
 		return err
-	} else if err := reserveDestinations(used, occupied, relocations); err != nil {
+	} else if err := reserveDestinations(used, occupied, retainedAreas, relocations); err != nil {
 		return err
 	}
 	if err := r.rewriteBitmaps(ctx, used); err != nil {
@@ -132,8 +136,8 @@ func countRunBlocks(runs []meta.Run) (blockCount uint64) {
 	return blockCount
 }
 
-// reserveDestinations adds blocks that are not in occupied to used.
-func reserveDestinations(used, occupied blockSet, relocations []relocation) error {
+// reserveDestinations adds blocks that are neither in occupied nor in retainedAreas to used.
+func reserveDestinations(used, occupied blockSet, retainedAreas map[uint64]uint64, relocations []relocation) error {
 	var free []meta.Run
 	nextArea := uint64(0)
 	for index := range relocations {
@@ -142,7 +146,9 @@ func reserveDestinations(used, occupied blockSet, relocations []relocation) erro
 			if nextArea == used.volume.AreaCount {
 				return fmt.Errorf("copy %d chunks that are used twice: %w; grow the volume", len(relocations), syscall.ENOSPC)
 			}
-			free = occupied.listRuns(nextArea, false)
+			if _, isRetained := retainedAreas[nextArea]; !isRetained {
+				free = occupied.listRuns(nextArea, false)
+			}
 		}
 		move.destination, free = takeBlocks(free, move.chunk.CountBlocks())
 		for _, run := range move.destination {
@@ -152,7 +158,15 @@ func reserveDestinations(used, occupied blockSet, relocations []relocation) erro
 	return nil
 }
 
-// rewriteBitmaps replaces all space records. The logs go last, because applying them again to the new
+func (r *repairer) readRetainedAreas(ctx context.Context) (map[uint64]uint64, error) {
+	snapshot, err := r.client.ReadAlone(ctx, kv.List(meta.ClassAreaOwner.Key()), meta.RetainedAreas.GetQuery())
+	if err != nil {
+		return nil, err
+	}
+	return meta.FindRetainedAreas(snapshot.Results[0].Pairs, snapshot.Results[1].Pairs), nil
+}
+
+// rewriteBitmaps replaces the bitmaps, usage pages and space logs. The logs go last, because applying them again to the new
 // bitmaps frees no block that the old ones had as used.
 func (r *repairer) rewriteBitmaps(ctx context.Context, used blockSet) error {
 	occupied, holdCount, err := used.addHolds(ctx, r.client, meta.ClassSnapshotHold.GetSpan())
@@ -181,7 +195,8 @@ func (r *repairer) rewriteBitmaps(ctx context.Context, used blockSet) error {
 			return err
 		}
 	}
-	for _, class := range []meta.Class{meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassAreaOwner} {
+	// The owners of areas stay, because some may be retained. The next member's merge deletes the others.
+	for _, class := range []meta.Class{meta.ClassAllocationLog, meta.ClassFreeLog} {
 		final.DeleteSpan(kv.Prefix(class.Key()))
 	}
 	state := meta.MergeState{UsedBlocks: occupied.countBlocks(), HoldCount: holdCount, HeldBlocks: occupied.countBlocks() - used.countBlocks()}

@@ -79,6 +79,8 @@ type Incarnation struct {
 	isSlotDeferred atomic.Bool
 	// revoked has the ids of members that are known to be gone.
 	revoked idSet
+	// horizonDeadlines has the boot time at which each retained horizon ends. Only SweepTombstones uses it.
+	horizonDeadlines map[uint64]time.Duration
 
 	logSequences logSequences
 }
@@ -124,19 +126,6 @@ func (i *Incarnation) Repeat(name string, interval time.Duration, task func(cont
 
 // End gives up the incarnation. Pending and later commits fail.
 func (i *Incarnation) End() { i.end() }
-
-// Close ends the incarnation, waits for its disk writes, and records that it has left, which revokes
-// its locks and areas at once. The caller must have stopped answering from its caches.
-func (i *Incarnation) Close(ctx context.Context) error {
-	i.end()
-	i.Committer.Wait()
-	i.tasks.Wait()
-	err := i.Writer.Close()
-	if err == nil {
-		err = recordTombstone(ctx, i.Client, meta.Member{Incarnation: i.ID})
-	}
-	return errors.Join(err, i.revokeLeases(ctx))
-}
 
 func (i *Incarnation) start() {
 	renewed := make(chan struct{})

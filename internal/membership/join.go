@@ -81,7 +81,11 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err := checkLivePeer(ctx, config, peers); err != nil {
 		return nil, err
 	}
-	id, err := issueID(ctx, config.Client, volume, peers)
+	retentions, err := ListRetentions(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	id, err := issueID(ctx, config.Client, volume, findSlotUsers(peers, retentions))
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +107,10 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 		if err := config.addStripeLabels(incarnation.Writer); err != nil {
 			return nil, errors.Join(err, incarnation.Close(ctx))
 		}
+	}
+	// The attach is the proof that an earlier process of this host has ended.
+	if _, err := releaseSelected(ctx, config.Client, retentions, config.hasEnded); err != nil {
+		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
 	slog.Info("joined the volume", "node", config.NodeName, "incarnation", id)
 	return incarnation, nil
@@ -178,7 +186,7 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 }
 
 // issueID returns an id that no other caller gets. A lost reply only skips an id.
-func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, peers []Member) (uint64, error) {
+func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, slots *slotUsers) (uint64, error) {
 	key := meta.ClassIncarnation.Key()
 	for backoff := time.Millisecond; ; {
 		start := time.Now()
@@ -190,7 +198,7 @@ func issueID(ctx context.Context, client *kv.Client, volume meta.Volume, peers [
 		if err != nil {
 			return 0, err
 		}
-		id := selectID(lastID, peers)
+		id := slots.selectID(lastID)
 		if id > meta.MaxIncarnation {
 			return 0, fmt.Errorf("the volume has used all %d incarnation ids", lastID)
 		}

@@ -9,11 +9,30 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// selectID returns the first id after lastID whose slot no peer has, or the next id if peers have all slots.
-func selectID(lastID uint64, peers []Member) uint64 {
-	for id := lastID + 1; id <= lastID+meta.MemberSlotCount; id++ {
-		if !slices.ContainsFunc(peers, func(peer Member) bool { return peer.Incarnation%meta.MemberSlotCount == id%meta.MemberSlotCount }) {
-			return id
+// slotUsers tells for each member slot who may write it.
+type slotUsers struct{ hasMember, hasRetainer [meta.MemberSlotCount]bool }
+
+func findSlotUsers(peers []Member, retentions []meta.Retention) *slotUsers {
+	var users slotUsers
+	for _, peer := range peers {
+		users.hasMember[peer.Incarnation%meta.MemberSlotCount] = true
+	}
+	for _, retention := range retentions {
+		if retention.Kind == meta.RetainedAreas {
+			users.hasRetainer[retention.Incarnation%meta.MemberSlotCount] = true
+		}
+	}
+	return &users
+}
+
+// selectID returns the first id after lastID whose slot nobody may write. Failing that, it shares the slot of a
+// revoked incarnation, and then that of a member.
+func (u *slotUsers) selectID(lastID uint64) uint64 {
+	for _, sharesWithRetainer := range []bool{false, true} {
+		for id := lastID + 1; id <= lastID+meta.MemberSlotCount; id++ {
+			if slot := id % meta.MemberSlotCount; !u.hasMember[slot] && (sharesWithRetainer || !u.hasRetainer[slot]) {
+				return id
+			}
 		}
 	}
 	return lastID + 1

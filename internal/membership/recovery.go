@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -51,7 +52,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
 		return err
 	}
-	if err := recordTombstone(ctx, config.Client, member); err != nil {
+	if err := recordTombstone(ctx, config.Client, member, fence.InspectLiveness(config.Fence, member.FenceIdentity)); err != nil {
 		return err
 	}
 	log.Info("fenced a member")
@@ -87,18 +88,18 @@ func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*
 	return err
 }
 
-// recordTombstone revokes the locks, pins, horizon and areas of an incarnation that can no
-// longer write to the disk or answer from a cache. member has a fence identity if its process may still run.
-func recordTombstone(ctx context.Context, client *kv.Client, member meta.Member) error {
+// recordTombstone revokes the locks of an incarnation that is fenced or closed, and can no longer answer from a cache.
+// It also revokes the areas, pins and read horizon, unless liveness calls for their retention.
+func recordTombstone(ctx context.Context, client *kv.Client, member meta.Member, liveness fence.Liveness) error {
 	hook.Trace(hook.FenceRecording, member.Incarnation)
 	for {
-		if err := tryRecordTombstone(ctx, client, member); !errors.Is(err, kv.ErrConflict) {
+		if err := tryRecordTombstone(ctx, client, member, liveness); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
 }
 
-func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Member) error {
+func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Member, liveness fence.Liveness) error {
 	id := member.Incarnation
 	var operation kv.Operation
 	if isMember, err := planFinalSpill(ctx, client, &operation, id); !isMember {
@@ -109,8 +110,12 @@ func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Memb
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
 	operation.Put(meta.ClassTombstone.Key(id), nil)
-	if member.FenceIdentity.HasInitiators() {
+	if liveness.MayWrite && member.FenceIdentity.HasInitiators() {
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
+	}
+	victim := meta.Retention{Incarnation: id, NodeName: member.NodeName, FenceIdentity: member.FenceIdentity}
+	if err := planRetention(ctx, client, &operation, victim, liveness); err != nil {
+		return err
 	}
 	_, err := client.Apply(ctx, &operation)
 	return err

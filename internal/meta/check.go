@@ -40,6 +40,8 @@ func CheckRecord(pair kv.Pair) (err error) {
 		_, err = DecodeMergeState(pair)
 	case ClassMember, ClassFencedHost:
 		_, err = DecodeMember(pair)
+	case ClassRetention:
+		_, err = DecodeRetention(pair)
 	case ClassIncarnation:
 		_, err = DecodeCounter(pair.Value)
 	case ClassGeneration, ClassHorizon, ClassOrphan, ClassCompactionOwner, ClassPreallocation, ClassUsageState:

@@ -25,6 +25,7 @@ const (
 
 	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence that other nodes wait for runs.
 	ClassFencedHost   Class = "E" // incarnation: Member, from its fence until its host joins again.
+	ClassRetention    Class = "d" // RetentionKind, incarnation: Retention, from its tombstone until the release.
 	ClassGeneration   Class = "g" // A counter that members advance, and then record on the disk in a GenerationStamp.
 	ClassCommitToken  Class = "T" // The random token of the last commit of an offline command.
 

@@ -49,16 +49,24 @@ type MergeState struct {
 	FreeBound int64
 	// HoldCount is the number of ClassSnapshotHold keys, and HeldBlocks the part of UsedBlocks that is in no bitmap.
 	HoldCount, HeldBlocks uint64
+	// RetainedBlocks is the number of free blocks in the areas of FindRetainedAreas. UsedBlocks omits them.
+	RetainedBlocks uint64
 }
+
+// CountWithheldBlocks returns the blocks that no file refers to, and that still cannot be allocated.
+func (s MergeState) CountWithheldBlocks() uint64 { return s.HeldBlocks + s.RetainedBlocks }
 
 // Encode returns the stored form of the record.
 func (s MergeState) Encode() []byte {
 	var e encoder
 	e.writeUint(s.UsedBlocks)
 	e.writeInt(s.FreeBound)
-	if s.HoldCount > 0 {
+	if s.HoldCount > 0 || s.RetainedBlocks > 0 {
 		e.writeUint(s.HoldCount)
 		e.writeUint(s.HeldBlocks)
+	}
+	if s.RetainedBlocks > 0 {
+		e.writeUint(s.RetainedBlocks)
 	}
 	return e
 }
@@ -72,7 +80,12 @@ func DecodeMergeState(pair kv.Pair) (MergeState, error) {
 	state := MergeState{UsedBlocks: d.readUint(), FreeBound: d.readInt()}
 	if len(d.data) > 0 {
 		state.HoldCount, state.HeldBlocks = d.readUint(), d.readUint()
-		d.require(state.HoldCount > 0)
+		if len(d.data) == 0 {
+			d.require(state.HoldCount > 0)
+		} else {
+			state.RetainedBlocks = d.readUint()
+			d.require(state.RetainedBlocks > 0)
+		}
 	}
 	if err := d.finish(); err != nil {
 		return MergeState{}, fmt.Errorf("merge state: %w", err)

@@ -164,7 +164,7 @@ func CheckFormatVersion(location string, version uint32) error {
 	return nil
 }
 
-func encodeJSON[Record Volume | Member | Snapshot](record Record) []byte {
+func encodeJSON[Record Volume | Member | Snapshot | Retention](record Record) []byte {
 	value, err := json.Marshal(record)
 	if err != nil {
 		panic(err) // These types have no field that can fail to marshal.

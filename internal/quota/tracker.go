@@ -95,7 +95,7 @@ func (t *Tracker) poll(ctx context.Context) error {
 		return err
 	}
 	space, _ := meta.DecodeMergeState(snapshot.Results[4].GetFirst())
-	usage := decodeCounters(snapshot.Results[3])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)})
+	usage := decodeCounters(snapshot.Results[3])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.CountWithheldBlocks())})
 	if err := t.updateSnapshotState(ctx, snapshot.Revision, space, usage); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (t *Tracker) confirmUsage(ctx context.Context, merged meta.AccountUsage, to
 		return meta.AccountUsage{}, err
 	}
 	space, _ := meta.DecodeMergeState(logs.results[1].GetFirst())
-	return logs.sumCounters(logs.results[0])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.HeldBlocks)}), nil
+	return logs.sumCounters(logs.results[0])[meta.Account{}].Add(meta.AccountUsage{Blocks: int64(space.CountWithheldBlocks())}), nil
 }
 
 // updateLimits keeps the limits of users and groups if changedLimits is nil.

@@ -172,7 +172,7 @@ func (t *Tracker) readExactUsage(ctx context.Context, accounts ...meta.Account) 
 	}
 	counters, results := logs.sumCounters(logs.results[:len(accounts)]...), logs.results[len(accounts):]
 	space, _ := meta.DecodeMergeState(results[1].GetFirst())
-	held := meta.AccountUsage{Blocks: int64(space.HeldBlocks)}
+	held := meta.AccountUsage{Blocks: int64(space.CountWithheldBlocks())}
 	volume, err := meta.DecodeVolume(results[2].GetFirst())
 	if err != nil {
 		return exactUsage{}, err

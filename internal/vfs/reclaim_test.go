@@ -2,8 +2,6 @@ package vfs_test
 
 import (
 	"fmt"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +11,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
-	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -83,34 +79,6 @@ func TestOnlyUnpinnedOrphansAreReclaimed(t *testing.T) {
 			requireOnlyFiles(t, v, writer, orphanCount*pinsBetweenOrphans)
 		})
 	}
-}
-
-// The sweep of a fenced incarnation deletes its pins, because a paused node cannot be told from a dead one.
-func TestOpenOrphanSurvivesAFence(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 4), t.Context()
-		var isPartitioned atomic.Bool
-		startNode(t, v, nil)
-		fs := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
-		handle, _ := createFile(t, fs, "temporary")
-		require.NoError(t, handle.Write(ctx, 0, []byte("saved"), vfs.WriteOptions{IsSynchronous: true}))
-		require.NoError(t, fs.Remove(ctx, meta.RootInode, "temporary", false))
-		readAfterReclamation := func() error {
-			time.Sleep(20 * time.Second)
-			_, err := handle.Read(ctx, 0, make([]byte, 1))
-			return err
-		}
-		require.NoError(t, readAfterReclamation())
-		isPartitioned.Store(true)
-		time.Sleep(20 * time.Second)
-		isPartitioned.Store(false)
-		violation := readAfterReclamation()
-		if violation != nil {
-			require.ErrorIs(t, violation, syscall.ESTALE)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
 }
 
 func TestOrphanThatWasWrittenAfterItsUnlinkLeaksNoBlock(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package reclaim frees the space of orphans: inodes without a link, and files whose truncation was interrupted.
 //
-// An orphan is deleted once every read horizon has passed its unlink and it has no pin. A node that has it open has
+// An orphan is deleted once every read horizon, including the retained ones, has passed its unlink and it has no pin. A node that has it open has
 // either a hold from before the unlink, or a pin. Until then the store lists the orphan, so that another incarnation
 // can adopt it. A logged orphan is in an inline log or an orphan log, and one write deletes it. Any other orphan
 // has an orphan key. A logged orphan gets one if it is pinned or has changed.
@@ -29,6 +29,8 @@ const (
 	// intervalPerMember spaces a node's passes, each of which lists all horizons, so that all nodes
 	// together make at most 100 a second.
 	intervalPerMember = 10 * time.Millisecond
+	// maxRetainedOrphans bounds the memory of the orphans that wait for the horizon of a revoked incarnation.
+	maxRetainedOrphans = 1 << 18
 )
 
 // keyedOrphan is an inode whose orphan key was written at revision or later.
@@ -108,10 +110,10 @@ func (r *Reclaimer) addLogged(records ...*meta.Inode) {
 	r.logged = append(r.logged, records...)
 }
 
-func (r *Reclaimer) hasOrphans() bool {
+func (r *Reclaimer) countOrphans() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.logged)+len(r.keyed) > 0
+	return len(r.logged) + len(r.keyed)
 }
 
 // takeOrphans dequeues the orphans up to safeRevision.
@@ -138,10 +140,13 @@ func (r *Reclaimer) runPass(ctx context.Context) error {
 	if err := r.requeueUnpinned(ctx); err != nil {
 		return err
 	}
-	if r.incarnation.Now() < r.nextPassAt || (!r.mayHaveLogs && !r.hasOrphans()) {
+	if r.incarnation.Now() < r.nextPassAt || (!r.mayHaveLogs && r.countOrphans() == 0) {
 		return nil
 	}
-	safeRevision, memberCount, err := alloc.ReadSafeRevision(ctx, r.incarnation.Client)
+	safeRevision, memberCount, isRetained, err := alloc.ReadOrphanBound(ctx, r.incarnation.Client)
+	if err == nil && isRetained && r.countOrphans() > maxRetainedOrphans {
+		err = membership.ReleaseHorizons(ctx, r.incarnation.Client)
+	}
 	if err != nil {
 		return err
 	}

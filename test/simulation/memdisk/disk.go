@@ -47,11 +47,14 @@ type Disk struct {
 	blocks         map[uint64]*[disk.BlockSize]byte
 	isFenced       map[uint64]bool
 	inFlightCounts map[uint64]int
+	// ports has the Port through which each incarnation has attached.
+	ports map[uint64]*Port
 }
 
 func (d *Disk) lock() {
 	if d.mutex.Lock(); d.blocks == nil {
 		d.blocks, d.isFenced, d.inFlightCounts = map[uint64]*[disk.BlockSize]byte{}, map[uint64]bool{}, map[uint64]int{}
+		d.ports = map[uint64]*Port{}
 	}
 }
 
@@ -128,6 +131,8 @@ type Port struct {
 	PlanRequest func(Request) Plan
 	// OnAttach, if set, receives each incarnation of the process.
 	OnAttach func(incarnation uint64)
+	// HasExited, if set, reports whether the process is gone.
+	HasExited func() bool
 }
 
 func (p *Port) planRequest(request Request) Plan {
@@ -151,7 +156,19 @@ func (p *Port) Attach(_ context.Context, incarnation uint64) (fence.Writer, erro
 	if p.OnAttach != nil {
 		p.OnAttach(incarnation)
 	}
+	p.Disk.lock()
+	defer p.Disk.mutex.Unlock()
+	p.Disk.ports[incarnation] = p
 	return &writer{p, incarnation}, nil
+}
+
+// InspectLiveness implements fence.LivenessInspector. Like the file fence, the fence of a Disk cannot miss.
+func (p *Port) InspectLiveness(victim fence.Identity) fence.Liveness {
+	incarnation, _ := strconv.ParseUint(string(victim), 10, 64)
+	p.Disk.lock()
+	port := p.Disk.ports[incarnation]
+	p.Disk.mutex.Unlock()
+	return fence.Liveness{MayRejoin: port != nil && (port.HasExited == nil || !port.HasExited())}
 }
 
 // CheckPeer implements fence.Method.

@@ -47,7 +47,7 @@ func (n *node) start() {
 		p := &process{node: n, name: fmt.Sprintf("node%d.%d", n.index, n.startCount.Add(1))}
 		p.bootTime, p.kernel = time.Now().Add(-n.random.DrawDuration(time.Second, time.Hour)), newKernel(p)
 		p.client = kv.NewClient(&memstore.Connection{Store: n.store, PlanDelivery: p.planDelivery, WaitUntilRunning: n.paused.waitUntilOver}, "")
-		port := &memdisk.Port{Disk: &n.disk, PlanRequest: p.planDiskRequest, OnAttach: func(id uint64) {
+		port := &memdisk.Port{Disk: &n.disk, PlanRequest: p.planDiskRequest, HasExited: p.hasCrashed.Load, OnAttach: func(id uint64) {
 			n.logf("%s attaches as incarnation %d", p.name, id)
 			p.incarnation.Store(id)
 		}}

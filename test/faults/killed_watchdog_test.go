@@ -48,13 +48,15 @@ func TestKnownBugNodeKilledWithItsWatchdogIsFencedButHangs(t *testing.T) {
 		require.NoError(t, load.Start())
 		go func() { _ = load.Wait() }() // It ends with an error or a signal.
 	}
+	var stacks string
 	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(37 * time.Millisecond) {
 		require.NoError(t, node.Signal(unix.SIGSTOP))
 		time.Sleep(50 * time.Millisecond)
-		if strings.Contains(readThreadFiles(node.PID, "stack"), "fuse_reverse_inval") || time.Now().After(deadline) {
+		if stacks = readThreadFiles(node.PID, "stack"); strings.Contains(stacks, "fuse_reverse_inval") {
 			break
 		}
 		node.Resume()
+		require.True(t, time.Now().Before(deadline), "the node was never stopped in an invalidation")
 	}
 	for child := range strings.FieldsSeq(readThreadFiles(node.PID, "children")) {
 		pid, err := strconv.Atoi(child)
@@ -69,5 +71,9 @@ func TestKnownBugNodeKilledWithItsWatchdogIsFencedButHangs(t *testing.T) {
 	if node.IsAlive() {
 		violation = errors.New("the killed node has a thread in the kernel, so its mount hangs until umount -f")
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	if strings.Contains(stacks, "_killable") { // Some vendors' kernels let SIGKILL end the wait for a page.
+		require.NoError(t, violation)
+	} else {
+		knownbug.ExpectViolation(t, "E10", "has a thread in the kernel", violation)
+	}
 }

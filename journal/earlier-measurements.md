@@ -59,7 +59,7 @@ With idle cores for [parallel apply](store-parallel-apply.md), on an empty store
 
 ## Fault runs
 
-See [Testing](../docs/testing.md#running-it).
+See [Testing](../docs/testing.md#faults).
 
 Each fault run used commit 1ee25e7 and the long-run command with `-faults.round 6m`, so it had an hour of faults on 16 mounts. It had a VM
 with 8 AMD EPYC cores and 32 GiB to itself, on Linux 7.3, or 6.18 for etcd. A run that passes ends with a clean `fsck` and no leaked space.
@@ -263,3 +263,24 @@ idle cores takes 84 µs, against 8 µs on one core.
 
 leasefs saturates within 1.4 times of the first two. With few directories the kernel's lock of each is the limit, because
 an unlink or rename holds it for one commit. Machines of their own remove the nodes' and the generator's share of the CPU.
+
+## Fault runs of 0.4.0
+
+These runs of 0.4.0 found no violation. Those with flags ran on a shared 32-core machine.
+
+| Run | Commit | Faults | Operations |
+|---|---|---|---|
+| The long-run command with `-faults.duration 8m -faults.round 160s -faults.min-count 100 -faults.seed 852077` | 39656ed | 210 | 574,995 |
+| `-faults.duration 6m -faults.round 2m -faults.mounts 5 -faults.min-count 30 -faults.seed 611953`, on each store and with hidden callers | 01fbe5a | 299 | 274,408 |
+| The [recorder](../docs/testing.md#recording-on-separate-machines) for 262 s on 48 one-core machines, with 3 replicas and a disk server: power losses, 30 s pauses, one-way partitions, clock jumps, and old and empty replica disks | dbbdb6c | 16 | 582,959 |
+
+At 39656ed, the simulation passed `-first-seed 9200001 -seeds 3000`, with 3.1 million operations. The journal has [further runs](promise-check-0.4.md),
+also with quotas, snapshots and upgrades.
+
+A run that passes ends with a clean `fsck` and no leaked space. It does not bound a call's duration during faults: beside others, a stopped
+node's lock can take about a minute to pass on. The journal has the [runs of earlier versions](earlier-measurements.md#fault-runs).
+
+## Soak before 0.5.0
+
+Commit 4a4dbb3, which precedes the last fixes of 0.5.0, passed the 62-minute soak on a busy machine, with 92 faults and a clean `fsck`. From the first fifth of the run to the last, the median memory went from
+129 to 135 MiB on a node and from 460 to 477 MiB on a replica. The [journal](soak.md) has the latencies and a longer run.

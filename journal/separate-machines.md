@@ -259,7 +259,7 @@ The nodes ran the [history recorder](../docs/testing.md#recording-on-separate-ma
 | A node and a replica replaced by empty machines, then a pause of the leader. The new node made the audit. No call failed | 458,165 |
 
 Neither round had a violation, and `fsck --checksums` after the second was clean. With 5 and 2 minutes, they are too short to show races
-as rare as those that the [16-mount runs](../docs/testing.md#results) find.
+as rare as those that the [16-mount runs](earlier-measurements.md#fault-runs-of-040) find.
 
 P4 has no disk trace here. Instead, on an earlier commit, a write was held in a node's stopped NBD client until another node had taken the file's lock. The
 disk server rejected it, and its data was nowhere on the disk. The same write of a node that was not fenced did arrive.
@@ -268,7 +268,7 @@ disk server rejected it, and its data was nowhere on the disk. The same write of
 
 Each run had a VM with 8 cores and 32 GiB to itself, with three replicas of the bundled store.
 
-[Testing](../docs/testing.md#results) has the runs with mixed faults on 16 mounts.
+[Testing](earlier-measurements.md#fault-runs-of-040) has the runs with mixed faults on 16 mounts.
 
 **Soak.** `go test ./test/soak -v -timeout 2h -soak.duration 61m` runs `bench publish --rate 1500 --retention 5s` on 8 mounts
 and a 2 GiB volume, alternately for 20 s without faults and for 25 s with two: a node or replica killed, or stopped for 9 s.

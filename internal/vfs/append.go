@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -248,6 +249,9 @@ func hasPrivileges(record *meta.Inode) bool {
 func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool) error {
 	n.appends.lockWait.Store(&appendLockWait{len(data)})
 	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
+	if mayShare && retention.Classify(err) == retention.NoBlocks {
+		err = cmp.Or(n.reopenGate(ctx, s), errSharedAppend)
+	}
 	if n.appends.lockWait.Store(nil); err != nil {
 		return err
 	}
@@ -269,7 +273,9 @@ func (s *session) limitUncompactedAppends(ctx context.Context, n *inode) error {
 			n.appends.uncheckedChunks = 0
 			return err
 		}
-		if _, err := s.compactAppends(ctx, n); err != nil && !errors.Is(err, kv.ErrConflict) {
+		if _, err := s.compactAppends(ctx, n); retention.Classify(err) == retention.NoBlocks {
+			n.appends.uncheckedChunks = 0 // The appends have their own blocks.
+		} else if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}

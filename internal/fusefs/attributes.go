@@ -118,7 +118,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	if in.Valid&fuse.FATTR_FH != 0 {
 		file := o.files.get(in.Fh)
 		if change.Handle = file.Handle; change.Size != nil {
-			if err := o.checkTruncate(interruption(cancel), file, &in.InHeader, &change); err != nil {
+			if err := o.checkTruncation(interruption(cancel), in.Pid); err != nil {
 				return toStatus(err)
 			}
 		}

@@ -27,15 +27,14 @@ type failedMoves struct {
 	byThread   recentMap[uint32, *vfs.Scope]
 }
 
-// noteResult follows a rename or link. The threads outside the node's PID namespace share the id 0, so only a request for the same target
-// removes their entry.
+// noteResult follows a rename or link.
 func (m *failedMoves) noteResult(thread uint32, move vfs.Scope, status fuse.Status) {
 	if slices.Contains(incompleteSourceStatuses, status) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.byThread.set(thread, new(move))
 		m.hasEntries.Store(true)
-	} else if previous := m.getMove(thread); previous != nil && (thread != 0 || previous.Target == move.Target) {
+	} else if previous := m.getMove(thread); previous != nil {
 		m.removeMove(thread, previous)
 	}
 }
@@ -90,7 +89,7 @@ func (o *operations) checkCopyFallback(ctx context.Context, thread uint32, isTar
 			err = o.fs.CheckComplete(ctx, source)
 		}
 	}
-	if isChecked := err == nil || errors.Is(err, vfs.ErrIncompleteFile); isChecked && (isFallback || thread != 0) {
+	if err == nil || errors.Is(err, vfs.ErrIncompleteFile) {
 		o.failedMoves.removeMove(thread, move)
 	}
 	return err

@@ -44,7 +44,7 @@ func (s *Server) noteRetry(header *fuse.InHeader, status fuse.Status) {
 // The open(2) still waits: after it has dropped that lock it checks permissions on the new inode,
 // whose attributes have a zero timeout, so it sends a GETATTR that returns only with the outcome.
 // If the create failed, that is ESTALE, on which the kernel walks the path once more. That second
-// create is synchronous. A caller without a thread id is recognized by the name.
+// create is synchronous.
 func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, requestGroups []uint32, out *fuse.CreateOut) fuse.Status {
 	if err := o.checkCreationAfterMove(interruption(cancel), &in.InHeader, name); err != nil {
 		return toStatus(err)
@@ -54,7 +54,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
 	var err error
-	if o.server.retryingThreads.Get(in.Pid) != nil || (in.Pid == 0 && o.conflictedNames.Get(key) != nil) {
+	if o.server.retryingThreads.Get(in.Pid) != nil {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags, requestGroups)
 	} else {
 		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { markDuringRetry(&o.conflictedNames, key) })

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -18,40 +20,41 @@ import (
 
 // callerGate refuses the requests of hidden callers.
 type callerGate struct {
+	proc *procinfo.Reader
 	// mayTraceAllUsers means that only a security module can hide a caller that has a thread id. That is checked at each open.
 	mayTraceAllUsers bool
 	warning          sync.Once
 }
 
 // checkRequest precedes the handler of r. isDirectory reports whether a node id is that of a directory.
-func (g *callerGate) checkRequest(r transport.Request, isDirectory func(nodeID uint64) bool) error {
+func (g *callerGate) checkRequest(ctx context.Context, r transport.Request, isDirectory func(nodeID uint64) bool) error {
 	header := r.GetHeader()
 	switch header.Opcode {
 	case transport.OpOpen, transport.OpCreate, transport.OpTemporaryFile:
-		return g.checkAccess(header.Pid)
+		return g.checkAccess(ctx, header.Pid)
 	case transport.OpLookup: // The handler calls checkThread, unless it finds a directory.
 	case transport.OpGetAttributes, transport.OpGetXattr:
 		if g.mayBeHidden(header.Pid) && !isDirectory(header.NodeId) {
-			return g.checkAccess(header.Pid)
+			return g.checkAccess(ctx, header.Pid)
 		}
 	case transport.OpRead:
 		// The thread that has started a readahead does not wait for it, and can be in execve(2).
 		if header.Pid == 0 || transport.CastPrefix[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER != 0 {
-			return g.checkThread(header.Pid)
+			return g.checkThread(ctx, header.Pid)
 		}
 	case transport.OpWrite:
 		if !isWriteback(r) {
-			return g.checkThread(header.Pid)
+			return g.checkThread(ctx, header.Pid)
 		}
 	case transport.OpSetLock, transport.OpSetLockWait:
 		if transport.CastPrefix[fuse.LkIn](r).Lk.Typ != syscall.F_UNLCK {
-			return g.checkThread(header.Pid)
+			return g.checkThread(ctx, header.Pid)
 		}
 	case transport.OpSetAttributes, transport.OpReadLink, transport.OpSymlink, transport.OpMakeNode, transport.OpMakeDirectory,
 		transport.OpUnlink, transport.OpRemoveDirectory, transport.OpRename, transport.OpRename2, transport.OpLink,
 		transport.OpSetXattr, transport.OpListXattr, transport.OpRemoveXattr, transport.OpOpenDirectory, transport.OpReadDirectory,
 		transport.OpGetLock, transport.OpFallocate, transport.OpLseek:
-		return g.checkThread(header.Pid)
+		return g.checkThread(ctx, header.Pid)
 	}
 	return nil
 }
@@ -59,17 +62,19 @@ func (g *callerGate) checkRequest(r transport.Request, isDirectory func(nodeID u
 func (g *callerGate) mayBeHidden(thread uint32) bool { return thread == 0 || !g.mayTraceAllUsers }
 
 // checkThread returns EACCES if thread, which waits for a reply, is hidden.
-func (g *callerGate) checkThread(thread uint32) error {
+func (g *callerGate) checkThread(ctx context.Context, thread uint32) error {
 	if !g.mayBeHidden(thread) {
 		return nil
 	}
-	return g.checkAccess(thread)
+	return g.checkAccess(ctx, thread)
 }
 
-func (g *callerGate) checkAccess(thread uint32) error {
-	err := procinfo.Host.CheckAccess(thread)
+func (g *callerGate) checkAccess(ctx context.Context, thread uint32) error {
+	err := g.proc.CheckAccess(ctx, thread)
 	if err == nil {
 		return nil
+	} else if errors.Is(err, context.Canceled) {
+		return ctx.Err()
 	}
 	g.warning.Do(func() {
 		slog.Warn("refusing the calls of a program that this node cannot inspect; "+

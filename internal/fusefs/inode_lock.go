@@ -18,7 +18,7 @@ const lockProbeXattr = "system.leasefs"
 func (s *Server) ProbeInodeLock(ctx context.Context, thread uint32, inode uint64) {
 	defer s.device.SuspendMemoryLimit()()
 	// The probe's wait is uninterruptible, and a writer's page fault can outlast this process.
-	if s.splitWrites.waitForReturn(ctx, inode) != nil {
+	if s.waitForSplitWrite(ctx, inode) != nil {
 		return
 	}
 	done := make(chan struct{}, 2)

@@ -106,7 +106,7 @@ func (s *Server) listReads(call procinfo.Call, inode uint64) iter.Seq[submission
 	var reads []submission
 	switch {
 	case call.Number == unix.SYS_IO_SUBMIT:
-		return s.listSubmittedTransfers(call, inode, readSubmission)
+		return s.listSubmittedTransfers(call, inode, false)
 	case !isVector && call.Number != unix.SYS_READ && call.Number != unix.SYS_PREAD64:
 		return slices.Values(reads)
 	case call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || int64(offset) == -1:
@@ -115,7 +115,7 @@ func (s *Server) listReads(call procinfo.Call, inode uint64) iter.Seq[submission
 			return slices.Values(reads)
 		}
 	}
-	return slices.Values(append(reads, submission{offset: offset, memory: locateMemory(call, call.Arguments[1], call.Arguments[2], isVector)}))
+	return slices.Values(append(reads, submission{offset: offset, memory: s.locateMemory(call, call.Arguments[1], call.Arguments[2], isVector)}))
 }
 
 // storeMappedParts returns once each of parts of reply is in the page cache, or has been written back from there.

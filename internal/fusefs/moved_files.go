@@ -47,7 +47,6 @@ func (l fileLookup) getPrecedingFor(entry nodeid.Entry) *fileLookup {
 type lastLookups struct {
 	mutex    sync.Mutex
 	byThread recentMap[uint32, fileLookup]
-	hidden   hiddenLookups
 	// recent has the lookup of the last thread that used each slot, in place of byThread.
 	recent [128]threadLookup
 }
@@ -129,17 +128,8 @@ func (l *lastLookups) store(thread uint32, lookup fileLookup) {
 
 // rememberLookup stores a LOOKUP of entry, and returns the node id for file. file is nil
 // if the name is absent or a directory. isVictim means that the lookup is part of the retry of its removal.
-func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) (uint64, error) {
+func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, entry nodeid.Entry, file *vfs.Attributes, isVictim bool) uint64 {
 	thread := header.Pid
-	switch {
-	case entry.Name == lockProbeName:
-		o.server.lookups.hidden.noteLockHolder(header.NodeId)
-		return 0, nil
-	case thread == 0 && file == nil:
-		return 0, nil
-	case thread == 0:
-		return o.chooseHiddenFileNode(ctx, nodeid.Entry{Parent: header.NodeId, Name: entry.Name}, file, isVictim)
-	}
 	lookup := fileLookup{entry: entry, preceding: o.server.lookups.take(thread).getPrecedingFor(entry)}
 	if file != nil {
 		lookup.inode = file.Inode
@@ -148,7 +138,7 @@ func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, 
 	if lookup.inode != 0 || lookup.preceding != nil {
 		o.server.lookups.store(thread, lookup)
 	}
-	return lookup.nodeID, nil
+	return lookup.nodeID
 }
 
 // chooseFileNode returns the node id for the file that a thread's lookup has found.

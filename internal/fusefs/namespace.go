@@ -29,7 +29,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	attributes, err := o.lookUpAfterStalledWrite(interruption(cancel), header.Pid, entry)
 	// The kernel completes a rename without a request if both names lead to one file. The refusal of a directory would detach the mounts below it.
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-		if err := o.server.callers.checkThread(header.Pid); err != nil {
+		if err := o.server.callers.checkThread(interruption(cancel), header.Pid); err != nil {
 			return toStatus(err)
 		}
 	}
@@ -42,15 +42,13 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	if errors.Is(err, syscall.ENOENT) || (err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR) {
 		o.server.directories.NoteNoDirectory(dentry, startTime)
 	}
-	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry), func() bool {
-		return err == nil && o.mayBeHiddenVictim(interruption(cancel), header.NodeId, &attributes)
-	})
+	pending := o.retries.FindRemoval(interruption(cancel), header.Pid, vfs.Name(entry))
 	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		o.dropReplacedACL(interruption(cancel), header, &attributes)
-		out.NodeId, err = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
+		out.NodeId = o.rememberLookup(interruption(cancel), header, entry, &attributes, pending != nil)
 		return o.fillEntry(header, name, attributes, err, out)
 	}
-	_, _ = o.rememberLookup(interruption(cancel), header, entry, nil, false)
+	o.rememberLookup(interruption(cancel), header, entry, nil, false)
 	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), o.convertAttributes(&attributes)
 		return fuse.OK

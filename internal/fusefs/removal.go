@@ -31,7 +31,6 @@ type removal struct {
 
 func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r removal) error {
 	lookup := o.server.lookups.take(header.Pid)
-	o.server.lookups.hidden.noteLockHolder(r.targetNode)
 	scope := vfs.Scope{Source: vfs.Name(r.source), Target: vfs.Name(r.target), KeepsTarget: !r.hasVictim}
 	c := retry.Change{Header: header, Scope: scope, Directory: r.source.Parent}
 	if r.hasVictim {
@@ -46,8 +45,7 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 				options.Victim = o.server.directories.FindInode(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})
 			}
 		default:
-			kernelVictims := o.server.directories.ListInodes(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})
-			if victim, refusal := pending.GetRefusal(c, kernelVictims); refusal != nil {
+			if victim, refusal := pending.GetRefusal(c); refusal != nil {
 				// The victim has its usual node id. If it has moved since, the call takes place at the dry run.
 				options.Victim = victim
 				if err := r.apply(ctx, c.Scope, options); !errors.Is(err, vfs.ErrRebound) {

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -43,24 +42,23 @@ const (
 // Server answers the requests of a mount.
 type Server struct {
 	dcache.Cache
-	device           *transport.Device
-	mountPoint       string
-	operations       *operations
-	sizeBarriers     dcache.BarrierSet
-	xattrBarriers    dcache.BarrierSet
-	lookups          lastLookups
-	abandoned        abandonedRequests
-	directories      nodeid.Directories
-	closes           pendingCloses
-	writeback        pendingWriteback
-	connectionHold   connectionHold
-	presence         nodePresence
-	callerMappings   callerMappings
-	hasDeclinedPolls atomic.Bool
-	ringProbe        ringProbe
-	changes          changeGate
-	callers          callerGate
-	ready            chan struct{}
+	proc           *procinfo.Reader
+	device         *transport.Device
+	mountPoint     string
+	operations     *operations
+	sizeBarriers   dcache.BarrierSet
+	xattrBarriers  dcache.BarrierSet
+	lookups        lastLookups
+	abandoned      abandonedRequests
+	directories    nodeid.Directories
+	closes         pendingCloses
+	writeback      pendingWriteback
+	connectionHold connectionHold
+	presence       nodePresence
+	callerMappings callerMappings
+	changes        changeGate
+	callers        callerGate
+	ready          chan struct{}
 	// retryingThreads have got ESTALE since their last open.
 	retryingThreads sparse.Map[uint32, *int]
 	// localRenames is keyed by the entry that a directory leaves, with the parent's node id.
@@ -71,15 +69,15 @@ type Server struct {
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
-	return &Server{ready: make(chan struct{})}
+	return &Server{proc: procinfo.Host, callers: callerGate{proc: procinfo.Host}, ready: make(chan struct{})}
 }
 
 // Mount attaches fs at mountPoint. Calls block until Serve runs.
 func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []string) error {
-	if err := procinfo.Host.CheckRoot(); err != nil {
+	if err := s.proc.CheckRoot(); err != nil {
 		return fmt.Errorf("a node must inspect the callers of its mount: %w", err)
 	}
-	s.callers.mayTraceAllUsers = procinfo.Host.MayTraceAllUsers()
+	s.callers.mayTraceAllUsers = s.proc.MayTraceAllUsers()
 	resolvedMountPoint, err := resolvePath(mountPoint)
 	if err == nil {
 		s.device, err = transport.Mount(source, mountPoint, options, fs.GetMemoryLimit()/requestMemoryShare)
@@ -105,7 +103,7 @@ func resolvePath(path string) (string, error) {
 	return os.Readlink(procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor))
 }
 
-// Ready is closed once the kernel's handshake is answered, and its io_uring is probed.
+// Ready is closed once the kernel's handshake is answered.
 func (s *Server) Ready() <-chan struct{} { return s.ready }
 
 // Unmount detaches the mount. Files that are still open keep working until Close.
@@ -131,19 +129,14 @@ func (s *Server) Serve() error {
 	})
 	defer s.StopWalker()
 	runOnDisposableThread(s.device.RunRelay)
-	probeRoot, releaseProbeRoot := s.openProbeRoot() // No program's call has been answered yet.
-	go func() {
-		s.probeRing(probeRoot)
-		releaseProbeRoot()
-		close(s.ready)
-	}()
+	close(s.ready)
 	return s.device.Serve(s)
 }
 
 // Inspect implements transport.Handler.
 func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	header := r.GetHeader()
-	if s.tryAnswerProbe(r) || s.tryAnswerWritebackProbe(r) || (header.Opcode == transport.OpPoll && s.tryAnswerPoll(transport.CastPrefix[pollRequest](r))) {
+	if s.tryAnswerWritebackProbe(r) {
 		return false
 	}
 	s.closes.noteRequest(r, &s.operations.files)
@@ -225,7 +218,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
-	if err := s.callers.checkRequest(e.request, s.directories.HasNode); err != nil {
+	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
 		return toStatus(err)
 	}
 	if header := e.request.GetHeader(); isTruncation(e.request) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -17,8 +19,8 @@ const maxPieceRunTime = 50 * time.Millisecond
 
 var callSeed = maphash.MakeSeed()
 
-// splitWrite identifies a call that the kernel sends in several pieces. EFAULT or a fatal signal ends such a call without
-// a request, and the thread's next one can have equal arguments.
+// splitWrite identifies a call that the kernel sends in several pieces. A fatal signal, or the unmapping of its buffer, ends such a call
+// without a request, and the thread's next one can have equal arguments.
 type splitWrite struct {
 	call procinfo.Call
 	// earlierWriteCount is the thread's number of completed writes, if hasCount. It changes when the call returns.
@@ -27,42 +29,35 @@ type splitWrite struct {
 }
 
 // identifySplitWrite requires that the thread of call waits for the reply to one of its pieces.
-func identifySplitWrite(call procinfo.Call) splitWrite {
+func (s *Server) identifySplitWrite(ctx context.Context, call procinfo.Call) splitWrite {
 	write := splitWrite{call: call}
-	if isPlainWrite(call) {
-		write.earlierWriteCount, write.hasCount = procinfo.Host.ReadWriteCount(call.Thread)
+	if call.Number != unix.SYS_IO_SUBMIT { // It does not change the count.
+		write.earlierWriteCount, write.hasCount = s.proc.ReadWriteCount(ctx, call.Thread)
 	}
 	return write
 }
 
-// identifyLaterPiece is identifySplitWrite for a piece at the offset where the latest splitWrite of f would continue.
-// A read of /proc can fail at any time, as with EMFILE, so only values that are known and differ show another call.
-func (f *openFile) identifyLaterPiece(call procinfo.Call, isCallKnown bool) splitWrite {
-	latest := f.latestSplitWrite.Load()
-	if latest == nil {
-		return identifySplitWrite(call)
-	} else if !isCallKnown && call.Thread == latest.call.Thread && isPlainWrite(latest.call) {
-		call = latest.call
-	}
-	write := identifySplitWrite(call)
-	if call == latest.call && (!write.hasCount || !latest.hasCount) {
-		return *latest
-	}
-	return write
+// readSplitWriteID returns the vfs.AppendCall.ID of the call of thread, which waits for the reply to a piece. A handled
+// signal must not make a later piece look like another call.
+func (s *Server) readSplitWriteID(ctx context.Context, thread uint32) uint64 {
+	ctx, stop := s.ignoreHandledSignals(ctx, thread)
+	defer stop()
+	call, _ := s.proc.ReadCall(ctx, thread)
+	return s.identifySplitWrite(ctx, call).computeID()
 }
 
 // computeID returns the vfs.AppendCall.ID.
 func (w splitWrite) computeID() uint64 { return maphash.Comparable(callSeed, w) }
 
-// isRunning is false if the state of the call is unknown. The reads of /proc wait for an execve(2), whose FLUSH can wait for a probe.
-func (w splitWrite) isRunning(ctx context.Context) bool {
-	if !w.hasCount {
+// isSplitWriteRunning is false if the state of the call is unknown. The reads of /proc wait for an execve(2), whose FLUSH can wait for a probe.
+func (s *Server) isSplitWriteRunning(ctx context.Context, w splitWrite) bool {
+	if w == (splitWrite{}) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, openerTimeout)
 	defer cancel()
 	result := make(chan bool, 1)
-	go func() { result <- w.isBlockedInCall(ctx) }()
+	go func() { result <- s.isBlockedInSplitWrite(ctx, w) }()
 	select {
 	case isBlocked := <-result:
 		return isBlocked
@@ -71,16 +66,16 @@ func (w splitWrite) isRunning(ctx context.Context) bool {
 	}
 }
 
-func (w splitWrite) isBlockedInCall(ctx context.Context) bool {
-	if identifySplitWrite(w.call) != w {
+func (s *Server) isBlockedInSplitWrite(ctx context.Context, w splitWrite) bool {
+	if s.identifySplitWrite(ctx, w.call) != w {
 		return false
 	}
 	// A write of io_uring at the end of the call follows the change of the count.
-	call, state := procinfo.Host.PollCall(ctx, w.call.Thread, maxPieceRunTime)
+	call, state := s.proc.PollCall(ctx, w.call.Thread, maxPieceRunTime)
 	return state == procinfo.BlockedInCall && call == w.call
 }
 
-// splitWrites has the latest splitWrite of each node id. That call holds the kernel's lock of the file until it returns.
+// splitWrites has the incomplete splitWrite of each node id. That call holds the kernel's lock of the file until it returns.
 type splitWrites struct {
 	// mutex is a leaf.
 	mutex  sync.Mutex
@@ -93,12 +88,22 @@ func (w *splitWrites) add(node uint64, write splitWrite) {
 	w.byNode.set(node, write)
 }
 
-// waitForReturn waits while the latest splitWrite of node is known to run. Its result does not prove that the call has returned.
-func (w *splitWrites) waitForReturn(ctx context.Context, node uint64) error {
+func (w *splitWrites) get(node uint64) splitWrite {
 	w.mutex.Lock()
-	write := w.byNode.get(node)
-	w.mutex.Unlock()
-	for interval := minReturnPollInterval; write.isRunning(ctx); interval = min(2*interval, maxReturnPollInterval) {
+	defer w.mutex.Unlock()
+	return w.byNode.get(node)
+}
+
+// remove precedes the reply to the last piece.
+func (w *splitWrites) remove(node uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.byNode.remove(node)
+}
+
+// waitForSplitWrite waits while the incomplete splitWrite of node is known to run. Its result does not prove that the call has returned.
+func (s *Server) waitForSplitWrite(ctx context.Context, node uint64) error {
+	for interval := minReturnPollInterval; s.isSplitWriteRunning(ctx, s.splitWrites.get(node)); interval = min(2*interval, maxReturnPollInterval) {
 		if err := wait.Sleep(ctx, interval); err != nil {
 			return err
 		}
@@ -107,7 +112,7 @@ func (w *splitWrites) waitForReturn(ctx context.Context, node uint64) error {
 }
 
 // ignoreHandledSignals returns a context that follows the interrupt of ctx only once a signal is known to end thread.
-func ignoreHandledSignals(ctx context.Context, thread uint32) (_ context.Context, stop func()) {
+func (s *Server) ignoreHandledSignals(ctx context.Context, thread uint32) (_ context.Context, stop func()) {
 	pollContext, stop := context.WithCancel(context.Background())
 	killed := make(chan struct{})
 	go func() {
@@ -116,7 +121,7 @@ func ignoreHandledSignals(ctx context.Context, thread uint32) (_ context.Context
 			return
 		case <-ctx.Done():
 		}
-		for !procinfo.Host.IsKilled(thread) && !procinfo.Host.IsFatalSignalNext(thread) {
+		for !s.proc.IsKilled(thread) && !s.proc.IsFatalSignalNext(thread) {
 			if wait.Sleep(pollContext, killPollInterval) != nil {
 				return
 			}

@@ -2,51 +2,27 @@ package fusefs
 
 import (
 	"iter"
-	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
-	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-const (
-	// maxControlBlocks is the default of fs.aio-max-nr.
-	maxControlBlocks = 1 << 16
-	// maxRingSubmissions bounds the queue entries that one request keeps. Older ones count as overwritten.
-	maxRingSubmissions = 4096
-)
+// maxControlBlocks is the default of fs.aio-max-nr.
+const maxControlBlocks = 1 << 16
 
-type submissionKind int
+// transferOpcode is the meaning of an opcode of io_submit or io_uring.
+type transferOpcode struct{ isWrite, isVector bool }
 
-const (
-	readSubmission submissionKind = iota + 1
-	writeSubmission
-	truncateSubmission
-)
+// aioOpcodes has the transfers of linux/aio_abi.h.
+var aioOpcodes = map[uint16]transferOpcode{0: {}, 1: {isWrite: true}, 7: {isVector: true}, 8: {isWrite: true, isVector: true}}
 
-// ringKinds has the opcodes of ftruncate, and of the vectored, fixed, plain and vectored fixed transfers.
-var ringKinds = map[uint8]submissionKind{
-	1: readSubmission, 4: readSubmission, 22: readSubmission, 60: readSubmission,
-	2: writeSubmission, 5: writeSubmission, 23: writeSubmission, 61: writeSubmission,
-	55: truncateSubmission,
-}
-
-var ringVectorOpcodes = []uint8{1, 2, 60, 61}
-
-// aioKinds has the opcodes of the plain and the vectored transfers in linux/aio_abi.h.
-var aioKinds = map[uint16]submissionKind{0: readSubmission, 1: writeSubmission, 7: readSubmission, 8: writeSubmission}
-
-const firstAIOVectorOpcode = 7
-
-// submission is an asynchronous operation, as found in its caller's memory.
+// submission is a transfer of io_submit or io_uring, as found in its caller's memory.
 type submission struct {
-	kind   submissionKind
+	// flags has the RWF flags.
 	flags  uint32
 	offset uint64
-	// certainBytes is the length, or 0 for a vector of io_uring, which its caller may already have reused.
-	certainBytes uint64
-	memory       transferMemory
-	// isRegistered means that the entry names a registered file, which can be any.
-	isRegistered bool
+	memory transferMemory
 }
 
 // controlBlock is the start of struct iocb, on a little-endian machine.
@@ -58,91 +34,82 @@ type controlBlock struct {
 	buffer, length, offset uint64
 }
 
-func convertRingEntry(caller procinfo.Call, e uring.Entry) submission {
-	certainBytes, isVector := min(uint64(e.Length), maxCallBytes), slices.Contains(ringVectorOpcodes, e.Opcode)
-	if isVector {
-		certainBytes = 0
-	}
-	memory := locateMemory(caller, e.Buffer, uint64(e.Length), isVector)
-	return submission{ringKinds[e.Opcode], e.Flags, e.Offset, certainBytes, memory, e.EntryFlags&uring.RegisteredFile != 0}
+func isAppend(hasAppendFlag bool, callFlags uint32) bool {
+	return callFlags&unix.RWF_APPEND != 0 || (hasAppendFlag && callFlags&unix.RWF_NOAPPEND == 0)
 }
 
-// mayHavePiece reports whether one of the transfer's requests can have pieceBytes.
-func (s submission) mayHavePiece(pieceBytes uint32) bool {
-	return s.certainBytes == 0 || s.certainBytes == uint64(pieceBytes) || s.certainBytes > uint64(max(int(pieceBytes), fullRequestBytes))
+// isAppendOf reports whether e, if it has sent r, is an append.
+func (r transferRequest) isAppendOf(e submission) bool {
+	return r.isWrite && isAppend(r.hasAppendFlag, e.flags)
 }
 
-// maySend reports whether the transfer can send a request for pieceBytes at offset, if its descriptor is at position.
-func (s submission) maySend(offset uint64, pieceBytes uint32, position uint64) bool {
-	start := s.getStart(position)
-	if offset < start {
-		return false
-	} else if s.certainBytes == 0 {
-		return offset == start || offset-start < s.memory.countBytes()
+// mayStart reports whether r has a length that the first request of a transfer of memory can have, and returns the length of that transfer.
+func (r transferRequest) mayStart(memory transferMemory) (byteCount uint64, isPossible bool) {
+	byteCount = memory.countBytes()
+	if byteCount <= uint64(r.length) {
+		return byteCount, byteCount == uint64(r.length)
+	} else if memory.countBuffers() == 1 {
+		return byteCount, int(r.length) >= fullRequestBytes
 	}
-	end := offset - start + uint64(pieceBytes)
-	return (offset == start || offset-start >= uint64(fullRequestBytes)) &&
-		(end == s.certainBytes || (end < s.certainBytes && int(pieceBytes) >= fullRequestBytes))
-}
-
-func (s submission) getStart(position uint64) uint64 {
-	if s.offset == uring.CurrentPosition {
-		return position
-	}
-	return s.offset
+	return byteCount, r.length >= minCutRequestBytes && mayExceedOneRequest(byteCount, memory.countBuffers())
 }
 
 // listSubmittedTransfers returns the reads or the writes of inode in an io_submit. It reads them one at a time.
-func (s *Server) listSubmittedTransfers(call procinfo.Call, inode uint64, kind submissionKind) iter.Seq[submission] {
+func (s *Server) listSubmittedTransfers(call procinfo.Call, inode uint64, isWrite bool) iter.Seq[submission] {
 	pointerBytes := uint64(8)
 	if call.Is32Bit {
 		pointerBytes = 4
 	}
 	return func(yield func(submission) bool) {
+		isFile := s.matchDescriptors(call.Thread, inode)
 		for index := range min(call.Arguments[1], maxControlBlocks) {
 			var blocks []controlBlock
-			if pointers := procinfo.Host.ReadWords(call, call.Arguments[2]+index*pointerBytes, 1); pointers != nil {
-				blocks = procinfo.ReadArray[controlBlock](procinfo.Host, call.Thread, pointers[0], 1)
+			if pointers := s.proc.ReadWords(call, call.Arguments[2]+index*pointerBytes, 1); pointers != nil {
+				blocks = procinfo.ReadArray[controlBlock](s.proc, call.Thread, pointers[0], 1)
 			}
 			if blocks == nil {
 				return // So does the kernel.
 			}
-			if block := blocks[0]; aioKinds[block.opcode] == kind && s.isPathOf(procinfo.Host.GetDescriptorPath(call.Thread, int(block.descriptor)), inode) {
-				memory := locateMemory(call, block.buffer, block.length, block.opcode >= firstAIOVectorOpcode)
-				if !yield(submission{kind, block.flags, block.offset, memory.countBytes(), memory, false}) {
-					return
-				}
+			block := blocks[0]
+			if opcode, isTransfer := aioOpcodes[block.opcode]; isTransfer && opcode.isWrite == isWrite && isFile(block.descriptor) &&
+				!yield(submission{block.flags, block.offset, s.locateMemory(call, block.buffer, block.length, opcode.isVector)}) {
+				return
 			}
 		}
 	}
 }
 
-// listRingSubmissions returns, for each io_uring queue of a thread's process, the entries that can be for inode, the
-// newest first. They include completed ones and lack overwritten ones, so they must not decide where data goes.
-func (s *Server) listRingSubmissions(thread uint32, inode uint64) (queues [][]submission) {
-	matchesByDescriptor := map[uint32]bool{}
-	isMatch := func(descriptor uint32) bool {
-		if _, isChecked := matchesByDescriptor[descriptor]; !isChecked {
-			if len(matchesByDescriptor) == maxRingSubmissions {
-				clear(matchesByDescriptor)
-			}
-			matchesByDescriptor[descriptor] = s.isPathOf(procinfo.Host.GetDescriptorPath(thread, int(descriptor)), inode)
+// matchDescriptors returns a function that reports whether a descriptor of thread is one of inode. It remembers its latest result.
+func (s *Server) matchDescriptors(thread uint32, inode uint64) (isFile func(descriptor uint32) bool) {
+	latest, isMatch := int64(-1), false
+	return func(descriptor uint32) bool {
+		if int64(descriptor) != latest {
+			latest, isMatch = int64(descriptor), s.isPathOf(s.proc.GetDescriptorPath(thread, int(descriptor)), inode)
 		}
-		return matchesByDescriptor[descriptor]
+		return isMatch
 	}
-	keptCount := 0
-	for _, entries := range procinfo.Host.ReadSubmissionQueues(thread) {
-		var queue []submission
-		caller := procinfo.Call{Thread: thread}
-		caller.Is32Bit, _ = procinfo.Host.Is32Bit(thread)
-		for entry := range entries {
-			if keptCount == maxRingSubmissions {
-				return append(queues, queue)
-			} else if ringKinds[entry.Opcode] != 0 && (entry.EntryFlags&uring.RegisteredFile != 0 || isMatch(entry.Descriptor)) {
-				queue, keptCount = append(queue, convertRingEntry(caller, entry)), keptCount+1
-			}
+}
+
+// describeSubmittedWrite returns the write of an io_submit whose first request is r. No request names its control block, so
+// all that can have sent r must agree. An append must be a single request, because only an offset identifies a later one.
+func (s *Server) describeSubmittedWrite(call procinfo.Call, r transferRequest) (write writeCall, err error) {
+	for block := range s.listSubmittedTransfers(call, r.inode, true) {
+		if !r.isAppendOf(block) && block.offset != r.offset {
+			continue
 		}
-		queues = append(queues, queue)
+		length, isPossible := r.mayStart(block.memory)
+		if !isPossible {
+			continue
+		} else if (r.isAppendOf(block) && length > uint64(r.length)) || (write.length != 0 && write.length != length) {
+			return writeCall{}, errUnidentifiedTransfer
+		} else if write.length != 0 && write.placement != selectPlacement(r.isAppendOf(block)) {
+			write.placement = atOffsetIfUnambiguous
+		} else {
+			write = writeCall{placement: selectPlacement(r.isAppendOf(block)), length: length, memory: block.memory}
+		}
 	}
-	return queues
+	if write.length == 0 {
+		return writeCall{}, errUnidentifiedTransfer
+	}
+	return write, nil
 }

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // fullRequestBytes is the least length of a WRITE that the kernel has cut from one larger buffer.
 var fullRequestBytes = transport.MaxTransferBytes - unix.Getpagesize()
+
+// minCutRequestBytes is the least length of a WRITE that the kernel has cut from a vector. Each buffer takes one of its pages.
+var minCutRequestBytes = uint32(transport.MaxTransferBytes / unix.Getpagesize())
 
 // earlyReplyBytes is the length from which the copy of a WRITE takes longer than a second reply.
 const earlyReplyBytes = 32 << 10
@@ -42,28 +45,17 @@ func (o *operations) reportUnadmittedWrite(in *fuse.WriteIn, err error) {
 }
 
 func (f *openFile) noteWriteResult(offset uint64, err error) {
-	if f.history.hasFailedWrite.Store(err != nil); err != nil {
-		f.ClearPrivilegeChecks()
+	if err != nil {
 		f.EndSplitWrite(offset)
 	}
 }
 
-// writeForCaller reads the caller's system call when the request leaves its position or extent in doubt. A
-// request has the flags of the descriptor but not RWF_APPEND or RWF_NOAPPEND, its offset for an
-// append is the size that the kernel last saw, and nothing marks the pieces of one call.
+// writeForCaller identifies the call of a program's WRITE, and then writes.
 func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
-	options, isLaterPiece, err := findLaterPieceOptions(ctx, handle, in)
-	if err != nil {
-		return err
-	}
-	if in.Flags&syscall.O_APPEND == 0 {
-		if _, err := o.server.checkPosition(ctx, &handle.history, transferRequest{&in.InHeader, writeSubmission, in.Offset, in.Size, in.Flags}); err != nil {
-			return err
-		}
-	}
+	options, isLaterPiece := handle.FindSplitWrite(in.Offset, func() uint64 { return o.server.readSplitWriteID(ctx, in.Pid) })
 	finishWrite := handle.StartWrite(in.LockOwner)
 	defer finishWrite()
-	handle.IdentifyWriter(in.LockOwner, func() uint32 { return procinfo.Host.ReadProcessID(in.Pid) })
+	handle.IdentifyWriter(in.LockOwner, func() uint32 { return o.server.proc.ReadProcessID(in.Pid) })
 	handle.StartWriteRequest(in.Pid)
 	options.ClearsPrivileges, options.Owner = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0, in.LockOwner
 	if len(data) >= earlyReplyBytes {
@@ -72,31 +64,51 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			o.server.acknowledgeWrite(&in.InHeader, len(data))
 		}
 	}
-	if isLaterPiece {
+	if isLaterPiece { // The node keeps the file's lock for this call, so it must not read the caller's memory.
+		if options.Call.Length <= uint64(in.Size) {
+			o.server.splitWrites.remove(in.NodeId)
+		}
 		if options.IsAppend { // EINTR would cut the append.
 			var stop func()
-			ctx, stop = ignoreHandledSignals(ctx, in.Pid)
+			ctx, stop = o.server.ignoreHandledSignals(ctx, in.Pid)
 			defer stop()
 		}
-		return o.admitAndWrite(ctx, handle, in, data, options)
-	}
-	options.IsAppend = in.Flags&syscall.O_APPEND != 0
-	options.IsSynchronous = in.Flags&syscall.O_DSYNC != 0 || o.server.mayCloseWithoutFlush(ctx, &handle.history, in)
-	// The wait for the lock lets a refresh replace the kernel's size, so the call is inspected before that.
-	size, isLocked := handle.GetLockedSize(ctx)
-	if !options.IsAppend && isLocked && !mayBeCut(ctx, in, size == in.Offset) {
-		options.MayBeAppend = true
-		if err := o.admitAndWrite(ctx, handle, in, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
-			return err
-		}
-		options.MayBeAppend = false
-	}
-	if err := o.server.applyWriteCall(ctx, in, isLocked && size == in.Offset, &options); errors.Is(err, errUnknownWriteFlags) {
-		return o.writeWithUnknownFlags(ctx, handle, in, data, options)
-	} else if err != nil {
+	} else if err := o.server.applyWriteCall(ctx, handle, in, &options); err != nil {
 		return err
 	}
-	return o.admitAndWrite(ctx, handle, in, data, options)
+	err := o.admitAndWrite(ctx, handle, in, data, options)
+	if !errors.Is(err, vfs.ErrAmbiguousOffset) {
+		return err
+	}
+	// With the current size, the kernel sends the retry of an append with the right offset.
+	path, release := o.server.findInodePath(ctx, in.Pid, in.NodeId)
+	defer release()
+	_, _ = refreshKernelCopy(ctx, path)
+	return syscall.EAGAIN
+}
+
+// applyWriteCall sets the options that depend on the call whose first request is in.
+func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.WriteIn, options *vfs.WriteOptions) error {
+	r := transferRequest{thread: in.Pid, inode: in.NodeId, offset: in.Offset, length: in.Size, isWrite: true, hasAppendFlag: in.Flags&syscall.O_APPEND != 0}
+	origin, err := s.identifyTransfer(ctx, &handle.history, r)
+	if err != nil {
+		return err
+	}
+	write, err := s.describeWrite(ctx, &in.InHeader, origin, r)
+	if err != nil {
+		return err
+	}
+	options.IsAppend, options.MayBeAppend = write.placement == atEnd, write.placement == atOffsetIfUnambiguous
+	options.IsSynchronous = write.isSynchronous || in.Flags&syscall.O_DSYNC != 0
+	if write.length == uint64(in.Size) {
+		return nil
+	} else if options.Call.Length, err = s.admitSplitWrite(ctx, write, r); err != nil {
+		return err
+	}
+	split := s.identifySplitWrite(ctx, origin.blockedCall)
+	s.splitWrites.add(in.NodeId, split)
+	options.Call.ID = split.computeID()
+	return ctx.Err()
 }
 
 // admitAndWrite holds an admission only for the write itself; see isAdmittedByHandler.
@@ -111,26 +123,18 @@ func (o *operations) admitAndWrite(ctx context.Context, handle *openFile, in *fu
 	return err
 }
 
-// writeWithUnknownFlags writes only if the flags make no difference.
-func (o *operations) writeWithUnknownFlags(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte, options vfs.WriteOptions) error {
-	options.IsAppend, options.MayBeAppend = false, true
-	if err := o.admitAndWrite(ctx, handle, in, data, options); !errors.Is(err, vfs.ErrAmbiguousOffset) {
-		return err
-	} else if in.Flags&syscall.O_APPEND != 0 {
-		return syscall.EOPNOTSUPP // As on kernels that predate RWF_NOAPPEND.
-	}
-	// With the current size, the kernel sends the retry of an append with the right offset.
-	path, release := o.server.findInodePath(ctx, in.Pid, in.NodeId)
-	defer release()
-	if _, _ = refreshKernelCopy(ctx, path); isCertainlyRing(ctx, &handle.history, in.Pid) {
-		return syscall.EAGAIN
-	}
-	return syscall.EINTR // Most programs repeat an ordinary call after this.
-}
-
 // acknowledgeWrite answers a WRITE that is still running, so that the caller prepares its next one
 // meanwhile.
 func (s *Server) acknowledgeWrite(header *fuse.InHeader, byteCount int) {
 	sendReply(s, header.Unique, fuse.OK, fuse.WriteOut{Size: uint32(byteCount)})
 	header.Unique = answeredEarly
+}
+
+// sendReply answers a request without go-fuse. Payload is a protocol structure.
+func sendReply[Payload any](s *Server, unique uint64, status fuse.Status, payload Payload) {
+	const headerLength = unsafe.Sizeof(fuse.OutHeader{})
+	reply := make([]byte, headerLength+unsafe.Sizeof(payload))
+	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: unique}
+	*transport.CastPrefix[Payload](reply[headerLength:]) = payload
+	s.device.StartReply(reply)
 }

@@ -34,36 +34,39 @@ func (k lockReportingKernel) NoteLostLocks(locks []vfs.LostLock) {
 	k.server.NoteLostLocks(locks)
 }
 
-// installBlockedCaller replaces /proc with one in which thread is blocked in writev and has an io_uring. Each read of its
-// memory waits for the close of released, and fails.
+// installBlockedCaller replaces /proc with one in which thread is blocked in a write of two bytes. Each read of its
+// memory waits for the close of released.
 func installBlockedCaller(t *testing.T, thread uint32, released <-chan struct{}) {
 	root, host := t.TempDir(), procinfo.Host
 	directory := filepath.Join(root, fmt.Sprint(thread))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	for name, content := range map[string]string{
-		"syscall": fmt.Sprintf("%d 0x3 0x0 0x1 0x0 0x0 0x0 0x7ffc00000000 0x7f0000000000\n", unix.SYS_WRITEV),
+		"syscall": fmt.Sprintf("%d 0x3 0x0 0x2 0x0 0x0 0x0 0x7ffc00000000 0x7f0000000000\n", unix.SYS_WRITE),
 		"status":  fmt.Sprintf("Tgid:\t%d\nPPid:\t0\n", thread),
-		"maps": "10000-11000 rw-s 00000000 00:10 7 anon_inode:[io_uring]\n" +
-			"20000-21000 rw-s 10000000 00:10 7 anon_inode:[io_uring]\n",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	require.NoError(t, os.Symlink("/", filepath.Join(directory, "root")))
-	procinfo.Host = procinfo.NewFakeWithMemory(root, func(uint32, uint64, []byte) int { <-released; return 0 })
+	require.NoError(t, os.Symlink("/proc/thread-self", filepath.Join(root, "thread-self")))
+	procinfo.Host = procinfo.NewFakeWithMemory(root, func(_ uint32, _ uint64, buffer []byte) int { <-released; return len(buffer) })
 	t.Cleanup(func() { procinfo.Host = host })
 }
 
-// buildExtension returns a WRITE or SETATTR that makes an empty file one byte long.
-func buildExtension(header fuse.InHeader, handle uint64) transport.Request {
-	if header.Opcode == transport.OpWrite {
-		request := make(transport.Request, unsafe.Sizeof(fuse.WriteIn{})+1)
-		*transport.CastPrefix[fuse.WriteIn](request) = fuse.WriteIn{InHeader: header, Fh: handle, Size: 1, Flags: unix.O_WRONLY | unix.O_APPEND}
-		return request
-	}
-	request := make(transport.Request, unsafe.Sizeof(fuse.SetAttrIn{}))
-	in := transport.CastPrefix[fuse.SetAttrIn](request)
-	in.InHeader, in.Valid, in.Fh, in.Size = header, fuse.FATTR_SIZE|fuse.FATTR_FH, handle, 1
+// buildAppend returns a WRITE of one byte.
+func buildAppend(header fuse.InHeader, handle uint64) transport.Request {
+	request := make(transport.Request, unsafe.Sizeof(fuse.WriteIn{})+1)
+	*transport.CastPrefix[fuse.WriteIn](request) = fuse.WriteIn{InHeader: header, Fh: handle, Size: 1, Flags: unix.O_WRONLY | unix.O_APPEND}
 	return request
+}
+
+// isolateThreadsInBubble lets the clock of a synctest bubble advance while its isolated threads are idle.
+func isolateThreadsInBubble(t *testing.T) {
+	original := idleIsolatedThreads
+	idleIsolatedThreads = make(chan isolatedTask)
+	t.Cleanup(func() {
+		time.Sleep(2 * isolatedThreadTimeout)
+		idleIsolatedThreads = original
+	})
 }
 
 // The holder of the caller's mmap lock can be a page fault that waits for the next session.
@@ -74,16 +77,15 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 		expectedStatus    fuse.Status
 		expectedSize      uint64
 	}{
-		"write by the holder":           {transport.OpWrite, callerPID, fuse.EIO, 0},
-		"write by another process":      {transport.OpWrite, otherPID, fuse.OK, 1},
-		"truncation by the holder":      {transport.OpSetAttributes, callerPID, fuse.EIO, 0},
-		"truncation by another process": {transport.OpSetAttributes, otherPID, fuse.OK, 1},
+		"write by the holder":      {transport.OpWrite, callerPID, fuse.EIO, 0},
+		"write by another process": {transport.OpWrite, otherPID, fuse.OK, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v, ctx, released := memvolume.Format(t, 4), t.Context(), make(chan struct{})
+				isolateThreadsInBubble(t)
 				installBlockedCaller(t, callerPID, released)
-				server := &Server{device: transport.NewFakeDevice(), operations: &operations{}}
+				server := &Server{proc: procinfo.Host, device: transport.NewFakeDevice(), operations: &operations{}}
 				server.operations.server = server
 				server.operations.lostLocks.former.isEmpty.Store(true)
 				kernel := lockReportingKernel{server: server}
@@ -99,12 +101,11 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 				locked, _, _ := createFile("lock")
 				require.NoError(t, locked.Lock(ctx, meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true, IsProcessOwned: true, PID: testCase.holderPID}, false))
 				_, logIndex, logInode := createFile("log")
-				require.NoError(t, fs.NotePrivilegeCheck(logInode, callerPID, func() error { return nil })) // The kernel announces each change.
 
 				header, status := fuse.InHeader{Opcode: testCase.opcode, NodeId: logInode}, make(chan fuse.Status, 1)
 				header.Pid = callerPID
 				go func() {
-					result := server.operations.runOperation(nil, &exchange{request: buildExtension(header, logIndex), content: make([]byte, 0, transport.ScratchBytes)})
+					result := server.operations.runOperation(nil, &exchange{request: buildAppend(header, logIndex), content: make([]byte, 0, transport.ScratchBytes)})
 					server.sizeBarriers.NoteRequest(&header) // Otherwise the server would probe the real kernel for the end of the call.
 					status <- result
 				}()

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,22 @@ func startStoppedAppender(t *testing.T, bufferPath, logPath, appendSource string
 	return appender
 }
 
+// evictBufferAfterAdmission resumes appender, and returns once the node has faulted in its buffer, the kernel has dropped those
+// pages again, and stall has returned. The store of cluster is paused meanwhile, so no piece has been written.
+func evictBufferAfterAdmission(t *testing.T, cluster *harness.Cluster, appender *harness.Process, bufferPath string, stall func()) {
+	isBufferResident := func() bool {
+		_, mapping, _ := strings.Cut(readThreadFiles(appender.PID, "smaps"), bufferPath)
+		return regexp.MustCompile(`Rss: *(\d+)`).FindStringSubmatch(mapping)[1] == "2048"
+	}
+	cluster.GetReplica(0).Pause()
+	defer cluster.GetReplica(0).Resume()
+	appender.Resume()
+	harness.WaitUntil(t, "the node has faulted in the buffer", isBufferResident)
+	testfs.Overwrite(t, bufferPath, 0, make([]byte, 2<<20))
+	require.False(t, isBufferResident())
+	stall()
+}
+
 func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
@@ -35,7 +52,7 @@ func TestHandledSignalDoesNotCutAnAppendWithoutAQuorum(t *testing.T) {
 }
 
 // signalAppendWithoutAQuorum returns the size of the new file logPath after an append of 4 MiB. The store of cluster stops between
-// two of its pieces. If a timeout is too short for that order, the append is whole anyway.
+// two of its pieces.
 func signalAppendWithoutAQuorum(t *testing.T, cluster *harness.Cluster, logPath string) int64 {
 	const validityTimeout, interruptTimeout = 3 * time.Second, 4 * time.Second
 	source := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
@@ -43,10 +60,11 @@ func signalAppendWithoutAQuorum(t *testing.T, cluster *harness.Cluster, logPath 
 	appender := startStoppedAppender(t, source.GetMount(0, "buffer"), logPath,
 		fmt.Sprintf(`syscall(%d, fileno(L), $address, 4 << 20); close(L) or die`, unix.SYS_WRITE))
 	isInFault := func() bool { return strings.Contains(readThreadFiles(appender.PID, "stack"), "filemap_fault") }
-	source.GetReplica(0).Pause()
-	time.Sleep(validityTimeout)
-	appender.Resume()
-	waitUntilOrTimeout(5*time.Second, isInFault)
+	evictBufferAfterAdmission(t, cluster, appender, source.GetMount(0, "buffer"), func() {
+		source.GetReplica(0).Pause()
+		time.Sleep(validityTimeout)
+	})
+	harness.WaitUntil(t, "a page fault between two pieces", isInFault)
 	cluster.GetReplica(0).Pause()
 	time.Sleep(validityTimeout)
 	source.GetReplica(0).Resume()

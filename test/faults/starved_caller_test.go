@@ -13,14 +13,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
 
@@ -119,17 +117,11 @@ func TestLateReturnOfAnAttributeChangeKeepsARemoteAppend(t *testing.T) {
 	}
 }
 
-// The node does not know the length of an append through io_uring.
-func TestStalledRingAppendStaysWhole(t *testing.T) {
+// The caller gets no CPU between two pieces.
+func TestStalledAppendStaysWhole(t *testing.T) {
 	if runInOwnProcess(t) {
 		return
 	}
-	ring, err := uring.Open()
-	if errors.Is(err, uring.ErrUnavailable) {
-		t.Skip(err)
-	}
-	require.NoError(t, err)
-	defer ring.Close()
 	c := startCluster(t, clusterOptions{nodeCount: 2})
 	c.startBusyLoopServer()
 	a, b, name, record := c.nodes[0], c.nodes[1], newFileName(), bytes.Repeat([]byte("r"), 3<<20)
@@ -138,9 +130,7 @@ func TestStalledRingAppendStaysWhole(t *testing.T) {
 	require.NoError(t, err)
 	takesLock := func(request *pb.TxnRequest) bool { return strings.Contains(request.String(), name) }
 	appending := c.starveAfterCommit(a, takesLock, 1500*time.Millisecond, func() error {
-		const opWrite = 23
-		address := uint64(uintptr(unsafe.Pointer(&record[0])))
-		_, err := ring.Run(uring.Entry{Opcode: opWrite, Descriptor: uint32(file.Fd()), Buffer: address, Length: uint32(len(record))}, nil)
+		_, err := file.Write(record)
 		return err
 	})
 	require.NoError(t, errors.Join(appendByte(b.getPath(name)), appending.wait(), file.Close()))

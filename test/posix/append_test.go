@@ -153,10 +153,9 @@ func TestAppendFlagsOfOneCall(t *testing.T) {
 		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND)
 		buffer := allocateAligned(t, 3*mib)
 		require.NoError(t, unix.Mprotect(buffer[2*mib:], unix.PROT_NONE))
-		length, _, errno := unix.Syscall(unix.SYS_WRITE, file.Fd(), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-		require.Zero(t, errno)
-		require.EqualValues(t, 2*mib, length)
+		_, _, errno := unix.Syscall(unix.SYS_WRITE, file.Fd(), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		require.Equal(t, unix.EFAULT, errno)
 		testfs.Append(t, b+"/f", "remote")
-		testfs.RequireDescriptorContent(t, file, string(buffer[:length])+"remote")
+		testfs.RequireDescriptorContent(t, file, "remote")
 	})
 }

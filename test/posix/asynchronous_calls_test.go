@@ -3,6 +3,7 @@ package posix
 import (
 	"os"
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,7 @@ type transfer struct {
 	flags   uint32
 	// entryFlags has the IOSQE flags of io_uring.
 	entryFlags uint8
-	// vector, if set, divides the buffer of a write through io_uring.
+	// vector, if set, divides the buffer of a write.
 	vector []unix.Iovec
 	// afterSubmit, if set, runs on the submitting thread before it waits for the result.
 	afterSubmit func()
@@ -100,6 +101,9 @@ func transferByAIO(r transfer) (length int, err error) {
 	if r.isWrite {
 		block.opcode = 1 // IOCB_CMD_PWRITE
 	}
+	if r.vector != nil {
+		block.opcode, block.buffer, block.length = 8, uint64(uintptr(unsafe.Pointer(&r.vector[0]))), uint64(len(r.vector)) // IOCB_CMD_PWRITEV
+	}
 	err = runWithAIOContext(1, func(aioContext uintptr) (err error) {
 		length, err = submitControlBlocks(aioContext, []*aioControlBlock{block}, r.afterSubmit)
 		return err
@@ -107,7 +111,17 @@ func transferByAIO(r transfer) (length int, err error) {
 	return length, err
 }
 
+// registeredEntryMutex keeps the entry of a registered file from the queues of this process during another case's transfer.
+// A node must take that entry for one of any file.
+var registeredEntryMutex sync.RWMutex
+
 func transferByRing(r transfer) (int, error) {
+	var locker sync.Locker = &registeredEntryMutex
+	if r.entryFlags&registeredFile == 0 {
+		locker = registeredEntryMutex.RLocker()
+	}
+	locker.Lock()
+	defer locker.Unlock()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	ring, err := openRing(r.file)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,32 @@ func requireTransfer(t *testing.T, submit func(transfer) (int, error), r transfe
 	return length
 }
 
+// requireRefusal requires that r fails, and leaves its buffer and its file, which another node has at remotePath, as they were.
+func requireRefusal(t *testing.T, submit func(transfer) (int, error), r transfer, remotePath string) {
+	t.Helper()
+	require.NoError(t, r.file.Sync())
+	content, err := os.ReadFile(remotePath)
+	require.NoError(t, err)
+	buffer := bytes.Clone(r.buffer)
+	if _, err = submit(r); errors.Is(err, uring.ErrUnavailable) {
+		t.Skip(err)
+	}
+	require.ErrorIs(t, err, unix.EOPNOTSUPP)
+	require.NoError(t, r.file.Sync())
+	testfs.RequireContent(t, remotePath, content)
+	testfs.RequireBytes(t, buffer, r.buffer, "the buffer")
+}
+
+// repeatAfterEAGAIN is for a write of io_uring that the kernel can have sent at an old size of the file.
+func repeatAfterEAGAIN(submit func(transfer) (int, error)) func(transfer) (int, error) {
+	return func(r transfer) (length int, err error) {
+		for err = unix.EAGAIN; errors.Is(err, unix.EAGAIN); {
+			length, err = submit(r)
+		}
+		return length, err
+	}
+}
+
 func TestAsynchronousReadsPassTheOldSize(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, submit := range asynchronousInterfaces {
@@ -44,7 +71,7 @@ func TestAsynchronousReadsPassTheOldSize(t *testing.T) {
 }
 
 func TestAsynchronousAppendsStayWhole(t *testing.T) {
-	const recordBytes = 3*mib + 1
+	const recordBytes = mib // The longest request.
 	suite := testfs.NewSuite(t, 2)
 	for name, submit := range asynchronousInterfaces {
 		suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
@@ -53,9 +80,47 @@ func TestAsynchronousAppendsStayWhole(t *testing.T) {
 				file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
 				transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
 			}
-			requireWholeAsynchronousAppends(t, submit, transfers)
+			requireWholeAsynchronousAppends(t, repeatAfterEAGAIN(submit), transfers)
 		})
 	}
+}
+
+// The kernel cuts each of these into several requests.
+func TestLargeAsynchronousAppendsAreRefused(t *testing.T) {
+	t.Parallel()
+	suite := testfs.NewSuite(t, 2)
+	for name, submit := range asynchronousInterfaces {
+		for _, flags := range []struct{ open, write int }{{unix.O_APPEND, 0}, {unix.O_APPEND | unix.O_DSYNC, 0}, {0, unix.RWF_APPEND}} {
+			suite.Run(fmt.Sprintf("%s %+v", name, flags), func(t *testing.T, a, b string) {
+				file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|flags.open)
+				testfs.Append(t, b+"/f", "remote")
+				requireRefusal(t, submit, transfer{file: file, isWrite: true, buffer: allocateAligned(t, 3*mib+1), flags: uint32(flags.write)}, b+"/f")
+				write := describeVectorWrite(t, file, 1024, 3)
+				write.flags = uint32(flags.write)
+				requireRefusal(t, submit, write, b+"/f")
+			})
+		}
+	}
+}
+
+// io_uring would continue a short write at its first offset, so it must not start one that can end between two requests.
+func TestLargeRingOverwritesAreRefused(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("one buffer and many", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", testfs.GenerateBytes(1, 4*mib))
+		file := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
+		requireRefusal(t, transferByRing, transfer{file: file, isWrite: true, buffer: allocateAligned(t, mib+1)}, b+"/f")
+		requireRefusal(t, transferByRing, describeVectorWrite(t, file, 257, 3), b+"/f")
+		require.Equal(t, 256*3, requireTransfer(t, transferByRing, describeVectorWrite(t, file, 256, 3)))
+	})
+}
+
+func describeVectorWrite(t *testing.T, file *os.File, bufferCount, bufferBytes int) transfer {
+	write := transfer{file: file, isWrite: true, buffer: allocateAligned(t, bufferCount*bufferBytes)}
+	for index := range bufferCount {
+		write.vector = append(write.vector, unix.Iovec{Base: &write.buffer[index*bufferBytes], Len: uint64(bufferBytes)})
+	}
+	return write
 }
 
 func TestAppendFlagsOfIOSubmit(t *testing.T) {
@@ -113,56 +178,40 @@ func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 	}
 }
 
-// A FUSE request holds at most 256 pages, so the kernel splits each of these reads.
+// A FUSE request holds at most 256 pages, so the kernel splits each of these reads. io_uring would continue it at its first offset.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+		{5000, 4 * mib, 0}, {5000, mib + pageBytes, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
 	} {
-		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, b string) {
 			expected := testfs.GenerateBytes(1, testCase.fileBytes)
 			testfs.WriteFile(t, a+"/f", expected)
 			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
 			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-			// Each read also shows that the node does not take it for a continuation of the previous one.
-			for index, read := range []transfer{
-				{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
-				{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
-				{buffer: buffer, entryFlags: registeredFile | forceWorker},
-				{buffer: buffer}, {buffer: buffer, offset: 7}, {buffer: buffer, offset: -1},
-			} {
-				clear(buffer)
-				read.file = file
-				testfs.RequireBytes(t, expected[max(read.offset, 0):], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+			for _, entryFlags := range []uint8{0, forceWorker, registeredFile, registeredFile | forceWorker} {
+				requireRefusal(t, transferByRing, transfer{file: file, buffer: buffer, entryFlags: entryFlags}, b+"/f")
+				// One request across the end is served.
+				read := transfer{file: file, buffer: allocateAligned(t, mib), offset: max(len(expected)-mib/2, 7), entryFlags: entryFlags}
+				testfs.RequireBytes(t, expected[read.offset:], read.buffer[:requireTransfer(t, transferByRing, read)], "a read of 1 MiB")
 			}
+			testfs.RequireBytes(t, expected, buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})], "io_submit")
 		})
 	}
 }
 
-// Depending on the kernel, the position advances or the second transfer fails.
-func TestRingTransfersAtTheCurrentPositionDoNotOverlap(t *testing.T) {
+// Some kernels do not advance the position.
+func TestRingTransfersAtTheCurrentPositionAreRefused(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for _, length := range []int{1, 3 * mib} {
-		for name, isWrite := range map[string]bool{"reads": false, "writes": true} {
-			suite.Run(fmt.Sprintf("two %s of %d bytes", name, length), func(t *testing.T, a, _ string) {
-				expected := testfs.GenerateBytes(1, 2*length)
-				if !isWrite {
-					testfs.WriteFile(t, a+"/f", expected)
-				}
-				file, buffer := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), allocateAligned(t, 2*length)
-				if isWrite {
-					copy(buffer, expected)
-				}
-				requireTransfer(t, transferByRing, transfer{file: file, isWrite: isWrite, buffer: buffer[:length], offset: -1})
-				transferredBytes := 2 * length
-				if _, err := transferByRing(transfer{file: file, isWrite: isWrite, buffer: buffer[length:], offset: -1}); err != nil {
-					require.ErrorIs(t, err, unix.ESPIPE)
-					transferredBytes = length
-				}
-				if isWrite {
-					testfs.RequireDescriptorContent(t, file, expected[:transferredBytes])
-				} else {
-					testfs.RequireBytes(t, expected[:transferredBytes], buffer[:transferredBytes], "buffer")
+		for name, isWrite := range map[string]bool{"read": false, "write": true} {
+			suite.Run(fmt.Sprintf("%s of %d bytes", name, length), func(t *testing.T, a, b string) {
+				testfs.WriteFile(t, a+"/f", testfs.GenerateBytes(1, 2*length))
+				for _, flags := range []int{unix.O_RDWR, unix.O_RDWR | unix.O_DIRECT, unix.O_RDWR | unix.O_APPEND} {
+					file := testfs.OpenFile(t, a+"/f", flags)
+					for _, entryFlags := range []uint8{0, registeredFile} {
+						requireRefusal(t, transferByRing, transfer{file: file, isWrite: isWrite, buffer: allocateAligned(t, length), offset: -1, entryFlags: entryFlags}, b+"/f")
+					}
 				}
 			})
 		}
@@ -170,18 +219,13 @@ func TestRingTransfersAtTheCurrentPositionDoNotOverlap(t *testing.T) {
 }
 
 func TestRingAppendsFromSmallBuffersStayWhole(t *testing.T) {
-	const bufferCount, bufferBytes = 1024, 3
 	testfs.NewSuite(t, 2).RunOnAllMounts("O_DSYNC", func(t *testing.T, directories []string) {
 		var transfers []transfer
 		for _, directory := range directories {
 			file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
-			write := transfer{file: file, isWrite: true, buffer: allocateAligned(t, bufferCount*bufferBytes)}
-			for index := range bufferCount {
-				write.vector = append(write.vector, unix.Iovec{Base: &write.buffer[index*bufferBytes], Len: bufferBytes})
-			}
-			transfers = append(transfers, write)
+			transfers = append(transfers, describeVectorWrite(t, file, 256, 3))
 		}
-		requireWholeAsynchronousAppends(t, transferByRing, transfers)
+		requireWholeAsynchronousAppends(t, repeatAfterEAGAIN(transferByRing), transfers)
 	})
 }
 
@@ -200,9 +244,6 @@ func TestAsynchronousOverwriteIsNotTakenForALaterCall(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, submit := range asynchronousInterfaces {
 		for _, flags := range []struct{ open, overwrite, append int }{{0, 0, unix.RWF_APPEND}, {unix.O_APPEND, unix.RWF_NOAPPEND, 0}} {
-			if name == "io_uring" && flags.overwrite == unix.RWF_NOAPPEND {
-				continue // The node refuses it, as completed_entries_test.go asserts.
-			}
 			for _, logName := range []string{"f", "log"} {
 				suite.Run(fmt.Sprintf("%s %+v %s", name, flags, logName), func(t *testing.T, a, b string) {
 					expected := map[string][]byte{"f": testfs.GenerateBytes(0, recordCount*recordBytes)}
@@ -239,8 +280,8 @@ func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 			submit     func(transfer) (int, error)
 			entryFlags uint8
 		}{
-			"io_uring": {transferByRing, 0}, "pread": {transferByPread, 0},
-			"worker": {transferByRing, forceWorker}, "io_submit": {transferByAIO, 0},
+			"io_uring": {readByRingInPieces, 0}, "pread": {transferByPread, 0},
+			"worker": {readByRingInPieces, forceWorker}, "io_submit": {transferByAIO, 0},
 		} {
 			suite.Run(fmt.Sprintf("%s %+v", name, testCase), func(t *testing.T, a, b string) {
 				expected := testfs.GenerateBytes(1, 4*mib+1)
@@ -252,6 +293,18 @@ func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 			})
 		}
 	}
+}
+
+// readByRingInPieces fills the buffer of r with reads of one request each, until one is short.
+func readByRingInPieces(r transfer) (total int, err error) {
+	for piece := range slices.Chunk(r.buffer, mib-pageBytes) {
+		r.buffer, r.offset = piece, total
+		length, err := transferByRing(r)
+		if total += length; err != nil || length < len(piece) {
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 func transferByPread(r transfer) (int, error) {

@@ -57,8 +57,8 @@ func TestChangesOfABusyLogDoNotStall(t *testing.T) {
 	}
 }
 
-// Only the kernel's lock of the file shows the end of such an append, and the next one has the offset of a continuation.
-func TestAppendOfUnknownLengthAfterAnUnlinkOfAnotherName(t *testing.T) {
+// The append fills its request, and the next one has the offset of a continuation.
+func TestFullRingAppendAfterAnUnlinkOfAnotherName(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	suite.RunWithTimeout("io_uring", func(t *testing.T, a, b string) {
 		testfs.WriteFile(t, a+"/f", "")
@@ -69,7 +69,7 @@ func TestAppendOfUnknownLengthAfterAnUnlinkOfAnotherName(t *testing.T) {
 		require.NoError(t, os.Remove(a+"/link"))
 		time.Sleep(500 * time.Millisecond)
 		testfs.Append(t, b+"/f", "remote")
-		require.Equal(t, mib, requireTransfer(t, submit, write))
+		require.Equal(t, mib, requireTransfer(t, repeatAfterEAGAIN(submit), write))
 		require.NoError(t, file.Sync())
 		testfs.RequireContent(t, b+"/f", record+"remote"+record)
 	})

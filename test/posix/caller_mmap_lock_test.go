@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -17,7 +16,6 @@ import (
 // file. The mmap holds the process's mmap lock while it waits for the fill of a load. It prints the first append that is short or stalls.
 const mappingAppenderSource = `#include <fcntl.h>
 #include <linux/aio_abi.h>
-#include <linux/io_uring.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -49,28 +47,14 @@ static void *append_lines(void *path) {
 	return 0;
 }
 static long submit_write(aio_context_t context, int descriptor, struct iovec *record) {
-	struct iocb block = {.aio_lio_opcode = IOCB_CMD_PWRITEV, .aio_fildes = descriptor, .aio_buf = (size_t)record, .aio_nbytes = 1}, *pointer = &block;
+	struct iocb block = {.aio_lio_opcode = IOCB_CMD_PWRITEV, .aio_fildes = descriptor, .aio_buf = (size_t)record, .aio_nbytes = 1, .aio_offset = MAPPED_BYTES}, *pointer = &block;
 	struct io_event event;
 	REQUIRE(syscall(SYS_io_submit, context, 1, &pointer) == 1 && syscall(SYS_io_getevents, context, 1, 1, &event, 0) == 1);
 	return event.res;
 }
-static long write_by_ring(int descriptor, struct iovec *record) {
-	struct io_uring_params parameters = {0};
-	int ring = syscall(SYS_io_uring_setup, 1, &parameters);
-	char *queues = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
-	struct io_uring_sqe *entry = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
-	REQUIRE(queues != MAP_FAILED && entry != MAP_FAILED);
-	*entry = (struct io_uring_sqe){.opcode = IORING_OP_WRITEV, .fd = descriptor, .addr = (size_t)record, .len = 1};
-	*(unsigned *)(queues + parameters.sq_off.tail) = 1;
-	REQUIRE(syscall(SYS_io_uring_enter, ring, 1, 0, 0, 0, 0) == 1);
-	while (!*(atomic_uint *)(queues + parameters.cq_off.tail)) syscall(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS, 0, 0);
-	long length = ((struct io_uring_cqe *)(queues + parameters.cq_off.cqes))->res;
-	REQUIRE(munmap(queues, 4096) == 0 && munmap(entry, 4096) == 0 && close(ring) == 0);
-	return length;
-}
 int main(int argument_count, char **arguments) {
 	const char *mode = arguments[3];
-	int descriptor = open(arguments[1], O_WRONLY | O_APPEND);
+	int descriptor = open(arguments[1], strcmp(mode, "io_submit") ? O_WRONLY | O_APPEND : O_WRONLY);
 	struct iovec record = {mmap(0, RECORD_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), RECORD_BYTES};
 	madvise(record.iov_base, RECORD_BYTES, MADV_NOHUGEPAGE);
 	memset(record.iov_base, 'x', RECORD_BYTES);
@@ -84,7 +68,7 @@ int main(int argument_count, char **arguments) {
 		REQUIRE(strcmp(mode, "absent pages") || madvise(record.iov_base, RECORD_BYTES, MADV_DONTNEED) == 0);
 		usleep(rand() % 20000);
 		time_t start = time(0);
-		long length = context ? submit_write(context, descriptor, &record) : strcmp(mode, "io_uring") ? writev(descriptor, &record, 1) : write_by_ring(descriptor, &record);
+		long length = context ? submit_write(context, descriptor, &record) : writev(descriptor, &record, 1);
 		long seconds = time(0) - start;
 		if (length != RECORD_BYTES || seconds >= 19) is_finished = printf("an append of %d bytes returned %ld after %ld s", RECORD_BYTES, length, seconds);
 	}
@@ -92,8 +76,8 @@ int main(int argument_count, char **arguments) {
 	for (int index = 0; index < 3; index++) pthread_join(threads[index], 0);
 }`
 
-// runMappingAppenders runs mappingAppenderSource on two nodes, each of which maps the other's file. It passes their reports to check.
-func runMappingAppenders(t *testing.T, mode string, check func(t *testing.T, violation error)) {
+// runMappingAppenders runs mappingAppenderSource on two nodes, each of which maps the other's file.
+func runMappingAppenders(t *testing.T, mode string) {
 	testfs.SkipWithoutPrograms(t, "gcc")
 	program := t.TempDir() + "/appender"
 	compiler := exec.CommandContext(t.Context(), "gcc", "-pthread", "-x", "c", "-o", program, "-")
@@ -114,7 +98,7 @@ func runMappingAppenders(t *testing.T, mode string, check func(t *testing.T, vio
 			}
 			return nil
 		})
-		check(t, errors.Join(violations...))
+		require.NoError(t, errors.Join(violations...))
 	})
 }
 
@@ -122,20 +106,13 @@ func TestLargeAppendsBesideMmapStayWhole(t *testing.T) {
 	t.Parallel()
 	for _, call := range []string{"writev", "io_submit"} {
 		t.Run(call, func(t *testing.T) {
-			runMappingAppenders(t, call, func(t *testing.T, violation error) { require.NoError(t, violation) })
+			runMappingAppenders(t, call)
 		})
 	}
 }
 
-// The kernel itself needs the mmap lock between two pieces, to fault in the buffer.
+// Unless the node has faulted them in, the kernel needs the mmap lock for these pages between two pieces.
 func TestLargeAppendsFromAbsentPagesBesideMmapStayWhole(t *testing.T) {
 	t.Parallel()
-	runMappingAppenders(t, "absent pages", func(t *testing.T, violation error) { knownbug.ExpectIntermittentFailure(t, violation) })
-}
-
-// The node reads the queue for each piece, because any piece can start another call.
-func TestLargeRingAppendsBesideMmapStayWhole(t *testing.T) {
-	t.Parallel()
-	requireRing(t)
-	runMappingAppenders(t, "io_uring", func(t *testing.T, violation error) { knownbug.ExpectIntermittentFailure(t, violation) })
+	runMappingAppenders(t, "absent pages")
 }

@@ -47,20 +47,23 @@ func TestCompletedRingEntriesDoNotAffectLaterCalls(t *testing.T) {
 		run("an overwrite of a registered file after RWF_APPEND", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
 			appending, overwrite := describeWrite(t, file, "A", 0), describeWrite(t, file, "B", 1)
 			appending.flags, overwrite.entryFlags = unix.RWF_APPEND, registeredFile
+			overwrite.buffer = append(allocateAligned(t, 2)[:0], "BC"...) // With equal lengths, the completed entry can have sent the request.
 			requireTransfer(t, submit, appending)
 			require.NoError(t, file.Sync()) // While the file has buffered writes, the offset alone rules out an append.
 			requireTransfer(t, submit, overwrite)
-			testfs.RequireDescriptorContent(t, file, "1B3A")
+			testfs.RequireDescriptorContent(t, file, "1BCA")
 		})
 		run("a repeated offset after offset -1", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
-			for _, offset := range []int{2, 1, -1, 0, 0, 1, 1} { // The queue wraps around.
+			_, err := submit(describeWrite(t, file, "B", -1))
+			require.ErrorIs(t, err, unix.EOPNOTSUPP)
+			for _, offset := range []int{2, 1, 1, 2, 0, 0, 1} { // The queue wraps around before the write at the position.
 				requireTransfer(t, submit, describeWrite(t, file, "A", offset))
 			}
 			testfs.RequireDescriptorContent(t, file, "AAA")
 		})
 		run("pread across the end after a ring's read", func(t *testing.T, file *os.File, submit func(transfer) (int, error)) {
 			buffer := allocateAligned(t, 2*mib)
-			require.Equal(t, 3, requireTransfer(t, submit, transfer{file: file, buffer: buffer}))
+			require.Equal(t, 3, requireTransfer(t, submit, transfer{file: file, buffer: buffer[:9]}))
 			for _, length := range []int{9, 6, 3, 2 * mib, 2 * mib} {
 				require.Equal(t, 3, requireTransfer(t, transferByPread, transfer{file: file, buffer: buffer[:length]}))
 			}
@@ -69,7 +72,7 @@ func TestCompletedRingEntriesDoNotAffectLaterCalls(t *testing.T) {
 }
 
 // Only the submission queue has these flags, and its entries may be completed ones.
-func TestRingAppendFlagsAreRefusedIfTheyWouldMoveData(t *testing.T) {
+func TestAppendFlagsOfRingWrites(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, entryFlags := range map[string]uint8{"descriptor": 0, "registered file": registeredFile} {
 		prepareWrite := func(t *testing.T, a, b string, openFlags int, flags uint32) transfer {
@@ -90,25 +93,45 @@ func TestRingAppendFlagsAreRefusedIfTheyWouldMoveData(t *testing.T) {
 		})
 		suite.Run("RWF_NOAPPEND "+name, func(t *testing.T, a, b string) {
 			write := prepareWrite(t, a, b, unix.O_APPEND, unix.RWF_NOAPPEND)
-			_, err := openLastingRing(t, write.file)(write)
-			require.ErrorIs(t, err, unix.EOPNOTSUPP)
-			testfs.RequireDescriptorContent(t, write.file, "12remote")
+			write.buffer = append(allocateAligned(t, 2)[:0], "BC"...) // No entry of another case has this length.
+			requireTransfer(t, openLastingRing(t, write.file), write)
+			testfs.RequireDescriptorContent(t, write.file, "1BCemote")
 		})
 	}
 }
 
 func TestCompletedRingEntryDoesNotHideAnOverlap(t *testing.T) {
-	testfs.NewSuite(t, 2).Run("offset -1 after a write at the position", func(t *testing.T, a, _ string) {
+	testfs.NewSuite(t, 2).Run("offset -1 after a write at the position", func(t *testing.T, a, b string) {
 		file := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR)
 		submit := openLastingRing(t, file)
-		for _, offset := range []int{2, 1, 0, 2, -1} {
+		for _, offset := range []int{2, 1, 0} {
 			requireTransfer(t, submit, describeWrite(t, file, "A", offset))
 		}
-		expected := "ABA"
-		if _, err := submit(describeWrite(t, file, "B", -1)); err != nil {
-			require.ErrorIs(t, err, unix.ESPIPE)
-			expected = "AAA"
+		requireRefusal(t, submit, describeWrite(t, file, "B", -1), b+"/f")
+	})
+}
+
+// On some kernels, the continuation of the short read has the offset and the length of the completed entry.
+func TestCompletedRingEntryDoesNotAdmitTheContinuationOfAShortRead(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("half of the buffer", func(t *testing.T, a, _ string) {
+		testfs.WriteFile(t, a+"/f", "abc")
+		file, buffer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), allocateAligned(t, 6)
+		submit := openLastingRing(t, file)
+		for _, length := range []int{3, 6} {
+			require.Equal(t, "abc", string(buffer[:requireTransfer(t, submit, transfer{file: file, buffer: buffer[:length]})]))
 		}
-		testfs.RequireDescriptorContent(t, file, expected)
+	})
+}
+
+// The node could keep the data only by a store to the address in an entry, which can be stale.
+func TestRingReadIntoAMappingIsRefused(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("MAP_SHARED", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/input", "input")
+		testfs.WriteFile(t, a+"/output", "saved")
+		input, mapping := testfs.OpenFile(t, a+"/input", unix.O_RDONLY), testfs.MapFile(t, testfs.OpenFile(t, a+"/output", unix.O_RDWR), 5, unix.MAP_SHARED)
+		requireRefusal(t, transferByRing, transfer{file: input, buffer: mapping}, b+"/output")
+		require.Equal(t, 5, requireTransfer(t, transferByRing, transfer{file: input, buffer: allocateAligned(t, 5)}), "a read into other memory")
 	})
 }

@@ -35,12 +35,12 @@ func TestCloseOfARegisteredFilePublishesItsWrites(t *testing.T) {
 	}
 }
 
-func TestCloseOfARegisteredFileBesideAReaderPublishesAnOverwrittenEntry(t *testing.T) {
+func TestWriteToARegisteredFileWithAnOverwrittenEntryIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster, data := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), testfs.GenerateBytes(1, 4*kib)
 	file := testfs.OpenFile(t, cluster.GetMount(0, "f"), unix.O_CREAT|unix.O_WRONLY)
 	testfs.OpenFile(t, file.Name(), unix.O_RDONLY)
-	_, err := runWithOverwrittenEntry(t, cluster.GetNode(0), func(ring *uring.Ring, afterSubmit func()) (int, error) {
+	_, err := runWithOverwrittenEntry(t, cluster.GetNode(0), uring.Entry{}, func(ring *uring.Ring, afterSubmit func()) (int, error) {
 		cluster.GetNode(0).Resume()
 		require.NoError(t, errors.Join(registerFile(ring, file), file.Close()))
 		cluster.GetNode(0).Pause()
@@ -48,8 +48,8 @@ func TestCloseOfARegisteredFileBesideAReaderPublishesAnOverwrittenEntry(t *testi
 		_, closeErr := ring.Run(closeFirstRegisteredFile, nil)
 		return length, errors.Join(err, closeErr)
 	})
-	require.NoError(t, err)
-	testfs.RequireContent(t, cluster.GetMount(1, "f"), data)
+	require.ErrorIs(t, err, unix.EOPNOTSUPP)
+	testfs.RequireContent(t, cluster.GetMount(1, "f"), "")
 }
 
 // The kernel writes a core dump page by page, through a file that has no descriptor either.

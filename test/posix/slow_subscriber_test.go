@@ -44,8 +44,7 @@ func getSizeOfPausedReader(t *testing.T, cluster *harness.Cluster, change func()
 	return kernelSize
 }
 
-// getSizeAfterRingAppend is getSizeOfPausedReader for an O_SYNC append to an empty file. The node does not know the length of an
-// io_uring call, so it keeps the lock for another piece.
+// getSizeAfterRingAppend is getSizeOfPausedReader for an O_SYNC append to an empty file.
 func getSizeAfterRingAppend(t *testing.T, length int) (kernelSize int) {
 	t.Helper()
 	requireRing(t)
@@ -59,7 +58,7 @@ func getSizeAfterRingAppend(t *testing.T, length int) (kernelSize int) {
 	})
 }
 
-func TestSynchronousAppendOfUnknownLengthWaitsForASlowReader(t *testing.T) {
+func TestSynchronousRingAppendWaitsForASlowReader(t *testing.T) {
 	require.Equal(t, pageBytes, getSizeAfterRingAppend(t, pageBytes), "FIONREAD")
 }
 

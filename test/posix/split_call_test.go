@@ -20,20 +20,27 @@ import (
 
 func TestRingReadsIntoManyBuffersEndWithTheFile(t *testing.T) {
 	t.Parallel()
-	addVectorReadCases(testfs.NewSuite(t, 2))
-}
-
-func addVectorReadCases(suite *testfs.Suite) {
+	suite := testfs.NewSuite(t, 2)
 	for _, testCase := range []struct{ bufferBytes, fileBytes int }{{512, 1000}, {512, 128 * kib}, {512, 200_000}, {4096, 1000}, {4096, 1_500_000}} {
 		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
-			expected, ring := testfs.GenerateBytes(1, testCase.fileBytes), requireRing(t)
+			expected := testfs.GenerateBytes(1, testCase.fileBytes)
 			testfs.WriteFile(t, a+"/f", expected)
 			entry, buffers := describeVectorRead(t, a+"/f", testCase.bufferBytes)
-			for _, variant := range []uring.Entry{{}, {EntryFlags: forceWorker}, {}, {Offset: 7}, {Offset: uring.CurrentPosition}} {
-				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
-				length, err := ring.Run(entry, nil)
+			ring, variants := requireRing(t), []uring.Entry{{}, {EntryFlags: forceWorker}, {Offset: 7}}
+			registeredEntryMutex.RLock()
+			defer registeredEntryMutex.RUnlock()
+			for _, variant := range variants {
+				whole := entry
+				whole.EntryFlags, whole.Offset, whole.Length = variant.EntryFlags, variant.Offset, 128 // Each buffer takes two pages at most.
+				length, err := ring.Run(whole, nil)
 				require.NoError(t, err)
-				testfs.RequireBytes(t, expected[max(int64(entry.Offset), 0):], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
+				end := min(len(expected), int(whole.Offset)+128*testCase.bufferBytes)
+				testfs.RequireBytes(t, expected[whole.Offset:end], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
+			}
+			for _, variant := range variants {
+				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
+				_, err := ring.Run(entry, nil)
+				require.ErrorIs(t, err, unix.EOPNOTSUPP, "a read of several requests")
 			}
 		})
 	}
@@ -41,12 +48,13 @@ func addVectorReadCases(suite *testfs.Suite) {
 
 func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 	t.Parallel()
-	addOverlappingWriteCases(testfs.NewSuite(t, 2))
-}
-
-func addOverlappingWriteCases(suite *testfs.Suite) {
-	for name, testCase := range map[string]struct{ flags, bufferCount, bufferBytes int }{
-		"one buffer": {0, 1, 16*mib + 1}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib}, "small buffers": {unix.O_DSYNC, 1024, 3},
+	suite := testfs.NewSuite(t, 2)
+	for name, testCase := range map[string]struct {
+		flags, bufferCount, bufferBytes int
+		usesAIO                         bool
+	}{
+		"one buffer": {0, 1, 16*mib + 1, false}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib, false}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib, false},
+		"small buffers": {unix.O_DSYNC, 1024, 3, false}, "io_submit": {unix.O_DSYNC, 1, 4 * mib, true}, "io_submit of small buffers": {unix.O_DSYNC, 1024, 3, true},
 	} {
 		suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
 			testfs.WriteFile(t, directories[0]+"/f", "")
@@ -56,6 +64,11 @@ func addOverlappingWriteCases(suite *testfs.Suite) {
 					files = append(files, testfs.OpenFile(t, directory+"/f", unix.O_WRONLY|testCase.flags))
 				}
 				testfs.RunConcurrently(t, len(files), func(index int) error {
+					if testCase.usesAIO {
+						write := describeVectorWrite(t, files[index], testCase.bufferCount, testCase.bufferBytes)
+						copy(write.buffer, bytes.Repeat([]byte{byte(index)}, len(write.buffer)))
+						return errors.Join(ignoreLength(transferByAIO(write)), files[index].Close())
+					}
 					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
 					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)
 					return errors.Join(err, files[index].Close())

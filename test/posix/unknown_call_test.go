@@ -3,7 +3,6 @@ package posix
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -16,14 +15,13 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
 const opVectorRead = 1
 
-// runWithOverwrittenEntry has submit call afterSubmit, which clears the queue before the paused node can read it.
-func runWithOverwrittenEntry(t *testing.T, node *harness.Process, submit func(ring *uring.Ring, afterSubmit func()) (int, error)) (int, error) {
+// runWithOverwrittenEntry has submit call afterSubmit, which replaces the entry before the paused node can read it.
+func runWithOverwrittenEntry(t *testing.T, node *harness.Process, replacement uring.Entry, submit func(ring *uring.Ring, afterSubmit func()) (int, error)) (int, error) {
 	ring := requireRing(t)
 	entries, err := unix.Mmap(int(ring.Descriptor), uring.EntriesOffset, unix.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
@@ -31,7 +29,7 @@ func runWithOverwrittenEntry(t *testing.T, node *harness.Process, submit func(ri
 	node.Pause()
 	defer node.Resume()
 	return submit(ring, func() {
-		clear(entries)
+		*(*uring.Entry)(unsafe.Pointer(&entries[0])) = replacement
 		node.Resume()
 	})
 }
@@ -51,69 +49,44 @@ func requireRing(t *testing.T) *uring.Ring {
 	return ring
 }
 
+// The program can replace a running entry with anything. That must not move the data of its write.
 func TestRingWritesWithOverwrittenEntries(t *testing.T) {
+	const opWrite = 23
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	prepareWrite := func(t *testing.T, name string, openFlags int) transfer {
-		testfs.WriteFile(t, cluster.GetMount(0, name), "12")
-		write := describeWrite(t, testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_WRONLY|openFlags), "A", 1)
-		testfs.Append(t, cluster.GetMount(1, name), "remote")
-		return write
-	}
-	submit := func(t *testing.T, write transfer) error {
-		_, err := runWithOverwrittenEntry(t, cluster.GetNode(0), func(ring *uring.Ring, afterSubmit func()) (int, error) {
-			write.entryFlags, write.afterSubmit = forceWorker, afterSubmit
-			return write.runOn(ring)
+	for name, c := range map[string]struct {
+		openFlags, offset int
+		flags             uint32
+		// replacement is an entry that is otherwise that of the write, if it is not nil.
+		replacement *uring.Entry
+		expected    unix.Errno
+	}{
+		"RWF_APPEND":                        {flags: unix.RWF_APPEND, expected: unix.EOPNOTSUPP},
+		"RWF_NOAPPEND":                      {openFlags: unix.O_APPEND, offset: 1, flags: unix.RWF_NOAPPEND, expected: unix.EOPNOTSUPP},
+		"an overwrite at the old size":      {offset: 2, expected: unix.EOPNOTSUPP},
+		"offset -1":                         {offset: -1, expected: unix.EOPNOTSUPP},
+		"RWF_APPEND replaced by its offset": {flags: unix.RWF_APPEND, replacement: &uring.Entry{Offset: 2}, expected: unix.EAGAIN},
+		"RWF_NOAPPEND replaced by an append": {
+			openFlags: unix.O_APPEND, offset: 1, flags: unix.RWF_NOAPPEND, replacement: &uring.Entry{}, expected: unix.EAGAIN,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipWithoutWriteFlags(t, int(c.flags))
+			testfs.WriteFile(t, cluster.GetMount(0, name), "12")
+			write := describeWrite(t, testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_WRONLY|c.openFlags), "A", c.offset)
+			testfs.Append(t, cluster.GetMount(1, name), "remote")
+			var replacement uring.Entry
+			if c.replacement != nil {
+				replacement = uring.Entry{Opcode: opWrite, Descriptor: uint32(write.file.Fd()), Offset: c.replacement.Offset, Buffer: write.getAddress(), Length: 1}
+			}
+			_, err := runWithOverwrittenEntry(t, cluster.GetNode(0), replacement, func(ring *uring.Ring, afterSubmit func()) (int, error) {
+				write.flags, write.entryFlags, write.afterSubmit = c.flags, forceWorker, afterSubmit
+				return write.runOn(ring)
+			})
+			require.ErrorIs(t, err, c.expected)
+			require.NoError(t, write.file.Sync())
+			testfs.RequireContent(t, cluster.GetMount(1, name), "12remote")
 		})
-		return err
 	}
-	t.Run("RWF_APPEND", func(t *testing.T) {
-		write := prepareWrite(t, "append", 0)
-		write.flags = unix.RWF_APPEND
-		if err := submit(t, write); err != nil {
-			require.ErrorIs(t, err, unix.EAGAIN)
-			require.NoError(t, submit(t, write))
-		}
-		testfs.RequireContent(t, write.file.Name(), "12remoteA")
-	})
-	t.Run("an overwrite at the old size", func(t *testing.T) {
-		write := prepareWrite(t, "overwrite", 0)
-		write.offset = 2
-		if err := submit(t, write); err != nil {
-			require.ErrorIs(t, err, unix.EAGAIN)
-			require.NoError(t, submit(t, write))
-		}
-		testfs.RequireContent(t, write.file.Name(), "12Aemote")
-	})
-	t.Run("offset -1", func(t *testing.T) {
-		write := prepareWrite(t, "position", 0)
-		_, err := write.file.Seek(0, io.SeekEnd)
-		require.NoError(t, err)
-		write.offset = -1
-		require.NoError(t, submit(t, write))
-		expected := "12remoteAA"
-		if err := submit(t, write); err != nil {
-			require.ErrorIs(t, err, unix.ESPIPE)
-			expected = "12remoteA"
-		}
-		testfs.RequireContent(t, write.file.Name(), expected)
-	})
-	t.Run("a repeated offset", func(t *testing.T) {
-		write := prepareWrite(t, "repeated", 0)
-		require.NoError(t, errors.Join(submit(t, write), submit(t, write)))
-		testfs.RequireContent(t, write.file.Name(), "1Aremote")
-	})
-	t.Run("RWF_NOAPPEND", func(t *testing.T) {
-		write := prepareWrite(t, "no-append", unix.O_APPEND)
-		write.flags = unix.RWF_NOAPPEND
-		var violation error
-		if err := submit(t, write); err != nil {
-			require.ErrorIs(t, err, unix.EOPNOTSUPP)
-		} else if testfs.GetDescriptorStat(t, write.file).Size != int64(len("1Aremote")) {
-			testfs.RequireContent(t, write.file.Name(), "12remoteA")
-			violation = errors.New("the write was appended")
-		}
-		knownbug.ExpectIntermittentFailure(t, violation)
-	})
 }
 
 func TestAppendFlagKeepsRemoteAppends(t *testing.T) {
@@ -144,11 +117,10 @@ func describeVectorRead(t *testing.T, path string, bufferBytes int) (entry uring
 	return uring.Entry{Opcode: opVectorRead, Descriptor: descriptor, Buffer: uint64(uintptr(unsafe.Pointer(&vector[0]))), Length: bufferCount}, buffers
 }
 
-// legacyWriterSource appends "AB" to descriptor 3 with the pwritev2 of i386, and repeats that after EINTR. Its exit code is the errno.
+// legacyWriterSource appends "AB" to descriptor 3 with the pwritev2 of i386. Its exit code is the errno.
 const legacyWriterSource = `
 .globl _start
 _start:	mov $379, %eax; mov $3, %ebx; mov $vector, %ecx; mov $1, %edx; mov $0, %esi; mov $0, %edi; mov $0x10, %ebp; int $0x80
-	cmp $-4, %eax; je _start
 	mov $0, %edi; neg %eax; cmovns %eax, %edi; mov $60, %eax; syscall
 vector:	.long data, 2
 data:	.ascii "AB"

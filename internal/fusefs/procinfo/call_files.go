@@ -1,6 +1,7 @@
 package procinfo
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"unsafe"
@@ -17,9 +18,6 @@ const (
 type callFile struct {
 	thread     uint32
 	descriptor int
-	// is32Bit is the latest known result of Is32Bit, for a call at programCounter.
-	is32Bit        bool
-	programCounter uint64
 }
 
 type callFileSet struct {
@@ -29,7 +27,7 @@ type callFileSet struct {
 }
 
 // readCallFile takes the descriptor out of the cache during the read, so that a blocked read delays no other.
-func (r *Reader) readCallFile(thread uint32, line []byte, awaitsReply bool) (int, error) {
+func (r *Reader) readCallFile(ctx context.Context, thread uint32, line []byte, awaitsReply bool) (int, error) {
 	if file, isCached := r.takeCallFile(thread); isCached {
 		if length, err := file.read(line, awaitsReply); err == nil {
 			r.cacheCallFile(file, false)
@@ -38,7 +36,7 @@ func (r *Reader) readCallFile(thread uint32, line []byte, awaitsReply bool) (int
 		_ = unix.Close(file.descriptor) // It can belong to an earlier thread with the same id.
 	}
 	var descriptor int
-	err := r.retryOnResourceError(func() (err error) {
+	err := r.retryOnResourceError(ctx, func() (err error) {
 		descriptor, err = unix.Open(r.getThreadPath(thread, "syscall"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		return err
 	})
@@ -73,22 +71,18 @@ func (r *Reader) cacheCallFile(file callFile, evictsExited bool) {
 	set.files = append(set.files, file)
 }
 
-// isCall32Bit is Is32Bit for a call at programCounter. If that read fails, it returns the thread's previous result for the
-// same programCounter. A call at another address can follow an execve(2) that has changed the ABI.
-func (r *Reader) isCall32Bit(thread uint32, programCounter uint64) (is32Bit, isKnown bool) {
-	is32Bit, isKnown = r.Is32Bit(thread)
-	set := &r.callFiles[thread%callFileSetCount]
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	index := set.findIndex(thread)
-	if index < 0 {
-		return is32Bit, isKnown
+// closeCallFiles empties the cache, and returns the number of descriptors that it had.
+func (r *Reader) closeCallFiles() (closedCount int) {
+	for index := range r.callFiles {
+		set := &r.callFiles[index]
+		set.mutex.Lock()
+		for _, file := range set.files {
+			_ = unix.Close(file.descriptor)
+		}
+		closedCount, set.files = closedCount+len(set.files), nil
+		set.mutex.Unlock()
 	}
-	file := &set.files[index]
-	if isKnown {
-		file.is32Bit, file.programCounter = is32Bit, programCounter
-	}
-	return file.is32Bit, file.programCounter == programCounter
+	return closedCount
 }
 
 // findIndex returns -1 if s has no file of thread. It requires s.mutex.

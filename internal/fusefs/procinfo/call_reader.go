@@ -58,7 +58,7 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 	for attempt := 0; ; attempt++ {
 		// The run time is read first, because it also advances when the thread blocks.
 		isLastAttempt := attempt > yieldsBeforeSleep && maxRunTime != unlimitedRunTime && meter.measure() > maxRunTime
-		switch call, state := r.sampleCall(thread, awaitsReply); {
+		switch call, state := r.sampleCall(ctx, thread, awaitsReply); {
 		case state != StillRunning || isLastAttempt:
 			return call, state
 		case attempt < yieldsBeforeSleep: // The thread has queued its request, but has not blocked yet.
@@ -69,13 +69,13 @@ func (r *Reader) sampleUntilBlocked(ctx context.Context, thread uint32, maxRunTi
 	}
 }
 
-func (r *Reader) sampleCall(thread uint32, awaitsReply bool) (Call, ThreadState) {
+func (r *Reader) sampleCall(ctx context.Context, thread uint32, awaitsReply bool) (Call, ThreadState) {
 	var line [256]byte
-	length, _ := r.readCallFile(thread, line[:], awaitsReply)
-	return r.parseCall(thread, line[:length])
+	length, _ := r.readCallFile(ctx, thread, line[:], awaitsReply)
+	return r.parseCall(ctx, thread, line[:length])
 }
 
-func (r *Reader) parseCall(thread uint32, line []byte) (Call, ThreadState) {
+func (r *Reader) parseCall(ctx context.Context, thread uint32, line []byte) (Call, ThreadState) {
 	if line = bytes.TrimSpace(line); string(line) == "running" {
 		return Call{}, StillRunning
 	}
@@ -101,7 +101,7 @@ func (r *Reader) parseCall(thread uint32, line []byte) (Call, ThreadState) {
 	call := Call{Thread: thread, Number: values[0], Arguments: [6]uint64(values[1:])}
 	// The file does not name the ABI, but 32-bit code can have no address above 4 GiB.
 	if max(stackPointer, programCounter) <= math.MaxUint32 {
-		if is32Bit, isKnown := r.isCall32Bit(thread, programCounter); !isKnown {
+		if is32Bit, isKnown := r.Is32Bit(ctx, thread); !isKnown {
 			return Call{}, Unknown
 		} else if is32Bit {
 			call = translateCompatCall(call)

@@ -36,7 +36,7 @@ func TestSampleCall(t *testing.T) {
 		"empty file":             {"", Unknown},
 		"running":                {"running\n", StillRunning},
 	} {
-		call, state := createFake(t, map[string]string{"7/syscall": test.line}).sampleCall(7, true)
+		call, state := createFake(t, map[string]string{"7/syscall": test.line}).sampleCall(t.Context(), 7, true)
 		require.Equal(t, test.expected, state, name)
 		if state == BlockedInCall {
 			require.Equal(t, Call{7, 82, [6]uint64{1, 2, 3, 4, 5, 1<<64 - 100}, false}, call, name)
@@ -48,7 +48,7 @@ func TestCallsAtLowAddresses(t *testing.T) {
 	const vector32, vector64 = "\x20\x00\x00\x00\x70\x05\xf0\xf7", "\x21\x00\x00\x00\x00\x00\x00\x00"
 	sampleCall := func(vector string, number int) Call {
 		line := fmt.Sprint(number, " 0x3 0xd 0x3 0x4 0x5 0x6 0xffd00000 0xf7f00579\n")
-		call, state := createFake(t, map[string]string{"7/syscall": line, "7/auxv": vector}).sampleCall(7, true)
+		call, state := createFake(t, map[string]string{"7/syscall": line, "7/auxv": vector}).sampleCall(t.Context(), 7, true)
 		require.Equal(t, BlockedInCall, state)
 		return call
 	}
@@ -110,14 +110,14 @@ func TestDescriptorCacheIsBoundedAndDropsExitedThreads(t *testing.T) {
 	}
 	reader := createFake(t, files)
 	for index := range uint32(len(files)) {
-		reader.sampleCall(1+index*callFileSetCount, true)
+		reader.sampleCall(t.Context(), 1+index*callFileSetCount, true)
 	}
 	set := &reader.callFiles[1]
 	require.Len(t, set.files, callFilesPerSet)
 	for _, file := range set.files {
 		require.NoError(t, os.RemoveAll(reader.getThreadPath(file.thread, "")))
 	}
-	reader.sampleCall(1, true)
+	reader.sampleCall(t.Context(), 1, true)
 	require.Len(t, set.files, 1)
 }
 

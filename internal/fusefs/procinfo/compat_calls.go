@@ -1,6 +1,7 @@
 package procinfo
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
 	"runtime"
@@ -31,8 +32,8 @@ var compatCalls = []struct{ x86, arm, native uint64 }{
 
 // Is32Bit reports whether thread runs a 32-bit program. The first 8 bytes of its auxiliary vector then have a
 // type and its value, and otherwise only a type.
-func (r *Reader) Is32Bit(thread uint32) (is32Bit, isKnown bool) {
-	vector := r.readThreadFileWithRetry(thread, "auxv")
+func (r *Reader) Is32Bit(ctx context.Context, thread uint32) (is32Bit, isKnown bool) {
+	vector := r.readThreadFileWithRetry(ctx, thread, "auxv")
 	if len(vector) < 8 {
 		return false, false
 	}

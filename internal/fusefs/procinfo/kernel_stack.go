@@ -26,6 +26,6 @@ func (r *Reader) ReadDirectWrite(ctx context.Context, thread uint32) (call Call,
 	if !strings.Contains(stack, " fuse_direct_io+") || !strings.Contains(stack, " vfs_write") {
 		return Call{}, false
 	}
-	current, state := r.sampleCall(thread, false)
+	current, state := r.sampleCall(ctx, thread, false)
 	return call, state == BlockedInCall && current == call
 }

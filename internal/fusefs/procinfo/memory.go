@@ -11,11 +11,13 @@ import (
 // requests, nor under a lock that a READ needs. The caller's other threads can change the memory at any time.
 // Such a read, like one of the maps file, also waits for the caller's mmap lock, whose holder can be waiting for another node.
 
-func readProcessMemory(thread uint32, address uint64, buffer []byte) int {
-	destination := unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))}
-	source := unix.RemoteIovec{Base: uintptr(address), Len: len(buffer)}
-	length, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{destination}, []unix.RemoteIovec{source}, 0)
+func readProcessMemory(thread uint32, ranges []unix.RemoteIovec, buffer []byte) int {
+	length, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))}}, ranges, 0)
 	return max(length, 0)
+}
+
+func (r *Reader) readMemory(thread uint32, address uint64, buffer []byte) int {
+	return r.readRanges(thread, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, buffer)
 }
 
 // WriteMemory copies data to address in the memory of thread. It returns unix.EFAULT if a part is not writable.

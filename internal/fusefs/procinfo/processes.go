@@ -78,12 +78,6 @@ func (r *Reader) ReadProcessID(thread uint32) uint32 {
 	return 0
 }
 
-// ReadWriteCount returns the number of write calls that thread has completed, including the failed ones. It is unknown on a
-// kernel without CONFIG_TASK_IO_ACCOUNTING. Like ReadCall, it must not run for a FLUSH.
-func (r *Reader) ReadWriteCount(thread uint32) (count uint64, isKnown bool) {
-	return parseField(r.readThreadFileWithRetry(thread, fmt.Sprintf("task/%d/io", thread)), "syscw", "%d") // TID/io has the sum of all threads.
-}
-
 func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {
 	process, isKnown := r.readField(thread, "status", "Tgid", "%d")
 	for isKnown && process != 0 && !slices.Contains(lineage, uint32(process)) { // An id can be reused during the walk.

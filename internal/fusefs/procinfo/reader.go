@@ -1,8 +1,8 @@
 // Package procinfo inspects the callers of a mount. It is the only part of fusefs that reads /proc.
 //
-// Each result is typed, or unknown: the thread may be outside this process's PID namespace (its id is then 0), may
-// not be traced, or may have exited. A result may select a faster path, or turn an undecidable request into an
-// error. An unknown result must never grant access or fail an ordinary call.
+// Each result is typed, or unknown: the thread may have exited, or have no id, as for the FLUSH of a caller outside this process's PID
+// namespace. A result may select a faster path, or turn an undecidable request into an error. An unknown result must never
+// grant access. A function with a context waits while this process lacks descriptors, so its result is unknown only for those reasons.
 //
 // The only locks are those of the descriptor cache. No other lock is taken while one is held.
 package procinfo
@@ -12,8 +12,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Reader reads one proc file system. It is safe for concurrent use.
@@ -21,15 +21,13 @@ type Reader struct {
 	root string
 	// isForeign means that root belongs to another PID namespace, in which an id names another thread.
 	isForeign bool
-	// readMemory returns the number of bytes that it has copied from address to buffer.
-	readMemory func(thread uint32, address uint64, buffer []byte) int
+	// readRanges returns the number of bytes that it has copied from ranges to buffer.
+	readRanges func(thread uint32, ranges []unix.RemoteIovec, buffer []byte) int
 	callFiles  [callFileSetCount]callFileSet
-	// resourceRetryDeadline is nil after a success of retryOnResourceError.
-	resourceRetryDeadline atomic.Pointer[time.Time]
 }
 
 // Host reads /proc.
-var Host = &Reader{root: "/proc", isForeign: !isOwnProc(), readMemory: readProcessMemory}
+var Host = &Reader{root: "/proc", isForeign: !isOwnProc(), readRanges: readProcessMemory}
 
 func isOwnProc() bool {
 	pid, _ := os.Readlink("/proc/self")
@@ -38,17 +36,23 @@ func isOwnProc() bool {
 
 // NewFake returns a Reader of the regular files below root, such as root/TID/syscall and root/TID/mem.
 func NewFake(root string) *Reader {
-	r := &Reader{root: root}
-	r.readMemory = func(thread uint32, address uint64, buffer []byte) int {
-		memory, _ := r.readThreadFile(thread, "mem")
+	return NewFakeWithMemory(root, func(thread uint32, address uint64, buffer []byte) int {
+		memory, _ := os.ReadFile(fmt.Sprintf("%s/%d/mem", root, thread))
 		return copy(buffer, memory[min(address, uint64(len(memory))):])
-	}
-	return r
+	})
 }
 
 // NewFakeWithMemory is NewFake with a replacement for the mem files. readMemory returns the number of bytes that it has copied.
 func NewFakeWithMemory(root string, readMemory func(thread uint32, address uint64, buffer []byte) int) *Reader {
-	return &Reader{root: root, readMemory: readMemory}
+	return &Reader{root: root, readRanges: func(thread uint32, ranges []unix.RemoteIovec, buffer []byte) (total int) {
+		for _, source := range ranges {
+			length := readMemory(thread, uint64(source.Base), buffer[total:][:source.Len])
+			if total += length; length < source.Len {
+				break
+			}
+		}
+		return total
+	}}
 }
 
 func (r *Reader) getThreadPath(thread uint32, name string) string {

@@ -1,53 +1,47 @@
 package procinfo
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
-const (
-	// resourceRetryTimeout limits the wait of all callers together, so a lasting lack of descriptors does not delay each request.
-	resourceRetryTimeout  = time.Second
-	resourceRetryInterval = time.Millisecond
-	// resourceRetryCooldown is the time after an expired deadline in which no read is repeated, unless one has succeeded since.
-	resourceRetryCooldown = 10 * time.Second
-)
+const resourceRetryInterval = 10 * time.Millisecond
 
 func isResourceError(err error) bool {
 	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
 }
 
-// retryOnResourceError repeats operation while it lacks a descriptor or memory, which says nothing about the inspected thread.
-// It is for the files that identify a call: the pieces of one append must get equal results.
-func (r *Reader) retryOnResourceError(operation func() error) error {
-	err := operation()
-	if isResourceError(err) {
-		for deadline := r.getResourceRetryDeadline(); isResourceError(err) && time.Now().Before(deadline); err = operation() {
-			time.Sleep(resourceRetryInterval)
+var resourceWarning sync.Once
+
+// retryOnResourceError repeats operation until ctx ends while it lacks a descriptor or memory, which says nothing about
+// the inspected thread. It is for the files that identify a call, so that their content is never unknown by chance.
+func (r *Reader) retryOnResourceError(ctx context.Context, operation func() error) error {
+	for {
+		err := operation()
+		if !isResourceError(err) {
+			return err
+		} else if r.closeCallFiles() > 0 {
+			continue
+		}
+		resourceWarning.Do(func() { slog.Warn("calls wait until this node can read /proc again", "error", err) })
+		if err := wait.Sleep(ctx, resourceRetryInterval); err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		r.resourceRetryDeadline.Store(nil)
-	}
-	return err
-}
-
-func (r *Reader) getResourceRetryDeadline() time.Time {
-	deadline := r.resourceRetryDeadline.Load()
-	if deadline == nil || time.Since(*deadline) > resourceRetryCooldown {
-		deadline = new(time.Now().Add(resourceRetryTimeout))
-		r.resourceRetryDeadline.Store(deadline)
-	}
-	return *deadline
 }
 
 // readThreadFileWithRetry is readThreadFile with retryOnResourceError. It returns "" if the content is unknown.
-func (r *Reader) readThreadFileWithRetry(thread uint32, name string) string {
+func (r *Reader) readThreadFileWithRetry(ctx context.Context, thread uint32, name string) string {
 	var content []byte
-	_ = r.retryOnResourceError(func() (err error) {
+	_ = r.retryOnResourceError(ctx, func() (err error) {
 		content, err = os.ReadFile(r.getThreadPath(thread, name))
 		return err
 	})

@@ -1,78 +1,84 @@
 package procinfo
 
 import (
+	"context"
 	"iter"
-	"math/bits"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"unsafe"
 
-	"github.com/leasefs/leasefs/internal/fusefs/uring"
+	"golang.org/x/sys/unix"
 )
 
 const (
-	entryBytes = uint64(unsafe.Sizeof(uring.Entry{}))
-	// maxSlotCount is IORING_MAX_ENTRIES, for entries of twice the size. The kernel accepts a longer mapping.
-	maxSlotCount = 2 * 32768
+	// ringEntriesOffset is IORING_OFF_SQES, the mmap offset of the array of entries.
+	ringEntriesOffset = 0x1000_0000
+	// maxRingBytes is IORING_MAX_ENTRIES entries of twice the size. The kernel accepts a longer mapping.
+	maxRingBytes = 32768 * 2 * uint64(unsafe.Sizeof(RingEntry{}))
 )
 
-// listRingMappings returns the mappings of io_uring. Each ring has an inode of its own.
+// RingEntry is struct io_uring_sqe.
+type RingEntry struct {
+	Opcode, EntryFlags uint8
+	Descriptor         uint32
+	Offset, Buffer     uint64
+	Length, Flags      uint32
+	_                  [4]uint64
+}
+
+// ringFramePattern matches the functions of io_uring/rw.c that start a transfer, with any suffix of the compiler.
+var ringFramePattern = regexp.MustCompile(`\] (__)?io_(read|write)[+._]`)
+
+// otherFileCalls are the calls that transfer or truncate without being a read, write or splice.
+var otherFileCalls = []uint64{unix.SYS_IO_SUBMIT, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FTRUNCATE}
+
+// TraceTransfer reports whether io_uring has sent the READ, WRITE or truncation for which thread waits. call is the result of ReadCall,
+// which cannot tell: a worker has no call, and any other thread can run a transfer of its ring at the end of an unrelated one.
+// The result also corrects call if it is an int 0x80 of a 64-bit program.
+func (r *Reader) TraceTransfer(ctx context.Context, thread uint32, call Call) (_ Call, isRing bool) {
+	if call.Number == unix.SYS_IO_URING_ENTER {
+		return call, true
+	}
+	if stack := r.readThreadFileWithRetry(ctx, thread, "stack"); strings.Contains(stack, "] fuse_") {
+		if !call.Is32Bit && strings.Contains(strings.ToLower(stack), "int80") {
+			call = translateCompatCall(call)
+		}
+		return call, ringFramePattern.MatchString(stack)
+	}
+	// Root of a user namespace may not read a kernel stack.
+	if call.IsRead() || call.IsWrite() || call.IsSplice() || slices.Contains(otherFileCalls, call.Number) {
+		return call, false
+	}
+	mappings, isKnown := r.listRingMappings(thread)
+	return call, len(mappings) > 0 || !isKnown || r.IsRingThread(ctx, thread)
+}
+
+// IsRingThread reports whether io_uring has started thread.
+func (r *Reader) IsRingThread(ctx context.Context, thread uint32) bool {
+	return strings.HasPrefix(r.readThreadFileWithRetry(ctx, thread, "comm"), "iou-")
+}
+
 func (r *Reader) listRingMappings(thread uint32) (mappings []Mapping, isKnown bool) {
 	return r.listMappings(thread, func(line string) bool {
 		return strings.HasSuffix(line, " anon_inode:[io_uring]") && !strings.Contains(line, "/") // A file's name can end alike.
 	})
 }
 
-// HasRing reports whether the process of thread has mapped an io_uring queue. Yama does not restrict it.
-func (r *Reader) HasRing(thread uint32) (hasRing, isKnown bool) {
-	mappings, isKnown := r.listRingMappings(thread)
-	return len(mappings) > 0, isKnown
-}
-
-// ReadSubmissionQueues returns the entries of each io_uring queue in the process of thread, the newest first if
-// the program uses the slots in rotation, as liburing does. Nothing marks an entry as completed.
-func (r *Reader) ReadSubmissionQueues(thread uint32) (queues []iter.Seq[uring.Entry]) {
+// ReadRingEntries returns the slots of all io_uring submission queues in the process of thread. Nothing marks an entry as
+// completed, and the program can overwrite one that is still running.
+func (r *Reader) ReadRingEntries(thread uint32) iter.Seq[RingEntry] {
 	mappings, _ := r.listRingMappings(thread)
-	tailsByInode := map[uint64]uint32{}
-	for _, m := range mappings {
-		if m.offset != 0 {
-			continue
-		}
-		if headAndTail := ReadArray[uint32](r, thread, m.Start, 2); headAndTail != nil {
-			tailsByInode[m.inode] = headAndTail[1]
-		}
-	}
-	for _, m := range mappings {
-		if tail, isReadable := tailsByInode[m.inode]; isReadable && m.offset == uring.EntriesOffset {
-			queues = append(queues, r.scanEntries(thread, m, tail))
-		}
-	}
-	return queues
-}
-
-// scanEntries reads the slots of m backwards from tail, one page at a time, until a page is not readable.
-func (r *Reader) scanEntries(thread uint32, m Mapping, tail uint32) iter.Seq[uring.Entry] {
-	pageSlotCount := uint64(os.Getpagesize()) / entryBytes
-	readPage := func(index uint64) []uring.Entry {
-		return ReadArray[uring.Entry](r, thread, m.Start+index*pageSlotCount*entryBytes, pageSlotCount)
-	}
-	return func(yield func(uring.Entry) bool) {
-		slotCount, page, pageIndex := min((m.End-m.Start)/entryBytes, maxSlotCount), readPage(0), uint64(0)
-		if slotCount <= pageSlotCount { // The number of slots is a power of two, and the rest of the page is zero.
-			usedCount := len(page)
-			for usedCount > 1 && page[usedCount-1] == (uring.Entry{}) {
-				usedCount--
-			}
-			slotCount = 1 << bits.Len(uint(max(usedCount, 1)-1))
-		}
-		for age := range slotCount {
-			slot := (uint64(tail) + slotCount - 1 - age) % slotCount
-			if slot/pageSlotCount != pageIndex {
-				pageIndex = slot / pageSlotCount
-				page = readPage(pageIndex)
-			}
-			if page == nil || !yield(page[slot%pageSlotCount]) {
-				return
+	pageBytes := uint64(os.Getpagesize())
+	return func(yield func(RingEntry) bool) {
+		for _, m := range mappings {
+			for address := m.Start; m.offset == ringEntriesOffset && address < min(m.End, m.Start+maxRingBytes); address += pageBytes {
+				for _, entry := range ReadArray[RingEntry](r, thread, address, pageBytes/uint64(unsafe.Sizeof(RingEntry{}))) {
+					if !yield(entry) {
+						return
+					}
+				}
 			}
 		}
 	}

@@ -66,33 +66,16 @@ type Pending struct {
 	lastDryRun atomic.Pointer[dryRun]
 }
 
-// callerKey identifies the caller of a retry. Threads outside this process's PID namespace all have the id 0, so
-// their key has the removed name. Any of them can take another's retry for its own, and so that Pending stays for MaxDelay.
-type callerKey struct {
-	thread uint32
-	victim vfs.Name
-}
-
-func newCallerKey(thread uint32, victim vfs.Name) callerKey {
-	if thread != 0 {
-		victim = vfs.Name{}
-	}
-	return callerKey{thread, victim}
-}
-
-// Table has the pending retry of each caller.
+// Table has the pending retry of each thread.
 type Table struct {
 	FileSystem *vfs.FileSystem
 	Cache      *dcache.Cache
-	byCaller   sparse.Map[callerKey, *Pending]
+	byThread   sparse.Map[uint32, *Pending]
 }
 
 // RunChange calls apply, whose pending is nil unless the kernel has used up its retry.
 func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.Context, pending *Pending) error) error {
 	thread := c.Header.Pid
-	if thread == 0 {
-		return t.runHiddenChange(ctx, c, apply)
-	}
 	isRetriable := func() bool {
 		if c.HasRetry == nil {
 			return true
@@ -100,7 +83,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
 		return isKnown && c.HasRetry(call)
 	}
-	if p := t.byCaller.Get(callerKey{thread: thread}); p != nil {
+	if p := t.byThread.Get(thread); p != nil {
 		p.expiry.Stop()
 		if p.finish(); p.opcode == c.Header.Opcode && p.scope.Target.Name == c.Scope.Target.Name {
 			err := apply(ctx, p)
@@ -118,20 +101,10 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 	return err
 }
 
-// runHiddenChange has a retry only for the victim of a removal, because no request shows the start of one.
-func (t *Table) runHiddenChange(ctx context.Context, c Change, apply func(ctx context.Context, pending *Pending) error) error {
-	err := apply(ctx, t.byCaller.Get(newCallerKey(0, c.Scope.Target)))
-	if errors.Is(err, vfs.ErrRebound) {
-		t.expectRetry(c, false)
-		return syscall.ESTALE
-	}
-	return err
-}
-
 // expectRetry makes sure that the retry of a stalled change sends a request before it locks anything,
 // and that no removal by the thread takes its victim from the kernel's cache.
 func (t *Table) expectRetry(c Change, isStalled bool) {
-	key, allowVictim := newCallerKey(c.Header.Pid, c.Scope.Target), func() {}
+	thread, allowVictim := c.Header.Pid, func() {}
 	if c.Remove != nil {
 		allowVictim = t.Cache.ForbidCaching(nodeid.Entry(c.Scope.Target))
 	}
@@ -141,18 +114,18 @@ func (t *Table) expectRetry(c Change, isStalled bool) {
 		p.allowCaching = t.Cache.UncacheAttributes(c.Directory)
 	}
 	p.finish = func() {
-		t.byCaller.Remove(key, p)
+		t.byThread.Remove(thread, p)
 		p.allowCaching()
 		allowVictim()
 	}
-	p.expiry = time.AfterFunc(MaxDelay, func() { t.expireRetry(key.thread, p) })
-	t.byCaller.Set(key, p)
+	p.expiry = time.AfterFunc(MaxDelay, func() { t.expireRetry(thread, p) })
+	t.byThread.Set(thread, p)
 }
 
 // expireRetry keeps p while its thread may still wait for a kernel lock, or the retry could get a second ESTALE.
 func (t *Table) expireRetry(thread uint32, p *Pending) {
 	call, state := procinfo.Host.PollCall(context.Background(), thread, time.Millisecond)
-	if state == procinfo.BlockedInCall && call.WalksPathWithoutTimes() && t.byCaller.Get(callerKey{thread: thread}) == p {
+	if state == procinfo.BlockedInCall && call.WalksPathWithoutTimes() && t.byThread.Get(thread) == p {
 		p.expiry.Reset(MaxDelay)
 	} else {
 		p.finish()
@@ -162,7 +135,7 @@ func (t *Table) expireRetry(thread uint32, p *Pending) {
 // WaitForLocks blocks the first request of a thread's retry until the change needs no recall.
 // It fails only with ctx. After any other failure the change runs without a reservation.
 func (t *Table) WaitForLocks(ctx context.Context, thread uint32) error {
-	p := t.byCaller.Get(callerKey{thread: thread})
+	p := t.byThread.Get(thread)
 	if p == nil || !p.state.CompareAndSwap(needsWait, mayRepeat) {
 		return nil
 	}

@@ -2,7 +2,6 @@ package retry
 
 import (
 	"context"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -16,15 +15,14 @@ type dryRun struct {
 	err   error
 }
 
-// FindRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil. mayBeRemoval
-// replaces the call of a thread without an id.
-func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name, mayBeRemoval func() bool) *Pending {
-	p := t.byCaller.Get(newCallerKey(thread, entry))
+// FindRemoval returns the pending retry if a thread's lookup of entry can be for its victim, or nil.
+func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name) *Pending {
+	p := t.byThread.Get(thread)
 	if p == nil || p.remove == nil || p.scope.Target.Name != entry.Name || (entry == p.scope.Source && p.scope.Source != p.scope.Target) {
 		return nil
 	}
 	p.lastDryRun.Store(nil)
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); (isKnown && call.IsRemoval()) || (thread == 0 && mayBeRemoval()) {
+	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); isKnown && call.IsRemoval() {
 		return p
 	}
 	return nil
@@ -43,12 +41,11 @@ func (p *Pending) CanRemove(ctx context.Context, entry vfs.Name, inode uint64) b
 	return check.err == nil
 }
 
-// GetRefusal returns the victim and the error of the last CanRemove, if that was for c and reported false. A caller without a
-// thread id can find the dry run of an earlier call, whose inode is not in kernelVictims, or that of another kind of removal.
-func (p *Pending) GetRefusal(c Change, kernelVictims []uint64) (victim uint64, err error) {
+// GetRefusal returns the victim and the error of the last CanRemove, if that was for c and reported false. That can be the dry run of another kind of removal.
+func (p *Pending) GetRefusal(c Change) (victim uint64, err error) {
 	check := p.lastDryRun.Load()
 	switch {
-	case check == nil || check.err == nil || check.scope != c.Scope || (c.Header.Pid == 0 && !slices.Contains(kernelVictims, check.inode)):
+	case check == nil || check.err == nil || check.scope != c.Scope:
 		return 0, nil
 	case p.opcode != c.Header.Opcode:
 		return check.inode, vfs.ErrRebound // The call has not used its own retry.

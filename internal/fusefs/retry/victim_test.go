@@ -11,18 +11,17 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-func TestHiddenRemovalGetsNoRefusalOfAnotherCall(t *testing.T) {
+func TestRemovalGetsNoRefusalOfAnotherCall(t *testing.T) {
 	t.Parallel()
-	const unlinkOpcode, rmdirOpcode, checkedInode, otherInode = 10, 11, 5, 6
+	const unlinkOpcode, rmdirOpcode, checkedInode = 10, 11, 5
 	name := vfs.Name{Parent: 1, Name: "name"}
 	pending := &Pending{opcode: unlinkOpcode, scope: vfs.Scope{Source: name, Target: name}}
 	pending.remove = func(context.Context, vfs.Scope, vfs.RemovalOptions) error { return syscall.EISDIR }
 	require.False(t, pending.CanRemove(t.Context(), name, checkedInode))
-	getRefusal := func(opcode uint32, kernelVictim uint64) error {
-		_, err := pending.GetRefusal(Change{Header: &fuse.InHeader{Opcode: opcode}, Scope: pending.scope}, []uint64{kernelVictim})
+	getRefusal := func(opcode uint32) error {
+		_, err := pending.GetRefusal(Change{Header: &fuse.InHeader{Opcode: opcode}, Scope: pending.scope})
 		return err
 	}
-	require.ErrorIs(t, getRefusal(unlinkOpcode, checkedInode), syscall.EISDIR)
-	require.ErrorIs(t, getRefusal(rmdirOpcode, checkedInode), vfs.ErrRebound)
-	require.NoError(t, getRefusal(unlinkOpcode, otherInode))
+	require.ErrorIs(t, getRefusal(unlinkOpcode), syscall.EISDIR)
+	require.ErrorIs(t, getRefusal(rmdirOpcode), vfs.ErrRebound)
 }

@@ -1,9 +1,12 @@
 package workload
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
 	"github.com/leasefs/leasefs/test/history"
@@ -45,6 +48,14 @@ func transferByRing(opcode uint8, fd int, buffer []byte, offset int64) (int, err
 	}, nil)
 }
 
+// writeByRing repeats a write after EAGAIN, with which a node refuses one that may be an append at an old size.
+func writeByRing(fd int, data []byte, offset int64) (count int, err error) {
+	for err = unix.EAGAIN; errors.Is(err, unix.EAGAIN); {
+		count, err = transferByRing(ringOpWrite, fd, data, offset)
+	}
+	return count, err
+}
+
 func readRangeByRing(fd int, result *operation) error {
 	data := make([]byte, result.Length)
 	count, err := transferByRing(uring.OpRead, fd, data, result.Offset)
@@ -59,6 +70,6 @@ func writeRangeByRing(fd int, request *operation) error {
 
 // appendByRing requires a descriptor with O_APPEND.
 func appendByRing(fd int, request *operation) error {
-	count, err := transferByRing(ringOpWrite, fd, history.Encoding(history.Relocatable).Encode(request.Stamp, 0, request.Length), 0)
+	count, err := writeByRing(fd, history.Encoding(history.Relocatable).Encode(request.Stamp, 0, request.Length), 0)
 	return checkWriteCount(count, request.Length, err)
 }

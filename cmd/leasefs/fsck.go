@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/admin"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/kv"
 )
@@ -32,6 +34,7 @@ func newFsckCommand() *cobra.Command {
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
 	repairs := command.Flags().Bool("repair", false, "repair a volume that has no members; what cannot be put back goes to /lost+found")
+	buildFenceConfig := addAttachFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithVolume(command.Context(), volume, func(client *kv.Client, device *disk.Device) error {
@@ -40,7 +43,7 @@ func newFsckCommand() *cobra.Command {
 			if !*repairs {
 				report, err = fsck.Check(command.Context(), client, device, *options)
 			} else if err = admin.CheckNotRestored(command.Context(), client, device); err == nil {
-				report, err = fsck.Repair(command.Context(), client, device, *options)
+				report, err = repairVolume(command.Context(), client, device, buildFenceConfig, *options)
 			}
 			if progress.finish(); err != nil {
 				return err
@@ -49,6 +52,31 @@ func newFsckCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// repairVolume needs valid fence flags only if the repair writes to the disk.
+func repairVolume(ctx context.Context, client *kv.Client, device *disk.Device, buildFenceConfig func() (fence.Config, error), options fsck.Options) (fsck.Report, error) {
+	superblock, err := device.ReadSuperblock()
+	if err != nil {
+		return fsck.Report{}, err
+	}
+	var methods []fence.Method
+	options.GetFence = func() (fence.Method, string, error) {
+		config, err := buildFenceConfig()
+		if err != nil {
+			return nil, "", err
+		}
+		method, err := fence.New(config, device, superblock.UUID)
+		if err == nil {
+			methods = append(methods, method)
+		}
+		return method, config.NodeName, err
+	}
+	report, err := fsck.Repair(ctx, client, device, options)
+	for _, method := range methods {
+		err = errors.Join(err, method.Close())
+	}
+	return report, err
 }
 
 func addCheckFlags(command *cobra.Command, progress *phaseProgress) *fsck.Options {

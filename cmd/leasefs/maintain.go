@@ -59,19 +59,31 @@ func printGrowth(output io.Writer, growth admin.Growth) error {
 func newMigrateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "migrate",
-		Short: "Move an unmounted volume to another key store",
+		Short: "Move an unmounted volume to another key store, or verify its unlabeled stripes",
 		Long: "Move an unmounted volume to another key store, such as from etcd to the bundled store.\n\n" +
 			"It checks the source, copies it and checks the copy. From then on only the target can be mounted.\n" +
-			"Both stores use the same TLS flags.",
+			"Both stores use the same TLS flags.\n\n" +
+			"With --stripes it instead verifies the count and order of the disk's stripes from the file data.",
 		Args: cobra.NoArgs,
 	}
 	volume := addVolumeFlags(command)
 	endpoints := command.Flags().StringSlice("to-endpoints", nil, "client `addresses` of the target store")
 	name := command.Flags().String("to-volume", "", "`name` of the volume in the target store (default: that of --volume)")
-	markFlagsRequired(command, "to-endpoints")
+	verifiesStripes := command.Flags().Bool("stripes", false, "verify the stripes of a disk without labels, and store the result")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "with --stripes: the stripes that fail are the right ones, and are damaged")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
+		switch {
+		case *verifiesStripes == (len(*endpoints) > 0):
+			return errors.New("expected either --to-endpoints or --stripes")
+		case *verifiesStripes:
+			return runWithDisk(ctx, volume, func(client *kv.Client, device *disk.Device) error {
+				return verifyStripes(command, client, device, *acceptsDataLoss)
+			})
+		case *acceptsDataLoss:
+			return errors.New("--accept-data-loss requires --stripes")
+		}
 		tlsConfig, err := volume.tls.buildClientConfig()
 		if err != nil {
 			return err
@@ -93,6 +105,18 @@ func newMigrateCommand() *cobra.Command {
 	return command
 }
 
+func verifyStripes(command *cobra.Command, client *kv.Client, device *disk.Device, acceptsDataLoss bool) error {
+	layout, err := volume.VerifyStripes(command.Context(), client, device, acceptsDataLoss)
+	if err != nil {
+		return err
+	} else if len(layout.AcceptedStripes) > 0 {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Accepted the damage of stripes %v. 'leasefs scrub' names the damaged files.\n", layout.AcceptedStripes)
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "The file data fits these %d stripes.\n", device.CountStripes())
+	return err
+}
+
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
@@ -102,29 +126,42 @@ func newRecoverCommand() *cobra.Command {
 			"ids that were issued since, and runs fsck. With --checksums it names the files whose blocks were reused.",
 		Args: cobra.NoArgs,
 	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "make the files readable whose checksums of 0.4 or earlier cannot show a reuse of their blocks")
 	return runAsRecovery(command, func(ctx context.Context, config membership.Config, device *disk.Device, options fsck.Options) (fsck.Report, error) {
-		if err := admin.RecoverVolume(ctx, config); err != nil {
+		err := admin.RecoverVolume(ctx, config)
+		if err == nil && *acceptsDataLoss {
+			err = admin.AcceptReusedBlocks(ctx, config.Client)
+		}
+		if err != nil {
 			return fsck.Report{}, err
 		}
 		return fsck.Check(ctx, config.Client, device, options)
 	})
 }
 
+// addAttachFlags adds the flags of a command that may attach to the disk without a mount.
+func addAttachFlags(command *cobra.Command) (buildFenceConfig func() (fence.Config, error)) {
+	fenceSettings := addFenceFlags(command)
+	nodeName := command.Flags().String("node-name", "", "`name` by which the fence agent knows this host (default: the host name)")
+	return func() (fence.Config, error) {
+		hostname, err := os.Hostname()
+		if err != nil {
+			return fence.Config{}, err
+		}
+		return fenceSettings.buildConfig(cmp.Or(*nodeName, hostname))
+	}
+}
+
 // runAsRecovery makes command call recoverVolume with the means to fence members, and print its report.
 func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, membership.Config, *disk.Device, fsck.Options) (fsck.Report, error)) *cobra.Command {
-	volumeSettings, fenceSettings, isJSON := addVolumeFlags(command), addFenceFlags(command), addJSONFlag(command)
+	volumeSettings, buildFenceConfig, isJSON := addVolumeFlags(command), addAttachFlags(command), addJSONFlag(command)
 	var progress phaseProgress
 	options := addCheckFlags(command, &progress)
-	assumesFenced := command.Flags().Bool("assume-fenced", false, "the nodes of 0.4 or earlier that mounted after the backup are stopped or fenced")
-	nodeName := command.Flags().String("node-name", "", "`name` by which the fence agent knows this host (default: the host name)")
+	assumesFenced := command.Flags().Bool("assume-fenced", false, "every node of 0.4 or earlier is stopped")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
-		hostname, err := os.Hostname()
-		if err != nil {
-			return err
-		}
-		fenceConfig, err := fenceSettings.buildConfig(cmp.Or(*nodeName, hostname))
+		fenceConfig, err := buildFenceConfig()
 		if err != nil {
 			return err
 		}
@@ -138,6 +175,7 @@ func runAsRecovery(command *cobra.Command, recoverVolume func(context.Context, m
 				return err
 			}
 			config := membership.Config{Client: client, Fence: method, Disk: device, RecoveryDisk: device, AssumesFenced: *assumesFenced, Now: wait.GetBootTime}
+			options.GetFence = func() (fence.Method, string, error) { return method, fenceConfig.NodeName, nil }
 			report, err := recoverVolume(ctx, config, device, *options)
 			progress.finish()
 			if err := errors.Join(err, method.Close()); err != nil {

@@ -46,7 +46,7 @@ func retryRecovery(attempt func() error) (err error) {
 }
 
 func tryRecoverVolume(ctx context.Context, config membership.Config) error {
-	offline, members, err := startRecovery(ctx, config, "recover")
+	offline, err := startRecovery(ctx, config, "recover")
 	if err != nil {
 		return err
 	}
@@ -56,38 +56,37 @@ func tryRecoverVolume(ctx context.Context, config membership.Config) error {
 	if offline.Volume.RecoveredIncarnations, err = meta.AddIncarnations(offline.Volume.RecoveredIncarnations, tombstones); err != nil {
 		return err
 	}
-	return commitRecovery(ctx, config, offline, members)
+	return commitRecovery(ctx, config, offline)
 }
 
-// startRecovery fences and returns all members, and locks the volume for command.
-func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, []membership.Member, error) {
+// startRecovery fences all members, and locks the volume for command.
+func startRecovery(ctx context.Context, config membership.Config, command string) (*records.Offline, error) {
 	if err := membership.RestoreLostMembers(ctx, config); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	members, err := membership.ListMembers(ctx, config.Client)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, member := range members {
 		if member.IsAlive {
-			return nil, nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
+			return nil, fmt.Errorf("node %q is alive; unmount all nodes first", member.NodeName)
 		}
 	}
-	if err := membership.CheckNoUnrecordedNodes(ctx, config, members); err != nil {
-		return nil, nil, err
+	if err := membership.CheckNoUnrecordedNodes(ctx, config); err != nil {
+		return nil, err
 	}
 	var fences errgroup.Group
 	for _, member := range members {
 		fences.Go(func() error { return membership.FenceMember(ctx, config, member.Member) })
 	}
 	if err := fences.Wait(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	offline, err := records.StartOffline(ctx, config.Client, command)
-	return offline, members, err
+	return records.StartOffline(ctx, config.Client, command)
 }
 
-func commitRecovery(ctx context.Context, config membership.Config, offline *records.Offline, fenced []membership.Member) error {
+func commitRecovery(ctx context.Context, config membership.Config, offline *records.Offline) error {
 	stamp, err := membership.ReadStamp(ctx, config.Disk, offline.Volume)
 	if err != nil {
 		return err
@@ -99,7 +98,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	generation, _ := meta.DecodeNumber(results[0].GetFirst().Value)
 	skippedCount := uint64(unstampedIncarnations)
 	if state.CheckRecovered() != nil || stamp.Generation > generation || offline.Volume.FormatVersion == 1 { // Version 1 has no stamps.
-		skippedCount = skippedIncarnations
+		skippedCount, offline.Volume.MayHaveReusedBlocks = skippedIncarnations, true
 	}
 	// The stamp covers the ids that were issued after an earlier recovery from the same backup.
 	lastID := max(offline.LastIncarnation, stamp.LastIncarnation)
@@ -112,7 +111,7 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	}
 	recovered := offline.Volume
 	recovered.RecoveryID = rand.Text()
-	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, recovered, generation, fenced)
+	nextGeneration, err := membership.SupersedeStoreCopies(ctx, config, recovered, generation)
 	if err != nil {
 		return err
 	}

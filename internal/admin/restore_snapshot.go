@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fsck"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/hook"
@@ -40,7 +41,7 @@ type restorer struct {
 
 // RestoreSnapshot replaces all files of a volume that has no live member by those of a snapshot, and returns
 // a check of the result. It includes RecoverVolume, and keeps all snapshots. It can be interrupted and run again.
-func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (report fsck.Report, err error) {
+func RestoreSnapshot(ctx context.Context, config membership.Config, device chunkio.Disk, name string, options fsck.Options) (report fsck.Report, err error) {
 	err = retryRecovery(func() (err error) {
 		report, err = tryRestoreSnapshot(ctx, config, device, name, options)
 		return err
@@ -48,12 +49,12 @@ func RestoreSnapshot(ctx context.Context, config membership.Config, device fsck.
 	return report, err
 }
 
-func tryRestoreSnapshot(ctx context.Context, config membership.Config, device fsck.WritableDisk, name string, options fsck.Options) (fsck.Report, error) {
+func tryRestoreSnapshot(ctx context.Context, config membership.Config, device chunkio.Disk, name string, options fsck.Options) (fsck.Report, error) {
 	reader, err := snapshot.Open(ctx, config.Client, name)
 	if err != nil {
 		return fsck.Report{}, err
 	}
-	offline, members, err := startRecovery(ctx, config, "snapshot restore")
+	offline, err := startRecovery(ctx, config, "snapshot restore")
 	if err != nil {
 		return fsck.Report{}, err
 	}
@@ -62,7 +63,7 @@ func tryRestoreSnapshot(ctx context.Context, config membership.Config, device fs
 		return fsck.Report{}, err
 	}
 	r := &restorer{client: config.Client, offline: offline, progress: options.Progress}
-	if err := r.prepareVolume(ctx, config, reader, members); err != nil {
+	if err := r.prepareVolume(ctx, config, reader); err != nil {
 		return fsck.Report{}, err
 	} else if err := r.deleteFiles(ctx); err != nil {
 		return fsck.Report{}, fmt.Errorf("delete the current files: %w", err)
@@ -92,13 +93,13 @@ func verifySnapshot(ctx context.Context, client *kv.Client, reader *snapshot.Rea
 	return err
 }
 
-func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader, fenced []membership.Member) error {
+func (r *restorer) prepareVolume(ctx context.Context, config membership.Config, reader *snapshot.Reader) error {
 	// A later deletion fails the next offline commit, or is refused.
 	if err := reader.CheckExists(ctx); err != nil {
 		return err
 	}
 	r.offline.Volume.RestoringSnapshot, r.offline.Volume.RecoveredIncarnations = reader.Record.Name, reader.Record.RecoveredIncarnations
-	return commitRecovery(ctx, config, r.offline, fenced)
+	return commitRecovery(ctx, config, r.offline)
 }
 
 func (r *restorer) writeVolume(ctx context.Context) error {

@@ -63,9 +63,9 @@ func Read(device Disk, chunks []meta.Chunk) (Contents, error) {
 	for position := 0; position < len(order) && err == nil; position++ {
 		index := order[position]
 		chunk := chunks[index]
-		if !chunk.MatchesChecksum(remaining[:chunk.Length]) {
+		if err = verifyChunk(device, chunk, remaining[:chunk.Length]); err != nil {
 			metrics.ChecksumErrors.Inc()
-			err = fmt.Errorf("chunk at disk block %d: %w", chunk.Runs[0].Block, ErrChecksum)
+			err = fmt.Errorf("chunk at disk block %d: %w", chunk.Runs[0].Block, err)
 		}
 		contents.Data[index] = remaining[:chunk.ValidLength]
 		remaining = remaining[chunk.CountBlocks()*disk.BlockSize:]

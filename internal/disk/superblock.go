@@ -13,6 +13,7 @@ import (
 const (
 	superblockMagic = "LEASEFS\x00"
 	versionOffset   = 8
+	paddingOffset   = 12
 	uuidOffset      = 16
 	checksumOffset  = BlockSize - 4
 )
@@ -61,6 +62,20 @@ func (d *Device) WriteSuperblock(superblock Superblock) error {
 func FindVolumeUUID(block []byte) (id uuid.UUID, exists bool) {
 	superblock, err := decodeSuperblock(block)
 	return superblock.UUID, err == nil
+}
+
+// RaiseFormatVersion reports whether block is an intact superblock with a lower version than version, and then changes that.
+// A torn write of the result is harmless, because only the first sector differs: the padding cancels the change of the checksum.
+func RaiseFormatVersion(block []byte, version uint32) bool {
+	superblock, err := decodeSuperblock(block)
+	if err != nil || superblock.FormatVersion >= version {
+		return false
+	}
+	previousChecksum := Checksum(block[:paddingOffset])
+	binary.LittleEndian.PutUint32(block[versionOffset:], version)
+	padding := binary.LittleEndian.Uint32(block[paddingOffset:]) ^ previousChecksum ^ Checksum(block[:paddingOffset])
+	binary.LittleEndian.PutUint32(block[paddingOffset:], padding)
+	return true
 }
 
 func encodeSuperblock(superblock Superblock) []byte {

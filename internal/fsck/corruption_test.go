@@ -206,7 +206,7 @@ func hasViolation(violations []fsck.Violation, kind fsck.Kind, path string) bool
 }
 
 func repairVolume(t *testing.T, v *volume) fsck.Report {
-	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{Checksums: true})
+	report, err := fsck.Repair(t.Context(), v.Client, v.Device, fsck.Options{Checksums: true, GetFence: v.OpenFence})
 	require.NoError(t, err)
 	return report
 }
@@ -412,17 +412,12 @@ func testRepairIsOffline(t *testing.T, v *volume) {
 	require.Error(t, v.Check().Err())
 }
 
-// failingDisk fails every write.
-type failingDisk struct{ *disk.Device }
-
-func (failingDisk) WriteAt([]byte, int64) error { return syscall.EIO }
-
 func testInterruptedRepair(t *testing.T, v *volume) {
 	source := v.GetInode("/medium")
 	v.EditInode("/empty", func(i *meta.Inode) {
 		i.FirstExtentBlock, i.Size, i.Blocks = source.FirstExtentBlock, source.Size, source.Blocks
 	})
-	_, err := fsck.Repair(t.Context(), v.Client, failingDisk{v.Device}, fsck.Options{})
+	_, err := fsck.Repair(t.Context(), v.Client, v.Device, interceptWrites(v, true, func() error { return syscall.EIO }))
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Empty(t, repairVolume(t, v).Violations)
 	tree, expected := v.ReadTree(), testvolume.Digest(testvolume.BuildContent("/medium", 150_000))

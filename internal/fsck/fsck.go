@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -30,12 +31,15 @@ const (
 	extraPassDelay       = 500 * time.Millisecond
 )
 
-// Options modify Check.
+// Options modify Check and Repair.
 type Options struct {
 	// Checksums also reads all file data from the disk and verifies it.
 	Checksums bool
 	// Progress, if set, is called concurrently with the number of keys or bytes that were just checked.
 	Progress func(phase string, count int)
+	// GetFence returns the fence method and node name with which a repair attaches to the disk. Only a repair that
+	// copies chunks calls it. The caller closes the method.
+	GetFence func() (method fence.Method, nodeName string, err error)
 }
 
 // checker is the state of one Check.
@@ -59,8 +63,12 @@ func Check(ctx context.Context, client *kv.Client, device chunkio.Disk, options 
 	if err := c.checkMetadataAndUsage(ctx, &report); err != nil {
 		return Report{}, err
 	}
-	var err error
+	volume, _, err := meta.ReadVolume(ctx, client)
+	if err != nil {
+		return Report{}, err
+	}
 	if options.Checksums {
+		device := chunkio.RestrictReads(device, volume)
 		var failedRuns []meta.Run
 		if report.VerifiedBytes, failedRuns, err = verifyData(ctx, client, device, c.findings, ScrubOptions{Progress: options.Progress}); err != nil {
 			return Report{}, err

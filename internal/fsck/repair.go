@@ -16,12 +16,6 @@ import (
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
-// WritableDisk reads and durably writes whole blocks.
-type WritableDisk interface {
-	chunkio.Disk
-	WriteAt(buffer []byte, offset int64) error
-}
-
 // repairStage removes violations of some kinds. It may assume that those of earlier stages are gone,
 // and may cause those of later ones.
 type repairStage struct {
@@ -47,7 +41,8 @@ var repairStages = []repairStage{
 // next member adopts the deferred work that it assigns to itself.
 type repairer struct {
 	client      *kv.Client
-	device      WritableDisk
+	device      chunkio.Disk
+	options     Options
 	offline     *records.Offline
 	incarnation uint64
 	// inodeSequence counts the inodes that were created.
@@ -65,8 +60,8 @@ type repairer struct {
 // Repair removes the violations of a volume that has no members, and returns a check of the result.
 //
 // It discards no data. Files without a name or with lost extents, blocks without a file, and records that it
-// has to remove go to /lost+found. It writes only to free blocks. It can be interrupted and run again.
-func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options Options) (Report, error) {
+// has to remove go to /lost+found. It writes only to free blocks, and as a member. It can be interrupted and run again.
+func Repair(ctx context.Context, client *kv.Client, device chunkio.Disk, options Options) (Report, error) {
 	offline, err := records.StartOffline(ctx, client, "fsck --repair")
 	if err != nil {
 		return Report{}, err
@@ -75,17 +70,17 @@ func Repair(ctx context.Context, client *kv.Client, device WritableDisk, options
 	if err := membership.CheckNotRestored(ctx, client, device, offline.Volume); err != nil {
 		return Report{}, err
 	}
-	return newRepairer(client, device, offline).repairAll(ctx, options)
+	return newRepairer(client, device, offline, options).repairAll(ctx)
 }
 
-func newRepairer(client *kv.Client, device WritableDisk, offline *records.Offline) *repairer {
-	return &repairer{client: client, device: device, offline: offline, isAttempted: map[string]bool{}}
+func newRepairer(client *kv.Client, device chunkio.Disk, offline *records.Offline, options Options) *repairer {
+	return &repairer{client: client, device: device, offline: offline, options: options, isAttempted: map[string]bool{}}
 }
 
-func (r *repairer) repairAll(ctx context.Context, options Options) (Report, error) {
+func (r *repairer) repairAll(ctx context.Context) (Report, error) {
 	var repaired []Violation
 	for {
-		report, err := Check(ctx, r.client, r.device, Options{Progress: options.Progress})
+		report, err := Check(ctx, r.client, r.device, Options{Progress: r.options.Progress})
 		if err != nil {
 			return Report{}, err
 		}
@@ -104,8 +99,8 @@ func (r *repairer) repairAll(ctx context.Context, options Options) (Report, erro
 		if err := r.completeUsage(ctx); err != nil {
 			return Report{}, err
 		}
-		if options.Checksums || r.incarnation != 0 {
-			report, err = Check(ctx, r.client, r.device, options)
+		if r.options.Checksums || r.incarnation != 0 {
+			report, err = Check(ctx, r.client, r.device, r.options)
 		}
 		remains := collectIDs(report.Violations)
 		report.Repaired = slices.DeleteFunc(repaired, func(violation Violation) bool { return remains[violation.getID()] })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -11,8 +12,8 @@ import (
 )
 
 // Rebuild derives the space records and the usage from files that offline has just replaced, calls complete, and then continues as Repair.
-func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offline *records.Offline, options Options, complete func() error) (Report, error) {
-	r := newRepairer(client, device, offline)
+func Rebuild(ctx context.Context, client *kv.Client, device chunkio.Disk, offline *records.Offline, options Options, complete func() error) (Report, error) {
+	r := newRepairer(client, device, offline, options)
 	volume, _, err := meta.ReadVolume(ctx, r.client)
 	if err != nil {
 		return Report{}, err
@@ -29,7 +30,7 @@ func Rebuild(ctx context.Context, client *kv.Client, device WritableDisk, offlin
 	} else if err := complete(); err != nil {
 		return Report{}, err
 	}
-	return r.repairAll(ctx, options)
+	return r.repairAll(ctx)
 }
 
 // repairHolds derives the holds of each snapshot from its segments. It leaves the usage counts to repairSpace.

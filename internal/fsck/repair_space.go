@@ -11,10 +11,12 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const blocksPerChunk = meta.ChunkSize / disk.BlockSize
@@ -57,10 +59,8 @@ func (r *repairer) repairSpace(ctx context.Context, _ []Violation) error {
 	if err := r.rewriteBitmaps(ctx, used); err != nil {
 		return err
 	}
-	for _, move := range relocations {
-		if err := r.relocateChunk(ctx, move, state.volume); err != nil {
-			return err
-		}
+	if err := r.relocateChunks(ctx, relocations, state.volume); err != nil {
+		return fmt.Errorf("copy %d chunks that are used twice: %w", len(relocations), err)
 	}
 	for _, area := range slices.Sorted(maps.Keys(leaked.bitmaps)) {
 		if err := r.saveBlocks(ctx, leaked.listRuns(area, true)); err != nil {
@@ -215,18 +215,37 @@ func transferRuns(transfer func([]byte, int64) error, buffer []byte, runs []meta
 	return nil
 }
 
+// relocateChunks is the only part of a repair that writes to the disk.
+func (r *repairer) relocateChunks(ctx context.Context, relocations []relocation, volume meta.Volume) error {
+	if len(relocations) == 0 {
+		return nil
+	} else if r.options.GetFence == nil {
+		return errors.New("the repair has no fence method")
+	}
+	method, nodeName, err := r.options.GetFence()
+	if err != nil {
+		return err
+	}
+	config := membership.Config{Client: r.client, Disk: r.device, Fence: method, NodeName: nodeName, Now: wait.GetBootTime}
+	return membership.WriteAsMember(ctx, config, r.offline, func(writer fence.Writer) error {
+		for _, move := range relocations {
+			if err := r.relocateChunk(ctx, writer, move, volume); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // relocateChunk keeps the checksum, so a chunk whose data is lost still fails with EIO.
-func (r *repairer) relocateChunk(ctx context.Context, move relocation, volume meta.Volume) error {
+func (r *repairer) relocateChunk(ctx context.Context, writer fence.Writer, move relocation, volume meta.Volume) error {
 	buffer := disk.AllocateAligned(meta.ChunkSize)
 	isOutside := slices.ContainsFunc(move.chunk.Runs, func(run meta.Run) bool { return !isValidRun(volume, run) })
 	if err := transferRuns(r.device.ReadAt, buffer, move.chunk.Runs); err != nil && !isOutside {
 		return err
 	}
-	// A repair has no member slot, so the recovery of another copy of the store cannot fence it.
-	if err := membership.CheckNotRestored(ctx, r.client, r.device, volume); err != nil {
-		return err
-	}
-	if err := transferRuns(r.device.WriteAt, buffer, move.destination); err != nil {
+	write := func(blocks []byte, offset int64) error { return writer.Write(offset, [][]byte{blocks}) }
+	if err := transferRuns(write, buffer, move.destination); err != nil {
 		return err
 	}
 	pair, err := r.client.ReadKey(ctx, move.key)

@@ -46,7 +46,11 @@ type ScrubReport struct {
 // Scrub reads all file data of a live volume, and reports each file with a chunk that cannot be read
 // or does not match its checksum.
 func Scrub(ctx context.Context, client *kv.Client, device chunkio.Disk, options ScrubOptions) (report ScrubReport, err error) {
-	findings := newCollector()
+	volume, _, err := meta.ReadVolume(ctx, client)
+	if err != nil {
+		return report, err
+	}
+	device, findings := chunkio.RestrictReads(device, volume), newCollector()
 	if report.VerifiedBytes, _, err = verifyData(ctx, client, device, findings, options); err == nil {
 		err = findings.complete(ctx, client, &report.Findings)
 	}

@@ -6,13 +6,16 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/volume"
 )
 
 // SetDiskBytes sets DiskBytes and ReadDiskBytes for a member of volume that uses device. It makes each join add missing stripe labels.
 func (c *Config) SetDiskBytes(device *disk.Device, record meta.Volume) (err error) {
-	c.addStripeLabels = func(writer fence.Writer) error { return volume.AddMissingStripeLabels(record, device, writer) }
+	c.addStripeLabels = func(ctx context.Context, client *kv.Client, writer fence.Writer) error {
+		return volume.AddMissingStripeLabels(ctx, client, record, device, writer)
+	}
 	if device.IsBlockDevice() || device.LacksStripeLabels() {
 		c.ReadDiskBytes = func() (int64, error) { return volume.GetReachableBytes(record, device) }
 	}

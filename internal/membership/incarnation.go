@@ -48,7 +48,7 @@ type Config struct {
 	Now func() time.Duration
 
 	// addStripeLabels is nil without SetDiskBytes.
-	addStripeLabels func(fence.Writer) error
+	addStripeLabels func(context.Context, *kv.Client, fence.Writer) error
 }
 
 // Incarnation is one membership of a node, from its join until it is fenced or leaves.

@@ -104,7 +104,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 		return nil, errors.Join(err, incarnation.Close(ctx))
 	}
 	if config.addStripeLabels != nil {
-		if err := config.addStripeLabels(incarnation.Writer); err != nil {
+		if err := config.addStripeLabels(ctx, config.Client, incarnation.Writer); err != nil {
 			return nil, errors.Join(err, incarnation.Close(ctx))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -43,12 +44,16 @@ func (i *Incarnation) writeSlot(generation uint64) error {
 	slot := meta.MemberSlot{Generation: generation, Member: meta.Member{
 		Incarnation: i.ID, NodeName: i.NodeName, Version: i.Version, FenceIdentity: i.Writer.Identity(), HasMarker: true,
 	}}
-	value, err := i.volume.EncodeMemberSlot(slot)
+	return writeMemberSlot(i.Writer, i.volume, slot)
+}
+
+func writeMemberSlot(writer fence.Writer, volume meta.Volume, slot meta.MemberSlot) error {
+	value, err := volume.EncodeMemberSlot(slot)
 	if err == nil {
-		err = i.Writer.Write(slot.GetOffset(), [][]byte{value})
+		err = writer.Write(slot.GetOffset(), [][]byte{value})
 	}
 	if err != nil {
-		return fmt.Errorf("record incarnation %d on the disk: %w", i.ID, err)
+		return fmt.Errorf("record incarnation %d on the disk: %w", slot.Incarnation, err)
 	}
 	return nil
 }

@@ -27,10 +27,10 @@ type DiskWriter interface {
 // SupersedeStoreCopies records the new volume.RecoveryID on the disk, stamps it with a generation that no copy of the store has, and
 // returns that. After a success no node of any copy can write data, until the caller commits both to its own store.
 // Concurrent calls for two copies can both succeed, but only the last writer of the recovery block then passes readGeneration.
-// The store must have storedGeneration and no member. fenced are the members that the caller has just fenced.
+// The store must have storedGeneration and no member.
 //
 // The store keeps storedGeneration until that commit, so after an error it still needs a recovery, which finds the same slots.
-func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64, fenced []Member) (uint64, error) {
+func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume, storedGeneration uint64) (uint64, error) {
 	generation, err := writeRecoveryStamps(ctx, config, volume, storedGeneration)
 	if err != nil {
 		return 0, err
@@ -52,7 +52,7 @@ func SupersedeStoreCopies(ctx context.Context, config Config, volume meta.Volume
 			return 0, fmt.Errorf("%w: node %q, incarnation %d", ErrConcurrentJoin, slot.NodeName, slot.Incarnation)
 		}
 	}
-	return generation, CheckNoUnrecordedNodes(ctx, config, fenced)
+	return generation, CheckNoUnrecordedNodes(ctx, config)
 }
 
 // writeRecoveryStamps writes the recovery block and then the stamps, and returns their generation. It attaches only if the
@@ -77,7 +77,7 @@ func writeRecoveryStamps(ctx context.Context, config Config, volume meta.Volume,
 		if err := writeAt(blocks, meta.StampOffset); err != nil {
 			return 0, fmt.Errorf("write generation %d to the disk: %w", stamp.Generation, err)
 		}
-		return stamp.Generation, nil
+		return stamp.Generation, excludeFormat1Nodes(ctx, config.Disk, writeAt)
 	}
 	generation, directErr := writeStamps(config.RecoveryDisk.WriteAt)
 	if directErr == nil {

@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -177,17 +177,26 @@ func TestNodeWhoseSlotARecoveryHasMissedWritesNoData(t *testing.T) {
 	}
 }
 
-// A node of 0.3 reads no stamp, which an empty Config.Disk stands for.
-func TestKnownBugNodeWithoutStampCheckRejoinsAnotherStoreCopy(t *testing.T) {
-	var violation error
+// A node of 0.3 reads no stamp when it joins again, so no recovery can exclude one that runs. It reads the superblock when it starts.
+func TestNodeWithoutStampCheckCannotUseAnotherStoreCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		original, restored := formatStoreCopies(t)
-		require.NoError(t, admin.RecoverVolume(t.Context(), restored.NewConfig(nil, nil)))
-		config := original.NewConfig(nil, nil)
-		config.Disk = &memdisk.Disk{}
-		if writeDataBlock(original.Join(config)) == nil {
-			violation = errors.New("a node of the original store has written data after the recovery")
-		}
+		_, restored := formatStoreCopies(t)
+		restored.FormatVersion = 1
+		putKey(t, restored, meta.ClassVolume.Key(), restored.Encode(), 0)
+		original := disk.AllocateAligned(disk.BlockSize)
+		copy(original, "LEASEFS\x00\x01")
+		binary.LittleEndian.PutUint32(original[disk.BlockSize-4:], disk.Checksum(original[:disk.BlockSize-4]))
+		require.NoError(t, restored.Disk.WriteAt(original, 0))
+
+		config := restored.NewConfig(nil, nil)
+		require.ErrorIs(t, admin.RecoverVolume(t.Context(), config), membership.ErrUnrecordedNodes)
+		config.AssumesFenced = true
+		require.NoError(t, admin.RecoverVolume(t.Context(), config))
+		raised := disk.AllocateAligned(disk.BlockSize)
+		require.NoError(t, restored.Disk.ReadAt(raised, 0))
+		_, isIntact := disk.FindVolumeUUID(raised)
+		require.True(t, isIntact)
+		require.EqualValues(t, 2, binary.LittleEndian.Uint32(raised[8:]), "the format version")
+		require.Equal(t, original[16:], raised[16:], "a torn write must leave an intact superblock")
 	})
-	knownbug.ExpectFailure(t, violation)
 }

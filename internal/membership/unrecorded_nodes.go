@@ -3,62 +3,56 @@ package membership
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"github.com/leasefs/leasefs/internal/fence"
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// ErrUnrecordedNodes means that a recovery cannot fence every node that may still write.
-var ErrUnrecordedNodes = errors.New("nodes of 0.4 or earlier that the store does not record may still write to the disk; " +
-	"stop or fence every node that mounted after the backup, and pass --assume-fenced")
+// firstSlotVersion is the first format version whose nodes record themselves on the disk before they write data.
+const firstSlotVersion = 3
 
-// CheckNoUnrecordedNodes precedes the recovery of a volume of an older format, whose nodes write no member slot. members are those of the store.
-func CheckNoUnrecordedNodes(ctx context.Context, config Config, members []Member) error {
+// ErrUnrecordedNodes means that a command cannot exclude every node that may still write. Such a node contacts only
+// the disk and its own replicas, and leaves no trace while it is paused or waits to join again.
+var ErrUnrecordedNodes = errors.New("nodes of 0.4 or earlier may still use the disk through another key store, and cannot be fenced from here; " +
+	"stop every such node, and pass --assume-fenced")
+
+// CheckNoUnrecordedNodes precedes a recovery.
+func CheckNoUnrecordedNodes(ctx context.Context, config Config) error {
 	state, _, err := meta.ReadVolumeState(ctx, config.Client)
-	if err != nil || config.AssumesFenced || state.Volume.FormatVersion == meta.FormatVersion {
+	if err != nil || config.AssumesFenced {
 		return err
 	}
-	evidence, err := describeUnrecordedJoins(ctx, config.Disk, state)
-	if evidence == "" {
-		return err
-	}
-	detector, isDetector := config.Fence.(fence.WriterDetector)
-	if !isDetector {
-		return fmt.Errorf("%s: %w", evidence, ErrUnrecordedNodes)
-	}
-	var known []fence.Identity
-	for _, member := range members {
-		known = append(known, member.FenceIdentity)
-	}
-	hasWriter, err := detector.HasOtherWriter(known)
-	if hasWriter {
-		err = fmt.Errorf("a node or an NBD server has the disk file locked: %w", ErrUnrecordedNodes)
-	}
-	return err
+	lastID, _ := meta.DecodeCounter(state.Counter.Value) // A counter that does not decode counts as 0.
+	return CheckConverted(ctx, config.Disk, state.Volume, lastID)
 }
 
-// describeUnrecordedJoins returns "" if the store or a member slot records the last join. A node with a slot has
-// converted the volume, which required the end of all older nodes.
-func describeUnrecordedJoins(ctx context.Context, device DiskReader, state *meta.VolumeState) (string, error) {
-	stamp, err := ReadStamp(ctx, device, state.Volume)
+// CheckConverted returns ErrUnrecordedNodes unless volume, whose record is from the time of incarnation lastID, excludes nodes
+// without a member slot, or a node with a slot has joined last. That node has converted its store, which required the end of all older nodes.
+func CheckConverted(ctx context.Context, device DiskReader, volume meta.Volume, lastID uint64) error {
+	if volume.FormatVersion >= firstSlotVersion {
+		return nil
+	}
+	stamp, err := ReadStamp(ctx, device, volume)
 	if err != nil {
-		return "", err
+		return err
 	}
 	blocks, err := readBlocks(ctx, device, meta.MemberSlotsOffset, meta.MemberSlotsLength)
 	if err != nil {
-		return "", err
+		return err
 	}
-	storedID, _ := meta.DecodeCounter(state.Counter.Value) // A counter that does not decode counts as 0.
-	lastID := storedID
-	for _, slot := range state.Volume.DecodeMemberSlots(blocks) {
-		lastID = max(lastID, slot.Incarnation)
+	for _, slot := range volume.DecodeMemberSlots(blocks) {
+		if !slot.IsOfflineCommand && slot.Incarnation > lastID && slot.Incarnation >= stamp.LastIncarnation {
+			return nil
+		}
 	}
-	switch {
-	case stamp.LastIncarnation > lastID:
-		return fmt.Sprintf("the disk records incarnation %d, but the store ends at %d", stamp.LastIncarnation, storedID), nil
-	case state.Volume.FormatVersion == 1 && lastID == storedID:
-		return "format 1 records no join on the disk", nil
+	return ErrUnrecordedNodes
+}
+
+// excludeFormat1Nodes makes each later start of a node of 0.3 fail. That release reads no stamp, but it checks the superblock's version.
+func excludeFormat1Nodes(ctx context.Context, device DiskReader, writeAt func([]byte, int64) error) error {
+	block, err := readBlocks(ctx, device, 0, disk.BlockSize)
+	if err != nil || !disk.RaiseFormatVersion(block, 2) {
+		return err
 	}
-	return "", nil
+	return writeAt(block, 0)
 }

@@ -32,6 +32,8 @@ type Member struct {
 	FenceError string `json:"fence_error,omitempty"`
 	// TakeoverCount is how often a further node has started to fence the member.
 	TakeoverCount uint64 `json:"takeover_count,omitempty"`
+	// IsOfflineCommand means that the member is a repair, which has no lease and has not converted the volume.
+	IsOfflineCommand bool `json:"offline_command,omitempty"`
 	// HasMarker tells that a marker byte precedes the JSON. It is false for a member of an older release.
 	HasMarker bool `json:"-"`
 }

@@ -57,6 +57,8 @@ type Volume struct {
 	// RecoveredIncarnations were members in a backup or snapshot that was restored, which can have discarded their later commits.
 	// They are in ascending order.
 	RecoveredIncarnations []uint64 `json:"recovered_incarnations,omitempty"`
+	// MayHaveReusedBlocks means that a recovery has found lost commits, which can have reused the blocks of any chunk.
+	MayHaveReusedBlocks bool `json:"may_have_reused_blocks,omitempty"`
 	// RestoringSnapshot is the name of a snapshot whose restore has begun, but not finished.
 	RestoringSnapshot string `json:"restoring_snapshot,omitempty"`
 	// With a MigrationRole, UUID is a random one that both stores share, and DiskUUID is that of the volume.

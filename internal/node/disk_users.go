@@ -42,9 +42,11 @@ func checkDiskUnused(ctx context.Context, config FormatConfig, client *kv.Client
 		}
 		generation = max(generation, storedGeneration)
 	}
-	volume := meta.Volume{UUID: superblock.UUID}
+	volume := meta.Volume{UUID: superblock.UUID, FormatVersion: superblock.FormatVersion}
 	if err := checkStampsIdle(ctx, device, volume); err != nil || config.AssumesFenced {
 		return err
+	} else if err := membership.CheckConverted(ctx, device, volume, 0); err != nil {
+		return fmt.Errorf("disk %q: %w", device.Path(), err)
 	}
 	return checkNoUnknownMembers(ctx, device, volume, generation)
 }

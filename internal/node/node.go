@@ -105,7 +105,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	if config.Snapshot != "" {
-		return serveSnapshot(ctx, config, client, device)
+		return serveSnapshot(ctx, config, client, device, record)
 	}
 	method, err := fence.New(config.Fence, device, record.UUID)
 	if err != nil {
@@ -120,7 +120,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	server := fusefs.NewServer()
 	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: member, Volume: record, Disk: device, Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
+		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})
 	if err != nil {
 		return err

@@ -8,15 +8,21 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/snapshot"
 	"github.com/leasefs/leasefs/internal/snapshot/snapshotfs"
 )
 
 // serveSnapshot serves a read-only mount of config.Snapshot until ctx ends or it is unmounted.
-func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device *disk.Device) error {
+func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device *disk.Device, record meta.Volume) error {
+	if err := membership.CheckNotRestored(ctx, client, device, record); errors.Is(err, meta.ErrStoreRestored) {
+		record.MayHaveReusedBlocks = true // The recovery has not stored that yet.
+	}
 	reader, err := snapshot.OpenForSalvage(ctx, client, config.Snapshot)
 	if err != nil {
 		return err
@@ -35,7 +41,7 @@ func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device
 		return errors.Join(err, attachment.Detach(descriptor))
 	}
 	defer unix.Close(connection)
-	server, err := snapshotfs.NewServer(ctx, reader, device, descriptor)
+	server, err := snapshotfs.NewServer(ctx, reader, chunkio.RestrictReads(device, record), descriptor)
 	if err != nil {
 		return errors.Join(err, attachment.Detach(connection))
 	}

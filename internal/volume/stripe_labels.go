@@ -1,11 +1,13 @@
 package volume
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -22,14 +24,17 @@ func MayHaveBeenLarger(v meta.Volume, device *disk.Device) (bool, error) {
 
 // AddMissingStripeLabels labels the stripes of device after the end of v, unless a backup may refer to the blocks that this
 // overwrites and shifts. writer must be that of a member that reports GetReachableBytes, so that the volume cannot grow until it is fenced.
-func AddMissingStripeLabels(v meta.Volume, device *disk.Device, writer fence.Writer) error {
+// It first verifies the stripes, because their servers may have restarted with other disks since Load.
+func AddMissingStripeLabels(ctx context.Context, client *kv.Client, v meta.Volume, device *disk.Device, writer fence.Writer) error {
 	if !device.LacksStripeLabels() {
 		return nil
+	} else if err := checkDiskLayout(ctx, client, device, v); err != nil {
+		return err
 	}
 	if mayHaveBeenLarger, err := MayHaveBeenLarger(v, device); err != nil {
 		return err
 	} else if mayHaveBeenLarger {
-		slog.Warn("exchanged stripes cannot be detected", "disk", device.Path(), "volume_bytes", v.GetDiskBytes(),
+		slog.Warn("the stripes stay unlabeled", "disk", device.Path(), "volume_bytes", v.GetDiskBytes(),
 			"error", "labels could overwrite the data of a backup in which the volume is larger: unmount all nodes, and run leasefs grow")
 		return nil
 	}

@@ -1,5 +1,5 @@
 // Package volume ties the record of a volume in the key store to its disk. It checks that a disk holds that
-// volume, with the stripes that it was written to, and labels stripes. It keeps no state.
+// volume, with the stripes that it was written to, and labels stripes.
 package volume
 
 import (
@@ -13,6 +13,15 @@ import (
 
 // Load reads the volume record and checks that device is that volume's disk, with the stripes that it was written to.
 func Load(ctx context.Context, client *kv.Client, device *disk.Device) (meta.Volume, error) {
+	volume, err := loadRecord(ctx, client, device)
+	if err != nil {
+		return volume, err
+	}
+	return volume, checkDiskLayout(ctx, client, device, volume)
+}
+
+// loadRecord is Load without the check of unlabeled stripes.
+func loadRecord(ctx context.Context, client *kv.Client, device *disk.Device) (meta.Volume, error) {
 	superblock, err := device.ReadSuperblock()
 	if err != nil {
 		return meta.Volume{}, err
@@ -32,8 +41,6 @@ func Load(ctx context.Context, client *kv.Client, device *disk.Device) (meta.Vol
 	diskSize, err := device.Size()
 	if err == nil && volume.CountAreas(diskSize) < volume.AreaCount {
 		err = fmt.Errorf("disk %q has %d bytes, but the volume needs %d", device.Path(), diskSize, volume.GetFirstBlock(volume.AreaCount)*disk.BlockSize)
-	} else if err == nil {
-		err = checkDiskLayout(ctx, client, device, volume)
 	}
 	return volume, err
 }

@@ -2,8 +2,8 @@ package admin
 
 import (
 	"encoding/binary"
-	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -15,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -58,12 +57,31 @@ func TestReusedBlockOfAnOlderReleaseIsDetectedForPagesThatEndInTheirCRC(t *testi
 	require.NoError(t, err)
 	cluster.Run("scrub").RequireSuccess(t)
 
+	// A recovery that has lost no commit keeps the file readable.
+	cluster.Run("snapshot", "create", "old").RequireSuccess(t)
+	cluster.Run("recover", "--checksums").RequireSuccess(t)
+
+	// The disk's generation is ahead of that of a backup, and later files have reused its blocks.
+	operation = kv.Operation{}
+	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(1))
+	_, err = client.Apply(t.Context(), &operation)
+	require.NoError(t, err)
 	testfs.Overwrite(t, cluster.GetState().Disk, int64(extent.DiskOffset), buildSelfCheckedPage(2))
-	cluster.Up()
-	var violation error
-	if content, err := os.ReadFile(cluster.GetMount(0, "database")); !errors.Is(err, syscall.EIO) {
-		require.Equal(t, buildSelfCheckedPage(2), content, "error: %v", err)
-		violation = errors.New("the read returned the page that has reused the block, expected EIO")
+	requireUnreadable := func(flags ...string) {
+		mount := harness.CreateDirectory(t)
+		node := harness.StartProcess(t, nil, append([]string{"mount", mount, "--dir", cluster.Directory}, flags...)...)
+		harness.WaitUntil(t, "the mount serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
+		_, err := os.ReadFile(mount + "/database")
+		require.ErrorIs(t, err, syscall.EIO)
+		node.Terminate()
 	}
-	knownbug.ExpectFailure(t, violation)
+	requireUnreadable("--snapshot=old")
+	cluster.Run("recover", "--checksums").RequireFailure(t, "2 violations", "recover --accept-data-loss")
+	cluster.Run("scrub").RequireFailure(t, "/database")
+	requireUnreadable()
+	requireUnreadable("--snapshot=old")
+
+	cluster.Run("recover", "--checksums", "--accept-data-loss").RequireSuccess(t)
+	cluster.Up()
+	testfs.RequireContent(t, cluster.GetMount(0, "database"), buildSelfCheckedPage(2))
 }

@@ -1,7 +1,6 @@
 package fencing
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/volume"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -59,6 +57,37 @@ func (v unlabeledVolume) loadVolume() error {
 	return err
 }
 
+// requireOpensAfterAcceptance takes the list of the damaged stripes. A blank stripe can also be the wrong disk of its server.
+func (v unlabeledVolume) requireOpensAfterAcceptance(stripes string) {
+	v.requireRefusedMount("a", "stripes "+stripes)
+	v.run("migrate", "--stripes").RequireFailure(v.t, "stripes "+stripes)
+	require.Contains(v.t, v.run("migrate", "--stripes", "--accept-data-loss").RequireSuccess(v.t), "stripes "+stripes)
+	require.NoError(v.t, v.loadVolume())
+	v.startNode("a")
+}
+
+func TestUndamagedVolumeOfIdenticalChunksOpens(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 5)
+	for unit := 10; unit < 30; unit++ {
+		volume.writeChunks(unit, 1, 0)
+	}
+	require.NoError(t, volume.loadVolume())
+}
+
+func TestDamagedStripeWithAnIntactChunkOpens(t *testing.T) {
+	t.Parallel()
+	volume := createUnlabeledVolume(t, 2)
+	for unit := 4; unit < 20; unit++ {
+		volume.writeChunks(unit, 1, unit)
+	}
+	for unit := 4; unit < 18; unit++ {
+		testfs.Overwrite(t, volume.servers[unit%2].diskPath, int64(unit/2)*nbdclient.StripeUnit, make([]byte, disk.BlockSize))
+	}
+	require.NoError(t, volume.loadVolume())
+	volume.startNode("a")
+}
+
 func TestEqualChunksOfBothLayoutsDoNotConfirmAnAddedStripe(t *testing.T) {
 	t.Parallel()
 	for _, isRepeated := range []bool{false, true} {
@@ -95,7 +124,7 @@ func TestUnlabeledVolumeOpensWithALostStripe(t *testing.T) {
 				volume.writeChunks(unit, 1, unit)
 			}
 			volume.eraseStripe(1)
-			require.NoError(t, volume.loadVolume())
+			volume.requireOpensAfterAcceptance("[1]")
 		})
 	}
 }
@@ -126,11 +155,7 @@ func TestUnlabeledVolumeOpensWithoutStampsAndIntactChunks(t *testing.T) {
 	volume := createUnlabeledVolume(t, 2)
 	volume.writeChunks(5, 1, 0)
 	volume.eraseStripe(1)
-	err := volume.loadVolume()
-	if err != nil {
-		require.ErrorContains(t, err, "does not have the stripes")
-	}
-	knownbug.ExpectFailure(t, err)
+	volume.requireOpensAfterAcceptance("[1]")
 }
 
 func TestOmittedStripeWithAllDataIsRefused(t *testing.T) {
@@ -141,11 +166,7 @@ func TestOmittedStripeWithAllDataIsRefused(t *testing.T) {
 		require.NoError(t, os.Truncate(server.diskPath, 2*stripeBytes))
 	}
 	volume.restartWithServers(volume.servers[:4])
-	var violation error
-	if volume.loadVolume() == nil {
-		violation = errors.New("a volume of 5 stripes is opened with 4")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.ErrorContains(t, volume.loadVolume(), "does not have the stripes")
 }
 
 func TestUnlabeledVolumeOpensWithDamageAmongIdenticalChunks(t *testing.T) {
@@ -157,11 +178,7 @@ func TestUnlabeledVolumeOpensWithDamageAmongIdenticalChunks(t *testing.T) {
 	for unit := 4; unit < 8; unit++ {
 		testfs.Overwrite(t, volume.servers[unit%2].diskPath, int64(unit/2)*nbdclient.StripeUnit, make([]byte, disk.BlockSize))
 	}
-	err := volume.loadVolume()
-	if err != nil {
-		require.ErrorContains(t, err, "does not have the stripes")
-	}
-	knownbug.ExpectFailure(t, err)
+	volume.requireOpensAfterAcceptance("[0 1]")
 }
 
 func TestExchangedStripesWithAMinorityOfChunksAreRefused(t *testing.T) {
@@ -171,7 +188,7 @@ func TestExchangedStripesWithAMinorityOfChunksAreRefused(t *testing.T) {
 		volume.writeChunks(unit, 1, unit)
 	}
 	volume.restartWithServers(append(volume.servers[:4:4], volume.servers[5], volume.servers[4]))
-	require.ErrorContains(t, volume.loadVolume(), "4 of 12 sampled chunks are on another stripe")
+	require.ErrorContains(t, volume.loadVolume(), "stripes [4 5] of 6")
 }
 
 func TestCopiesOfALostStripeAreNotTakenForAnExchange(t *testing.T) {
@@ -181,7 +198,7 @@ func TestCopiesOfALostStripeAreNotTakenForAnExchange(t *testing.T) {
 		volume.writeChunks(unit, 1, unit/2) // Stripes 4 and 5 have equal content.
 	}
 	volume.eraseStripe(5)
-	require.NoError(t, volume.loadVolume())
+	volume.requireOpensAfterAcceptance("[5]")
 }
 
 func TestExchangedStripesWithOneChunkAreRefused(t *testing.T) {
@@ -191,13 +208,7 @@ func TestExchangedStripesWithOneChunkAreRefused(t *testing.T) {
 		volume.writeChunks(unit, 1, unit)
 	}
 	volume.restartWithServers(append(volume.servers[:4:4], volume.servers[5], volume.servers[4]))
-	var violation error
-	if err := volume.loadVolume(); err == nil {
-		violation = errors.New("a volume of 6 stripes is opened with stripes 4 and 5 exchanged")
-	} else {
-		require.ErrorContains(t, err, "does not have the stripes")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.ErrorContains(t, volume.loadVolume(), "stripes [4] of 6")
 }
 
 func TestAddedStripeIsRefusedWithOnlyIdenticalChunks(t *testing.T) {
@@ -220,9 +231,5 @@ func TestFreedCopiesOfALostStripeAreNotTakenForAnExchange(t *testing.T) {
 		testfs.Overwrite(t, volume.servers[4].diskPath, int64(unit/6)*nbdclient.StripeUnit, testfs.GenerateBytes(unit, disk.BlockSize))
 	}
 	volume.eraseStripe(5)
-	err := volume.loadVolume()
-	if err != nil {
-		require.ErrorContains(t, err, "are on another stripe")
-	}
-	knownbug.ExpectFailure(t, err)
+	volume.requireOpensAfterAcceptance("[5]")
 }

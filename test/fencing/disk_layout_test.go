@@ -1,10 +1,9 @@
 package fencing
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -125,14 +123,51 @@ func TestFormerStripeIsUsableAfterFormat(t *testing.T) {
 
 func TestFifthStripeOfARecoveredUnlabeledVolumeIsRefused(t *testing.T) {
 	t.Parallel()
-	volume := createNBDSite(t).createVolume("volume", 4)
+	volume := createRecoveredVolume(t, 4)
+	volume.addBlankStripe()
+	volume.requireRefusedMount("a", "it has 5, expected 4")
+}
+
+// createRecoveredVolume returns a volume that no mount labels, because its disk has room for another area.
+func createRecoveredVolume(t *testing.T, stripeCount int) *nbdVolume {
+	volume := createNBDSite(t).createVolume("volume", stripeCount)
 	volume.writeLayoutFiles()
 	volume.removeLayoutRecords(2)
 	volume.run(append([]string{"recover"}, volume.listFenceFlags()...)...).RequireSuccess(t)
-	volume.addBlankStripe()
-	var violation error
-	if strings.Contains(volume.tryMount("a").ReadLog(), "msg=serving") {
-		violation = errors.New("a volume of 4 stripes is mounted with 5")
-	}
-	knownbug.ExpectFailure(t, violation)
+	return volume
+}
+
+// exchangeLastStripes leaves the stripes with the superblock and the stamps at their indexes.
+func (v *nbdVolume) exchangeLastStripes() {
+	paths := v.listDiskPaths()
+	slices.Reverse(paths[len(paths)-2:])
+	v.restartWithDisks(paths...)
+}
+
+func TestExchangedStripesOfARecoveredUnlabeledVolumeAreRefused(t *testing.T) {
+	t.Parallel()
+	volume := createRecoveredVolume(t, 6)
+	node := volume.startNode("b")
+	require.Contains(t, node.ReadLog(), "the stripes stay unlabeled")
+	volume.exchangeLastStripes()
+	volume.requireRefusedMount("a", "stripes [4 5] of 6")
+	waitForLogText(t, node.Process, "stripes [4 5] of 6", 1) // The mounted node has reconnected, and does not join again.
+
+	volume.exchangeLastStripes()
+	waitForLogText(t, node.Process, "joined the volume", 2)
+	volume.requireLayoutFiles()
+}
+
+func TestAcceptedDamageDoesNotCoverLaterFiles(t *testing.T) {
+	t.Parallel()
+	volume := createRecoveredVolume(t, 6)
+	volume.restartWithDisks(append(volume.listDiskPaths()[:4], volume.createStripeFile(), volume.createStripeFile())...)
+	require.Contains(t, volume.run("migrate", "--stripes", "--accept-data-loss").RequireSuccess(t), "stripes [4 5]")
+	node, content := volume.startNode("a"), testfs.GenerateBytes(layoutFileCount, 8<<20)
+	testfs.WriteFile(t, node.mount+"/new", content)
+	node.Terminate()
+	volume.exchangeLastStripes()
+	volume.requireRefusedMount("a", "stripes [4 5] of 6")
+	volume.exchangeLastStripes()
+	testfs.RequireContent(t, volume.startNode("a").mount+"/new", content)
 }

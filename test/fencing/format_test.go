@@ -1,16 +1,15 @@
 package fencing
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // mountBesideAnotherStore starts a node. runFormat runs format --force on its disk through a second store.
@@ -48,18 +47,18 @@ func TestFormatThroughAnotherStoreSucceedsAfterAnUnmount(t *testing.T) {
 	runFormat().RequireSuccess(t)
 }
 
-// Nodes of 0.4 and earlier write no member slot.
-func TestKnownBugFormatMissesAPausedNodeWithoutASlot(t *testing.T) {
+// Nodes of 0.4 and earlier write no member slot, and their volumes have an older superblock.
+func TestFormatRefusesAPausedNodeWithoutASlot(t *testing.T) {
 	node, _, diskPath, runFormat := mountBesideAnotherStore(t)
 	node.Pause()
 	defer node.Resume()
-	file, err := os.OpenFile(diskPath, os.O_WRONLY|os.O_SYNC, 0)
+	device := openDisk(t, diskPath)
+	superblock, err := device.ReadSuperblock()
 	require.NoError(t, err)
-	_, err = file.WriteAt(make([]byte, meta.MemberSlotsLength), meta.MemberSlotsOffset)
-	require.NoError(t, errors.Join(err, file.Close()))
-	var violation error
-	if runFormat().ExitCode == 0 {
-		violation = errors.New("format --force has erased the disk of a paused node that is not fenced")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	superblock.FormatVersion = 2
+	require.NoError(t, device.WriteSuperblock(superblock))
+	runFormat().RequireFailure(t, `records nodes ["a"]`) // The slot shows the conversion.
+	require.NoError(t, device.WriteAt(disk.AllocateAligned(meta.MemberSlotsLength), meta.MemberSlotsOffset))
+	runFormat().RequireFailure(t, "nodes of 0.4 or earlier may still use the disk")
+	runFormat("--assume-fenced").RequireSuccess(t)
 }

@@ -27,7 +27,8 @@ func TestRecoveryOfAnOlderVolumeRefusesAnExportedFile(t *testing.T) {
 	require.NoError(t, err)
 
 	arguments := []string{"recover", "--endpoints", v.endpoints, "--volume", v.name, "--disk", v.servers[0].diskPath}
-	harness.Run(t, arguments...).RequireFailure(t, "an NBD server has the disk file locked", "--assume-fenced")
+	harness.Run(t, arguments...).RequireFailure(t, "nodes of 0.4 or earlier", "--assume-fenced")
 	v.stopServers()
-	harness.Run(t, arguments...).RequireSuccess(t)
+	harness.Run(t, arguments...).RequireFailure(t, "nodes of 0.4 or earlier") // The server can start again.
+	harness.Run(t, append(arguments, "--assume-fenced")...).RequireSuccess(t)
 }

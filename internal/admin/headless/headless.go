@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -53,7 +54,7 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 		return errors.Join(err, n.method.Close())
 	}
 	n.FileSystem, err = vfs.Start(ctx, vfs.Config{
-		Membership: member, Volume: record, Disk: device, Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
+		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: vfs.CachelessKernel{}, WallClock: time.Now,
 	})
 	if err != nil {
 		return errors.Join(err, n.method.Close())

@@ -124,7 +124,7 @@ func (o *Offline) Close(ctx context.Context) {
 func (o *Offline) requireExclusive(operation *kv.Operation) {
 	revision := o.revision.Load()
 	operation.RequireRevision(meta.ClassIncarnation.Key(), revision)
-	operation.RequireEmpty(meta.ClassMember.GetSpan())
+	operation.RequireNoneNewer(meta.ClassMember.GetSpan(), revision) // The command can commit a member record of its own.
 	operation.RequireNoneNewer(meta.ClassTombstone.GetSpan(), revision)
 }
 

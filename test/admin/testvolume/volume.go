@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/admin/headless"
@@ -68,6 +69,15 @@ func (v *Volume) Use(use func(*headless.Node)) {
 	require.NoError(v.t, err)
 	defer func() { require.NoError(v.t, member.Leave()) }()
 	use(member)
+}
+
+// OpenFence implements fsck.Options.GetFence with the file fence.
+func (v *Volume) OpenFence() (fence.Method, string, error) {
+	method, err := fence.New(fence.Config{}, v.Device, uuid.Nil)
+	if err == nil {
+		v.t.Cleanup(func() { require.NoError(v.t, method.Close()) })
+	}
+	return method, "repair", err
 }
 
 // Check runs fsck with checksums.

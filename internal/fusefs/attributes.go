@@ -11,7 +11,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -45,11 +44,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return fuse.OK
 	} else if stat != nil { // It must need no kernel lock, as followMove would.
 		attributes, err := o.fs.GetAttributesForRefresh(interruption(cancel), inode)
-		if err == nil && inode == in.NodeId {
+		if thread := in.Pid; err == nil && inode == in.NodeId {
 			err = o.fs.PrepareRefreshReply(interruption(cancel), &attributes, func() (uint64, bool) {
 				current := readKernelCopy(stat.path)
 				return current.size, current.device == o.server.device.Number && current.inode == inode
-			}, stat.returned)
+			}, vfs.OwnStat{Returned: stat.returned, IsWaitingForPage: func() bool { return o.server.proc.IsWaitingForPage(thread) }})
 		}
 		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)
@@ -114,6 +113,8 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	}
 	if change.Size != nil {
 		defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
+		control := o.newCallControl(&in.InHeader)
+		change.Control, change.IsRestarted = control, control.takeRestart(interruption(cancel))
 	}
 	if in.Valid&fuse.FATTR_FH != 0 {
 		file := o.files.get(in.Fh)
@@ -130,8 +131,8 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	}
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.SetsAttributesByPath, func(ctx context.Context, inode uint64) error {
 		attributes, err := o.fs.SetAttributes(ctx, inode, change)
-		if err == nil && change.Size != nil {
-			o.fs.WatchExtensionCall(inode, change.Caller.PID, func() func() bool { return dcache.WatchSystemCall(ctx, in.Pid) })
+		if err == nil && attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			o.server.watchCall(ctx, &in.InHeader, inode)
 		}
 		out.Attr = o.convertAttributes(&attributes)
 		return err

@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
-	"github.com/leasefs/leasefs/internal/vfs"
 )
 
 // lockProbeXattr is in a namespace for which the kernel checks no permission, and which the volume does not store.
@@ -48,13 +45,4 @@ func (s *Server) tryTakeInodeLock(ctx context.Context, thread uint32, inode uint
 	}
 	err := runOnPath(ctx, filePath, func(path string) error { return unix.Setxattr(path, lockProbeXattr, nil, 0) })
 	return errors.Is(err, unix.EOPNOTSUPP) // Other errors, such as EROFS, can precede the lock.
-}
-
-// withInodeLockCheck lets a fill learn that thread holds the kernel's lock of the file for a write. A write takes that lock
-// before it faults on its buffer, and so before its first request.
-func (s *Server) withInodeLockCheck(ctx context.Context, thread uint32, inode uint64) context.Context {
-	return vfs.WithInodeLockCheck(ctx, func(ctx context.Context) bool {
-		call, isTransferring := procinfo.Host.ReadDirectWrite(ctx, thread)
-		return isTransferring && s.isPathOf(procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor()), inode)
-	})
 }

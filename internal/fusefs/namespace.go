@@ -94,7 +94,9 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 	c := retry.Change{Header: &in.InHeader, Scope: vfs.Scope{Inode: inode, Target: vfs.Name{Parent: parent, Name: name}}, Directory: parent}
 	var attributes vfs.Attributes
 	err := o.runChange(cancel, c, func(ctx context.Context, _ *retry.Pending) (err error) {
-		attributes, err = o.fs.Link(ctx, inode, parent, name)
+		if attributes, err = o.fs.Link(ctx, inode, parent, name); err == nil {
+			o.server.watchCall(ctx, &in.InHeader, inode)
+		}
 		return err
 	})
 	status := o.fillEntry(&in.InHeader, name, attributes, err, out)

@@ -46,8 +46,6 @@ type appendBuffer struct {
 	syncCount atomic.Int32
 	// lockWait is written under publishing.
 	lockWait atomic.Pointer[appendLockWait]
-	// isAnnouncingTruncation is set while a truncation on this node waits for the acknowledgements of the appenders.
-	isAnnouncingTruncation atomic.Bool
 
 	// publishing admits one commit at a time, which keeps this node's appends in order.
 	publishing wait.Mutex
@@ -56,9 +54,6 @@ type appendBuffer struct {
 	gateOpenUntil   time.Duration
 	// retention is written under publishing.
 	retention retention.State
-	// committingRecord orders the commit of an append record with the addition of a checkpoint. It is taken after publishing,
-	// and its holder waits only for the store.
-	committingRecord wait.Mutex
 
 	mutex sync.Mutex
 	data  []byte
@@ -66,10 +61,6 @@ type appendBuffer struct {
 	hasAcceptedData bool
 	// reservation has the blocks for data, and is valid only if that is not empty.
 	reservation *alloc.Reservation
-	// endOffset counts all bytes that were ever buffered, and startOffset those that were published or discarded.
-	startOffset, endOffset uint64
-	// checkpoints are in order of their endOffset, which exceeds startOffset.
-	checkpoints []appendCheckpoint
 }
 
 // prefersSharedAppend reports whether an append should skip the lock. A wrong guess only costs time.
@@ -91,7 +82,6 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte, isSy
 		return err
 	}
 	a.data, a.hasAcceptedData = append(a.data, data...), a.hasAcceptedData || !isSynchronous
-	a.endOffset += uint64(len(data))
 	a.isPending.Store(true)
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
@@ -147,7 +137,7 @@ func (s *session) publishAppends(ctx context.Context, n *inode) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.finishPublication()
+	a.isPending.Store(len(a.data) > 0)
 	return nil
 }
 
@@ -171,7 +161,7 @@ func (a *appendBuffer) dropData(dirtyBytes *atomic.Int64) {
 	dirtyBytes.Add(-int64(len(a.data)))
 	a.data, a.hasAcceptedData = nil, false
 	a.retention.Clear()
-	a.finishPublication()
+	a.isPending.Store(false)
 }
 
 // commitAppends adds data to the end of the file: as an append record while the gate is open, and
@@ -183,7 +173,7 @@ func (s *session) commitAppends(n *inode, data []byte, reservation *alloc.Reserv
 	}
 	for isGateOpen := s.isGateLikelyOpen(ctx, n); ; isGateOpen = true {
 		// Privileges are cleared in the inode's record, which an append record cannot do.
-		mayShare := !hasPrivileges(n.record.Load()) && !n.appends.hasCheckpoint()
+		mayShare := !hasPrivileges(n.record.Load())
 		if mayShare && isGateOpen {
 			chunks, err := s.storage.Writer.WriteReserved(ctx, reservation, slices.Collect(slices.Chunk(data, meta.ChunkSize)))
 			if err != nil {
@@ -218,13 +208,8 @@ func (s *session) isGateLikelyOpen(ctx context.Context, n *inode) bool {
 	return err == nil && gate.Exists()
 }
 
-// commitAppendRecord requires publishing. It returns kv.ErrConflict if the gate is closed, or the buffer has a checkpoint.
+// commitAppendRecord requires publishing. It returns kv.ErrConflict if the gate is closed.
 func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
-	n.appends.committingRecord.MustLock()
-	defer n.appends.committingRecord.Unlock()
-	if n.appends.hasCheckpoint() {
-		return kv.ErrConflict
-	}
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
 	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
@@ -256,9 +241,6 @@ func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, 
 		return err
 	}
 	defer n.mutex.Unlock()
-	if data = n.trimTruncatedAppends(data); len(data) == 0 {
-		return nil
-	}
 	options := WriteOptions{ClearsPrivileges: true, IsSynchronous: true, reservesSpace: true, callReservation: reservation}
 	if err := s.bufferWrite(ctx, n, n.getWorkingRecord().Size, data, options); err != nil || n.buffer == nil {
 		return err

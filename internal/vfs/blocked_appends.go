@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
@@ -15,12 +14,12 @@ import (
 type appendLockWait struct{ byteCount int }
 
 // countBlockedBytes returns the length of all buffered appends while they wait for the lock, and otherwise 0. No version
-// of the file that was read before the call has any of them. It omits those that the truncations up to record have removed.
-func (a *appendBuffer) countBlockedBytes(record *meta.Inode) uint64 {
+// of the file that was read before the call has any of them.
+func (a *appendBuffer) countBlockedBytes() uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if lockWait := a.lockWait.Load(); lockWait != nil {
-		return uint64(lockWait.byteCount+len(a.data)) - a.countTruncatedBytes(record)
+		return uint64(lockWait.byteCount + len(a.data))
 	}
 	return 0
 }
@@ -40,7 +39,7 @@ func (s *session) getAttributesForRefresh(ctx context.Context, n *inode) (Attrib
 	for {
 		if lockWait := a.lockWait.Load(); lockWait != nil {
 			attributes, err := s.getAttributesWithoutAppends(ctx, n)
-			if attributes.Size += a.countBlockedBytes(n.record.Load()); err != nil || a.lockWait.Load() == lockWait {
+			if attributes.Size += a.countBlockedBytes(); err != nil || a.lockWait.Load() == lockWait {
 				return attributes, err
 			}
 		}

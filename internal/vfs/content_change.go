@@ -3,18 +3,16 @@ package vfs
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The node changes a file's bytes only while the kernel has no page of them, because writeback replaces whole pages. The
 // kernel's own invalidation does not suffice: a fault can refill a page before the request, and an append lands elsewhere.
 
 const (
-	allocationReplyTimeout = 5 * time.Second
 	// zeroedFillTimeout ends a fill's wait for the reply to a fallocate, whose caller can be waiting for the page.
 	zeroedFillTimeout = 30 * time.Second
 	// unknownChangeTime is the changeTimeAtRelease of a node that has read another node's record before it learned of its fence.
@@ -26,7 +24,7 @@ var errUnappliedZeroing = errors.New("the kernel may yet zero the page for a fal
 // zeroing is the range that the kernel zeroes in its page cache after the reply to a fallocate.
 type zeroing struct {
 	offset, end uint64
-	// changeTimeAtRelease is 0 unless the lock was released before the kernel was known to have applied the reply.
+	// changeTimeAtRelease is 0 unless the lock was lost before the kernel was known to have applied the reply.
 	changeTimeAtRelease int64
 }
 
@@ -82,57 +80,33 @@ func (s *session) lockForAllocation(ctx context.Context, n *inode, change conten
 	return err
 }
 
-// lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply that delaysRelease can reach a page. The
-// timeouts end a deadlock with a holder of the kernel's lock that no request has proven, such as a hidden caller's rename that
-// waits for the recalling node. mayZeroNewerData or a size limit then applies to the fills.
-//
-// They do not expire while the caller only lacks a CPU. That is no deadlock, but a fill whose page it has yet to lock would be one.
+// lockInodeAfterAllocation is lockInodeForRelease at an instant when no reply that delaysRelease can reach a page. The call of
+// such a reply needs only a CPU and this node's fills, which have the lock, so the wait has no timeout.
 func (s *session) lockInodeAfterAllocation(n *inode) error {
-	start := s.Now()
 	needsWait := func() bool {
-		reply, waitTime := n.kernel.lastReply.Load(), s.Now()-start
-		if !n.delaysRelease(reply) || n.getMode() != exclusive {
-			return false
-		} else if waitTime >= allocationReplyTimeout || (waitTime >= fillStallTimeout && reply.isProbablyApplied.Load()) {
-			if call := reply.call.Load(); call == nil || !call.IsStarved() {
-				return false
-			}
+		// A reader can open the file before the kernel has zeroed the range.
+		return n.delaysRelease(n.kernel.lastReply.Load()) && n.getMode() == exclusive &&
+			n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly || n.kernel.zeroing.Load() != nil })
+	}
+	extendRecall := func(progress kernelcall.Progress) error {
+		if progress == kernelcall.Runnable {
 			s.noteProgress(n)
 		}
-		// A reader can open the file before the kernel has zeroed the range.
-		return n.open.hasHandle(func(h *Handle) bool { return !h.options.IsWriteOnly || n.kernel.zeroing.Load() != nil })
+		return nil
 	}
 	for ; ; n.mutex.Unlock() {
 		if needsWait() {
-			s.waitForAttributeReplyWhile(n, needsWait)
+			if err := s.watchAttributeReply(s.Lifetime, n, n.kernel.subscription.getOpener(), extendRecall); err != nil {
+				return err
+			}
 		}
-		if err := s.lockInodeForRelease(n); err != nil {
+		if err := s.lockInodeForRelease(n); err != nil || !needsWait() {
 			return err
-		} else if !needsWait() {
-			n.noteUnappliedZeroing(s.ID)
-			return nil
 		}
 	}
 }
 
-// waitForAttributeReplyWhile is waitForAttributeReply, but also returns once condition reports false.
-func (s *session) waitForAttributeReplyWhile(n *inode, condition func() bool) {
-	var poller sync.WaitGroup
-	defer poller.Wait()
-	ctx, cancel := context.WithCancel(s.Lifetime)
-	defer cancel()
-	poller.Go(func() {
-		for wait.Sleep(ctx, blockingPollInterval) == nil {
-			if !condition() {
-				cancel()
-			}
-		}
-	})
-	go n.pollInodeLockCheck(ctx) // The check can block during its thread's execve, so the caller does not wait for it.
-	_ = s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
-}
-
-// noteUnappliedZeroing requires the inode's mutex. It precedes the release or loss of the lock of incarnation.
+// noteUnappliedZeroing requires the inode's mutex. It precedes the loss of the lock of incarnation.
 func (n *inode) noteUnappliedZeroing(incarnation uint64) {
 	pending := n.kernel.zeroing.Load()
 	if pending == nil || pending.changeTimeAtRelease != 0 || n.getMode() != exclusive || n.open.countHandles() == 0 {

@@ -41,9 +41,3 @@ func (h *Handle) Truncate(ctx context.Context, size uint64) error {
 	_, err := h.fs.SetAttributes(ctx, h.inode.number, AttributeChange{Size: &size, Handle: h})
 	return err
 }
-
-// BlockAnnouncements delays this node's acknowledgements of the file's announced truncations.
-func (h *Handle) BlockAnnouncements() (unblock func()) {
-	h.inode.appends.committingRecord.MustLock()
-	return h.inode.appends.committingRecord.Unlock
-}

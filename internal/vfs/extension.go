@@ -12,14 +12,20 @@ import (
 //   - The node has raised the kernel's size before the reply, and the kernel zeroes nothing.
 //   - The kernel has the page of the old end, whose remainder it must zero, because a mapping can store there. The node has held
 //     the exclusive lock since the extension, and keeps it until the kernel has applied the reply.
-//   - Otherwise, as after a timeout, the kernel's old size is a size limit; see kernel_size.go.
+//   - Otherwise, the kernel's old size is a size limit; see kernel_size.go.
+//
+// The stores beyond the old end must become zeros on every kernel, also if their page is written back before the kernel zeroes it. So
+// the writeback of that page ends at the old size until its next fill. The node does not raise the kernel's size meanwhile, and a
+// reply that changes the size makes the kernel drop the page before the call returns.
 
 // runningExtension is the state of a SETATTR that has extended the file, until its reply is ready.
 type runningExtension struct {
 	isRunning atomic.Bool
-	// zeroingOffset is 1 plus the old size if sizeTracking.confirmed already has the new one, and otherwise 0.
-	zeroingOffset atomic.Uint64
+	// zeroing is set if the kernel has the old size and its page. It is written under the inode's mutex.
+	zeroing atomic.Pointer[sizeChange]
 }
+
+type sizeChange struct{ oldSize, newSize uint64 }
 
 // extensionReply is a reply with a size above oldSize, which is the kernel's. It has no effect once lastReply differs.
 type extensionReply struct {
@@ -43,56 +49,73 @@ func (n *inode) delaysRelease(reply *attributeReply) bool {
 	return reply != nil && (reply.kind == allocationReply || (extended != nil && extended.reply == reply && extended.keepsLock))
 }
 
-// WatchExtensionCall follows a truncating SetAttributes by thread, and precedes its reply. It calls watchCall only if that reply
-// delays a release. hasReturned is AllocationCall.HasReturned.
-func (fs *FileSystem) WatchExtensionCall(number uint64, thread uint32, watchCall func() (hasReturned func() bool)) {
-	n := fs.table.acquire(number)
-	defer fs.table.release(n)
-	if reply := n.kernel.lastReply.Load(); n.delaysRelease(reply) && reply.kind == truncationReply && reply.thread == thread {
-		// Unlike that of a fallocate, a starved caller does not extend the timeout, because no fill waits for it afterwards.
-		reply.call.CompareAndSwap(nil, &AllocationCall{HasReturned: watchCall(), IsStarved: func() bool { return false }})
-	}
-}
-
 // noteTruncation requires the inode's mutex and the exclusive lock.
 func (n *inode) noteTruncation(oldSize, newSize uint64) {
 	z, pages := &n.kernel.size, n.kernelPages.Load()
 	z.extension.isRunning.Store(newSize > oldSize)
-	needsZeroing := newSize > oldSize && pages != nil && pages.Overlaps(pageset.Range{Offset: oldSize, Length: 1})
-	if needsZeroing && z.confirmed.CompareAndSwap(oldSize+1, newSize+1) {
-		z.extension.zeroingOffset.Store(oldSize + 1)
-	} else if newSize != oldSize || !z.isConfirmed(oldSize) {
+	if newSize > oldSize && pages != nil && pages.Overlaps(pageset.Range{Offset: oldSize, Length: 1}) {
+		if pages.staleTailOffset = oldSize; n.getSizeLimit() >= newSize && z.confirmed.CompareAndSwap(oldSize+1, newSize+1) {
+			z.extension.zeroing.Store(&sizeChange{oldSize, newSize})
+			return
+		}
+		pages.lowerSizeLimit(oldSize)
+	}
+	if newSize != oldSize || !z.isConfirmed(oldSize) {
 		z.confirmed.Store(0)
 	}
 }
 
-// cancelZeroing withdraws the early confirmation by noteTruncation, unless tryKeepLockForZeroing has succeeded.
-func (z *sizeTracking) cancelZeroing() {
-	if z.extension.zeroingOffset.Swap(0) != 0 {
-		z.confirmed.Store(0)
+// lowerSizeLimit requires the inode's mutex.
+func (p *kernelPages) lowerSizeLimit(limit uint64) { p.sizeLimit.Store(min(limit, p.sizeLimit.Load())) }
+
+// noteTailFill requires the inode's mutex. The kernel fills a page only after the writeback of the previous one.
+func (p *kernelPages) noteTailFill(offset, end uint64) {
+	if offset <= p.staleTailOffset && p.staleTailOffset < end {
+		p.staleTailOffset = 0
+	}
+}
+
+// keepsOldKernelSize requires the inode's mutex. It reports whether only the reply to an extension may raise the kernel's size.
+func (n *inode) keepsOldKernelSize() bool {
+	reply := n.kernel.lastReply.Load()
+	return n.kernel.size.extension.zeroing.Load() != nil || (n.delaysRelease(reply) && reply.kind == truncationReply)
+}
+
+// cancelZeroing requires the inode's mutex. It withdraws the early confirmation by noteTruncation, unless tryKeepLockForZeroing has succeeded.
+func (n *inode) cancelZeroing() {
+	if cancelled := n.kernel.size.extension.zeroing.Swap(nil); cancelled != nil {
+		n.kernel.size.confirmed.Store(0)
+		if pages := n.kernelPages.Load(); pages != nil {
+			pages.lowerSizeLimit(cancelled.oldSize)
+		}
 	}
 }
 
 // finishExtension precedes the reply to a truncating SETATTR, also one that has failed.
-func (z *sizeTracking) finishExtension() {
-	z.extension.isRunning.Store(false)
-	z.cancelZeroing()
+func (n *inode) finishExtension() {
+	extension := &n.kernel.size.extension
+	if extension.isRunning.Store(false); extension.zeroing.Load() != nil {
+		n.mutex.MustLock()
+		defer n.mutex.Unlock()
+		n.cancelZeroing()
+	}
 }
 
 // tryKeepLockForZeroing reports whether reply, which has size, may be sent while the kernel has its old size.
 func (n *inode) tryKeepLockForZeroing(reply *attributeReply, size uint64) bool {
 	z := &n.kernel.size
-	if reply.kind != truncationReply || z.extension.zeroingOffset.Load() == 0 {
+	if reply.kind != truncationReply || z.extension.zeroing.Load() == nil {
 		return false
 	}
 	n.mutex.MustLock()
 	defer n.mutex.Unlock()
-	zeroingOffset := z.extension.zeroingOffset.Swap(0)
-	if zeroingOffset == 0 || !z.isConfirmed(size) || n.getSizeLimit() < size {
-		z.confirmed.Store(0)
+	change := z.extension.zeroing.Load()
+	if change == nil || change.newSize != size || n.getSizeLimit() < size {
+		n.cancelZeroing()
 		return false
 	}
-	z.extensionReply.Store(&extensionReply{reply: reply, oldSize: zeroingOffset - 1, keepsLock: true})
+	z.extensionReply.Store(&extensionReply{reply: reply, oldSize: change.oldSize, keepsLock: true})
+	z.extension.zeroing.Store(nil)
 	return true
 }
 
@@ -108,7 +131,7 @@ func (s *session) needsRaiseForExtension(n *inode) bool {
 // limitUnappliedExtension requires the inode's mutex, and follows the release or loss of the exclusive lock.
 func (n *inode) limitUnappliedExtension() {
 	z := &n.kernel.size
-	z.cancelZeroing()
+	n.cancelZeroing()
 	if extended := z.extensionReply.Load(); extended != nil && extended.keepsLock {
 		z.extensionReply.Store(&extensionReply{reply: extended.reply, oldSize: extended.oldSize})
 	}

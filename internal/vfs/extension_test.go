@@ -1,17 +1,16 @@
 package vfs_test
 
 import (
+	"bytes"
 	"context"
-	"fmt"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -94,12 +93,39 @@ func TestExtensionKeepsTheLockUntilTheKernelHasZeroedTheLastPage(t *testing.T) {
 	})
 }
 
-func TestZeroingAfterTheReleaseTimeoutKeepsARemoteWrite(t *testing.T) {
+func TestReleaseWaitsForAStarvedExtension(t *testing.T) {
 	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
 		f.fillPage(t)
 		f.extendFile(t)
-		require.NoError(t, f.writeRemotely(t.Context()))
-		f.requireRemoteWriteAfterZeroing(t)
+		setCallProgress(f.local, f.inode, kernelcall.Runnable)
+		writeErrors := make(chan error, 1)
+		go func() { writeErrors <- f.writeRemotely(t.Context()) }()
+		time.Sleep(2 * time.Minute)
+		require.Empty(t, writeErrors)
+		f.applyReply()
+		require.NoError(t, <-writeErrors)
+		require.NoError(t, f.mapped.Sync(t.Context()), "the node must not have been fenced")
+	})
+}
+
+// The kernel writes the page back as it resumes writeback, and before it zeroes anything.
+func TestWritebackAfterAnExtensionOmitsStoresBeyondTheOldEnd(t *testing.T) {
+	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
+		page := f.fillPage(t)
+		copy(page[sizeBeforeExtension-1:], "kept up to the old end")
+		f.extendFile(t)
+		file, err := f.local.GetAttributes(t.Context(), f.inode)
+		require.NoError(t, err)
+		_, err = f.local.SetKernelSize(t.Context(), &file, false)
+		require.NoError(t, err)
+		require.EqualValues(t, sizeBeforeExtension, f.kernel.Read(), "only a reply that changes the size drops the page")
+		require.NoError(t, f.mapped.WritePages(t.Context(), 0, page[:sizeAfterExtension]))
+		f.applyReply()
+		page = f.fillPage(t)
+		require.Equal(t, "k", string(bytes.Trim(page, "\x00")))
+		page[sizeBeforeExtension] = 's'
+		require.NoError(t, f.mapped.WritePages(t.Context(), 0, page[:sizeAfterExtension]))
+		require.Equal(t, "ks", string(bytes.Trim(readLog(t, f.mapped), "\x00")))
 	})
 }
 
@@ -109,12 +135,19 @@ func TestZeroingAfterALimitedRaiseKeepsARemoteWrite(t *testing.T) {
 		file, err := f.local.GetAttributesForRefresh(t.Context(), f.inode)
 		require.NoError(t, err)
 		returned := make(chan struct{})
-		require.NoError(t, f.local.PrepareRefreshReply(t.Context(), &file, func() (uint64, bool) { return sizeAfterExtension, true }, returned))
-		f.extendFile(t)
+		require.NoError(t, f.local.PrepareRefreshReply(t.Context(), &file, func() (uint64, bool) { return sizeAfterExtension, true },
+			vfs.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return false }}))
+		caller := new(stoppableCaller)
+		_, err = f.local.SetAttributes(t.Context(), f.inode, vfs.AttributeChange{Size: new(uint64(sizeAfterExtension)), Control: caller})
+		require.NoError(t, err)
+		setCallProgress(f.local, f.inode, kernelcall.WaitingForPage)
 		require.EqualValues(t, sizeBeforeExtension, f.kernel.Read())
 		close(returned)
 		require.NoError(t, f.writeRemotely(t.Context()))
+		require.Len(t, caller.outcomes, 1)
+		require.Empty(t, caller.outcomes[0], "the call must not return under a size limit")
 		f.requireRemoteWriteAfterZeroing(t)
+		require.NoError(t, caller.waitForOutcomes())
 	})
 }
 
@@ -123,14 +156,13 @@ func TestExtensionKeepsTheLockOnlyUntilItsCallHasReturned(t *testing.T) {
 	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
 		f.fillPage(t)
 		f.extendFile(t)
-		var hasReturned atomic.Bool
-		f.local.WatchExtensionCall(f.inode, 0, func() func() bool { return hasReturned.Load })
+		setProgress := setCallProgress(f.local, f.inode, kernelcall.WaitingForPage)
 		writeErrors := make(chan error, 1)
 		go func() { writeErrors <- f.writeRemotely(t.Context()) }()
-		time.Sleep(time.Second)
+		time.Sleep(10 * time.Second)
 		require.Empty(t, writeErrors)
 		f.kernel.size.Store(sizeAfterExtension)
-		hasReturned.Store(true)
+		setProgress(kernelcall.Finished)
 		start := time.Now()
 		require.NoError(t, <-writeErrors)
 		require.Less(t, time.Since(start), time.Second)
@@ -142,21 +174,5 @@ func TestExtensionKeepsTheLockOnlyUntilItsCallHasReturned(t *testing.T) {
 		_, err := f.mapped.Read(t.Context(), 0, page)
 		require.NoError(t, err)
 		require.Zero(t, page[remoteWriteOffset])
-	})
-}
-
-// The kernel has applied the reply, but its lock's next holder blocks the probe, and the caller is hidden.
-func TestHiddenExtensionDoesNotDelayARemoteWrite(t *testing.T) {
-	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
-		f.fillPage(t)
-		f.extendFile(t)
-		f.kernel.size.Store(sizeAfterExtension)
-		start := time.Now()
-		require.NoError(t, f.writeRemotely(t.Context()))
-		var violation error
-		if delay := time.Since(start); delay > time.Second {
-			violation = fmt.Errorf("the remote write took %v", delay)
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

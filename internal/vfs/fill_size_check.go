@@ -3,17 +3,21 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// pageLockTimeout is how long a fill waits for a call that will change the kernel's size, and that may be waiting for the
-// lock of its page. A splice would return the padding of that page, so its fill then fails with EINTR. Any other is
-// answered, because the error would be SIGBUS. It also bounds needsLimitWait.
-const pageLockTimeout = 500 * time.Millisecond
+// pendingWriteTimeout is how long a fill waits for a write that will raise the kernel's size beyond the file's, and that may be
+// waiting for the lock of its page. A splice would return the padding of that page, so its fill then fails with EINTR. Any other is
+// answered under a size limit.
+const pendingWriteTimeout = 500 * time.Millisecond
+
+var errWaitingForPage = errors.New("the call that changes the kernel's size waits for a page")
 
 // fillSizeCheck makes the kernel's size agree with the file's for one fill; see kernel_size.go.
 type fillSizeCheck struct {
@@ -33,11 +37,10 @@ type fillSizeCheck struct {
 	waitStart       time.Duration
 	isAwaitingWrite bool
 	attemptCount    int
-	// awaitedReply has been the last reply since replyWaitStart.
-	awaitedReply   *attributeReply
-	replyWaitStart time.Duration
-	// limitWaitStart is the time of the first call of needsLimitWait.
-	limitWaitStart time.Duration
+	// isAwaitingLimit and isAwaitingReply tell prepareRetry which call keeps the two sizes apart.
+	isAwaitingLimit, isAwaitingReply bool
+	// blocksCall means that the latest wait has seen that call wait for a page, which can be that of the fill.
+	blocksCall bool
 }
 
 func (c *fillSizeCheck) close() {
@@ -53,38 +56,24 @@ func (c *fillSizeCheck) measureWait() time.Duration {
 	return now - c.waitStart
 }
 
-func (c *fillSizeCheck) measureReplyWait(reply *attributeReply) time.Duration {
-	if c.awaitedReply != reply {
-		c.awaitedReply, c.replyWaitStart = reply, c.session.Now()
-	}
-	return c.session.Now() - c.replyWaitStart
-}
-
-// tryAllowPadding reports whether the fill may be answered under too large a size after waitTime.
-func (c *fillSizeCheck) tryAllowPadding(waitTime time.Duration) bool {
-	isExpired := waitTime >= pageLockTimeout
-	c.needsPadding = isExpired && !c.allowsPadding
-	return isExpired && c.allowsPadding
-}
-
-// needsLimitWait is for a fill with data beyond a size limit, where the kernel would zero a store or omit it from writeback.
-// The timeout ends a deadlock with a truncation or write that holds the kernel's lock of the file, and waits for the fill's page.
-func (c *fillSizeCheck) needsLimitWait() bool {
-	now := c.session.Now()
-	c.limitWaitStart = cmp.Or(c.limitWaitStart, now)
-	return c.inode.allowsWritableMapping() && now-c.limitWaitStart < pageLockTimeout
+// tryAllowPadding reports whether the fill may be answered under too large a size. mayBlockCall means that it must not wait any longer.
+func (c *fillSizeCheck) tryAllowPadding(mayBlockCall bool) bool {
+	c.needsPadding = mayBlockCall && !c.allowsPadding
+	return mayBlockCall && c.allowsPadding
 }
 
 // isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
+	pages.noteTailFill(c.offset, c.end)
+	c.isAwaitingLimit, c.isAwaitingReply = false, false
 	if c.isAwaitingZeroing = n.mayZeroNewerData(c.offset, c.end); c.isAwaitingZeroing {
 		return false
 	}
 	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
 	// A write waits for the node's running stats, which may be waiting for this page. It then drops the pages beyond their limit.
 	mayOutgrowPage := c.end > size && n.getPendingWriteEnd() > size
-	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && !c.tryAllowPadding(c.measureWait()); c.isAwaitingWrite {
+	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && !c.tryAllowPadding(c.measureWait() >= pendingWriteTimeout); c.isAwaitingWrite {
 		return false
 	} else if !mayOutgrowPage && n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
 		return true
@@ -94,14 +83,16 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
 	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
 	if expected := min(size, n.getReplySizeLimit(reply)); kernelSize > expected && c.end > expected {
-		if waitTime := c.measureReplyWait(reply); !reply.mayBeDroppingPages(kernelSize) || !c.tryAllowPadding(waitTime) {
+		if c.isAwaitingReply = reply.mayBeDroppingPages(kernelSize); !c.isAwaitingReply || !c.tryAllowPadding(c.blocksCall) {
 			return false
 		}
 	}
-	if isLimited := limit < min(size, c.end); isLimited && c.needsLimitWait() {
+	// Beyond a limit, the kernel would zero a store or omit it from writeback.
+	isLimited := limit < min(size, c.end)
+	if c.isAwaitingLimit = isLimited && n.allowsWritableMapping() && !c.blocksCall; c.isAwaitingLimit {
 		return false
 	} else if mayOutgrowPage || isLimited {
-		pages.sizeLimit.Store(min(limit, size, pages.sizeLimit.Load()))
+		pages.lowerSizeLimit(min(limit, size))
 		n.kernel.mayBeStale.Store(true)
 		c.session.subscribeInBackground(n) // The refresh drops the pages.
 	}
@@ -128,14 +119,47 @@ func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 		return wait.Sleep(ctx, inodeLockPollInterval)
 	}
 	defer n.startTruncationWait()()
-	if c.isAwaitingWrite || n.getReplySizeLimit(n.kernel.lastReply.Load()) < size {
+	opener := n.kernel.subscription.getOpener()
+	switch {
+	case c.isAwaitingWrite:
 		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
 		defer cancel()
-		_ = s.waitForAttributeReply(limited, n, n.kernel.subscription.getOpener()) // The next attempt sees the outcome.
-	} else if c.attemptCount++; wait.Backoff(ctx, c.attemptCount-1) == nil {
-		n.tryLowerKernelSize(ctx, c.kernel, size)
+		_ = s.waitForAttributeReply(limited, n, opener) // The next attempt sees the outcome.
+	case c.isAwaitingLimit || n.getReplySizeLimit(n.kernel.lastReply.Load()) < size:
+		return c.waitUnlessBlocking(ctx, func(ctx context.Context, observe func(kernelcall.Progress) error) error {
+			return s.watchSizeLimit(ctx, n, size, observe)
+		})
+	case c.isAwaitingReply && c.attemptCount > 0:
+		c.attemptCount = 0
+		return c.waitUnlessBlocking(ctx, func(ctx context.Context, observe func(kernelcall.Progress) error) error {
+			return s.watchAttributeReply(ctx, n, opener, observe)
+		})
+	default:
+		if c.attemptCount++; wait.Backoff(ctx, c.attemptCount-1) == nil {
+			n.tryLowerKernelSize(ctx, c.kernel, size)
+		}
 	}
 	return ctx.Err()
+}
+
+// waitUnlessBlocking runs waitForCall until that call is seen to wait for a page, and sets blocksCall. Only readahead has a timeout.
+func (c *fillSizeCheck) waitUnlessBlocking(ctx context.Context, waitForCall func(context.Context, func(kernelcall.Progress) error) error) error {
+	waitContext := ctx
+	if c.isReadahead {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, sizeLimitTimeout)
+		defer cancel()
+	}
+	err := waitForCall(waitContext, func(progress kernelcall.Progress) error {
+		if progress == kernelcall.WaitingForPage {
+			return errWaitingForPage
+		}
+		return nil
+	})
+	if c.blocksCall = errors.Is(err, errWaitingForPage); c.blocksCall || waitContext.Err() != nil {
+		return ctx.Err()
+	}
+	return err
 }
 
 // waitForZeroing returns once the kernel has applied the reply to a fallocate.
@@ -145,7 +169,6 @@ func (c *fillSizeCheck) waitForZeroing(ctx context.Context) error {
 	}
 	limited, cancel := context.WithTimeout(ctx, zeroedFillTimeout)
 	defer cancel()
-	go c.inode.pollInodeLockCheck(limited) // The check can block during its thread's execve, so the fill does not wait for it.
 	if c.session.waitForAttributeReply(limited, c.inode, c.inode.kernel.subscription.getOpener()) != nil {
 		return cmp.Or(ctx.Err(), errUnappliedZeroing)
 	}

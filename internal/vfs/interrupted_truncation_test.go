@@ -38,7 +38,7 @@ func TestTruncationThatIsInterruptedAsItStopsWaitingForAppenders(t *testing.T) {
 		defer handle.Close()
 		defer handle.StartTruncationWait()()
 		cancelsAtRequest.Store(true)
-		_, err = truncator.SetAttributes(lateCancellation{ctx}, inode, vfs.AttributeChange{Size: new(uint64)})
+		_, err = truncator.SetAttributes(lateCancellation{ctx}, inode, vfs.AttributeChange{Size: new(uint64), Control: new(stoppableCaller)})
 		require.ErrorIs(t, err, context.Canceled)
 	})
 }

@@ -5,16 +5,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // The kernel holds its lock of a file from a SETATTR, LINK, FALLOCATE or WRITE until the caller has run again and copied the reply's size over any
 // newer one, and from the first piece of an append to the last. The node sees neither end, but a request of the
-// lock's next holder proves it. Kernel.ProbeInodeLock causes such a request.
+// lock's next holder proves it. Kernel.ProbeInodeLock causes such a request. That holder can be blocked before its first request,
+// so the node also inspects the call itself.
 
 const (
 	inodeLockPollInterval  = time.Millisecond
-	inodeLockCheckInterval = 20 * time.Millisecond
+	callInspectionInterval = 10 * time.Millisecond
 	resumptionTimeout      = 2 * time.Second
 )
 
@@ -35,10 +37,8 @@ type attributeReply struct {
 	kind   replyKind
 	// size is 1 plus the size in the reply, or 0 until that is known.
 	size atomic.Uint64
-	// isProbablyApplied is set by noteProbableInodeLockHolder in an allocationReply.
-	isProbablyApplied atomic.Bool
-	// call is set by WatchAllocationCall in an allocationReply, and by WatchExtensionCall in a truncationReply.
-	call atomic.Pointer[AllocationCall]
+	// inspector is set by WatchCall.
+	inspector atomic.Pointer[kernelcall.Inspector]
 }
 
 var noAttributeReply = &attributeReply{}
@@ -117,12 +117,8 @@ func (n *inode) noteInodeLockHolder() {
 // noteProbableInodeLockHolder is for a request that holds the kernel's lock of the file, unless another node has just rebound
 // its name. No probe returns before it does, so an append of unknown length stops delaying a release if no piece arrives within
 // fillStallTimeout. As after splitAppendTimeout, a later piece fails if it would follow another node's data.
-// The reply to a fallocate also stops delaying a release after fillStallTimeout; see lockInodeAfterAllocation.
 // endProbableInodeLockHold must precede the request's reply.
 func (n *inode) noteProbableInodeLockHolder() {
-	if reply := n.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply {
-		reply.isProbablyApplied.Store(true)
-	}
 	if pending := n.open.splitAppend.Load(); pending != nil && pending.mayBeComplete && !pending.hasShortTimeout && !pending.isProbablyComplete {
 		noted := *pending
 		noted.isProbablyComplete = true
@@ -157,6 +153,11 @@ func (s *session) startInodeLockProbe(ctx context.Context, n *inode, thread uint
 // waitForAttributeReply returns once the kernel has applied the replies under its lock whose attributes were read before the
 // call. It does not wait for the lock's next holder, which may be waiting for a node that waits for the caller.
 func (s *session) waitForAttributeReply(ctx context.Context, n *inode, opener uint32) error {
+	return s.watchAttributeReply(ctx, n, opener, func(kernelcall.Progress) error { return nil })
+}
+
+// watchAttributeReply is waitForAttributeReply, but passes each progress of the unfinished call to observe, and returns its first error.
+func (s *session) watchAttributeReply(ctx context.Context, n *inode, opener uint32, observe func(kernelcall.Progress) error) error {
 	reply, thread := n.kernel.lastReply.Load(), opener
 	if reply == noAttributeReply {
 		return nil
@@ -165,54 +166,55 @@ func (s *session) waitForAttributeReply(ctx context.Context, n *inode, opener ui
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for done := s.startInodeLockProbe(ctx, n, thread); n.kernel.lastReply.Load() == reply; {
+	probed, inspections := s.startInodeLockProbe(ctx, n, thread), startInspections(ctx, reply.inspectCall)
+	for n.kernel.lastReply.Load() == reply {
 		select {
-		case <-done:
+		case <-probed:
 			if ctx.Err() == nil {
 				n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
 			}
 			return ctx.Err()
+		case progress := <-inspections:
+			if progress == kernelcall.Finished {
+				n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
+			} else if err := observe(progress); err != nil {
+				return err
+			}
 		case <-time.After(inodeLockPollInterval):
 		}
 	}
 	return nil
 }
 
-type inodeLockCheckKey struct{}
-
-// WithInodeLockCheck returns a context for ReadPages. holdsLock must report true only if the thread of the fill holds the
-// kernel's lock of the file, in another call than a fallocate.
-func WithInodeLockCheck(ctx context.Context, holdsLock func(context.Context) bool) context.Context {
-	return context.WithValue(ctx, inodeLockCheckKey{}, holdsLock)
-}
-
-// AllocationCall inspects the thread of a fallocate that zeroes a range, or of an extension.
-type AllocationCall struct {
-	// HasReturned must report true only once the system call has returned.
-	HasReturned func() bool
-	// IsStarved reports whether the thread waits only for a CPU, and may not have returned. It must not block.
-	IsStarved func() bool
-}
-
-// WatchAllocationCall follows Allocate, and precedes its reply.
-func (h *Handle) WatchAllocationCall(call *AllocationCall) {
-	if reply := h.inode.kernel.lastReply.Load(); reply != nil && reply.kind == allocationReply {
-		reply.call.CompareAndSwap(nil, call)
+func (r *attributeReply) inspectCall() kernelcall.Progress {
+	if r != nil {
+		if inspect := r.inspector.Load(); inspect != nil {
+			return (*inspect)()
+		}
 	}
+	return kernelcall.Pending
 }
 
-// pollInodeLockCheck notes that a reply that delaysRelease is applied once AllocationCall.HasReturned or the check of WithInodeLockCheck
-// succeeds. No probe can prove that if the lock's holder waits for the fill, or for another fill that waits. It returns when ctx ends.
-func (n *inode) pollInodeLockCheck(ctx context.Context) {
-	holdsLock, isSet := ctx.Value(inodeLockCheckKey{}).(func(context.Context) bool)
-	for wait.Sleep(ctx, inodeLockCheckInterval) == nil {
-		// The reply is loaded first, because the checks prove nothing about a later one.
-		reply := n.kernel.lastReply.Load()
-		if !n.delaysRelease(reply) {
-			continue
+// startInspections sends the results of inspect until ctx ends. An inspection can block during an execve, so no caller runs one itself.
+func startInspections(ctx context.Context, inspect kernelcall.Inspector) <-chan kernelcall.Progress {
+	results := make(chan kernelcall.Progress)
+	go func() {
+		for wait.Sleep(ctx, callInspectionInterval) == nil {
+			select {
+			case results <- inspect():
+			case <-ctx.Done():
+			}
 		}
-		if call := reply.call.Load(); (call != nil && call.HasReturned()) || (isSet && holdsLock(ctx)) {
-			n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
-		}
+	}()
+	return results
+}
+
+// WatchCall follows SetAttributes, Link or Allocate for a file, and precedes the reply. It calls watch only if the node may have to
+// wait until the kernel has applied that reply.
+func (fs *FileSystem) WatchCall(number uint64, watch func() kernelcall.Inspector) {
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	if reply := n.kernel.lastReply.Load(); reply != nil && reply != noAttributeReply && reply.kind != writeReply && reply.inspector.Load() == nil {
+		reply.inspector.Store(new(watch()))
 	}
 }

@@ -2,13 +2,13 @@ package vfs_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
@@ -65,11 +65,15 @@ func TestFillWaitsForAHolePunchThatOutlastedItsLock(t *testing.T) {
 	const pageBytes = 4096
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
-		local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
-		require.NoError(t, local.Write(ctx, 0, make([]byte, 2*pageBytes), vfs.WriteOptions{IsSynchronous: true}))
+		fs := startNodeWithKernel(t, v, nil, kernel)
+		puncher, inode := createFile(t, fs, "file")
+		require.NoError(t, puncher.Write(ctx, 0, make([]byte, 2*pageBytes), vfs.WriteOptions{IsSynchronous: true}))
+		require.NoError(t, puncher.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+		revokeAllLeases(t, v)
+		time.Sleep(10 * time.Second)
+		local := openFile(t, fs, inode, writable)
 		remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
 		require.NoError(t, err)
-		require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
 		require.NoError(t, remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
 
 		page := make([]byte, pageBytes)
@@ -84,106 +88,76 @@ func TestFillWaitsForAHolePunchThatOutlastedItsLock(t *testing.T) {
 	})
 }
 
-func TestFillWaitsForAHolePunchAfterAnyEndOfItsLock(t *testing.T) {
+func TestReleaseWaitsUntilAHolePunchIsApplied(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		options           vfs.OpenOptions
-		isFenced          bool
-		isRenamed         bool
-		maxRecallDuration time.Duration
+		options   vfs.OpenOptions
+		isRenamed bool
+		progress  kernelcall.Progress
+		delay     time.Duration
 	}{
-		"fence":             {options: writable, isFenced: true, maxRecallDuration: time.Second},
-		"rename":            {options: writable, isRenamed: true, maxRecallDuration: time.Second},
-		"write-only handle": {options: writeOnly, maxRecallDuration: 10 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
-				fs, page := startNodeWithKernel(t, v, nil, kernel), make([]byte, 4096)
-				attributes, err := fs.Make(ctx, describeFile("file"))
-				require.NoError(t, err)
-				local, err := fs.Open(ctx, attributes.Inode, c.options)
-				require.NoError(t, err)
-				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
-				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
-				if c.isFenced {
-					revokeAllLeases(t, v)
-					time.Sleep(10 * time.Second)
-				} else if c.isRenamed {
-					require.NoError(t, fs.Rename(ctx, meta.RootInode, "file", meta.RootInode, "file", vfs.RenameReplace))
-				}
-				remote := startNode(t, v, nil)
-				remoteReader, err := remote.Open(ctx, attributes.Inode, vfs.OpenOptions{})
-				require.NoError(t, err)
-				start := time.Now()
-				_, err = remoteReader.ReadPages(ctx, 0, page)
-				require.NoError(t, err)
-				require.Less(t, time.Since(start), c.maxRecallDuration)
-
-				reader, err := fs.Open(ctx, attributes.Inode, writable)
-				require.NoError(t, err)
-				remoteWriter, err := remote.Open(ctx, attributes.Inode, writeOnly)
-				require.NoError(t, err)
-				require.NoError(t, remoteWriter.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
-				_, err = reader.ReadPages(ctx, 0, page)
-				require.ErrorContains(t, err, "may yet zero the page")
-				close(kernel.unlocked)
-				_, err = reader.ReadPages(ctx, 0, page)
-				require.NoError(t, err)
-				require.Equal(t, "new", string(page[:3]))
-			})
-		})
-	}
-}
-
-// The caller of the fallocate locks the page once it gets a CPU, so the fill must not wait for that call.
-func TestReleaseWaitsForAStarvedHolePunch(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
-		local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
-		page := make([]byte, 4096)
-		require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
-		remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
-		require.NoError(t, err)
-		require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
-		local.WatchAllocationCall(&vfs.AllocationCall{HasReturned: func() bool { return false }, IsStarved: func() bool { return true }})
-		remoteErrors := make(chan error, 1)
-		go func() { remoteErrors <- remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}) }()
-
-		time.Sleep(2 * time.Minute)
-		_, err = local.ReadPages(ctx, 0, page)
-		close(kernel.unlocked)
-		require.NoError(t, errors.Join(err, <-remoteErrors))
-		_, err = local.ReadPages(ctx, 0, page)
-		require.NoError(t, err)
-		require.Equal(t, "new", string(page[:3]))
-		require.NoError(t, local.Sync(ctx), "the node must not have been fenced")
-	})
-}
-
-// The holder of the kernel's lock waits for the fill. If it is the fallocate itself after a fence, or if both calls are hidden,
-// neither AllocationCall nor WithInodeLockCheck helps.
-func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct{ isProvenHolder, hasCallReturned bool }{
-		"visible write": {isProvenHolder: true}, "visible fallocate": {hasCallReturned: true}, "running fallocate or hidden calls": {},
+		"unproven rename":   {options: writable, isRenamed: true, delay: 20 * time.Second},
+		"write-only handle": {options: writeOnly, delay: 20 * time.Second},
+		"locked page":       {options: writable, progress: kernelcall.WaitingForPage, delay: 20 * time.Second},
+		"starved caller":    {options: writable, progress: kernelcall.Runnable, delay: 2 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
 				defer close(kernel.unlocked)
-				local, inode := createFile(t, startNodeWithKernel(t, v, nil, kernel), "file")
-				page := make([]byte, 4096)
-				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
-				remote, err := startNode(t, v, nil).Open(ctx, inode, writeOnly)
+				fs, page := startNodeWithKernel(t, v, nil, kernel), make([]byte, 4096)
+				attributes, err := fs.Make(ctx, describeFile("file"))
 				require.NoError(t, err)
+				local, remote := openFile(t, fs, attributes.Inode, c.options), openFile(t, startNode(t, v, nil), attributes.Inode, writeOnly)
+				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
-				local.WatchAllocationCall(&vfs.AllocationCall{HasReturned: func() bool { return c.hasCallReturned }, IsStarved: func() bool { return false }})
-				require.NoError(t, remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
+				setProgress := setCallProgress(fs, attributes.Inode, c.progress)
+				if c.isRenamed {
+					require.NoError(t, fs.Rename(ctx, meta.RootInode, "file", meta.RootInode, "file", vfs.RenameReplace))
+				}
+				remoteErrors := make(chan error, 1)
+				go func() { remoteErrors <- remote.Write(ctx, 0, []byte("new"), vfs.WriteOptions{}) }()
+				time.Sleep(c.delay)
+				require.Empty(t, remoteErrors)
+				if !c.options.IsWriteOnly {
+					_, err = local.ReadPages(ctx, 0, page)
+					require.NoError(t, err, "fill for which the fallocate can be waiting")
+				}
 
-				_, err = local.ReadPages(vfs.WithInodeLockCheck(ctx, func(context.Context) bool { return c.isProvenHolder }), 0, page)
-				if !c.isProvenHolder && !c.hasCallReturned {
+				setProgress(kernelcall.Finished) // No probe returns, as if the lock's next holder were waiting for a fill.
+				start := time.Now()
+				require.NoError(t, <-remoteErrors)
+				require.Less(t, time.Since(start), time.Second)
+				_, err = openFile(t, fs, attributes.Inode, writable).ReadPages(ctx, 0, page)
+				require.NoError(t, err)
+				require.Equal(t, "new", string(page[:3]))
+				require.NoError(t, local.Sync(ctx), "the node must not have been fenced")
+			})
+		})
+	}
+}
+
+// After a fence, the holder of the kernel's lock waits for the fill. That is the next call, or the fallocate itself.
+func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
+	t.Parallel()
+	for name, progress := range map[string]kernelcall.Progress{"finished fallocate": kernelcall.Finished, "running fallocate": kernelcall.WaitingForPage} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
+				defer close(kernel.unlocked)
+				fs, page := startNodeWithKernel(t, v, nil, kernel), make([]byte, 4096)
+				puncher, inode := createFile(t, fs, "file")
+				require.NoError(t, puncher.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
+				require.NoError(t, puncher.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
+				setProgress := setCallProgress(fs, inode, kernelcall.Runnable)
+				revokeAllLeases(t, v)
+				time.Sleep(10 * time.Second)
+				local := openFile(t, fs, inode, writable)
+				require.NoError(t, openFile(t, startNode(t, v, nil), inode, writeOnly).Write(ctx, 0, []byte("new"), vfs.WriteOptions{}))
+
+				setProgress(progress)
+				_, err := local.ReadPages(ctx, 0, page)
+				if progress != kernelcall.Finished {
 					knownbug.ExpectViolation(t, "E3", "the kernel may yet zero the page", err)
 					return
 				}

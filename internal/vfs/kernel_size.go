@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -19,8 +20,9 @@ import (
 //   - The node raises the kernel's size itself, which truncates nothing, before a reply reports it.
 //   - The kernel must not apply a program's GETATTR or LOOKUP reply with a smaller size. The node's own stat lowers it.
 //   - The size in that stat's reply, or in one to SETATTR or LINK, is a size limit until the kernel has finished applying it.
-//     The kernel's size does not rise above a limit. A fill waits only if its pages can be dirtied, and only for pageLockTimeout,
-//     because the truncation may be waiting for its page. Its pages then inherit the limit, and keep it until they are dropped.
+//     The kernel's size does not rise above a limit. A fill waits only if its pages can be dirtied, and only until the
+//     truncation is seen to wait for a page. Its pages then inherit the limit, and keep it until they are dropped. No call that has
+//     raised the file's size above a limit returns, and no fsync or close after it, before that limit has ended.
 //   - A write whose reply is already on its way can still raise the size. So writeback saves no zeros from beyond that limit.
 
 const (
@@ -60,10 +62,16 @@ type sizeTracking struct {
 	extensionReply atomic.Pointer[extensionReply]
 }
 
-// ownStat is a stat by this process that changes the kernel's size to size before returned is closed.
+// OwnStat is a running stat by this process.
+type OwnStat struct {
+	Returned         <-chan struct{}
+	IsWaitingForPage func() bool
+}
+
+// ownStat changes the kernel's size to size before it returns.
 type ownStat struct {
-	size     uint64
-	returned <-chan struct{}
+	size uint64
+	OwnStat
 }
 
 func (z *sizeTracking) isConfirmed(size uint64) bool { return z.confirmed.Load() == size+1 }
@@ -79,7 +87,7 @@ func (z *sizeTracking) listRunningStats() (running []ownStat) {
 	if stats := z.ownStats.Load(); stats != nil {
 		for _, stat := range *stats {
 			select {
-			case <-stat.returned:
+			case <-stat.Returned:
 			default:
 				running = append(running, stat)
 			}
@@ -112,17 +120,17 @@ func (n *inode) getPendingWriteEnd() uint64 {
 
 // removeSizeLimit ends one of the limits below size. The caller must not hold the inode's mutex.
 func (s *session) removeSizeLimit(ctx context.Context, n *inode, size uint64) error {
+	return s.watchSizeLimit(ctx, n, size, func(kernelcall.Progress) error { return nil })
+}
+
+// watchSizeLimit is removeSizeLimit, but passes each progress of the limit's call to observe, and returns its first error.
+func (s *session) watchSizeLimit(ctx context.Context, n *inode, size uint64, observe func(kernelcall.Progress) error) error {
 	if n.getReplySizeLimit(n.kernel.lastReply.Load()) < size {
-		return s.waitForAttributeReply(ctx, n, n.kernel.subscription.getOpener())
+		return s.watchAttributeReply(ctx, n, n.kernel.subscription.getOpener(), observe)
 	}
 	stats := n.kernel.size.listRunningStats()
 	if index := slices.IndexFunc(stats, func(stat ownStat) bool { return stat.size < size }); index >= 0 {
-		select {
-		case <-stats[index].returned:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return stats[index].waitForReturn(ctx, observe)
 	}
 	if pages := n.kernelPages.Load(); pages != nil && pages.sizeLimit.Load() < size {
 		if err := s.lockInodeWithoutPages(ctx, n, pageset.RangeFrom(pages.sizeLimit.Load())); err != nil {
@@ -131,6 +139,22 @@ func (s *session) removeSizeLimit(ctx context.Context, n *inode, size uint64) er
 		n.mutex.Unlock()
 	}
 	return nil
+}
+
+func (o OwnStat) waitForReturn(ctx context.Context, observe func(kernelcall.Progress) error) (err error) {
+	for err == nil {
+		select {
+		case <-o.Returned:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(callInspectionInterval):
+			if o.IsWaitingForPage() {
+				err = observe(kernelcall.WaitingForPage)
+			}
+		}
+	}
+	return err
 }
 
 // needsSizeCheck precedes a reply with size. It reports whether a fill may race with the kernel's use of that.
@@ -152,7 +176,7 @@ func (s *session) lockWithLatestSize(ctx context.Context, n *inode, file *Attrib
 		return err
 	}
 	if latest := n.getWorkingRecord(); latest != nil && !latest.SharedAppend {
-		if size := latest.Size + n.appends.countBlockedBytes(latest); size != file.Size {
+		if size := latest.Size + n.appends.countBlockedBytes(); size != file.Size {
 			*file = getAttributesOf(latest)
 			file.Size = size
 			n.addWritablePages(file)
@@ -185,7 +209,9 @@ func (s *session) lockWithoutSizeLimit(ctx context.Context, n *inode, file *Attr
 // the lower of size and the limit, and returns the result.
 func (n *inode) raiseKernelSize(kernel KernelSize, size uint64) (kernelSize uint64) {
 	k := &n.kernel
-	kernel.DiscardReplies()
+	if kernel.DiscardReplies(); n.keepsOldKernelSize() {
+		return size
+	}
 	if target := min(size, n.getSizeLimit()); kernel.Read() < target {
 		k.size.confirmed.Store(0)
 		shrinkCount := k.shrinkCount.Load()
@@ -254,9 +280,9 @@ func (s *session) setKernelSize(ctx context.Context, n *inode, file *Attributes,
 	return !file.IsSizeRaised || n.getSizeLimit() < file.Size, nil
 }
 
-// PrepareRefreshReply precedes the reply with file to this process's own stat, after which returned is closed. It
+// PrepareRefreshReply precedes the reply with file to this process's own stat. It
 // replaces a size above a limit with the kernel's, which readKernelSize returns.
-func (fs *FileSystem) PrepareRefreshReply(ctx context.Context, file *Attributes, readKernelSize func() (size uint64, isKnown bool), returned <-chan struct{}) error {
+func (fs *FileSystem) PrepareRefreshReply(ctx context.Context, file *Attributes, readKernelSize func() (size uint64, isKnown bool), stat OwnStat) error {
 	if file.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return nil
 	}
@@ -279,7 +305,7 @@ func (fs *FileSystem) PrepareRefreshReply(ctx context.Context, file *Attributes,
 			n.kernel.shrinkCount.Add(1)
 		}
 		z.confirmed.Store(0)
-		z.ownStats.Store(new(append(z.listRunningStats(), ownStat{file.Size, returned})))
+		z.ownStats.Store(new(append(z.listRunningStats(), ownStat{file.Size, stat})))
 	}
 	return nil
 }
@@ -302,7 +328,7 @@ func (s *session) prepareAttributeReply(n *inode, reply *attributeReply) (Attrib
 	if kernel != nil {
 		defer kernel.Close()
 	}
-	if err := s.lockWithoutSizeLimit(s.Lifetime, n, &file, reply.kind != plainReply); err != nil {
+	if err := s.lockWithoutSizeLimit(s.Lifetime, n, &file, reply.kind == truncationReply); err != nil { // See removeSizeLimits.
 		return Attributes{}, err
 	}
 	defer n.mutex.Unlock()
@@ -323,8 +349,13 @@ func (n *inode) getRecordedSize(fallback uint64) uint64 {
 	return fallback
 }
 
-// listSavedRanges returns the parts of a writeback of data at offset that the kernel cannot have zeroed.
+// listSavedRanges requires the inode's mutex. It returns the parts of a writeback of data at offset that the kernel cannot have
+// zeroed, and that were in the file when they were stored.
 func (p *kernelPages) listSavedRanges(offset uint64, data []byte) (saved []pageset.Range) {
+	if tail := p.staleTailOffset; tail%pageset.PageBytes != 0 && offset <= tail && tail-offset < uint64(len(data)) {
+		pageEnd := min(tail-tail%pageset.PageBytes+pageset.PageBytes-offset, uint64(len(data)))
+		return append(p.listSavedRanges(offset, data[:tail-offset]), p.listSavedRanges(offset+pageEnd, data[pageEnd:])...)
+	}
 	limit := p.sizeLimit.Load()
 	for start, end := 0, int(min(limit-min(limit, offset), uint64(len(data)))); start < len(data); start, end = end+1, end+1 {
 		for end < len(data) && data[end] != 0 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -60,7 +61,7 @@ func TestFillUnderARunningTruncationLosesNoLaterData(t *testing.T) {
 		file, err := local.GetAttributesForRefresh(ctx, inode)
 		require.NoError(t, err)
 		returned := make(chan struct{})
-		require.NoError(t, local.PrepareRefreshReply(ctx, &file, func() (uint64, bool) { return 300, true }, returned))
+		require.NoError(t, local.PrepareRefreshReply(ctx, &file, func() (uint64, bool) { return 300, true }, vfs.OwnStat{Returned: returned, IsWaitingForPage: func() bool { return true }}))
 		kernel.size.Store(file.Size)
 
 		require.NoError(t, writer.Write(ctx, 100, content[100:], vfs.WriteOptions{}))
@@ -98,6 +99,17 @@ func (k *pageWaitingKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint
 	}
 }
 
+// setCallProgress gives the latest reply for inode a call whose progress the result sets.
+func setCallProgress(fs *vfs.FileSystem, inode uint64, initial kernelcall.Progress) (setProgress func(kernelcall.Progress)) {
+	var progress atomic.Int32
+	fs.WatchCall(inode, func() kernelcall.Inspector {
+		return func() kernelcall.Progress { return kernelcall.Progress(progress.Load()) }
+	})
+	setProgress = func(next kernelcall.Progress) { progress.Store(int32(next)) }
+	setProgress(initial)
+	return setProgress
+}
+
 func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 	t.Parallel()
 	const remoteSize, oldSize, fillTimeout = 100, 2000, 5 * time.Second
@@ -126,6 +138,7 @@ func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 				_, err := local.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &c.replySize})
 				require.NoError(t, err)
 				kernel.size.Store(c.kernelSize)
+				setCallProgress(local, inode, kernelcall.WaitingForPage)
 				remoteErrors := make(chan error, 1)
 				go func() { // The call waits for the local node's refresh, which waits for the local truncation.
 					_, err := remote.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(remoteSize))})

@@ -8,14 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
 // storeAfterRemoteExtension stores to a mapping beyond the size in a reply to a local chmod, after another node has extended
-// the file. The next holder of the kernel's lock blocks all probes for lockHoldTime. The result is an error if the store is lost.
-func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration) error {
+// the file. The next holder of the kernel's lock blocks all probes for lockHoldTime, and the chmod has progress. The result is an error if
+// the store is lost, or if the fill has waited for a finished call.
+func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration, progress kernelcall.Progress) error {
 	const oldSize, newSize, storeOffset = 2000, 4000, 2500
 	v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &pageWaitingKernel{unlocked: make(chan struct{})}
 	local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
@@ -24,10 +25,12 @@ func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration) error {
 	kernel.size.Store(oldSize)
 	_, err := local.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: new(uint32(0o600))})
 	require.NoError(t, err)
+	setCallProgress(local, inode, progress)
+	start := time.Now()
 	time.AfterFunc(lockHoldTime, func() { close(kernel.unlocked) })
 	defer func() { <-kernel.unlocked }()
 
-	// The remote node has a writable page, so its extension returns once the local fill recalls its lock.
+	// The remote node has a writable page, whose lock the local fill recalls during the extension.
 	page, extensionErrors := make([]byte, 4096), make(chan error, 1)
 	_, err = openFile(t, remote, inode, writable).ReadPages(ctx, 0, page)
 	require.NoError(t, err)
@@ -39,6 +42,9 @@ func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration) error {
 	length, err := mapped.ReadPages(ctx, 0, page)
 	require.NoError(t, err)
 	require.Equal(t, newSize, length)
+	if delay := time.Since(start); progress == kernelcall.Finished && delay > time.Second {
+		return fmt.Errorf("the fill took %v", delay)
+	}
 
 	page[storeOffset] = 's'
 	kernelSize := kernel.Read()
@@ -55,13 +61,15 @@ func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration) error {
 func TestStoreAfterARemoteExtensionOutlastsAShortSizeLimit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		require.NoError(t, storeAfterRemoteExtension(t, 600*time.Millisecond))
+		require.NoError(t, storeAfterRemoteExtension(t, 600*time.Millisecond, kernelcall.Pending))
 	})
 }
 
 func TestStoreAfterARemoteExtensionOutlastsALongSizeLimit(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, storeAfterRemoteExtension(t, 10*time.Second))
-	})
+	for _, progress := range []kernelcall.Progress{kernelcall.Pending, kernelcall.Runnable, kernelcall.Finished} {
+		synctest.Test(t, func(t *testing.T) {
+			require.NoError(t, storeAfterRemoteExtension(t, 10*time.Second, progress), "progress %d", progress)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package vfs_test
 import (
 	"context"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -187,7 +188,7 @@ func TestTruncationRequestOutlastsSetAttributes(t *testing.T) {
 	}))
 }
 
-func TestLongAnnouncementExtendsTheRecall(t *testing.T) {
+func TestTruncationDelaysNoRecallWhileItWaitsForAnAppender(t *testing.T) {
 	t.Parallel()
 	for name, copiesPages := range map[string]bool{"blocked invalidation": false, "blocked probe": true} {
 		t.Run(name, func(t *testing.T) {
@@ -198,12 +199,18 @@ func TestLongAnnouncementExtendsTheRecall(t *testing.T) {
 				mapped, inode := createLog(t, truncator)
 				appender := openAndAppend(t, startNode(t, v, nil), inode, "old") // Its publication sends the recall.
 				resumeWriteback := kernel.storeToPage(t, mapped)
-				time.AfterFunc(2*time.Minute, appender.BlockAnnouncements())
+				caller, change := new(stoppableCaller), vfs.AttributeChange{Size: new(uint64(2)), Handle: mapped}
+				change.Control = caller
 				start := time.Now()
-				_, err := truncator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64(2)), Handle: mapped})
+				_, err := truncator.SetAttributes(t.Context(), inode, change)
 				assert.NoError(t, resumeWriteback())
+				require.ErrorIs(t, err, syscall.EINTR)
+				require.NoError(t, caller.waitForOutcomes())
+				require.Less(t, time.Since(start), 5*time.Second)
+				require.Equal(t, "xavedold", string(readLog(t, mapped)))
+				change.Control, change.IsRestarted = new(stoppableCaller), true
+				_, err = truncator.SetAttributes(t.Context(), inode, change)
 				require.NoError(t, err)
-				require.GreaterOrEqual(t, time.Since(start), 2*time.Minute)
 				require.NoError(t, appender.Sync(t.Context()))
 				require.Equal(t, "xa", string(readLog(t, mapped)))
 			})

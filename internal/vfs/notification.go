@@ -86,8 +86,7 @@ func (n *inode) describeChange(next *meta.Inode, promisesVisibility bool) inodeC
 	if current == nil || next.IsDirectory() {
 		return inodeChange{n, false, next.Writer == 0, replacedOwnerRevision, current != nil && next.Links > 0 && next.Parent != current.Parent}
 	}
-	// The size in the kernel of an appender includes the appends that an announced truncation removes.
-	isChanged := current.Size != next.Size || current.AnnouncedTruncationCount != next.AnnouncedTruncationCount || !hasSamePermissions(current, next)
+	isChanged := current.Size != next.Size || !hasSamePermissions(current, next)
 	if next.AttributeVersion = current.AttributeVersion; isChanged || current.SharedAppend != next.SharedAppend {
 		next.AttributeVersion++
 	}

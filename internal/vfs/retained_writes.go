@@ -152,6 +152,6 @@ func (n *inode) getAttributesWithRetainedAppends(ctx context.Context, s *session
 	attributes, err := s.getAttributesWithoutAppends(ctx, n)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	attributes.Size += uint64(len(a.data)) - a.countTruncatedBytes(n.record.Load())
+	attributes.Size += uint64(len(a.data))
 	return attributes, err
 }

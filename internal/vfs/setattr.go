@@ -5,6 +5,7 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -23,8 +24,10 @@ type AttributeChange struct {
 	Handle *Handle
 	// OwnerCheck does not apply if Size is set.
 	OwnerCheck OwnerCheck
-	// isAnnounced means that announceTruncation has preceded the change of Size.
-	isAnnounced bool
+	// Control is set if the kernel suspends writeback until the reply, as it does for a change of Size.
+	Control kernelcall.Control
+	// IsRestarted means that the call has waited for Control.TryRestartAfter.
+	IsRestarted bool
 }
 
 // SetAttributes changes attributes, and returns the result.
@@ -36,7 +39,7 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	defer fs.table.release(n)
 	if change.Size != nil {
 		defer n.addTruncationRequest()()
-		defer n.kernel.size.finishExtension()
+		defer n.finishExtension()
 	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err
@@ -60,7 +63,11 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 		if err := s.truncate(ctx, n, change); err != nil {
 			return err
 		}
-		return s.notifyAfterTruncation(ctx, n)
+		call := truncationCall{s, n, change.Control}
+		if err := call.notifySubscribers(ctx); err != nil {
+			return err
+		}
+		return call.removeSizeLimits(ctx, *change.Size)
 	} else if err = s.waitForBufferSpace(ctx, n, change); err != nil {
 		return err
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {

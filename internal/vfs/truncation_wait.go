@@ -8,11 +8,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// Until the reply to a truncation, the kernel suspends the file's writeback and ignores its attributes. A subscriber's
-// refresh can wait for a page that a fill has locked, that fill for this node's lock, and the release for writeback.
-
 const (
-	// maxTruncationDelay is how long a truncation's wait for acknowledgements may block other work on its file.
+	// maxTruncationDelay is how long a release waits for the end of an answered truncation before it probes the writeback.
 	maxTruncationDelay   = 100 * time.Millisecond
 	blockingPollInterval = 50 * time.Millisecond
 	// blockedWritebackTimeout is how long a truncation may block a drop of writable pages. It is below the deadline for a recall.
@@ -56,7 +53,7 @@ func (n *inode) addTruncationRequest() (remove func()) {
 	}
 }
 
-// waitForBlockedWritebackTimeout reports false once finished is closed. It does not count announcements, the time without a valid
+// waitForBlockedWritebackTimeout reports false once finished is closed. It does not count the time without a valid
 // lease, or work under the inode's mutex, because those waits do not depend on the drop.
 func (fs *FileSystem) waitForBlockedWritebackTimeout(number uint64, finished <-chan struct{}) (isExpired bool) {
 	n := fs.table.acquire(number)
@@ -68,7 +65,7 @@ func (fs *FileSystem) waitForBlockedWritebackTimeout(number uint64, finished <-c
 		case <-time.After(suspendedWritebackTimeout):
 		}
 		s, blocksDrop := fs.session.Load(), n.getMode() == exclusive && n.hasKernelPages() && n.kernel.truncationWaiterCount.Load() > 0
-		if blocksDrop && s.Now() < s.GetValidUntil() && !n.appends.isAnnouncingTruncation.Load() && !n.isMutexBusy() {
+		if blocksDrop && s.Now() < s.GetValidUntil() && !n.isMutexBusy() {
 			blockedTime += suspendedWritebackTimeout
 			s.noteProgress(n) // The uncounted time can have used up part of the recall's deadline.
 		}
@@ -92,10 +89,6 @@ func (n *inode) isMutexBusy() bool {
 func (n *inode) startTruncationWait() (finish func()) {
 	n.kernel.truncationWaiterCount.Add(1)
 	return func() { n.kernel.truncationWaiterCount.Add(-1) }
-}
-
-func (s *session) notifyAfterTruncation(ctx context.Context, n *inode) error {
-	return s.notifyUnlessBlocking(ctx, n, maxTruncationDelay, func() bool { return n.kernel.truncationWaiterCount.Load() > 0 })
 }
 
 // notifyUnlessBlocking is notifyAfterChange, except that the notification continues in the background once isBlocking has held for
@@ -128,15 +121,9 @@ const suspendedWritebackTimeout = time.Second
 func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error {
 	k := &n.kernel
 	if answered := k.truncationAnswered.Load(); answered != nil {
-		// An announcement waits for no release, so the timeout starts again after it.
-		for isWaiting := true; isWaiting; {
-			wasAnnouncing := n.appends.isAnnouncingTruncation.Load()
-			select {
-			case <-*answered:
-				isWaiting = false
-			case <-time.After(suspendedWritebackTimeout):
-				isWaiting = wasAnnouncing || n.appends.isAnnouncingTruncation.Load()
-			}
+		select {
+		case <-*answered:
+		case <-time.After(suspendedWritebackTimeout):
 		}
 	}
 	if reply := k.lastReply.Load(); reply != nil && reply.kind == truncationReply {

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -68,16 +67,6 @@ func TestExtensionBesideMappedStoresKeepsRemoteWrites(t *testing.T) {
 	}
 }
 
-// hasZeroingTruncation reports whether the kernel is at least Linux 7.3, whose truncation zeroes the remainder of the last page.
-func hasZeroingTruncation(t *testing.T) bool {
-	var system unix.Utsname
-	require.NoError(t, unix.Uname(&system))
-	var major, minor int
-	_, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
-	require.NoError(t, err)
-	return major > 7 || (major == 7 && minor >= 3)
-}
-
 func TestExtensionZeroesStoresBeyondTheOldEnd(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	for name, extendFile := range extensionCalls {
@@ -88,12 +77,30 @@ func TestExtensionZeroesStoresBeyondTheOldEnd(t *testing.T) {
 			expected, mapped := make([]byte, sizeAfterExtension), make([]byte, sizeAfterExtension)
 			expected[sizeBeforeExtension-1], expected[tailOffset] = 'k', 's'
 			require.NoError(t, errors.Join(testfs.CopyInKernel(mapped, mapping[:sizeAfterExtension]), file.Sync()))
-			if strings.HasSuffix(name, "truncate") && !hasZeroingTruncation(t) && mapped[sizeBeforeExtension] != 0 {
-				knownbug.ExpectIntermittentFailure(t, errors.New("the extension kept the stores beyond the old end"))
-				return
-			}
 			testfs.RequireBytes(t, expected, mapped, "the mapping")
 			testfs.RequireContent(t, cluster.GetMount(1, name), expected)
 		})
+	}
+}
+
+// The recalls write the page back, and the refreshes update the kernel's size, at any point of the extension.
+func TestExtensionBesideRemoteCallsZeroesStoresBeyondTheOldEnd(t *testing.T) {
+	const roundCount = 150
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	for round := range roundCount {
+		name := fmt.Sprint(round)
+		file, mapping := mapShortFile(t, cluster.GetMount(0, name))
+		remote := testfs.OpenFile(t, cluster.GetMount(1, name), unix.O_RDONLY)
+		require.NoError(t, testfs.CopyInKernel(mapping[sizeBeforeExtension-1:], []byte("kept up to the old end")))
+		testfs.RunConcurrently(t, 2, func(index int) error {
+			if index == 0 {
+				return remote.Chmod(0o600)
+			}
+			time.Sleep(time.Duration(round%30) * 100 * time.Microsecond)
+			return errors.Join(file.Truncate(sizeAfterExtension), testfs.CopyInKernel(mapping[tailOffset:], []byte("s")))
+		})
+		expected := make([]byte, sizeAfterExtension)
+		expected[sizeBeforeExtension-1], expected[tailOffset] = 'k', 's'
+		testfs.RequireContent(t, remote.Name(), expected)
 	}
 }

@@ -12,11 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// The kernel suspends writeback during a truncation, so the recall of a dirty page ends the truncation's waits for other nodes.
+// The kernel suspends writeback during a truncation, so after the recall of a dirty page it waits for other nodes only after its reply.
 
 func TestTruncationWithADirtyPageWaitsForASlowReader(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
@@ -26,12 +25,7 @@ func TestTruncationWithADirtyPageWaitsForASlowReader(t *testing.T) {
 	kernelSize := getSizeOfPausedReader(t, cluster, func() error {
 		return errors.Join(testfs.CopyInKernel(mapping, []byte("stored")), file.Truncate(pageBytes))
 	})
-	var violation error
-	if kernelSize != pageBytes {
-		require.Equal(t, 2*pageBytes, kernelSize, "FIONREAD")
-		violation = fmt.Errorf("FIONREAD returned the old size %d after the truncation", kernelSize)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.Equal(t, pageBytes, kernelSize, "FIONREAD")
 }
 
 // truncateBesideBufferedAppend has node 1 buffer the append "old". Node 0 then stores "x" to its mapping of that file and
@@ -70,14 +64,7 @@ func TestTruncationWithADirtyPageLowersTheKernelSizeOfAnAppender(t *testing.T) {
 func TestExtensionWithADirtyPageIncludesBufferedAppends(t *testing.T) {
 	_, appender := truncateBesideBufferedAppend(t, len(sharedAppendContent)+4)
 	require.NoError(t, appender.Sync())
-	content, err := os.ReadFile(appender.Name())
-	require.NoError(t, err)
-	var violation error
-	if prefix := "x" + sharedAppendContent[1:]; string(content) != prefix+"old\x00" {
-		require.Equal(t, prefix+"\x00\x00\x00\x00old", string(content))
-		violation = errors.New("an append that preceded the extension follows it")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	testfs.RequireContent(t, appender.Name(), "x"+sharedAppendContent[1:]+"old\x00")
 }
 
 // The release for the reader must outlast the truncation's wait for the lease of the appender.

@@ -36,16 +36,6 @@ func (m *runTimeMeter) measure() time.Duration {
 	return total - m.start
 }
 
-// WatchStarvation returns a function that reports whether thread is runnable, and has used at most maxRunTime of CPU time since the
-// first call of that function. It does not block during the thread's execve, and is not safe for concurrent use.
-func (r *Reader) WatchStarvation(thread uint32, maxRunTime time.Duration) (isStarved func() bool) {
-	meter := runTimeMeter{reader: r, thread: thread}
-	return func() bool {
-		status, _ := r.readThreadFile(thread, "status")
-		return strings.Contains(status, "\nState:\tR") && meter.measure() <= maxRunTime
-	}
-}
-
 // ReadCPU returns the CPU on which thread ran last. It can block until a FLUSH of the thread is answered.
 func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 	const indexAfterName = 36

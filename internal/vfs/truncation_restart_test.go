@@ -2,11 +2,13 @@ package vfs_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,7 +42,59 @@ func openAndAppend(t *testing.T, fs *vfs.FileSystem, inode uint64, data string) 
 	return handle
 }
 
-func TestAnnouncedTruncationRemovesADelayedAppendRecord(t *testing.T) {
+// stoppableCaller implements kernelcall.Control for one request.
+type stoppableCaller struct {
+	isTraced bool
+	outcomes []<-chan error
+	restarts bool
+}
+
+func (c *stoppableCaller) TryRestartAfter(outcome <-chan error) bool {
+	c.restarts = c.TryReturnAfter(outcome)
+	return c.restarts
+}
+
+func (c *stoppableCaller) TryReturnAfter(outcome <-chan error) bool {
+	if !c.isTraced {
+		c.outcomes = append(c.outcomes, outcome)
+	}
+	return !c.isTraced
+}
+
+func (c *stoppableCaller) waitForOutcomes() (err error) {
+	for _, outcome := range c.outcomes {
+		err = errors.Join(err, <-outcome)
+	}
+	return err
+}
+
+// truncateAndRestart acts as the kernel and the stopped caller of a truncation.
+func truncateAndRestart(ctx context.Context, fs *vfs.FileSystem, inode, size uint64) (restartCount int, _ error) {
+	for ; ; restartCount++ {
+		caller := new(stoppableCaller)
+		_, err := fs.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &size, Control: caller, IsRestarted: restartCount > 0})
+		if waitErr := caller.waitForOutcomes(); waitErr != nil || !caller.restarts || !errors.Is(err, syscall.EINTR) {
+			return restartCount, errors.Join(err, waitErr)
+		}
+	}
+}
+
+func TestTruncationByATracedCallerIsRefusedWithoutAnEffect(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		truncator := startNode(t, v, nil)
+		handle, inode := createLog(t, truncator)
+		appender := openAndAppend(t, startNode(t, v, nil), inode, "buffered")
+		defer handle.StartTruncationWait()()
+		_, err := truncator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64), Control: &stoppableCaller{isTraced: true}})
+		require.ErrorIs(t, err, syscall.EBUSY)
+		require.NoError(t, appender.Sync(t.Context()))
+		require.Equal(t, "savedbuffered", string(readLog(t, handle)))
+	})
+}
+
+func TestRestartedTruncationRemovesADelayedAppendRecord(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
@@ -57,7 +111,7 @@ func TestAnnouncedTruncationRemovesADelayedAppendRecord(t *testing.T) {
 		group.Go(func() { assert.NoError(t, appender.Sync(t.Context())) })
 		time.Sleep(20 * time.Millisecond)
 		defer handle.StartTruncationWait()()
-		_, err := truncator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64)})
+		_, err := truncateAndRestart(t.Context(), truncator, inode, 0)
 		require.NoError(t, err)
 		require.NoError(t, handle.Write(t.Context(), 0, []byte("new"), vfs.WriteOptions{IsSynchronous: true}))
 		require.NoError(t, openAndAppend(t, restarter, inode, "er").Sync(t.Context())) // This opens the gate again.
@@ -66,7 +120,7 @@ func TestAnnouncedTruncationRemovesADelayedAppendRecord(t *testing.T) {
 	})
 }
 
-func TestAnnouncedTruncationRemovesOnlyEarlierAppends(t *testing.T) {
+func TestRestartedTruncationRemovesOnlyEarlierAppends(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		// Each truncation to one of sizes is followed by the append of its index.
@@ -77,8 +131,8 @@ func TestAnnouncedTruncationRemovesOnlyEarlierAppends(t *testing.T) {
 		"smaller size":              {sizes: []uint64{2}, expected: "sa0"},
 		"same size":                 {sizes: []uint64{5}, expected: "saved0"},
 		"two truncations":           {sizes: []uint64{3, 2}, expected: "sa1"},
-		"extension":                 {sizes: []uint64{6}, expected: "saved\x00buffered0"},
-		"extension, then reduction": {sizes: []uint64{6, 0}, expected: "1"},
+		"extension":                 {sizes: []uint64{14}, expected: "savedbuffered\x000"},
+		"extension, then reduction": {sizes: []uint64{14, 0}, expected: "1"},
 		"interrupted":               {sizes: []uint64{0}, expectedError: context.Canceled, expected: "savedbuffered0"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,8 +153,9 @@ func TestAnnouncedTruncationRemovesOnlyEarlierAppends(t *testing.T) {
 				defer handle.StartTruncationWait()()
 				cancelsAtRequest.Store(testCase.expectedError != nil)
 				for index, size := range testCase.sizes {
-					_, err := truncator.SetAttributes(lateCancellation{ctx}, inode, vfs.AttributeChange{Size: &size})
+					restartCount, err := truncateAndRestart(lateCancellation{ctx}, truncator, inode, size)
 					require.ErrorIs(t, err, testCase.expectedError)
+					require.True(t, index > 0 || err != nil || restartCount == 1, "restartCount is %d", restartCount)
 					require.NoError(t, appender.Write(t.Context(), 0, fmt.Append(nil, index), vfs.WriteOptions{IsAppend: true}))
 				}
 				require.NoError(t, appender.Sync(t.Context()))
@@ -141,8 +196,8 @@ func (a *sequenceAppender) countRemovedAppends(t *testing.T, content []byte) int
 	return int32(removedCount)
 }
 
-// The delays let append records, announcements and restarts of shared append mode overtake each other.
-func TestAnnouncedTruncationsBesideConcurrentAppends(t *testing.T) {
+// The delays let append records, truncations and restarts of shared append mode overtake each other.
+func TestRestartedTruncationsBesideConcurrentAppends(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {
 		synctest.Test(t, func(t *testing.T) {
@@ -177,7 +232,7 @@ func TestAnnouncedTruncationsBesideConcurrentAppends(t *testing.T) {
 				for index := range appenders {
 					minRemoved[index] = appenders[index].completedCount.Load()
 				}
-				_, err := truncator.SetAttributes(t.Context(), inode, vfs.AttributeChange{Size: new(uint64)})
+				_, err := truncateAndRestart(t.Context(), truncator, inode, 0)
 				require.NoError(t, err)
 				for index := range appenders {
 					maxRemoved[index] = appenders[index].startedCount.Load()

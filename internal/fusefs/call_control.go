@@ -1,0 +1,144 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/kernelcall"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+const (
+	signalPollInterval = 100 * time.Millisecond
+	// restartLifetime ends the record of a restart whose request does not arrive. A later request is restarted again.
+	restartLifetime = 5 * time.Second
+)
+
+// requestFunctions has the kernel function that applies the reply to each request which changes the size under the lock of a file.
+var requestFunctions = map[uint32]string{
+	transport.OpSetAttributes: "fuse_setattr", transport.OpLink: "fuse_link", transport.OpFallocate: "fuse_file_fallocate",
+}
+
+// watchCall precedes the reply to a request in requestFunctions, for inode.
+func (s *Server) watchCall(ctx context.Context, header *fuse.InHeader, inode uint64) {
+	thread, opcode, unique := header.Pid, header.Opcode, header.Unique
+	s.operations.fs.WatchCall(inode, func() kernelcall.Inspector {
+		inspect := s.proc.WatchCall(ctx, thread, requestFunctions[opcode])
+		isLaterRequest := func(other uint64) bool {
+			caller, _, isRunning := s.device.FindCaller(other)
+			return isRunning && caller == thread && other > unique
+		}
+		return func() kernelcall.Progress {
+			if slices.ContainsFunc(s.device.ListRequests(opcode), isLaterRequest) {
+				return kernelcall.Finished
+			}
+			return inspect()
+		}
+	})
+}
+
+// restartedCall is a call that has been restarted for a request on inode.
+type restartedCall struct {
+	call  procinfo.Call
+	inode uint64
+}
+
+// restartedCalls is keyed by thread.
+var restartedCalls sparse.Map[uint32, *restartedCall]
+
+// callControl implements kernelcall.Control for one request. Only the goroutine of its handler may use it.
+type callControl struct {
+	fs     *vfs.FileSystem
+	proc   *procinfo.Reader
+	thread uint32
+	inode  uint64
+	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
+	outcomes chan []<-chan error
+	restarts bool
+}
+
+func (o *operations) newCallControl(header *fuse.InHeader) *callControl {
+	return &callControl{fs: o.fs, proc: o.server.proc, thread: header.Pid, inode: header.NodeId}
+}
+
+// takeRestart reports whether the request repeats one whose TryRestartAfter has seen a successful outcome.
+func (c *callControl) takeRestart(ctx context.Context) bool {
+	restarted := restartedCalls.Get(c.thread)
+	if restarted == nil {
+		return false
+	}
+	restartedCalls.Remove(c.thread, restarted)
+	call, _ := c.proc.ReadCall(ctx, c.thread)
+	return *restarted == restartedCall{call, c.inode}
+}
+
+// TryRestartAfter implements kernelcall.Control.
+func (c *callControl) TryRestartAfter(outcome <-chan error) bool { return c.tryStop(outcome, true) }
+
+// TryReturnAfter implements kernelcall.Control.
+func (c *callControl) TryReturnAfter(outcome <-chan error) bool { return c.tryStop(outcome, false) }
+
+func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
+	if c.outcomes != nil {
+		c.outcomes <- append(<-c.outcomes, outcome)
+		return true
+	}
+	// The result of these two calls is not that of the request.
+	call, isKnown := c.proc.ReadCall(context.Background(), c.thread)
+	if !isKnown || call.Number == unix.SYS_IO_URING_ENTER || call.Number == unix.SYS_IO_SUBMIT {
+		return false
+	}
+	c.outcomes, c.restarts = make(chan []<-chan error, 1), restarts
+	c.outcomes <- []<-chan error{outcome}
+	err := calltrace.Stop(calltrace.Call{Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit},
+		func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
+	if err != nil {
+		slog.Debug("cannot stop a caller", "inode", c.inode, "error", err)
+		c.outcomes = nil
+	}
+	return err == nil
+}
+
+func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) calltrace.Action {
+	for _, outcome := range <-c.outcomes {
+		if err := c.waitForOutcome(ctx, outcome); c.restarts && errors.Is(err, errInterrupted) {
+			return calltrace.Return
+		} else if err != nil {
+			return calltrace.Fail
+		}
+	}
+	if !c.restarts {
+		return calltrace.Return
+	}
+	restarted := &restartedCall{call, c.inode}
+	restartedCalls.Set(c.thread, restarted)
+	time.AfterFunc(restartLifetime, func() { restartedCalls.Remove(c.thread, restarted) })
+	return calltrace.Restart
+}
+
+// waitForOutcome treats a signal like forwardInterrupt.
+func (c *callControl) waitForOutcome(ctx context.Context, outcome <-chan error) error {
+	for pendingTime := time.Duration(0); pendingTime < interruptDelay || (pendingTime < healthyInterruptDelay && c.fs.CheckHealth() == nil); {
+		select {
+		case err := <-outcome:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(signalPollInterval):
+		}
+		if pendingTime += signalPollInterval; !c.proc.HasPendingSignal(c.thread) {
+			pendingTime = 0
+		}
+	}
+	return errInterrupted
+}

@@ -1,0 +1,136 @@
+// Package calltrace stops a thread as it leaves a system call, and then lets that call return, fail or restart.
+//
+// FUSE cannot do that: fuse_dev_do_write rejects the restart codes, and no request follows the reply to a SETATTR.
+// The package uses ptrace(2), which needs the same permission as reading /proc/TID/syscall.
+//
+// If this process dies, the call never succeeds. The thread is killed until it has stopped, and gets EIO afterwards.
+//
+// Each Stop has a thread of its own, and the package has no locks.
+package calltrace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// exitPollInterval delays the parent's wait for a thread that is killed during its stop.
+const exitPollInterval = 50 * time.Millisecond
+
+// Action is what a stopped call does next.
+type Action int
+
+const (
+	// Return gives the call its own result.
+	Return Action = iota
+	// Restart repeats a call that has failed with EINTR. Any other call returns.
+	Restart
+	// Fail gives the call EIO.
+	Fail
+)
+
+var errExited = errors.New("the thread has exited")
+
+// Call is a system call that waits for a reply from this process.
+type Call struct {
+	Thread        uint32
+	FirstArgument uint64
+	Is32Bit       bool
+}
+
+// Stop returns nil if the thread will stop as it leaves call. decide then runs in the background, with a context that ends
+// if the thread is killed. Stop fails if another process traces the thread.
+func Stop(call Call, decide func(context.Context) Action) error {
+	if call.Is32Bit && !supports32BitCalls {
+		return fmt.Errorf("thread %d runs a 32-bit program", call.Thread)
+	}
+	attached := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		thread := int(call.Thread)
+		if err := runPtrace(unix.PTRACE_SEIZE, thread, unix.PTRACE_O_EXITKILL); err != nil {
+			attached <- fmt.Errorf("trace thread %d: %w", thread, err)
+			return
+		}
+		attached <- unix.PtraceInterrupt(thread)
+		// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.
+		for err := runStop(call, decide); err != nil && !errors.Is(err, errExited); {
+			if err = waitForThread(thread, 0); err == nil {
+				err = unix.PtraceDetach(thread)
+			}
+		}
+	}()
+	return <-attached
+}
+
+// runStop relies on get_signal, which reports the trap of PTRACE_INTERRUPT before it dequeues a signal. So the detach has no
+// signal to pass on.
+func runStop(call Call, decide func(context.Context) Action) error {
+	thread := int(call.Thread)
+	if err := waitForThread(thread, 0); err != nil {
+		return err
+	}
+	result, err := readResult(thread)
+	if err != nil {
+		return err
+	} else if err := writeResult(thread, -int64(unix.EIO)); err != nil {
+		return err
+	} else if err := unix.PtraceSetOptions(thread, 0); err != nil {
+		return err
+	}
+	switch action, waitErr := waitForAction(thread, decide); {
+	case waitErr != nil:
+		return waitErr
+	case action == Restart && result == -int64(unix.EINTR):
+		err = restartCall(call)
+	case action != Fail:
+		err = writeResult(thread, result)
+	}
+	if err != nil {
+		return err
+	}
+	return unix.PtraceDetach(thread)
+}
+
+func waitForAction(thread int, decide func(context.Context) Action) (Action, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	actions := make(chan Action, 1)
+	go func() { actions <- decide(ctx) }()
+	for {
+		select {
+		case action := <-actions:
+			return action, nil
+		case <-time.After(exitPollInterval):
+			if err := waitForThread(thread, unix.WNOHANG); err != nil {
+				return Fail, err
+			}
+		}
+	}
+}
+
+// waitForThread returns nil after a stop of thread, or at once with WNOHANG, and errExited if it is no longer a tracee.
+func waitForThread(thread, flags int) error {
+	for {
+		var status unix.WaitStatus
+		switch id, err := unix.Wait4(thread, &status, flags|unix.WALL, nil); {
+		case errors.Is(err, unix.EINTR):
+		case err != nil || (id == thread && !status.Stopped()):
+			return errExited
+		default:
+			return nil
+		}
+	}
+}
+
+func runPtrace(request, thread int, data uintptr) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(thread), 0, data, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}

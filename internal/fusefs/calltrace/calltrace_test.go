@@ -1,0 +1,98 @@
+package calltrace_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
+)
+
+const callerVariable = "LEASEFS_TEST_CALLTRACE_CALLER"
+
+// The caller prints its thread, and then the result of an epoll_wait(2) for its input. A stop makes that call fail with EINTR.
+func TestMain(m *testing.M) {
+	if os.Getenv(callerVariable) == "" {
+		os.Exit(m.Run())
+	}
+	runtime.LockOSThread()
+	poller, _ := unix.EpollCreate1(0)
+	_ = unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, unix.Stdin, &unix.EpollEvent{Events: unix.EPOLLIN})
+	fmt.Println(unix.Gettid(), poller)
+	fmt.Println(unix.EpollWait(poller, make([]unix.EpollEvent, 1), -1))
+}
+
+type caller struct {
+	command *exec.Cmd
+	call    calltrace.Call
+	results chan string
+}
+
+func startCaller(t *testing.T) caller {
+	c := caller{command: exec.Command(os.Args[0]), results: make(chan string, 1)}
+	c.command.Env = append(os.Environ(), callerVariable+"=1", "GODEBUG=asyncpreemptoff=1")
+	input, err := c.command.StdinPipe()
+	require.NoError(t, err)
+	pipe, err := c.command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, c.command.Start())
+	t.Cleanup(func() { _, _ = input.Close(), c.command.Wait() })
+	output := bufio.NewReader(pipe)
+	_, err = fmt.Fscanln(output, &c.call.Thread, &c.call.FirstArgument)
+	require.NoError(t, err)
+	go func() {
+		line, _ := output.ReadString('\n')
+		c.results <- strings.TrimSpace(line)
+	}()
+	c.waitForCall(t)
+	return c
+}
+
+func (c caller) waitForCall(t *testing.T) {
+	require.Eventually(t, func() bool {
+		channel, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", c.call.Thread))
+		return strings.Contains(string(channel), "poll")
+	}, 10*time.Second, time.Millisecond)
+}
+
+func TestStoppedCallWaitsForItsAction(t *testing.T) {
+	for action, expected := range map[calltrace.Action]error{calltrace.Return: unix.EINTR, calltrace.Fail: unix.EIO, calltrace.Restart: nil} {
+		c, isStopped, actions := startCaller(t), make(chan struct{}), make(chan calltrace.Action)
+		require.NoError(t, calltrace.Stop(c.call, func(context.Context) calltrace.Action {
+			close(isStopped)
+			return <-actions
+		}))
+		<-isStopped
+		require.ErrorIs(t, calltrace.Stop(c.call, nil), unix.EPERM, "a second tracer")
+		time.Sleep(100 * time.Millisecond)
+		require.Empty(t, c.results)
+		if actions <- action; expected != nil {
+			require.Equal(t, fmt.Sprint(-1, " ", expected), <-c.results)
+			continue
+		}
+		c.waitForCall(t)
+		require.Empty(t, c.results)
+	}
+}
+
+func TestKilledCallerEndsItsStop(t *testing.T) {
+	c, contexts := startCaller(t), make(chan context.Context)
+	require.NoError(t, calltrace.Stop(c.call, func(ctx context.Context) calltrace.Action {
+		contexts <- ctx
+		<-ctx.Done()
+		return calltrace.Return
+	}))
+	ctx := <-contexts
+	require.NoError(t, c.command.Process.Kill())
+	<-ctx.Done()
+	require.Empty(t, <-c.results)
+}

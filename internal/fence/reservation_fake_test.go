@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -16,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/disk"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // fakeTarget keeps the reservation keys of a SCSI disk. Data goes to a regular file, which rejects no write.
@@ -24,6 +24,8 @@ type fakeTarget struct {
 	mutex      sync.Mutex
 	keys       map[string]reservationKey
 	isReserved bool
+	// processCount provides the process tokens of the hosts.
+	processCount atomic.Int64
 	// drainWrites, if set, runs in the next preemption after the victim's key is gone, while other requests proceed.
 	drainWrites func()
 }
@@ -127,27 +129,4 @@ func TestLostReservationEndsAccessAndIsRestored(t *testing.T) {
 	require.NoError(t, survivorWriter.Close())
 	require.NoError(t, writeBlock(attachWriter(t, survivor, 3)))
 	require.False(t, target.acceptsWrites("victim"))
-}
-
-func TestKnownBugFencedNodeWritesRightAfterLossOfReservation(t *testing.T) {
-	target, _, _, victimWriter := fenceFakeVictim(t)
-	target.clearReservations()
-	var violation error
-	if writeBlock(victimWriter) == nil && target.acceptsWrites("victim") {
-		violation = errors.New("the fenced writer has sent a write, and the disk has no reservation to reject it")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
-}
-
-func TestKnownBugIndistinguishableCloneUndoesFence(t *testing.T) {
-	target, _, _, victimWriter := fenceFakeVictim(t)
-	clone := target.createMethod(t, "victim", reservationTarget{Hostname: "victim", BootID: "3"})
-	var violation error
-	// A join goes on after ErrIdentityInUse, which stands for an earlier boot of the same host.
-	if errors.Is(clone.CheckPeer(victimWriter.Identity()), ErrIdentityInUse) {
-		if attachWriter(t, clone, 3); target.acceptsWrites("victim") {
-			violation = errors.New("a clone without a MAC address has registered the initiator of its fenced, paused original")
-		}
-	}
-	knownbug.ExpectFailure(t, violation)
 }

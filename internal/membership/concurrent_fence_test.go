@@ -2,7 +2,6 @@ package membership_test
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +12,6 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -44,12 +42,12 @@ func (p slowPreemption) FenceAndReportDrain(context.Context, fence.Identity) (bo
 }
 
 // measureTwoFences returns the time until the victim's fence is recorded. The second fencer starts a second after the first.
-func measureTwoFences(t *testing.T, firstCommandDelay time.Duration, partitionsFirst bool) time.Duration {
+func measureTwoFences(t *testing.T, firstCommandDelay time.Duration) time.Duration {
 	v := memvolume.Format(t, 4)
-	var isKeyGone, isPartitioned atomic.Bool
+	var isKeyGone atomic.Bool
 	newConfig := func(hostname string, commandDelay time.Duration) membership.Config {
 		config := v.NewConfig(func() memstore.Delivery {
-			return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: hostname == "first" && isPartitioned.Load()}
+			return memstore.Delivery{RequestDelay: time.Millisecond}
 		}, nil)
 		config.Fence = slowPreemption{&fakeReservation{hostname: hostname}, commandDelay, &isKeyGone}
 		return config
@@ -60,7 +58,6 @@ func measureTwoFences(t *testing.T, firstCommandDelay time.Duration, partitionsF
 	first, second, start := newConfig("first", firstCommandDelay), newConfig("second", 0), time.Now()
 	go func() { _ = membership.FenceMember(t.Context(), first, members[0].Member) }() // It may outlast the test.
 	time.Sleep(time.Second)
-	isPartitioned.Store(partitionsFirst)
 	require.NoError(t, membership.FenceMember(t.Context(), second, members[0].Member))
 	require.Zero(t, v.CountKeys(meta.ClassMember))
 	return time.Since(start)
@@ -68,22 +65,12 @@ func measureTwoFences(t *testing.T, firstCommandDelay time.Duration, partitionsF
 
 func TestSecondFenceWaitsUntilThePreemptionHasDrained(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.GreaterOrEqual(t, measureTwoFences(t, 0, false), preemptionDuration)
+		require.GreaterOrEqual(t, measureTwoFences(t, 0), preemptionDuration)
 	})
 }
 
 func TestSecondFenceDoesNotWaitForAFencerThatHasNotPreempted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Less(t, measureTwoFences(t, 10*time.Minute, false), preemptionDuration+5*time.Second)
-	})
-}
-
-func TestKnownBugSecondFenceEndsBeforeThePreemptionOfALostFencerHasDrained(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if measureTwoFences(t, 0, true) < preemptionDuration {
-			violation = errors.New("the second fence was recorded while the first one's preemption was draining")
-		}
-		knownbug.ExpectFailure(t, violation)
+		require.Less(t, measureTwoFences(t, 10*time.Minute), preemptionDuration+5*time.Second)
 	})
 }

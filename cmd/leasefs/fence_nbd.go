@@ -21,13 +21,13 @@ func newNBDServerCommand() *cobra.Command {
 		Short: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node",
 		Long: "Export a disk over NBD so that the agent fence_leasefs_nbd can fence each node.\n\n" +
 			"Each node has its own port, which serves one connection at a time. Needs nbdkit.\n" +
-			"NBD is neither authenticated nor encrypted: listen only on a trusted network.",
-		Example: "  leasefs fence nbd-server --disk /srv/disk --secret-file /etc/leasefs/fence.secret \\\n" +
+			"All ports require mutual TLS, with certificates from 'leasefs certs'.",
+		Example: "  leasefs fence nbd-server --disk /srv/disk --certificate-file /etc/leasefs/disk1.crt \\\n" +
 			"    --control-listen 10.0.0.1:10800 --export a=10.0.0.1:10801 --export b=10.0.0.1:10802",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if config.DiskPath == "" || config.SecretPath == "" || controlAddress == "" || len(exports) == 0 {
-				return errors.New("--disk, --secret-file, --control-listen and --export are required")
+			if config.DiskPath == "" || config.CertificatePath == "" || controlAddress == "" || len(exports) == 0 {
+				return errors.New("--disk, --certificate-file, --control-listen and --export are required")
 			}
 			for _, export := range exports {
 				nodeName, address, _ := strings.Cut(export, "=")
@@ -49,7 +49,7 @@ func newNBDServerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.DiskPath, "disk", "", "`path` of the block device or disk file to export")
-	flags.StringVar(&config.SecretPath, "secret-file", "", "`file` with the secret that fence agents must present")
+	flags.StringVar(&config.CertificatePath, "certificate-file", "", "this server's NAME.crt, a `file` beside NAME.key and ca.crt")
 	flags.StringVar(&controlAddress, "control-listen", "", "`host:port` for the requests of fence agents")
 	flags.IntVar(&config.StripeCount, "stripe-count", 1, "`number` of servers over which the volume's disk is striped")
 	flags.IntVar(&config.StripeIndex, "stripe-index", 0, "`index` of this server, from 0, in each node's --disk nbd://host:port,...")

@@ -80,7 +80,7 @@ func (m *ioMutex) addQuiescers(delta int) {
 	}
 }
 
-// Open opens a regular file, a block device or nbd://host:port,... for direct, synchronous I/O.
+// Open opens a regular file, a block device or nbd://host:port,...?certificate_file=path for direct, synchronous I/O.
 func Open(path string) (*Device, error) {
 	if strings.HasPrefix(path, remotePrefix) {
 		return openRemote(path)

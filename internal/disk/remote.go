@@ -10,21 +10,34 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 )
 
-// remotePrefix starts a path that lists the host:port of each stripe's NBD server, separated by commas.
-const remotePrefix = "nbd://"
+// The path of an NBD disk is remotePrefix, the host:port of each stripe's server separated by commas,
+// certificateParameter, and the argument of certificates.LoadMutualTLS.
+const (
+	remotePrefix         = "nbd://"
+	certificateParameter = "?certificate_file="
+)
 
 // openRemote returns a Device whose file is a memfd without data. That carries the
 // locks with which the writers of this process exclude each other. Package nbdclient excludes other processes.
 func openRemote(path string) (*Device, error) {
+	addresses, certificatePath, hasCertificate := strings.Cut(strings.TrimPrefix(path, remotePrefix), certificateParameter)
+	if !hasCertificate {
+		return nil, fmt.Errorf("disk %q names no certificate: append %sNAME.crt, a file from 'leasefs certs'", path, certificateParameter)
+	}
+	tlsConfig, err := certificates.LoadMutualTLS(certificatePath)
+	if err != nil {
+		return nil, fmt.Errorf("open disk %q: %w", path, err)
+	}
 	descriptor, err := unix.MemfdCreate("leasefs-disk-locks", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("open disk %q: %w", path, err)
 	}
 	file := os.NewFile(uintptr(descriptor), "lock file")
-	remote, err := nbdclient.Connect(strings.Split(strings.TrimPrefix(path, remotePrefix), ","))
+	remote, err := nbdclient.Connect(strings.Split(addresses, ","), tlsConfig)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open disk %q: %w", path, err), file.Close())
 	}
@@ -124,7 +137,7 @@ func (d *Device) AddMissingStripeLabels(volume uuid.UUID, volumeBytes int64, wri
 	}
 	err := d.remote.WriteMissingLabels(volume, volumeBytes, write)
 	if errors.Is(err, nbdclient.ErrNoLabelRow) {
-		slog.Warn("exchanged stripes cannot be detected", "disk", d.path, "error", err)
+		slog.Warn("the stripes stay unlabeled", "disk", d.path, "error", err)
 		return nil
 	}
 	return err

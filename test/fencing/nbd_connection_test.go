@@ -1,8 +1,10 @@
 package fencing
 
 import (
-	"fmt"
+	"crypto/tls"
+	"encoding/binary"
 	"io"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -10,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/certificates"
+	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -22,10 +25,9 @@ func TestSecondConnectionDoesNotDisturbMount(t *testing.T) {
 	node := volume.startNode("a")
 	file := testfs.OpenFile(t, node.mount+"/file", os.O_CREATE|os.O_WRONLY)
 	testfs.WriteAt(t, file, 0, "buffered")
-	connection := dialAddress(t, volume.servers[0].exportAddresses["a"])
-	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	connection := startNBDSession(t, volume.servers[0].exportAddresses["a"], loadTLS(t, volume.certificatePath))
 	_, err := connection.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF, "the server has greeted a second client")
+	require.ErrorIs(t, err, io.EOF, "the server has admitted a second client")
 	require.NoError(t, file.Close())
 	requireContent(t, node.mount+"/file", "buffered")
 }
@@ -38,9 +40,7 @@ func TestMountsRecoverFromCrashOfServer(t *testing.T) {
 	testfs.WriteFile(t, first.mount+"/saved", "saved")
 
 	// The child of an idle connection gets no request that would end it.
-	idle := dialAddress(t, volume.servers[0].exportAddresses["admin"])
-	_, err := idle.Read(make([]byte, 1))
-	require.NoError(t, err)
+	requestExport(t, startNBDSession(t, volume.servers[0].exportAddresses["admin"], loadTLS(t, volume.certificatePath)))
 	volume.servers[0].process.Kill()
 	lock := testfs.OpenFile(t, volume.servers[0].diskPath, os.O_RDONLY)
 	harness.WaitUntil(t, "the disk is unlocked", func() bool { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil })
@@ -70,12 +70,90 @@ func TestNodeDoesNotReconnectToAnotherDisk(t *testing.T) {
 	require.Equal(t, agentExitCodeOff, volume.runAgent("status", "a"))
 }
 
-func TestKnownBugNBDServerAdmitsClientWithoutSecret(t *testing.T) {
+func TestNBDServerRefusesClientWithoutCertificate(t *testing.T) {
 	t.Parallel()
 	volume := createNBDSite(t).createVolume("volume", 1)
-	var violation error
-	if result := volume.run("fsck", "--checksums"); result.ExitCode == 0 {
-		violation = fmt.Errorf("a client without the secret has read the disk at %s", volume.getDiskURL("admin"))
+	server := volume.servers[0]
+	address := server.exportAddresses["admin"]
+	// A client of a node that is switched off is replaced by the next one that the server admits.
+	require.Zero(t, volume.runAgent("off", "admin"))
+	admitted := startNBDSession(t, address, loadTLS(t, volume.certificatePath))
+	requestExport(t, admitted)
+
+	foreign, anonymous := loadTLS(t, issueCertificate(t)), loadTLS(t, volume.certificatePath)
+	foreign.RootCAs, anonymous.Certificates = anonymous.RootCAs, nil
+	foreign.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign.Certificates[0], nil }
+	for expected, config := range map[string]*tls.Config{"unknown certificate authority": foreign, "certificate required": anonymous} {
+		_, err := startNBDSession(t, address, config).Read(make([]byte, 1))
+		require.ErrorContains(t, err, expected)
+
+		control := tls.Client(dialAddress(t, server.controlAddress), withServerName(config, server.controlAddress))
+		_, err = control.Read(make([]byte, 1))
+		require.ErrorContains(t, err, expected)
 	}
-	knownbug.ExpectFailure(t, violation)
+
+	plaintext := dialAddress(t, address)
+	require.NoError(t, nbdclient.AnswerGreeting(plaintext, nbdClientFlags))
+	sendNBDOption(t, plaintext, nbdOptionExportName)
+	reply, err := io.ReadAll(plaintext)
+	require.NoError(t, err)
+	require.Len(t, reply, nbdOptionReplyBytes)
+	require.EqualValues(t, nbdReplyTLSRequired, binary.BigEndian.Uint32(reply[12:]))
+
+	harness.Run(t, "fsck", "--endpoints", volume.endpoints, "--volume", volume.name, "--disk", "nbd://"+address).RequireFailure(t, "names no certificate")
+	require.NoError(t, admitted.SetDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err = admitted.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "a refused client has ended the admitted connection")
+	volume.run("fsck", "--checksums").RequireSuccess(t)
+}
+
+func TestNBDClientRefusesServerOfAnotherAuthority(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 1)
+	volume.certificatePath = issueCertificate(t)
+	volume.run("fsck").RequireFailure(t, "unknown authority")
+}
+
+const (
+	nbdClientFlags                         = 3
+	nbdOptionExportName, nbdOptionStartTLS = 1, 5
+	nbdOptionReplyBytes, nbdExportBytes    = 20, 10
+	nbdReplyTLSRequired                    = 1<<31 | 5
+)
+
+func loadTLS(t *testing.T, certificatePath string) *tls.Config {
+	config, err := certificates.LoadMutualTLS(certificatePath)
+	require.NoError(t, err)
+	return config
+}
+
+func withServerName(config *tls.Config, address string) *tls.Config {
+	config = config.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	return config
+}
+
+func sendNBDOption(t *testing.T, connection net.Conn, option uint32) {
+	_, err := connection.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte("IHAVEOPT"), option), 0))
+	require.NoError(t, err)
+}
+
+// startNBDSession returns after the client's part of the TLS handshake. A refusal fails the first read.
+func startNBDSession(t *testing.T, address string, config *tls.Config) *tls.Conn {
+	connection := dialAddress(t, address)
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, nbdclient.AnswerGreeting(connection, nbdClientFlags))
+	sendNBDOption(t, connection, nbdOptionStartTLS)
+	_, err := io.ReadFull(connection, make([]byte, nbdOptionReplyBytes))
+	require.NoError(t, err)
+	session := tls.Client(connection, withServerName(config, address))
+	require.NoError(t, session.Handshake())
+	return session
+}
+
+// requestExport returns once nbdkit serves session.
+func requestExport(t *testing.T, session net.Conn) {
+	sendNBDOption(t, session, nbdOptionExportName)
+	_, err := io.ReadFull(session, make([]byte, nbdExportBytes))
+	require.NoError(t, err)
 }

@@ -12,28 +12,43 @@ import (
 	"regexp"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
 )
+
+// nbdkitPath is resolved before a test puts a wrapper into PATH.
+var nbdkitPath, _ = exec.LookPath("nbdkit")
 
 // nbdServer is "leasefs fence nbd-server" with the nodes a and b.
 type nbdServer struct {
-	diskPath, secretPath, agentPath string
-	controlAddress                  string
-	exportAddresses                 map[string]string
-	process                         *harness.Process
+	diskPath, certificatePath, agentPath string
+	controlAddress                       string
+	exportAddresses                      map[string]string
+	process                              *harness.Process
 }
 
 func createDisk(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "disk")
 	require.NoError(t, disk.CreateFile(path, 256<<20, false))
 	return path
+}
+
+// issueCertificate returns a certificate of a new authority for the loopback addresses that the tests use.
+func issueCertificate(t *testing.T) string {
+	directory := t.TempDir()
+	host, _, err := net.SplitHostPort(harness.AllocateAddress(t))
+	require.NoError(t, err)
+	require.NoError(t, certificates.Issue(directory, certificates.Request{Hosts: []string{"host", host}, Validity: time.Hour}))
+	return filepath.Join(directory, "host.crt")
 }
 
 func startNBDServer(t *testing.T) nbdServer {
@@ -48,13 +63,12 @@ func startNBDServer(t *testing.T) nbdServer {
 	t.Setenv("GORACE", "atexit_sleep_ms=0")
 	server := nbdServer{
 		diskPath:        createDisk(t),
-		secretPath:      filepath.Join(t.TempDir(), "secret"),
+		certificatePath: issueCertificate(t),
 		agentPath:       filepath.Join(harness.GetModuleRoot(t), "packaging/fence-agents/fence_leasefs_nbd"),
 		controlAddress:  harness.AllocateAddress(t),
 		exportAddresses: map[string]string{"a": harness.AllocateAddress(t), "b": harness.AllocateAddress(t)},
 	}
-	require.NoError(t, os.WriteFile(server.secretPath, []byte("a secret of enough length\n"), 0o600))
-	server.process = harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
+	server.process = harness.StartProcess(t, nil, "fence", "nbd-server", "--disk", server.diskPath, "--certificate-file", server.certificatePath,
 		"--control-listen", server.controlAddress, "--export", "a="+server.exportAddresses["a"], "--export", "b="+server.exportAddresses["b"])
 	t.Cleanup(server.process.Terminate)
 	harness.WaitUntil(t, "the control port accepts connections", func() bool {
@@ -67,7 +81,13 @@ func startNBDServer(t *testing.T) nbdServer {
 // connect returns the path of the disk as nodeName sees it.
 func (s nbdServer) connect(t *testing.T, nodeName string) string {
 	path := filepath.Join(harness.CreateDirectory(t), "disk")
-	command := exec.Command("nbdfuse", path, "nbd://"+s.exportAddresses[nodeName])
+	directory := t.TempDir() // libnbd has fixed file names.
+	for name, target := range map[string]string{"ca-cert.pem": "ca.crt", "client-cert.pem": "host.crt", "client-key.pem": "host.key"} {
+		require.NoError(t, os.Symlink(filepath.Join(filepath.Dir(s.certificatePath), target), filepath.Join(directory, name)))
+	}
+	// nbdfuse 1.14 cannot load a certificate, so nbdkit's client is in between.
+	command := exec.Command("nbdfuse", path, "--command", nbdkitPath, "--single", "--exit-with-parent", "nbd",
+		"uri=nbds://"+s.exportAddresses[nodeName], "tls=require", "tls-certificates="+directory)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
@@ -81,7 +101,7 @@ func (s nbdServer) connect(t *testing.T, nodeName string) string {
 func (s nbdServer) getFlags(nodeName, diskPath string) []string {
 	return []string{
 		"--disk", diskPath, "--node-name", nodeName, "--fence-agent", s.agentPath,
-		"--fence-option", "server=" + s.controlAddress, "--fence-option", "secret_file=" + s.secretPath,
+		"--fence-option", "server=" + s.controlAddress, "--fence-option", "certificate_file=" + s.certificatePath,
 	}
 }
 
@@ -96,7 +116,7 @@ func (s nbdServer) createMethod(t *testing.T, nodeName string, device *disk.Devi
 	method, err := fence.New(fence.Config{
 		NodeName:     nodeName,
 		Agent:        s.agentPath,
-		AgentOptions: map[string]string{"server": s.controlAddress, "secret_file": s.secretPath},
+		AgentOptions: map[string]string{"server": s.controlAddress, "certificate_file": s.certificatePath},
 	}, device, uuid.Nil)
 	require.NoError(t, err)
 	return method
@@ -149,10 +169,7 @@ func TestNBDFenceAndRejoinUnderLoad(t *testing.T) {
 }
 
 func TestNBDFenceDrainsRunningWrite(t *testing.T) {
-	nbdkitPath, err := exec.LookPath("nbdkit")
-	if err != nil {
-		t.Skip(err)
-	}
+	testfs.SkipWithoutPrograms(t, "nbdkit")
 	// This wrapper logs and then delays each write that the server has admitted.
 	directory := t.TempDir()
 	logPath := filepath.Join(directory, "log")
@@ -194,11 +211,11 @@ func TestNBDRefusals(t *testing.T) {
 	diskPath := server.connect(t, "a")
 	harness.Run(t, "fence", "check", "--disk", diskPath).RequireFailure(t, "use a fence agent")
 	harness.Run(t, append([]string{"fence", "check"}, server.getFlags("c", diskPath)...)...).RequireFailure(t, "no export for this node")
-	harness.Run(t, "fence", "nbd-server", "--disk", server.diskPath, "--secret-file", server.secretPath,
+	harness.Run(t, "fence", "nbd-server", "--disk", server.diskPath, "--certificate-file", server.certificatePath,
 		"--control-listen", "127.0.0.1:0", "--export", "a=127.0.0.1:0").RequireFailure(t, "another NBD server")
 
-	require.NoError(t, os.WriteFile(server.secretPath, []byte("a different secret value"), 0o600))
-	harness.Run(t, append([]string{"fence", "check"}, server.getFlags("a", diskPath)...)...).RequireFailure(t, "wrong secret")
+	server.certificatePath = issueCertificate(t)
+	harness.Run(t, append([]string{"fence", "check"}, server.getFlags("a", diskPath)...)...).RequireFailure(t, "unknown authority")
 }
 
 // startCheck returns a running "leasefs fence check" and the token that it printed.
@@ -226,4 +243,9 @@ func TestCheckFromTwoNodes(t *testing.T) {
 	harness.Run(t, append(fencerCommand, "--victim", token)...).RequireSuccess(t)
 	process.WaitForExit()
 	require.Contains(t, process.ReadLog(), "the disk still accepts writes")
+}
+
+// getDiskURL returns the path of the disk for the built-in client of nodeName.
+func (s nbdServer) getDiskURL(nodeName string) string {
+	return "nbd://" + s.exportAddresses[nodeName] + "?certificate_file=" + s.certificatePath
 }

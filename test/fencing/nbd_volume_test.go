@@ -25,8 +25,8 @@ const (
 
 // nbdSite is a key store and a fence agent, which the tests' volumes share.
 type nbdSite struct {
-	t                                *testing.T
-	endpoints, secretPath, agentPath string
+	t                                     *testing.T
+	endpoints, certificatePath, agentPath string
 }
 
 // stripeServer is "leasefs fence nbd-server" with the nodes a, b and admin.
@@ -49,8 +49,7 @@ func createNBDSite(t *testing.T) nbdSite {
 	testfs.SkipWithoutPrograms(t, "nbdkit")
 	store := harness.StartCluster(t, harness.Options{Replicas: 1, StoreOnly: true})
 	directory := t.TempDir()
-	site := nbdSite{t, strings.Join(store.GetState().Endpoints, ","), directory + "/secret", directory + "/fence_leasefs_nbd"}
-	testfs.WriteFile(t, site.secretPath, "a secret of enough length")
+	site := nbdSite{t, strings.Join(store.GetState().Endpoints, ","), issueCertificate(t), directory + "/fence_leasefs_nbd"}
 	writeScript(t, site.agentPath, fmt.Sprintf("GORACE=atexit_sleep_ms=0 exec %q fence nbd-agent --config=", harness.GetBinary(t)))
 	return site
 }
@@ -85,7 +84,7 @@ func (s nbdSite) createStripeFile() string {
 func (v *nbdVolume) startServers() {
 	for index, server := range v.servers {
 		arguments := []string{
-			"fence", "nbd-server", "--disk", server.diskPath, "--secret-file", v.secretPath, "--control-listen", server.controlAddress,
+			"fence", "nbd-server", "--disk", server.diskPath, "--certificate-file", v.certificatePath, "--control-listen", server.controlAddress,
 			"--stripe-index", strconv.Itoa(index), "--stripe-count", strconv.Itoa(len(v.servers)),
 		}
 		for nodeName, address := range server.exportAddresses {
@@ -112,7 +111,7 @@ func (v *nbdVolume) listAgentOptions() []string {
 	for _, server := range v.fencedServers {
 		addresses = append(addresses, server.controlAddress)
 	}
-	return []string{"server=" + strings.Join(addresses, ","), "secret_file=" + v.secretPath}
+	return []string{"server=" + strings.Join(addresses, ","), "certificate_file=" + v.certificatePath}
 }
 
 // runAgent returns the agent's exit code.
@@ -128,7 +127,7 @@ func (v *nbdVolume) getDiskURL(exportName string) string {
 	for _, server := range v.servers {
 		addresses = append(addresses, server.exportAddresses[exportName])
 	}
-	return "nbd://" + strings.Join(addresses, ",")
+	return "nbd://" + strings.Join(addresses, ",") + "?certificate_file=" + v.certificatePath
 }
 
 func (v *nbdVolume) listVolumeFlags(exportName string) []string {

@@ -45,7 +45,6 @@ func startCluster(t *testing.T) *cluster {
 	require.NoError(t, os.Symlink(harness.GetBinary(t), filepath.Join(c.directory, "leasefs")))
 	t.Setenv("PATH", c.directory+":"+os.Getenv("PATH"))
 	t.Setenv("GORACE", "atexit_sleep_ms=0")
-	t.Setenv("RIG_SECRET", "a secret of enough length")
 	roles := slices.Concat(slices.Repeat([]string{"node"}, nodeCount), slices.Repeat([]string{"disk"}, stripeCount), slices.Repeat([]string{"replica"}, 3))
 	var lines bytes.Buffer
 	for index, role := range roles {
@@ -54,6 +53,8 @@ func startCluster(t *testing.T) *cluster {
 		fmt.Fprintln(&lines, role, host)
 	}
 	require.NoError(t, os.WriteFile(c.hostFile, lines.Bytes(), 0o600))
+	harness.Run(t, append([]string{"certs", c.directory, "rig"}, c.hosts["disk"]...)...).RequireSuccess(t)
+	t.Setenv("RIG_CERTIFICATE", c.directory+"/rig.crt")
 	for _, role := range roles {
 		c.processes[role] = append(c.processes[role], c.startRole(role, len(c.processes[role])))
 	}
@@ -92,10 +93,14 @@ func (c *cluster) joinDiskAddresses(port int, stripes ...int) string {
 	return strings.Join(addresses, ",")
 }
 
+func (c *cluster) formatDiskURL(addresses string) string {
+	return "nbd://" + addresses + "?certificate_file=" + c.directory + "/rig.crt"
+}
+
 // runAgent returns the exit code of the fence agent.
 func (c *cluster) runAgent(action, nodeName string, stripes ...int) int {
 	agent := exec.Command("leasefs", "fence", "nbd-agent")
-	agent.Stdin = strings.NewReader(fmt.Sprintf("action=%s\nplug=%s\nserver=%s\nsecret_file=%s/secret-disk-0\n",
+	agent.Stdin = strings.NewReader(fmt.Sprintf("action=%s\nplug=%s\nserver=%s\ncertificate_file=%s/rig.crt\n",
 		action, nodeName, c.joinDiskAddresses(fencePort, stripes...), c.directory))
 	_ = agent.Run() // The exit code is -1 if the agent has not run.
 	return agent.ProcessState.ExitCode()
@@ -135,16 +140,16 @@ func TestLoadOnStripedDisk(t *testing.T) {
 		c.joinDiskAddresses(adminPort, 0):             "did not open that stripe",
 		c.joinDiskAddresses(firstExportPort, 0, 1, 2): "each process needs its own export",
 	} {
-		_, err := disk.Open("nbd://" + path)
+		_, err := disk.Open(c.formatDiskURL(path))
 		require.ErrorContains(t, err, expected)
 	}
-	harness.Run(t, "fence", "check", "--disk=nbd://"+c.joinDiskAddresses(adminPort, 0, 1, 2)).RequireFailure(t, "use the fence agent")
+	harness.Run(t, "fence", "check", "--disk", c.formatDiskURL(c.joinDiskAddresses(adminPort, 0, 1, 2))).RequireFailure(t, "use the fence agent")
 	c.requirePublication("after refusals")
 }
 
 func TestFenceCoversEveryStripe(t *testing.T) {
 	c := startCluster(t)
-	device, err := disk.Open("nbd://" + c.joinDiskAddresses(adminPort, 0, 1, 2))
+	device, err := disk.Open(c.formatDiskURL(c.joinDiskAddresses(adminPort, 0, 1, 2)))
 	require.NoError(t, err)
 	defer device.Close()
 	size, err := device.Size()

@@ -1,10 +1,10 @@
 package nbdclient
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 	"syscall"
 
@@ -54,13 +54,9 @@ type connection struct {
 	err             error
 }
 
-func startConnection(socket *net.TCPConn, claim io.Closer, export exportInfo) (*connection, error) {
-	c := &connection{address: socket.RemoteAddr().String(), claim: claim, export: export, pending: map[uint64]*request{}}
-	wrapped, err := rawio.WrapSocket(socket)
-	if err != nil {
-		return nil, err
-	}
-	if c.stream, err = rawio.NewStream(wrapped, inputBufferBytes); err != nil {
+func startConnection(session *tls.Conn, claim io.Closer, export exportInfo) (c *connection, err error) {
+	c = &connection{address: session.RemoteAddr().String(), claim: claim, export: export, pending: map[uint64]*request{}}
+	if c.stream, err = rawio.NewStream(session, inputBufferBytes); err != nil {
 		return nil, err
 	}
 	c.stream.Start(eventloop.Main, c)

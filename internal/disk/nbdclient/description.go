@@ -38,10 +38,7 @@ func requestDescription(socket io.ReadWriter, exportName string) (description Ex
 		return description, err
 	}
 	for {
-		var header struct {
-			Magic                uint64
-			Option, Type, Length uint32
-		}
+		var header optionReplyHeader
 		if err := binary.Read(socket, binary.BigEndian, &header); err != nil {
 			return description, err
 		} else if header.Length > maxInfoBytes {

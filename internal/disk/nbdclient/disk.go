@@ -7,6 +7,7 @@
 package nbdclient
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,7 @@ func FormatExportName(index, count int) string {
 // Disk is the connections to all stripes. It is safe for concurrent use.
 type Disk struct {
 	addresses []string
+	tlsConfig *tls.Config
 	current   atomic.Pointer[stripeSet]
 }
 
@@ -53,23 +55,23 @@ type stripeSet struct {
 	labelErr error
 }
 
-// Connect connects to the server of each stripe, in order.
-func Connect(addresses []string) (*Disk, error) {
-	set, err := connectStripes(addresses)
+// Connect connects to the server of each stripe, in order, with mutual TLS.
+func Connect(addresses []string, tlsConfig *tls.Config) (*Disk, error) {
+	set, err := connectStripes(addresses, tlsConfig)
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{addresses: addresses}
+	d := &Disk{addresses: addresses, tlsConfig: tlsConfig}
 	d.current.Store(set)
 	return d, nil
 }
 
-func connectStripes(addresses []string) (*stripeSet, error) {
+func connectStripes(addresses []string, tlsConfig *tls.Config) (*stripeSet, error) {
 	set := &stripeSet{stripes: make([]*connection, len(addresses)), stripeBytes: math.MaxInt64}
 	var group errgroup.Group
 	for index, address := range addresses {
 		group.Go(func() (err error) {
-			if set.stripes[index], err = connect(address, FormatExportName(index, len(addresses))); err != nil {
+			if set.stripes[index], err = connect(address, FormatExportName(index, len(addresses)), tlsConfig); err != nil {
 				return fmt.Errorf("connect to %q as stripe %d of %d: %w", address, index, len(addresses), err)
 			}
 			return nil
@@ -96,7 +98,7 @@ func (d *Disk) Reconnect(verify func(candidate *Disk) error) error {
 		return nil
 	}
 	d.Close()
-	candidate, err := Connect(d.addresses)
+	candidate, err := Connect(d.addresses, d.tlsConfig)
 	if err != nil {
 		return err
 	}

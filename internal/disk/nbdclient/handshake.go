@@ -2,6 +2,7 @@ package nbdclient
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/leasefs/leasefs/internal/rawio"
 )
 
 // The fixed newstyle negotiation of the NBD protocol.
@@ -28,7 +31,7 @@ type exportInfo struct {
 	description ExportDescription
 }
 
-func connect(address, exportName string) (c *connection, err error) {
+func connect(address, exportName string, config *tls.Config) (c *connection, err error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
@@ -42,14 +45,28 @@ func connect(address, exportName string) (c *connection, err error) {
 		return nil, errors.Join(err, claim.Close())
 	}
 	defer socket.Close() // A connection has its own descriptor.
-	export, err := negotiateExport(socket, exportName)
-	if err == nil {
-		c, err = startConnection(socket.(*net.TCPConn), claim, export) //nolint:forcetypeassert // The network is TCP.
-	}
-	if err != nil {
+	config = config.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)                                   // ResolveTCPAddr has parsed it.
+	if c, err = openExport(socket.(*net.TCPConn), exportName, config, claim); err != nil { //nolint:forcetypeassert // The network is TCP.
 		return nil, errors.Join(err, claim.Close())
 	}
 	return c, nil
+}
+
+func openExport(socket *net.TCPConn, exportName string, config *tls.Config, claim io.Closer) (*connection, error) {
+	wrapped, err := rawio.WrapSocket(socket)
+	if err != nil {
+		return nil, err
+	}
+	session, err := startTLS(wrapped, config)
+	if err != nil {
+		return nil, err
+	}
+	export, err := negotiateExport(session, exportName)
+	if err != nil {
+		return nil, err
+	}
+	return startConnection(session, claim, export)
 }
 
 // claimAddress binds an abstract socket name, so that a second process on this host, such as fsck, cannot
@@ -69,21 +86,8 @@ func sendOption(socket io.Writer, option uint32, data []byte) error {
 }
 
 func negotiateExport(socket net.Conn, exportName string) (info exportInfo, err error) {
-	var greeting struct {
-		Magic [len(greetingMagic)]byte
-		Flags uint16
-	}
-	if err := errors.Join(socket.SetDeadline(time.Now().Add(handshakeTimeout)), binary.Read(socket, binary.BigEndian, &greeting)); err != nil {
-		return info, fmt.Errorf("read the NBD greeting, which the server withholds while another process uses that export: %w", err)
-	}
-	if string(greeting.Magic[:]) != greetingMagic || greeting.Flags&handshakeFlags != handshakeFlags {
-		return info, fmt.Errorf("the greeting is %q with flags %#x, expected a fixed newstyle NBD server", greeting.Magic, greeting.Flags)
-	}
-	if err := binary.Write(socket, binary.BigEndian, uint32(handshakeFlags)); err != nil {
-		return info, err
-	}
 	if info.description, err = requestDescription(socket, exportName); err != nil {
-		return info, fmt.Errorf("request the export's description: %w", err)
+		return info, fmt.Errorf("request the export's description, which the server withholds from an unknown certificate and while another process uses that export: %w", err)
 	}
 	if err := sendOption(socket, optionExportName, []byte(exportName)); err != nil {
 		return info, err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,13 +15,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/fence"
 )
 
 const maximumReplyLength = 4096
 
 // RunAgent performs the request in input, which follows the ClusterLabs convention and has the options
-// action, plug, server (host:port of each stripe, separated by commas) and secret_file. Without an error it
+// action, plug, server (host:port of each stripe, separated by commas) and certificate_file. Without an error it
 // returns the agent's exit code. A node is off only if every server says so. With fence.AgentOptionNBDServers,
 // it fails before any switch unless those servers are among them.
 func RunAgent(ctx context.Context, input io.Reader) (int, error) {
@@ -28,13 +30,13 @@ func RunAgent(ctx context.Context, input io.Reader) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	authorization, err := readAuthorization(options["secret_file"])
+	tlsConfig, err := certificates.LoadMutualTLS(options["certificate_file"])
 	if err != nil {
 		return 0, err
 	}
 	var clients []*controlClient
 	for server := range strings.SplitSeq(options["server"], ",") {
-		clients = append(clients, &controlClient{nodeURL: "http://" + server + "/nodes/" + url.PathEscape(options["plug"]), authorization: authorization})
+		clients = append(clients, &controlClient{nodeURL: "https://" + server + "/nodes/" + url.PathEscape(options["plug"]), tlsConfig: tlsConfig})
 	}
 	if err := checkCoverage(ctx, clients, strings.Fields(options[fence.AgentOptionNBDServers])); err != nil {
 		return 0, err
@@ -103,7 +105,7 @@ func parseOptions(input io.Reader) (map[string]string, error) {
 	if err := scanner.Err(); err != nil {
 		return nil, fmt.Errorf("read the agent's options: %w", err)
 	}
-	for _, name := range []string{"action", "plug", "server", "secret_file"} {
+	for _, name := range []string{"action", "plug", "server", "certificate_file"} {
 		if options[name] == "" {
 			return nil, fmt.Errorf("the agent option %q is missing", name)
 		}
@@ -112,8 +114,8 @@ func parseOptions(input io.Reader) (map[string]string, error) {
 }
 
 type controlClient struct {
-	nodeURL       string
-	authorization string
+	nodeURL   string
+	tlsConfig *tls.Config
 	// serverID is that of the latest reply.
 	serverID string
 }
@@ -124,9 +126,8 @@ func (c *controlClient) sendRequest(ctx context.Context, method, suffix string) 
 	if err != nil {
 		return state, err
 	}
-	request.Header.Set("Authorization", c.authorization)
-	// The zero Transport ignores HTTP_PROXY, so the secret goes only to the server.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	// This Transport ignores HTTPS_PROXY.
+	response, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: c.tlsConfig}).RoundTrip(request)
 	if err != nil {
 		return state, fmt.Errorf("%s %s: %w", method, request.URL, err)
 	}

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +47,7 @@ type stripe struct {
 	file       *os.File
 	exportName string
 	serverID   string
+	tlsConfig  *tls.Config
 	// processGroupID is the group of all nbdkit processes, which ends with the server.
 	processGroupID int
 }
@@ -104,22 +106,41 @@ func (e *export) serveConnections(listener *net.TCPListener) error {
 		handlers.Go(func() {
 			log := slog.With("node", e.nodeName, "address", connection.RemoteAddr().String())
 			log.Info("NBD connection")
-			if err := errors.Join(e.admitConnection(ctx, connection), connection.Close()); err != nil {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+			if err := e.serveConnection(ctx, connection); err != nil && ctx.Err() == nil {
 				log.Error("cannot serve the NBD connection", "error", err)
 			}
 		})
 	}
 }
 
-// admitConnection lets no connection take the disk from a node that is switched on.
-func (e *export) admitConnection(ctx context.Context, connection *net.TCPConn) error {
+// serveConnection changes nothing before the client is authenticated.
+func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) error {
 	if err := connection.SetKeepAliveConfig(keepAliveConfig); err != nil {
 		return err
 	}
+	session, clientFlags, err := nbdclient.AcceptTLS(connection, e.stripe.tlsConfig)
+	if err != nil {
+		return err
+	}
+	r, err := newRelay(session, clientFlags)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	if err := e.admitConnection(ctx, r); err != nil {
+		return err
+	}
+	return r.forward()
+}
+
+// admitConnection lets no connection take the disk from a node that is switched on.
+func (e *export) admitConnection(ctx context.Context, r *relay) error {
 	ctx, cancel := context.WithTimeout(ctx, disconnectTimeout)
 	defer cancel()
 	for {
-		if err := e.replaceConnection(connection); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
+		if err := e.replaceConnection(r); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
 			return err
 		}
 	}
@@ -137,7 +158,7 @@ func (e *export) isInUse() bool {
 
 // replaceConnection ends the previous connection first. It could still deliver delayed writes of a
 // dead client, which must not be accepted when its successor is switched on.
-func (e *export) replaceConnection(connection *net.TCPConn) error {
+func (e *export) replaceConnection(r *relay) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isInUse() {
@@ -147,18 +168,13 @@ func (e *export) replaceConnection(connection *net.TCPConn) error {
 	if err := os.RemoveAll(e.controlPath); err != nil {
 		return err
 	}
-	socket, err := connection.File()
-	if err != nil {
-		return err
-	}
-	defer socket.Close()
 	// Linux reports a failed writeback once for each open file description, so a second thread could miss the error of its write.
 	command := exec.Command("nbdkit", "--single", "--threads=1", "--log=stderr",
 		"--filter=exportname", "--filter=multi-conn", "--filter=pause", "--filter=error", "--filter=fua", "file", "file=/proc/self/fd/3",
 		"multi-conn-mode=disable", "pause-control="+e.controlPath, "fuamode=force", "error=EPERM", "error-file="+e.blockPath,
 		"error-pwrite-rate=1", "error-zero-rate=1", "error-trim-rate=1", "exportname-strict=true", "exportname="+e.stripe.exportName,
 		"exportdesc=fixed:"+nbdclient.ExportDescription{ServerID: e.stripe.serverID, NodeName: e.nodeName}.Encode())
-	command.Stdin, command.Stdout, command.Stderr = socket, socket, os.Stderr
+	command.Stdin, command.Stdout, command.Stderr = r.childEnd, r.childEnd, os.Stderr
 	// The child shares the server's lock on the disk, so no new server starts while it can write.
 	command.ExtraFiles = []*os.File{e.stripe.file}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: e.stripe.processGroupID}
@@ -170,6 +186,7 @@ func (e *export) replaceConnection(connection *net.TCPConn) error {
 	go func() {
 		slog.Info("NBD connection ended", "node", e.nodeName, "error", command.Wait())
 		close(exited)
+		_ = r.client.NetConn().Close() // The relay may be blocked on a paused client.
 	}()
 	for e.drainRequests() != nil {
 		select {

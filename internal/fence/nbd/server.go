@@ -2,15 +2,14 @@
 // that operates the switches.
 //
 // When a node is reported as off, none of its writes is running and later ones fail with EPERM. All
-// nodes are off when the server starts. The control API has three fixed operations and requires a
-// shared secret. NBD itself is neither authenticated nor encrypted, so the network must be trusted.
+// nodes are off when the server starts. The control API has three fixed operations. It and each export
+// require mutual TLS, and accept any certificate of the server's authority.
 package nbd
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,21 +25,22 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/certificates"
 	"github.com/leasefs/leasefs/internal/disk/nbdclient"
 	"github.com/leasefs/leasefs/internal/fence"
 )
 
 const (
-	minimumSecretLength = 16
-	requestReadTimeout  = 10 * time.Second
+	requestReadTimeout = 10 * time.Second
 	// serverIDHeader is the header of a control reply that has nbdclient.ExportDescription.ServerID.
 	serverIDHeader = "Leasefs-Server-Id"
 )
 
 // ServerConfig configures Serve.
 type ServerConfig struct {
-	DiskPath   string
-	SecretPath string
+	DiskPath string
+	// CertificatePath is the argument of certificates.LoadMutualTLS.
+	CertificatePath string
 	// The file at DiskPath is stripe StripeIndex, counted from 0, of StripeCount.
 	StripeIndex, StripeCount int
 	// Control accepts the requests of fence agents.
@@ -54,7 +54,7 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if config.StripeIndex < 0 || config.StripeIndex >= config.StripeCount {
 		return fmt.Errorf("the stripe index is %d, expected at least 0 and less than the stripe count %d", config.StripeIndex, config.StripeCount)
 	}
-	authorization, err := readAuthorization(config.SecretPath)
+	tlsConfig, err := certificates.LoadMutualTLS(config.CertificatePath)
 	if err != nil {
 		return err
 	}
@@ -73,10 +73,10 @@ func Serve(ctx context.Context, config ServerConfig) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(serveExports(ctx, config, authorization, disk, directory), os.RemoveAll(directory))
+	return errors.Join(serveExports(ctx, config, tlsConfig, disk, directory), os.RemoveAll(directory))
 }
 
-func serveExports(ctx context.Context, config ServerConfig, authorization string, disk *os.File, directory string) error {
+func serveExports(ctx context.Context, config ServerConfig, tlsConfig *tls.Config, disk *os.File, directory string) error {
 	// Removing a block file would switch its node on. systemd-tmpfiles skips a locked directory.
 	directoryFile, err := os.Open(directory)
 	if err != nil {
@@ -91,7 +91,7 @@ func serveExports(ctx context.Context, config ServerConfig, authorization string
 		return err
 	}
 	defer killGroup()
-	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), processGroupID: groupID}
+	served := stripe{file: disk, exportName: nbdclient.FormatExportName(config.StripeIndex, config.StripeCount), serverID: rand.Text(), tlsConfig: tlsConfig, processGroupID: groupID}
 	exports := map[string]*export{}
 	for nodeName := range config.Exports {
 		e, err := newExport(nodeName, served, filepath.Join(directory, strconv.Itoa(len(exports))))
@@ -100,9 +100,9 @@ func serveExports(ctx context.Context, config ServerConfig, authorization string
 		}
 		exports[nodeName] = e
 	}
-	server := &http.Server{Handler: newControlHandler(exports, authorization), ReadTimeout: requestReadTimeout}
+	server := &http.Server{Handler: newControlHandler(exports), ReadTimeout: requestReadTimeout}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(config.Control) })
+	group.Go(func() error { return server.Serve(tls.NewListener(config.Control, tlsConfig)) })
 	context.AfterFunc(groupCtx, func() { _ = server.Close() })
 	for nodeName, listener := range config.Exports {
 		group.Go(func() error { return exports[nodeName].serveConnections(listener) })
@@ -114,14 +114,10 @@ func serveExports(ctx context.Context, config ServerConfig, authorization string
 	return nil
 }
 
-func newControlHandler(exports map[string]*export, authorization string) http.Handler {
+func newControlHandler(exports map[string]*export) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, operation func(e *export, request *http.Request) (exportState, error)) {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(authorization)) != 1 {
-				http.Error(response, "wrong secret", http.StatusUnauthorized)
-				return
-			}
 			e, exists := exports[request.PathValue("node")]
 			if !exists {
 				http.Error(response, "the server has no export for this node", http.StatusNotFound)
@@ -146,16 +142,4 @@ func newControlHandler(exports map[string]*export, authorization string) http.Ha
 		return e.enableWrites(generation)
 	})
 	return mux
-}
-
-// readAuthorization returns the value of the Authorization header for the secret at path.
-func readAuthorization(path string) (string, error) {
-	secret, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("read secret file %q: %w", path, errors.Unwrap(err))
-	}
-	if secret = bytes.TrimSpace(secret); len(secret) < minimumSecretLength {
-		return "", fmt.Errorf("secret file %q has %d bytes; the minimum is %d", path, len(secret), minimumSecretLength)
-	}
-	return fmt.Sprintf("Bearer %x", secret), nil
 }

@@ -174,6 +174,11 @@ func (r *repairer) quarantineKeys(ctx context.Context, violations []Violation) e
 
 func (r *repairer) quarantineCorruptKey(ctx context.Context, key string) error {
 	class := records.GetClass(key)
+	if class == meta.ClassRetention { // Its deletion would be a release. Without an identity, only an operator can release it.
+		var operation kv.Operation
+		operation.Put(key, meta.Retention{NodeName: "unknown"}.Encode())
+		return r.offline.Commit(ctx, &operation)
+	}
 	if class == meta.ClassAppend {
 		// Without the record, nothing would show that the file lacks data.
 		if err := r.isolateFile(ctx, meta.GetKeyNumber(key, 0)); err != nil {

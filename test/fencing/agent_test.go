@@ -78,7 +78,8 @@ func TestIPMIAgentAddressesTheVictim(t *testing.T) {
 	volume.startNode("serving", "bmc-a", agentPath, options...)
 	volume.startNode("serving", "bmc-b", agentPath, options...).Kill()
 	harness.WaitUntil(t, "the fence is recorded", func() bool {
-		return !strings.Contains(harness.Run(t, append([]string{"status"}, volume.flags...)...).RequireSuccess(t), "bmc-b")
+		members, _, _ := strings.Cut(harness.Run(t, append([]string{"status"}, volume.flags...)...).RequireSuccess(t), "FENCED NODE")
+		return !strings.Contains(members, "bmc-b")
 	})
 	requireContent(t, filepath.Join(filepath.Dir(toolPath), "bmc-a"), "on")
 	requireContent(t, filepath.Join(filepath.Dir(toolPath), "bmc-b"), "off")

@@ -20,7 +20,7 @@ func mountBesideAnotherStore(t *testing.T) (node *harness.Process, mount, diskPa
 	}
 	endpoints, otherEndpoints, mount := startStore(), startStore(), harness.CreateDirectory(t)
 	harness.Run(t, "format", endpoints, "--disk", server.diskPath).RequireSuccess(t)
-	node = harness.StartProcess(t, nil, append([]string{"mount", mount, endpoints}, server.getFlags("a", "nbd://"+server.exportAddresses["a"])...)...)
+	node = harness.StartProcess(t, nil, append([]string{"mount", mount, endpoints}, server.getFlags("a", server.getDiskURL("a"))...)...)
 	harness.WaitUntil(t, "the mount serves", func() bool { return strings.Contains(node.ReadLog(), "serving") })
 	return node, mount, server.diskPath, func(flags ...string) harness.Result {
 		return harness.Run(t, append([]string{"format", "--force", otherEndpoints, "--disk", server.diskPath}, flags...)...)

@@ -6,4 +6,4 @@
 - **Test.** `TestLostReservationEndsAccessAndIsRestored`, against a fake SCSI disk. Nothing of this ran on a real target.
 - **Cost.** One report and one write a second on each node. All nodes lose their unpublished writes at such a loss.
 - **Still open.** A fenced node that resumes before the rejoin can write, because only the disk can reject a write that is about to be sent. A release that keeps the keys is not noticed.
-  `TestKnownBugFencedNodeWritesRightAfterLossOfReservation` is expected to fail.
+  That write [damages no file](../decisions/retention-after-a-fence.md).

@@ -12,3 +12,5 @@
   Resets for different victims, or after those 3 s, can still overlap. Ordering them all would add the 1.2 s of quiescence for each victim. Nothing here ran against a real target.
 - **Tests.** `TestTwoFencersOfOneVictimDoNotResetTheDiskAtOnce`, `TestSecondFenceWaitsUntilThePreemptionHasDrained`, `TestSecondFenceDoesNotWaitForAFencerThatHasNotPreempted` and
   `TestSecondFenceReportsThatThePreemptionMayNotHaveDrained`. `TestKnownBugFencersOfTwoVictimsResetTheDiskAtOnce` and `TestKnownBugSecondFenceEndsBeforeThePreemptionOfALostFencerHasDrained` are expected to fail.
+
+A fence that misses or has not drained now [damages no file](../decisions/retention-after-a-fence.md). Its tests are strict, in `internal/fence/missed_fence_test.go`.

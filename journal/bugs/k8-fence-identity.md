@@ -9,3 +9,5 @@
   - Swapped plugs: the agent's answers are the same as with correct plugs. Only switching a node off shows the difference, which `fence check` does.
   - Device options that are named like credentials or paths: comparing them would store a digest of secrets, and refuse hosts whose paths rightly differ.
   - A second fencer during a preemption's drain: NVMe has no command that waits for another host's preemption.
+
+A fence that misses or has not drained now [damages no file](../decisions/retention-after-a-fence.md). Its tests are strict, in `internal/fence/missed_fence_test.go`.

@@ -24,6 +24,9 @@ func newTestAppend(sync, rotate string, tailerCount int) Append {
 }
 
 func TestWorkloadsPassOnALocalFileSystem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	for index, test := range []struct {
 		workload   Workload
 		operations []string
@@ -74,6 +77,9 @@ func TestColdReadRepeatsItsPassesWithinTheReadRate(t *testing.T) {
 
 // Two unrelated directories behave as mounts that never see each other's changes.
 func TestWorkloadsReportAnIncoherentMount(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	for _, test := range []struct {
 		workload Workload
 		// The second mount starts with this file, which has staleSize bytes of content key 0.

@@ -107,6 +107,9 @@ func startStatusServer(t *testing.T, clusterID uint64, replyCount int64) string 
 
 // A timeout of a later probe changes neither the choice of the cluster nor the error.
 func TestProbeTimeoutKeepsEarlierAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	const replyCount = 20 // More than one round of probes.
 	startConflictingServers := func(secondReplyCount int64) []string {

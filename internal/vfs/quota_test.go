@@ -175,6 +175,9 @@ func TestInodeLimitCoversInheritedAndChangedGroups(t *testing.T) {
 }
 
 func TestOvershootIsAtMostOneCreditOfEachOtherNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	const nodeCount, writersPerNode, length, limit, maxCredit = 3, 4, 256 << 10, 96 << 20, 16 << 20
 	for _, isAppend := range []bool{false, true} {
@@ -278,6 +281,9 @@ func TestCreateAtTheInodeLimitWaitsForNoReclamation(t *testing.T) {
 
 // There are more owners than one merge step takes, and more inodes than one count step.
 func TestVolumeWithoutCountersIsCountedWhileItChanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	const fileCount, ownerCount, workerCount = 5000, 150, 32
 	synctest.Test(t, func(t *testing.T) {

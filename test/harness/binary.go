@@ -41,8 +41,8 @@ var findModuleRoot = sync.OnceValues(func() (string, error) {
 	return strings.TrimSpace(string(output)), err
 })
 
-// GetBinary returns the path of the leasefs binary, built with the tag testhooks, and with the race detector
-// if the test is.
+// GetBinary returns the path of the leasefs binary, built with the race detector if the test is, and with the tag
+// testhooks unless -short is set.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	SkipInShortMode(t)
@@ -63,8 +63,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if err := recordSourceDependencies(root); err != nil {
 		return "", err
 	}
-	directory := filepath.Join(root, "bin", "test")
-	arguments := []string{"build", "-tags", "testhooks", "-buildvcs=false"}
+	directory, tags := filepath.Join(root, "bin", "test"), "testhooks"
+	if testing.Short() { // Without the tag, the build reuses the packages that go test has compiled.
+		directory, tags = directory+"-short", ""
+	}
+	arguments := []string{"build", "-tags", tags, "-buildvcs=false"}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		directory += "-race"
 		arguments = append(arguments, "-race")

@@ -41,6 +41,9 @@ const (
 
 // Each node publishes, reads and deletes filesPerSecond, with a round trip of 1 ms to a store of unlimited speed.
 func TestRequestsPerFileDoNotGrowWithTheNodeCount(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	slog.SetLogLoggerLevel(slog.LevelWarn)
 	var small, large float64
 	synctest.Test(t, func(t *testing.T) { small = countRequestsPerFile(t, 3) })

@@ -60,6 +60,9 @@ func TestCheckpointsKeepTheCacheWithinItsBudget(t *testing.T) {
 }
 
 func TestEvictionKeepsAllKeysAndRemovesRedundantTombstones(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	for _, budgetBytes := range []int{1 << 20, 1 << 30} {
 		engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: budgetBytes, BlockCacheBytes: 1 << 20})

@@ -114,6 +114,9 @@ func TestEngineMatchesModelAcrossCheckpointsAndCrashes(t *testing.T) {
 }
 
 func TestLargeTransactionsMatchModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	t.Parallel()
 	engine, err := Open(Options{Directory: t.TempDir(), RecordCacheBytes: 100 << 10, BlockCacheBytes: 1 << 20})
 	require.NoError(t, err)
@@ -152,6 +155,9 @@ func TestLargeTransactionsMatchModel(t *testing.T) {
 
 // The entry that creates revision r+1 moves the only key to formatKey(r).
 func TestReadsSeeOneRevisionDuringWritesAndEvictions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	engine, err := Open(Options{Directory: t.TempDir(), BlockCacheBytes: 1 << 20})
 	require.NoError(t, err)
 	var workers sync.WaitGroup

@@ -52,6 +52,9 @@ func prepareDirectory(t *testing.T, set history.WorkloadSet) string {
 var testedSets = []history.WorkloadSet{history.DefaultSet, history.ExtendedSet}
 
 func TestLocalFileSystemPasses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	for _, set := range testedSets {
 		directory := prepareDirectory(t, set)
 		operations := recordRun(t, set, 2*time.Second, func(int) string { return directory })
@@ -62,6 +65,9 @@ func TestLocalFileSystemPasses(t *testing.T) {
 }
 
 func TestDivergentMountsFailEveryWorkload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the slowest tests")
+	}
 	for _, set := range testedSets {
 		requireViolationOfEveryWorkload(t, set)
 	}

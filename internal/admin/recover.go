@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/migrate"
 	"github.com/leasefs/leasefs/internal/volume"
 )
 
@@ -115,10 +116,10 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	if err != nil {
 		return err
 	}
-	if err := membership.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
+	if err := migrate.MarkUnrecordedAppends(ctx, config.Client, offline.Volume, offline.Commit); err != nil {
 		return err
 	}
-	if err := markOpenWriters(ctx, config.Client, offline); err != nil {
+	if err := migrate.MarkOpenWriters(ctx, config.Client, offline.Commit); err != nil {
 		return err
 	}
 	// No process joins again after a recovery, so none needs its pins. Retained areas stay.
@@ -131,22 +132,6 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	var operation kv.Operation
 	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(nextGeneration))
 	return offline.CommitVolume(ctx, &operation)
-}
-
-// markOpenWriters replaces each meta.ClassOpenWriter key with the appender key of its revoked incarnation, which counts as a mark.
-func markOpenWriters(ctx context.Context, client *kv.Client, offline *records.Offline) error {
-	for pair, err := range client.Scan(ctx, meta.ClassOpenWriter.GetSpan()) {
-		if err != nil {
-			return err
-		}
-		var operation kv.Operation
-		operation.Delete(pair.Key)
-		operation.Put(meta.ClassAppender.Key(meta.GetKeyNumber(pair.Key, 0), meta.GetKeyNumber(pair.Key, 1)), nil)
-		if err := offline.Commit(ctx, &operation); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // CheckNotRestored fails if the volume on device needs RecoverVolume. It precedes each other change by a

@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/migrate"
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
 
@@ -69,7 +70,7 @@ func tryRestoreSnapshot(ctx context.Context, config membership.Config, device ch
 		return fsck.Report{}, fmt.Errorf("delete the current files: %w", err)
 	} else if err := r.copyFiles(ctx, reader); err != nil {
 		return fsck.Report{}, fmt.Errorf("copy the files of the snapshot: %w", err)
-	} else if err := markOpenWriters(ctx, r.client, offline); err != nil {
+	} else if err := migrate.MarkOpenWriters(ctx, r.client, offline.Commit); err != nil {
 		return fsck.Report{}, err
 	}
 	hook.Pause(hook.AfterRestoreCopy)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -128,7 +129,7 @@ func (r *repairer) repairInode(ctx context.Context, number uint64, entryKeys []s
 		var lacksExtentBlock bool
 		lacksExtentBlock, err = r.repairExtents(ctx, &operation, inode, file)
 		if lacksData = (lacksData || lacksExtentBlock) && !isOrphan; lacksData {
-			inode.LostWrites.Add(meta.ConfirmedLoss, 0)
+			completeness.AddLoss(inode, meta.ConfirmedLoss, meta.Update, 0)
 		}
 	} else {
 		lacksData, err = false, r.removeExtents(ctx, &operation, inode, file)
@@ -183,7 +184,7 @@ func (r *repairer) repairExtents(ctx context.Context, operation *kv.Operation, i
 	for index := len(file.Appends) - 1; index >= appendCount && err == nil; index-- {
 		err = r.quarantineKey(ctx, file.Appends[index].Key)
 	}
-	inode.RemoveRevokedWriter(&r.offline.Volume)
+	completeness.MarkAllWriters(inode, &r.offline.Volume)
 	planAppendState(operation, inode, appendCount > 0, r.incarnation)
 	return absentCount > 0 && inode.Blocks < recordedBlocks, err
 }
@@ -205,7 +206,9 @@ func (r *repairer) removeExtents(ctx context.Context, operation *kv.Operation, i
 		}
 	}
 	inode.FirstExtentBlock, inode.Blocks, inode.ExtentBlockLimit, inode.Size = nil, 0, 0, uint64(len(inode.Target))
-	inode.RemoveRevokedWriter(&r.offline.Volume)
+	inode.ClearWriter()
+	inode.UnfinishedWriters = nil
+	completeness.Accept(inode)
 	planAppendState(operation, inode, false, 0)
 	if err := r.quarantineSpan(ctx, kv.Prefix(meta.ClassExtentBlock.Key(inode.Number))); err != nil {
 		return err

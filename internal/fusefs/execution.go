@@ -21,6 +21,9 @@ func (o *operations) openInode(ctx context.Context, inode uint64, options vfs.Op
 
 // startExecution also makes a recall of the execution lock wait for the file's RELEASE, which follows the program's exit.
 func (f *openFile) startExecution(ctx context.Context) error {
+	if err := f.CheckNoOtherWriter(ctx); err != nil {
+		return err
+	}
 	isStarted, err := f.StartExecution(ctx)
 	f.isExecuting.Store(isStarted)
 	f.hasRequestedLock.Store(isStarted)

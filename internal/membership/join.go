@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/migrate"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -234,7 +235,7 @@ func (i *Incarnation) register(ctx context.Context) error {
 		default:
 			return kv.ErrConflict
 		}
-		err = MarkUnrecordedAppends(ctx, i.Client, state.Volume, func(ctx context.Context, operation *kv.Operation) error {
+		err = migrate.MarkUnrecordedAppends(ctx, i.Client, state.Volume, func(ctx context.Context, operation *kv.Operation) error {
 			state.RequireUnchanged(operation)
 			operation.RequireEmpty(kv.Prefix(meta.ClassMember.Key()))
 			_, err := i.Client.Apply(ctx, operation)
@@ -276,7 +277,7 @@ func (i *Incarnation) commitJoin(ctx context.Context, state *meta.VolumeState) e
 	state.RequireUnchanged(&operation)
 	operation.RequireRevision(memberKey, 0)
 	operation.RequireRevision(meta.ClassTombstone.Key(i.ID), 0)
-	if err := planUpgrade(&operation, state); err != nil {
+	if err := migrate.PlanUpgrade(&operation, state); err != nil {
 		return err
 	}
 	i.putMemberKeys(&operation, i.leases.joinLease)

@@ -144,6 +144,16 @@ func TestInodeRoundTrip(t *testing.T) {
 		for _, start := range rapid.SliceOfN(rapid.Uint64Range(0, 1<<49), 0, 4).Draw(t, "preallocated blocks") {
 			inode.Preallocation = meta.Preallocation{Ranges: inode.Preallocation.Ranges.Add(meta.BlockRange{Start: start, End: start + 2}), UnwrittenBlocks: start + 1}
 		}
+		inode.SavedSize, inode.MappedHoleBlocks, inode.UnfinishedWriters = inode.SavedSize%meta.MaxFileSize, inode.MappedHoleBlocks%(1<<50), nil
+		drawKind := func() meta.WriterKind {
+			return meta.WriterKind(rapid.Uint8Range(uint8(meta.Update), uint8(meta.Output)).Draw(t, "kind"))
+		}
+		for _, id := range rapid.SliceOfNDistinct(rapid.Uint64Range(1, meta.MaxIncarnation), 0, 3, rapid.ID).Draw(t, "writers") {
+			inode.UnfinishedWriters = append(inode.UnfinishedWriters, meta.UnfinishedWriter{Incarnation: id, Kind: drawKind()})
+		}
+		if inode.LostWrites.State, inode.LostWrites.Kind = inode.LostWrites.State%(meta.UnreportedLoss+1), drawKind(); inode.LostWrites.State == meta.NoLoss {
+			inode.LostWrites = meta.LostWrites{}
+		}
 		inode.Xattrs = append([]meta.Xattr(nil), inode.Xattrs...)
 		inode.FirstExtentBlock = append(meta.ExtentBlock(nil), rapid.SliceOfN(rapid.Custom(drawChunk), 0, meta.ChunksPerExtentBlock).Draw(t, "chunks")...)
 		decoded, err := meta.DecodeInode(buildPair(inode.Encode()))
@@ -160,7 +170,7 @@ func TestDecodersRejectInvalidGeometry(t *testing.T) {
 	_, err := meta.DecodeExtentBlock(buildPair(make(meta.ExtentBlock, meta.ChunksPerExtentBlock+1).Encode()))
 	require.ErrorIs(t, err, meta.ErrCorrupt)
 	for expected, volume := range map[string]meta.Volume{
-		"format version 4": {FormatVersion: 4, AreaBlocks: 64, AreaCount: 1},
+		"later version": {FormatVersion: meta.FormatVersion + 1, AreaBlocks: 64, AreaCount: 1},
 		"0 areas":          {FormatVersion: 1, AreaBlocks: 64},
 		"100 blocks":       {FormatVersion: 1, AreaBlocks: 100, AreaCount: 1},
 	} {

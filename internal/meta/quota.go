@@ -83,7 +83,7 @@ func (u AccountUsage) Negate() AccountUsage {
 
 // GetUsage returns what this version of the inode adds to each account of its owner.
 func (i *Inode) GetUsage() AccountUsage {
-	usage := AccountUsage{Blocks: int64(i.CountChargedBlocks()), Inodes: 1, UnwrittenBlocks: int64(i.Preallocation.UnwrittenBlocks)}
+	usage := AccountUsage{Blocks: int64(i.CountChargedBlocks() + i.MappedHoleBlocks), Inodes: 1, UnwrittenBlocks: int64(i.Preallocation.UnwrittenBlocks)}
 	if i.Links == 0 {
 		usage.OrphanBlocks, usage.OrphanInodes = usage.Blocks, 1
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// FormatVersion is the version of the stored format that this program writes. It includes all earlier ones.
-	FormatVersion = 3
+	FormatVersion = 4
 	// FirstDataBlock is the first block of area 0. Earlier blocks are reserved for the superblock.
 	FirstDataBlock = 256
 	// MinDiskSize is the smallest disk that can be formatted.

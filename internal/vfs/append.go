@@ -40,8 +40,8 @@ type appendBuffer struct {
 	compactionGeneration atomic.Uint64
 	// registeredSession has an appender key for the file. It is written under publishing.
 	registeredSession atomic.Pointer[session]
-	// isActive means that an append has come since the last maintenance pass.
-	isActive, isMaintained atomic.Bool
+	// isActive means that an append has come since the last maintenance pass, and isIdle that none came before that pass either.
+	isActive, isIdle, isMaintained atomic.Bool
 	// syncCount is the number of running calls of syncAppends.
 	syncCount atomic.Int32
 	// lockWait is written under publishing.

@@ -13,7 +13,7 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-func TestCreateCloseReleaseAndRenameTakeOneStoreRequestEach(t *testing.T) {
+func TestCreateCloseAndRenameTakeOneStoreRequestEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var requestCount atomic.Int64
 		fs := startNode(t, memvolume.Format(t, 64), func() memstore.Delivery {
@@ -29,6 +29,6 @@ func TestCreateCloseReleaseAndRenameTakeOneStoreRequestEach(t *testing.T) {
 			handle.Close()
 			require.NoError(t, fs.Rename(t.Context(), meta.RootInode, "temporary", meta.RootInode, name, vfs.RenameReplace))
 		}
-		require.EqualValues(t, 4, requestCount.Load())
+		require.EqualValues(t, 3, requestCount.Load())
 	})
 }

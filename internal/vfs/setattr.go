@@ -169,7 +169,6 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 		return true, nil
 	}
 	// A loss is reported to the writers, and the change is then made without their data.
-	// The lock stays, because it marks the unsynced file after a crash.
 	if err = s.publishBuffer(n, keepLock); n.buffer != nil {
 		n.buffer.Record = current
 		return false, err

@@ -73,9 +73,10 @@ func TestAccessACLIsPublishedWithTheBufferedWrites(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 0o750, attributes.Mode&0o777)
 		require.EqualValues(t, 4, attributes.Size)
+		require.EqualValues(t, 1, versionCount.Load())
 		require.NoError(t, handle.Flush(ctx, 0))
 		handle.Close()
-		require.EqualValues(t, 1, versionCount.Load())
+		require.EqualValues(t, 2, versionCount.Load(), "one commit finishes the handle and releases the lock")
 	})
 }
 

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -114,7 +113,7 @@ func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 				fs, other := startNode(t, v, nil), startNode(t, v, nil)
 				handle := createOutputBesideSpareFile(t, fs)
 				size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
-				require.NoError(t, handle.Flush(ctx, childOwner))
+				require.NoError(t, handle.FlushDuplicate(ctx, childOwner))
 				expectedError := vfs.ErrIncompleteFile
 				if repeatsWrite {
 					require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
@@ -137,7 +136,7 @@ func TestWriteThatIsRepeatedAfterAFlushLeavesNoMark(t *testing.T) {
 		fs := startNode(t, v, nil)
 		handle := createOutputBesideSpareFile(t, fs)
 		size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
-		require.NoError(t, handle.Flush(ctx, options.Owner))
+		require.NoError(t, handle.FlushDuplicate(ctx, options.Owner))
 		require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
 		time.Sleep(10 * time.Second)
 		require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))
@@ -146,12 +145,12 @@ func TestWriteThatIsRepeatedAfterAFlushLeavesNoMark(t *testing.T) {
 		if err != nil {
 			require.ErrorIs(t, err, vfs.ErrIncompleteFile)
 		}
-		knownbug.ExpectFailure(t, err)
+		knownbug.ExpectViolation(t, "E26", "file is incomplete", err)
 	})
 }
 
-// The descriptor is also readable, as that of a database is.
-func TestWriteThatTheReserveRefusesMarksTheFile(t *testing.T) {
+// As on ext4, the error of the write is the only report. The descriptor is also readable, as that of a database is.
+func TestWriteThatTheReserveRefusesLeavesADatabaseUnmarked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		fs := startNode(t, memvolume.Format(t, 100), nil)
@@ -160,12 +159,6 @@ func TestWriteThatTheReserveRefusesMarksTheFile(t *testing.T) {
 		writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
 		require.NoError(t, handle.Flush(t.Context(), 0))
 		handle.Close()
-		var violation error
-		if err := renameLog(t, fs); err == nil {
-			violation = errors.New("the rename has published a file whose last write got ENOSPC")
-		} else {
-			require.ErrorIs(t, err, vfs.ErrIncompleteFile)
-		}
-		knownbug.ExpectFailure(t, violation)
+		require.NoError(t, renameLog(t, fs))
 	})
 }

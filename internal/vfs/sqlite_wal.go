@@ -2,10 +2,9 @@ package vfs
 
 import (
 	"encoding/binary"
-	"slices"
 	"strings"
 
-	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/completeness"
 )
 
 // SQLite in WAL mode commits by writes to its log and then stores to its mapped index. It ignores the result of the unlock that
@@ -24,28 +23,21 @@ const (
 	// The index begins with its version, in the machine's byte order.
 	sqliteIndexVersion          = 3007000
 	sqliteInitializedFlagOffset = 12
-
-	// A connection locks only these bytes of a database (https://sqlite.org/fileformat.html#the_lock_byte_page).
-	sqliteLockOffset, sqliteLockBytes = 1 << 30, 512
 )
-
-func isSQLiteLock(lock meta.AdvisoryLock) bool {
-	return lock.Start >= sqliteLockOffset && lock.End < sqliteLockOffset+sqliteLockBytes
-}
-
-// hasSQLiteLock considers all handles, because the connections of one process share a lock.
-func (o *openState) hasSQLiteLock() bool {
-	return slices.ContainsFunc(o.appendLockingHandles(nil), func(held LostLock) bool { return slices.ContainsFunc(held.Ranges, isSQLiteLock) })
-}
 
 func isSQLiteJournalName(name string) bool {
 	return strings.HasSuffix(name, sqliteJournalSuffix) || strings.HasSuffix(name, sqliteLogSuffix)
 }
 
-func (n *inode) hasNameSuffix(suffix string) bool {
-	record := n.record.Load()
-	return record != nil && strings.HasSuffix(record.Name, suffix)
+// getName returns "" if the name is unknown, or the file has several.
+func (n *inode) getName() string {
+	if record := n.record.Load(); record != nil {
+		return record.Name
+	}
+	return ""
 }
+
+func (n *inode) hasNameSuffix(suffix string) bool { return strings.HasSuffix(n.getName(), suffix) }
 
 // completesSQLiteCommit reports whether a write at offset is the last one of a transaction.
 func (h *Handle) completesSQLiteCommit(offset uint64) bool {
@@ -75,9 +67,7 @@ func (s *session) startSQLiteRecovery(n *inode, pages *kernelPages, offset uint6
 	if offset != 0 || !n.hasNameSuffix(sqliteIndexSuffix) {
 		return false
 	}
-	record := n.getWorkingRecord().Clone()
-	s.updateLostWrites(n, record)
-	isMarked := record.LostWrites.State != meta.NoLoss
+	isMarked := completeness.IsMarked(n.getMarkedRecord(s))
 	pages.isRecoveringSQLite.Store(isMarked)
 	return isMarked
 }
@@ -93,6 +83,6 @@ func invalidateSQLiteIndex(data []byte) {
 // is still invalid or has been rebuilt, so its publication can remove the mark.
 func (s *session) finishSQLiteRecovery(n *inode, pages *kernelPages, offset uint64, data []byte) {
 	if offset == 0 && isSQLiteIndexHeader(data) && pages.isRecoveringSQLite.Swap(false) {
-		s.getBuffer(n).Record.LostWrites = meta.LostWrites{}
+		completeness.Accept(s.getBuffer(n).Record)
 	}
 }

@@ -1,6 +1,10 @@
 package vfs
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/vfs/retention"
+)
 
 // CountLostBuffers returns how often this node has discarded writes that it had accepted.
 func (fs *FileSystem) CountLostBuffers() uint64 { return fs.lostBufferCount.Load() }
@@ -13,7 +17,7 @@ func (fs *FileSystem) CountLostBuffersBeforeAbort() uint64 {
 }
 
 // StartEarlyPublication precedes a stop's wait for running changes, which can wait for another node's lock. Until PublishAll,
-// each buffer is published within maintenanceInterval. That keeps its lock, so a crash before MarkOpenOutputs still marks the file.
+// each buffer is published within maintenanceInterval.
 func (fs *FileSystem) StartEarlyPublication() { fs.isPublishingEarly.Store(true) }
 
 // PublishAll precedes Close, once the caller admits no more changes. It has no timeout: while the store or the disk is
@@ -26,5 +30,5 @@ func (fs *FileSystem) PublishAll() error {
 		return nil
 	}
 	s := fs.session.Load()
-	return s.publishAll(s.Lifetime)
+	return retention.Retry(s.Lifetime, nil, func() error { return s.publishAll(s.Lifetime) })
 }

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -45,7 +43,6 @@ func stopBesidePausedNode(t *testing.T) (unpublishedLogCount int, hasReturned bo
 	}
 
 	isPaused.Store(true)
-	stoppingNode.MarkOpenOutputs(true)
 	result := make(chan error, 1)
 	go func() { result <- stoppingNode.PublishAll() }()
 	time.Sleep(time.Second)
@@ -58,28 +55,18 @@ func stopBesidePausedNode(t *testing.T) (unpublishedLogCount int, hasReturned bo
 	isPaused.Store(false)
 	require.NoError(t, <-result)
 	for _, inode := range outputInodes {
-		require.NotZero(t, readRecord(t, v, inode).LostWrites.State, "the mark of inode %d", inode)
+		require.Len(t, readRecord(t, v, inode).UnfinishedWriters, 2, "the entries of inode %d", inode)
 	}
 	return unpublishedLogCount, hasReturned
 }
 
-func TestStopPublishesWritesBeforeAMarkWaitsForAPausedNode(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		unpublishedLogCount, _ := stopBesidePausedNode(t)
-		require.Zero(t, unpublishedLogCount)
-	})
-}
-
 func TestStopDoesNotWaitForAPausedNode(t *testing.T) {
 	t.Parallel()
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		if _, hasReturned := stopBesidePausedNode(t); !hasReturned {
-			violation = errors.New("the stop waited for the locks of a paused node")
-		}
+		unpublishedLogCount, hasReturned := stopBesidePausedNode(t)
+		require.Zero(t, unpublishedLogCount)
+		require.True(t, hasReturned, "the stop waited for the locks of a paused node")
 	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestStopPublishesWritesBesideABlockedWrite(t *testing.T) {
@@ -115,13 +102,11 @@ func TestStopPublishesWritesBesideABlockedWrite(t *testing.T) {
 		require.NoError(t, <-writeResult)
 		require.True(t, wasBlocked, "the write did not wait for the paused node")
 		require.True(t, werePublished, "the buffers were not published within %v", publicationTimeout)
-		require.NotZero(t, outputRecord.Writer, "the output's lock was released before MarkOpenOutputs")
-		require.False(t, outputRecord.WriterIsClean)
+		require.Len(t, outputRecord.UnfinishedWriters, 1)
 
-		stoppingNode.MarkOpenOutputs(true)
 		require.NoError(t, stoppingNode.PublishAll())
-		require.Equal(t, meta.PossibleLoss, readRecord(t, v, outputInode).LostWrites.State)
-		require.Zero(t, readRecord(t, v, logAttributes.Inode).LostWrites.State)
+		require.Len(t, readRecord(t, v, outputInode).UnfinishedWriters, 1)
+		require.Len(t, readRecord(t, v, logAttributes.Inode).UnfinishedWriters, 1)
 	})
 }
 

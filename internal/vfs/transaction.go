@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -27,8 +28,7 @@ type editedInode struct {
 	record *meta.Inode
 	// previous is the version that record replaces, or nil.
 	previous *meta.Inode
-	// outcome is the inode's unstoredOutcome that record includes.
-	outcome *bufferOutcome
+	receipt  completeness.Receipt
 	// With mayTakeLease, leased is the result of askForClosingLease.
 	mayTakeLease bool
 	leased       *leasedEntry
@@ -252,7 +252,8 @@ func (t *transaction) editLocked(inodes ...*inode) ([]*meta.Inode, error) {
 		}
 		meta.RequireUnchanged(&t.Operation, record)
 		records[index] = record.Clone()
-		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, outcome: t.session.updateLostWrites(n, records[index])})
+		receipt := n.updateCompleteness(t.session, records[index], n.buffer != nil)
+		t.edits = append(t.edits, editedInode{inode: n, record: records[index], previous: record, receipt: receipt})
 	}
 	t.now = t.session.fs.clock.getNext()
 	return records, nil
@@ -357,7 +358,7 @@ func (t *transaction) commit() error {
 			n.rebaseBuffer(record)
 		}
 		n.keepClosingLease(edit.leased)
-		n.unstoredOutcome.CompareAndSwap(edit.outcome, nil)
+		n.completeness.Confirm(edit.receipt)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.
 		s.fs.table.setName(n, nameKey{record.Parent, record.Name})
 		if record.Writer == s.ID {

@@ -62,7 +62,7 @@ func (s *session) publishForUnlock(h *Handle) error {
 		return cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID))
 	})
 	err = cmp.Or(ignoreRetention(err), s.notifySubscribers(s.Lifetime, n))
-	s.storeOutcome(s.Lifetime, n)
+	n.storeLoss(s.Lifetime, s)
 	return cmp.Or(h.getFailure(), err)
 }
 

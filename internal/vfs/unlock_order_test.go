@@ -92,9 +92,10 @@ func TestUnlockReportsOnlyTheLostWritesOfItsHolder(t *testing.T) {
 			isFailing.Store(false)
 
 			require.NoError(t, openFile(t, remote, lockInode, writable).Lock(t.Context(), processLock, false))
-			err := openFile(t, remote, counterInode, vfs.OpenOptions{}).Sync(t.Context())
+			reader, err := remote.Open(t.Context(), counterInode, vfs.OpenOptions{})
 			if expected == nil {
 				require.NoError(t, err)
+				require.NoError(t, reader.Sync(t.Context()))
 			} else {
 				require.ErrorIs(t, err, vfs.ErrIncompleteFile)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -73,7 +74,10 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck) error {
 	return fs.changeXattr(ctx, number, name, ownerCheck, func(record *meta.Inode) error {
 		if _, exists := record.GetXattr(name); !exists && name == meta.LostWritesXattr {
-			return acceptLostWrites(record)
+			if completeness.Accept(record) {
+				return nil
+			}
+			return syscall.ENODATA
 		} else if !exists && name != accessACLXattr && name != defaultACLXattr {
 			return syscall.ENODATA
 		}
@@ -88,6 +92,11 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 		return err
 	}
 	defer fs.table.release(n)
+	if name == meta.LostWritesXattr { // The mark of a dead writer appears with its fence.
+		if _, err := s.getRecordWithLostWrites(ctx, n); err != nil {
+			return err
+		}
+	}
 	if s.tryPublishWithXattr(ctx, n, name, ownerCheck, change) {
 		return s.notifyAfterChange(ctx, n)
 	}
@@ -126,7 +135,7 @@ func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string
 		return false
 	}
 	n.buffer.Record = changed
-	err := s.publishBuffer(n, n.dropLockIf(name == accessACLXattr && n.open.countWriters() == 1))
+	err := s.publishBuffer(n, keepLock)
 	if n.buffer != nil { // It is retained.
 		n.buffer.Record = current
 	}

@@ -1,10 +1,10 @@
 package promises
 
 import (
-	"errors"
-	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -13,7 +13,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -43,12 +42,16 @@ func TestCleanStopMarksOnlyOpenUnsyncedOutputs(t *testing.T) {
 
 	cluster.GetNode(0).Terminate()
 	expected := map[string]string{"/unsynced": "writer-died", "/recalled": "writer-died", "/redirected": "writer-died", "/parent": "writer-died"}
+	for _, name := range []string{"/log", "/updated", "/closed-by-writer", "/empty-log"} {
+		expected[name] = "writer-died"
+	}
 	require.Equal(t, expected, listLossCauses(t, cluster))
-	testfs.RequireContent(t, cluster.GetMount(1, "unsynced"), "first")
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "unsynced"), cluster.GetMount(1, "published")))
+	requireIncompleteContent(t, cluster.GetMount(1, "unsynced"), "", "first")
+	requireIncompleteContent(t, cluster.GetMount(1, "closed-by-writer"), "complete\n", "complete\n")
 }
 
-func TestCleanStopMarksNoSQLiteFile(t *testing.T) {
+func TestCleanStopMarksNoIdleSQLiteFile(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "sqlite3")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
@@ -59,7 +62,12 @@ func TestCleanStopMarksNoSQLiteFile(t *testing.T) {
 		}
 	}
 	cluster.GetNode(0).Terminate()
-	require.Empty(t, listLossCauses(t, cluster))
+	for path := range listLossCauses(t, cluster) {
+		require.Contains(t, path, "-transaction")
+	}
+	for _, mode := range []string{"delete", "persist", "wal"} {
+		require.Equal(t, "ok\n0", testfs.StartSQLite(t, cluster.GetMount(1, mode+"-transaction")).Execute("pragma integrity_check; select count(*) from t;"), mode)
+	}
 }
 
 func TestWriteDuringACleanStopMarksASyncedOutput(t *testing.T) {
@@ -82,7 +90,8 @@ func TestWriteDuringACleanStopMarksASyncedOutput(t *testing.T) {
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
 }
 
-func TestCleanStopMarksNoCompleteFile(t *testing.T) {
+// The rule sees only the descriptor. A rewrite by another node ends the entry, and so does no other call.
+func TestCleanStopMarksCompleteFilesThatAreUnfinished(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	for _, name := range []string{"rewritten-remotely", "rewritten-locally", "synced-remotely", "temporary"} {
@@ -98,11 +107,9 @@ func TestCleanStopMarksNoCompleteFile(t *testing.T) {
 	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC)
 
 	cluster.GetNode(0).Terminate()
-	var violation error
-	if causes := listLossCauses(t, cluster); len(causes) > 0 {
-		violation = fmt.Errorf("the stop marked complete files: %v", causes)
-	}
-	knownbug.ExpectFailure(t, violation)
+	marked := slices.Collect(maps.Keys(listLossCauses(t, cluster)))
+	require.ElementsMatch(t, []string{"/rewritten-locally", "/synced-remotely", "/renamed", "/pid", "/lock"}, marked)
+	requireIncompleteContent(t, cluster.GetMount(1, "synced-remotely"), "buffered", "buffered")
 }
 
 func TestCleanStopMarksOutputsThatAreOpenForReadingAndWriting(t *testing.T) {
@@ -116,13 +123,7 @@ func TestCleanStopMarksOutputsThatAreOpenForReadingAndWriting(t *testing.T) {
 	startBufferedWriter(t, cluster.GetMount(0, "updated"))
 
 	cluster.GetNode(0).Terminate()
-	var violation error
 	for _, name := range []string{"empty", "mapped", "updated"} {
-		if err := unix.Rename(cluster.GetMount(1, name), cluster.GetMount(1, "published")); err == nil {
-			violation = errors.Join(violation, fmt.Errorf("the rename of the partial output %q succeeded", name))
-		} else {
-			require.Equal(t, unix.EIO, err, name)
-		}
+		require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, name), cluster.GetMount(1, "published")), name)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

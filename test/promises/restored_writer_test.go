@@ -2,12 +2,10 @@ package promises
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,7 +18,6 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -49,11 +46,6 @@ func TestRestoreMarksAFileWhoseWriterHadLostItsLockToARecall(t *testing.T) {
 	}
 	writer := startRecalledWriter("partial")
 	startRecalledWriter("closed").Require(closeCall)
-	client := connectToStore(t, cluster)
-	harness.WaitUntil(t, "the kernel has reported the last close", func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
-		return err == nil && len(keys.Results[0].Pairs) <= 1
-	})
 	cluster.Run("snapshot", "create", "recalled").RequireSuccess(t)
 	writer.Require(closeCall)
 	cluster.GetNode(0).Terminate()
@@ -132,25 +124,6 @@ func closeDuplicate(t *testing.T, file *os.File) {
 	require.NoError(t, errors.Join(err, unix.Close(duplicate)))
 }
 
-func waitForOpenWriterKeys(t *testing.T, cluster *harness.Cluster, keyCount int) {
-	client := connectToStore(t, cluster)
-	harness.WaitUntil(t, fmt.Sprintf("%d files have an open-writer key", keyCount), func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key()))
-		return err == nil && len(keys.Results[0].Pairs) == keyCount
-	})
-}
-
-// waitUntilRecordedAsOpen also accepts the exclusive lock, which does not become idle while the forks of other tests flush the file.
-func waitUntilRecordedAsOpen(t *testing.T, cluster *harness.Cluster, name string) {
-	var status unix.Stat_t
-	require.NoError(t, unix.Stat(cluster.GetMount(0, name), &status))
-	client := connectToStore(t, cluster)
-	harness.WaitUntil(t, name+" has an open-writer key or an exclusive lock", func() bool {
-		keys, err := client.Read(t.Context(), kv.List(meta.ClassOpenWriter.Key(status.Ino)))
-		return err == nil && (len(keys.Results[0].Pairs) > 0 || strings.Contains(cluster.Run("locks", "/"+name).RequireSuccess(t), "exclusive"))
-	})
-}
-
 func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
@@ -159,8 +132,6 @@ func TestRestoreMarksTheOutputsThatWereOpen(t *testing.T) {
 	}
 	writeThroughChild(t, createFile("unwritten"), "")
 	writeThroughChild(t, createFile("written by a child"), "first half")
-	waitUntilRecordedAsOpen(t, cluster, "written by a child")
-	waitUntilRecordedAsOpen(t, cluster, "unwritten")
 	parent := createFile("written by the parent")
 	testfs.WriteAt(t, parent, 0, []byte("first half"))
 	writeThroughChild(t, parent, "")
@@ -183,9 +154,7 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	}
 	lockFile := redirectOutput("lock")
 	recallLock("lock")
-	waitForOpenWriterKeys(t, cluster, 1)
 	require.NoError(t, unix.Flock(int(lockFile.Fd()), unix.LOCK_EX))
-	waitForOpenWriterKeys(t, cluster, 0)
 
 	expected := map[string]string{}
 	for _, name := range []string{"existing", "new", "existing and recalled", "new and recalled"} {
@@ -247,7 +216,7 @@ func TestRestoreMarksAnOpenOutputOfAKilledNode(t *testing.T) {
 	require.Equal(t, map[string]string{"/output": "writer-died"}, listLossCauses(t, cluster))
 }
 
-// Node 0 dies between the last FLUSH and the RELEASE, which leaves the same keys as TestRestoreMarksAnOpenOutputOfAKilledNode.
+// Node 0 dies between the last FLUSH and the RELEASE.
 func TestRestoreMarksNoClosedOutputOfAKilledNode(t *testing.T) {
 	t.Parallel()
 	hookDirectory := t.TempDir()
@@ -263,9 +232,5 @@ func TestRestoreMarksNoClosedOutputOfAKilledNode(t *testing.T) {
 	cluster.GetNode(1).Terminate()
 	waitUntilNoNodeIsAlive(t, cluster)
 	cluster.Run("snapshot", "restore", "killed").RequireSuccess(t)
-	var violation error
-	if causes := listLossCauses(t, cluster); len(causes) > 0 {
-		violation = fmt.Errorf("lost-writes lists a closed and renamed file: %v", causes)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.Empty(t, listLossCauses(t, cluster))
 }

@@ -414,9 +414,7 @@ func (b *Buffer) SetSize(ctx context.Context, size uint64) error {
 			return err
 		}
 	}
-	if b.Record.Size = size; size == 0 {
-		b.Record.LostWrites = meta.LostWrites{}
-	}
+	b.Record.Size = size
 	first, end := meta.GetChunkRange(size, int(oldSize-min(size, oldSize)))
 	for index := first; index < min(end, b.Record.GetFirstExcessExtentBlock()*meta.ChunksPerExtentBlock); index++ {
 		if err := b.CutChunk(ctx, index, uint32(max(size, index*meta.ChunkSize)-index*meta.ChunkSize)); err != nil {

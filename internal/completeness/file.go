@@ -1,0 +1,405 @@
+package completeness
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// reopenTickCount is 2, because the first Tick can follow a close at once.
+const reopenTickCount = 2
+
+// File is what one node knows about the completeness of an inode, and has yet to store. The zero value has no writer.
+//
+// The caller reports each call of a program before it acts on it. It calls Apply for each commit of the
+// record, and Confirm if that succeeds. It makes such a commit before a reply whenever IsDue. Events of a
+// Writer that is read-only, closed or failed have no effect, except where they concern the whole file.
+type File struct {
+	mutex sync.Mutex
+	// writers has the active ones, and writersArray backs it until there are two.
+	writers      []*Writer
+	writersArray [1]*Writer
+	unstored     Receipt
+	// hasLoss mirrors unstored.loss.
+	hasLoss atomic.Bool
+	// eventCount numbers the events in unstored.
+	eventCount uint64
+}
+
+// Receipt has the events that a version of a record includes. Each is the number of its latest occurrence, or 0.
+type Receipt struct {
+	loss, save, recovery uint64
+	totalLoss            Loss
+}
+
+// Loss is what a node has lost. The zero value is nothing.
+type Loss struct {
+	state meta.LossState
+	// kind is meta.Finished if the loss counts only for an incarnation with an entry.
+	kind meta.WriterKind
+}
+
+// Mark gives record the mark of the loss, with the kind of the entry of incarnation. It reports whether it did.
+func (l Loss) Mark(record *meta.Inode, incarnation uint64) bool {
+	kind := max(l.kind, GetEntry(record, incarnation))
+	if l.state == meta.NoLoss || kind == meta.Finished {
+		return false
+	}
+	AddLoss(record, l.state, kind, incarnation)
+	return true
+}
+
+func (f *File) nextEvent() uint64 {
+	f.eventCount++
+	return f.eventCount
+}
+
+// update runs change if w is active.
+func (f *File) update(w *Writer, change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if w.isActive {
+		change()
+	}
+}
+
+// Open adds a writable handle. hasOtherWriter means that a member on another node has an entry.
+func (f *File) Open(w *Writer, access Access, hasOtherWriter bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	*w = Writer{access: access, isActive: true, writeKind: access.getKind(), hasSeenOtherWriter: hasOtherWriter}
+	if access.Creates || access.Truncates || access.IsAppend {
+		w.kind = w.writeKind
+	}
+	if f.writers == nil {
+		f.writers = f.writersArray[:0]
+	}
+	f.writers = append(f.writers, w)
+}
+
+// NoteTruncatingOpen applies O_TRUNC, which the kernel sends as a request of its own. It ignores a handle that has been used.
+func (f *File) NoteTruncatingOpen(w *Writer) {
+	f.update(w, func() {
+		if !w.isUsed {
+			w.access.Truncates = true
+			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
+		}
+	})
+}
+
+// NoteWrite precedes a change of the content that returns before its publication.
+func (f *File) NoteWrite(w *Writer) { f.update(w, w.noteWrite) }
+
+// NoteEmptying precedes an ftruncate to size 0, which starts an output unless the handle can read.
+func (f *File) NoteEmptying(w *Writer) {
+	f.update(w, func() {
+		if w.access.IsWriteOnly {
+			w.access.Truncates = true
+			w.kind, w.writeKind = w.access.getKind(), w.access.getKind()
+		}
+	})
+}
+
+// NoteSynchronousWrite precedes a write that returns after its publication. A program that manages durability checks its errors,
+// and recovers its file, so its later writes are updates.
+func (f *File) NoteSynchronousWrite(w *Writer) {
+	f.update(w, func() {
+		w.finish()
+		w.writeKind, w.hasWritten, w.isLastWriteRefused = meta.Update, true, false
+	})
+}
+
+// NoteSave follows the buffering of a synchronous write, or the publication of another node's writes for an fsync.
+func (f *File) NoteSave() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.save()
+}
+
+func (f *File) save() {
+	f.unstored.save = f.nextEvent()
+	for _, w := range f.writers {
+		w.hasUnsavedWrite = false
+	}
+}
+
+// NoteSync precedes the publication of an fsync through w, which covers the writes of all handles.
+func (f *File) NoteSync(w *Writer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if slices.ContainsFunc(f.writers, func(other *Writer) bool { return other.hasUnsavedWrite }) {
+		f.save()
+	}
+	for _, other := range f.writers {
+		other.finish()
+	}
+	if w.isActive {
+		w.writeKind = meta.Update
+		f.noteRecovery(w)
+	}
+}
+
+// noteRecovery follows a save through w. A program that has read a meta.NewFile and saved it has recovered it.
+func (f *File) noteRecovery(w *Writer) {
+	if !w.access.IsWriteOnly {
+		f.unstored.recovery = f.nextEvent()
+	}
+}
+
+// NoteLockRequest finishes a handle without a write, which belongs to a lock file, and takes a new file for a database.
+func (f *File) NoteLockRequest(w *Writer) {
+	f.update(w, func() {
+		if w.writeKind == meta.NewFile {
+			w.kind, w.writeKind = min(w.kind, meta.Update), meta.Update
+		}
+		if !w.hasWritten && !w.access.IsAppend {
+			w.finish()
+		}
+	})
+}
+
+// NoteUnlock precedes the publication of an advisory unlock, which ends a transaction of a database.
+func (f *File) NoteUnlock() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		if w.kind == meta.Update {
+			w.finish()
+		}
+	}
+}
+
+// DependsOnLastClose reports whether NoteClose uses its parameter isLast.
+func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
+	f.update(w, func() { depends = max(w.kind, w.closedKind) != meta.Finished })
+	return depends
+}
+
+// NoteClose precedes the publication for the close of one descriptor. isWriter means that the closing process has written through w.
+func (f *File) NoteClose(w *Writer, isLast, isWriter bool) {
+	f.update(w, func() {
+		if isWriter || isLast {
+			f.markRefusedWrite(w)
+		}
+		if w.reopen(); isLast {
+			closedKind := w.kind
+			f.closeLast(w)
+			w.closedKind, w.closedTickCount = closedKind, 0
+		} else if w.isUsed = true; isWriter && w.hasUnsavedWrite {
+			f.save()
+		}
+	})
+}
+
+func (f *File) markRefusedWrite(w *Writer) {
+	if w.isLastWriteRefused && w.access.getKind() == meta.Output && (w.access.Creates || w.access.Truncates) {
+		f.addLoss(meta.ConfirmedLoss, meta.Update)
+	}
+	w.isLastWriteRefused = false
+}
+
+func (f *File) closeLast(w *Writer) {
+	if w.hasUnsavedWrite {
+		f.save()
+		f.noteRecovery(w)
+	}
+	w.finish()
+}
+
+// NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
+func (f *File) NoteRelease(w *Writer) { f.update(w, func() { w.isReleased = true }) }
+
+// Tick is periodic. It revises a presumed last close that no release has followed: the descriptor has passed through a socket, or to
+// a child that executes no program. A handle that can read may remain for a mapping, which meta.Inode.WriterHasPages covers.
+func (f *File) Tick() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range f.writers {
+		if w.closedTickCount++; w.closedTickCount >= reopenTickCount && w.access.IsWriteOnly && !w.isReleased {
+			w.reopen()
+		}
+	}
+}
+
+// Close removes w.
+func (f *File) Close(w *Writer) {
+	f.update(w, func() {
+		f.markRefusedWrite(w)
+		f.closeLast(w)
+		f.remove(w)
+	})
+}
+
+func (f *File) remove(w *Writer) {
+	w.isActive = false
+	f.writers = slices.DeleteFunc(f.writers, func(other *Writer) bool { return other == w })
+}
+
+// NoteRefusedWrite follows the NoteWrite of a write that a reserve has refused, after which the handle stays usable. If a close by its
+// process follows, a new output is marked, because exit(3) drops the error of its last write.
+func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.isLastWriteRefused = true }) }
+
+// NoteWriteDuringStop marks an output or an unfinished update to which a clean stop has refused a write, whatever follows.
+func (f *File) NoteWriteDuringStop(w *Writer) {
+	f.update(w, func() {
+		if w.access.getKind() == meta.Output || w.kind != meta.Finished {
+			f.addLoss(meta.PossibleLoss, meta.Update)
+		}
+	})
+}
+
+// Fail removes a handle whose later calls all fail. If it is unfinished, it never will be finished, so the file is marked with state.
+func (f *File) Fail(w *Writer, state meta.LossState) { f.update(w, func() { f.fail(w, state) }) }
+
+func (f *File) fail(w *Writer, state meta.LossState) {
+	switch {
+	case w.kind == meta.Finished:
+	case w.hasUnsavedWrite:
+		f.addLoss(state, meta.Update)
+	default:
+		f.addLoss(state, meta.Finished) // Its open may not have had an effect yet.
+	}
+	f.remove(w)
+}
+
+// NoteLoss marks the file, because the node has discarded writes.
+func (f *File) NoteLoss(state meta.LossState) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.addLoss(state, meta.Update)
+}
+
+func (f *File) addLoss(state meta.LossState, kind meta.WriterKind) {
+	f.unstored.loss, f.unstored.totalLoss = f.nextEvent(), Loss{max(f.unstored.totalLoss.state, state), max(f.unstored.totalLoss.kind, kind)}
+	f.hasLoss.Store(true)
+}
+
+func (f *File) clearLoss() {
+	f.unstored.loss, f.unstored.totalLoss = 0, Loss{}
+	f.hasLoss.Store(false)
+}
+
+// HasLoss reports whether a loss is not yet stored.
+func (f *File) HasLoss() bool { return f.hasLoss.Load() }
+
+// GetLoss returns the loss that is not yet stored.
+func (f *File) GetLoss() Loss {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.unstored.totalLoss
+}
+
+// Discard forgets the unstored events of an inode that no longer exists.
+func (f *File) Discard() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.clearLoss()
+	f.unstored = Receipt{}
+}
+
+// EndIncarnation fails and returns the unfinished writers, unless keepsWriters. isListed means that the store has an entry, an appender key or
+// pages of the incarnation. The revocation then marks the file, and another node may have rewritten it since, so no loss remains to be stored.
+func (f *File) EndIncarnation(isListed, keepsWriters bool) (failed []*Writer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, w := range slices.Clone(f.writers) {
+		if w.kind != meta.Finished && !keepsWriters {
+			f.fail(w, meta.PossibleLoss)
+			failed = append(failed, w)
+		}
+	}
+	if f.unstored.save, f.unstored.recovery = 0, 0; isListed || f.unstored.totalLoss.kind == meta.Finished {
+		f.clearLoss()
+	}
+	return failed
+}
+
+// getEntry returns the entry that the writers need, and whether they share a log.
+func (f *File) getEntry(record *meta.Inode, incarnation uint64) (kind meta.WriterKind, sharesLog bool) {
+	for _, w := range f.writers {
+		kind, sharesLog = max(kind, w.getKind(record, incarnation)), sharesLog || w.sharesLog(record, incarnation)
+	}
+	return kind, sharesLog
+}
+
+// NeedsEntry reports whether a revocation of incarnation would leave record with a weaker mark than it must have.
+func (f *File) NeedsEntry(record *meta.Inode, incarnation uint64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	kind, _ := f.getEntry(record, incarnation)
+	return kind > GetEntry(record, incarnation) || f.unstored.loss != 0
+}
+
+// AdmitWrite returns the change of record that must be committed before a write is buffered, or nil. It removes nothing, so
+// that commit need not include the buffered writes.
+func (f *File) AdmitWrite(record *meta.Inode, incarnation uint64) (change func(*meta.Inode)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	kind, _ := f.getEntry(record, incarnation)
+	if kind = max(kind, meta.Update); kind <= GetEntry(record, incarnation) || (kind == meta.Update && record.WriterHasPages) {
+		return nil
+	}
+	return func(next *meta.Inode) { setEntry(next, incarnation, kind) }
+}
+
+// IsDue reports whether Apply would change record. With hasAppenderKey, that key stands for an entry of meta.Update.
+func (f *File) IsDue(record *meta.Inode, incarnation uint64, hasAppenderKey bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	stored := GetEntry(record, incarnation)
+	kind, sharesLog := f.getEntry(record, incarnation)
+	isInKey := hasAppenderKey && kind == meta.Update && stored == meta.Finished
+	isNewFile := record.LostWrites.Kind == meta.NewFile || slices.ContainsFunc(record.UnfinishedWriters, func(writer meta.UnfinishedWriter) bool {
+		return writer.Kind == meta.NewFile && writer.Incarnation != incarnation
+	})
+	if !isNewFile { // The recovery must not apply to a later loss.
+		f.unstored.recovery = 0
+	}
+	return (kind != stored && !isInKey) || (sharesLog && !record.IsSharedLog) || f.unstored.loss != 0 ||
+		(f.unstored.save != 0 && HasUnsavedBytes(record)) || f.unstored.recovery != 0
+}
+
+// Apply brings record up to date for incarnation. It follows MarkRevokedWriters. If the commit leaves writes unpublished, which
+// a finished handle may have made, it neither lowers the entry nor saves.
+func (f *File) Apply(record *meta.Inode, incarnation uint64, leavesWrites bool) Receipt {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	receipt := f.unstored
+	kind, sharesLog := f.getEntry(record, incarnation)
+	if leavesWrites {
+		receipt.save, kind = 0, max(kind, GetEntry(record, incarnation))
+	}
+	if leavesWrites && sharesLog && !slices.ContainsFunc(f.writers, func(w *Writer) bool { return !w.access.IsAppend }) {
+		kind = min(kind, meta.Update)
+	}
+	if f.unstored.recovery != 0 && record.LostWrites.Kind == meta.NewFile {
+		record.LostWrites.Kind = meta.Update
+		endUnusedLimit(record)
+	}
+	if !f.unstored.totalLoss.Mark(record, incarnation) && receipt.save != 0 {
+		Save(record)
+	}
+	record.IsSharedLog = record.IsSharedLog || sharesLog
+	setEntry(record, incarnation, kind)
+	return receipt
+}
+
+// Confirm follows the commit of the record for which Apply has returned receipt.
+func (f *File) Confirm(receipt Receipt) {
+	if receipt == (Receipt{}) {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.unstored.loss == receipt.loss {
+		f.clearLoss()
+	}
+	if f.unstored.save == receipt.save {
+		f.unstored.save = 0
+	}
+	if f.unstored.recovery == receipt.recovery {
+		f.unstored.recovery = 0
+	}
+}

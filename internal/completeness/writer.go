@@ -1,0 +1,65 @@
+package completeness
+
+import "github.com/leasefs/leasefs/internal/meta"
+
+// Access describes the open of a writable handle.
+type Access struct {
+	IsWriteOnly, IsAppend bool
+	Creates, Truncates    bool
+	// IsDatabase means that the file's name shows a program that recovers it after a crash.
+	IsDatabase bool
+}
+
+// getKind returns the kind of the handle's writes.
+func (a Access) getKind() meta.WriterKind {
+	switch {
+	case a.IsDatabase:
+	case a.Truncates, a.IsAppend, a.Creates && a.IsWriteOnly:
+		return meta.Output
+	case a.Creates:
+		return meta.NewFile
+	}
+	return meta.Update
+}
+
+// Writer is the state of one handle, which the mutex of its File guards. The zero value is a read-only handle.
+type Writer struct {
+	access Access
+	// isActive is true from File.Open until the handle is closed or fails.
+	isActive bool
+	// kind is meta.Finished unless the handle is unfinished. A write raises it to writeKind.
+	kind, writeKind meta.WriterKind
+	// closedKind is the kind that the presumed last close has ended, closedTickCount calls of File.Tick ago.
+	closedKind      meta.WriterKind
+	closedTickCount int
+	isReleased      bool
+	// isUsed means that a change, close, sync or lock request has followed the open.
+	isUsed                      bool
+	hasWritten, hasUnsavedWrite bool
+	isLastWriteRefused          bool
+	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
+	hasSeenOtherWriter bool
+}
+
+func (w *Writer) noteWrite() {
+	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isLastWriteRefused = true, true, true, false
+	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
+}
+
+func (w *Writer) finish() { w.kind, w.closedKind, w.isUsed = meta.Finished, meta.Finished, true }
+
+// reopen follows evidence that the presumed last close has left a descriptor.
+func (w *Writer) reopen() { w.kind, w.closedKind = max(w.kind, w.closedKind), meta.Finished }
+
+// sharesLog reports whether w appends to a file that several nodes write. One node's failure must not fail the readers of such a log.
+func (w *Writer) sharesLog(record *meta.Inode, incarnation uint64) bool {
+	ownCount := min(int(GetEntry(record, incarnation)), 1)
+	return w.access.IsAppend && (record.IsSharedLog || w.hasSeenOtherWriter || len(record.UnfinishedWriters) > ownCount)
+}
+
+func (w *Writer) getKind(record *meta.Inode, incarnation uint64) meta.WriterKind {
+	if w.sharesLog(record, incarnation) {
+		return min(w.kind, meta.Update)
+	}
+	return w.kind
+}

@@ -1,0 +1,75 @@
+// Package lastclose tells whether a FLUSH closes the last descriptor of an open file.
+//
+// The kernel sends a FLUSH for each close, and a RELEASE only after the last close has returned, which is too late for a
+// promise that holds from that return. So the node looks for the remaining descriptors in /proc. They are in the process that closes,
+// or in one that has inherited the file: from that process, which finds it among its descendants at its own close, or from the opener.
+//
+// A wrong "not last" lasts until the RELEASE, and is the answer if /proc cannot be read. A wrong "last" needs a descriptor that has
+// passed through a socket, or a child's descriptor with O_CLOEXEC, which every concurrent fork and exec has for a moment. It lasts
+// until the next write or FLUSH, or until the absence of a RELEASE shows it.
+//
+// The only lock is that of a File, under which /proc is read.
+package lastclose
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+)
+
+// File follows the processes that have descriptors of one open file.
+type File struct {
+	device, inode uint64
+	// lastThreadID is that of the machine during the open.
+	lastThreadID uint32
+
+	mutex sync.Mutex
+	// holders has a thread of each process that had a descriptor when it was last inspected.
+	holders []uint32
+}
+
+// Open runs while the thread opener waits for the open of inode on device.
+func (f *File) Open(proc *procinfo.Reader, opener uint32, device, inode uint64) {
+	f.device, f.inode, f.lastThreadID, f.holders = device, inode, proc.ReadLastThreadID(), []uint32{opener}
+}
+
+// IsLastClose runs while the thread closer, whose descriptor is already removed, waits for its FLUSH.
+func (f *File) IsLastClose(proc *procinfo.Reader, closer uint32) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if closer == 0 {
+		return false
+	}
+	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return proc.IsSameProcess(closer, holder) })
+	if f.hasDescriptor(proc, closer, true) {
+		f.holders = append(f.holders, closer)
+		return false
+	}
+	f.holders = slices.DeleteFunc(f.holders, func(holder uint32) bool { return !f.hasDescriptor(proc, holder, true) })
+	if f.lastThreadID != 0 && f.lastThreadID == proc.ReadLastThreadID() {
+		return len(f.holders) == 0
+	}
+	for _, descendant := range proc.ListDescendants(closer) {
+		if !slices.Contains(f.holders, descendant) && f.hasDescriptor(proc, descendant, false) {
+			f.holders = append(f.holders, descendant)
+		}
+	}
+	if len(f.holders) > 0 {
+		return false
+	}
+	// The thread that has opened the file may have ended before its process.
+	parent := proc.ReadParentID(closer)
+	return parent == 0 || !f.hasDescriptor(proc, parent, true)
+}
+
+func (f *File) hasDescriptor(proc *procinfo.Reader, thread uint32, countsCloseOnExec bool) bool {
+	descriptors, err := proc.FindWritableDescriptors(thread, f.inode)
+	return err != nil || slices.ContainsFunc(descriptors, func(descriptor procinfo.WritableDescriptor) bool {
+		if descriptor.IsCloseOnExec && !countsCloseOnExec {
+			return false
+		}
+		device, isKnown := proc.ReadMountDevice(thread, descriptor.MountID)
+		return !isKnown || device == f.device
+	})
+}

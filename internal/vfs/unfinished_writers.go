@@ -1,0 +1,212 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// This file stores the decisions of package completeness, which each publication and each edit of a record includes. lost_writes.go
+// has the calls that they fail.
+
+// writerProbes lets concurrent callers of probeWriters share a round.
+type writerProbes struct {
+	requestCount atomic.Int64
+	rounds       sharedTask
+}
+
+// NoteRelease announces Close, which later requests can overtake. It does not block.
+func (h *Handle) NoteRelease() {
+	h.isReleased.Store(true)
+	h.inode.completeness.NoteRelease(&h.writer)
+}
+
+// DependsOnLastClose reports whether Flush and FlushDuplicate would differ.
+func (h *Handle) DependsOnLastClose() bool { return h.inode.completeness.DependsOnLastClose(&h.writer) }
+
+// openWriter precedes the first commit for h. name is that of the file, and may be empty.
+func (h *Handle) openWriter(s *session, name string, creates bool) {
+	if options := h.options; options.IsWritable {
+		access := completeness.Access{
+			IsWriteOnly: options.IsWriteOnly, IsAppend: options.IsAppend, Creates: creates, Truncates: options.Truncates,
+			IsDatabase: !options.IsWriteOnly && isSQLiteJournalName(name),
+		}
+		h.inode.completeness.Open(&h.writer, access, options.IsAppend && len(h.inode.listOtherWriters(s, meta.Update)) > 0)
+	}
+}
+
+// noteTruncatingOpen applies O_TRUNC. Without ATOMIC_O_TRUNC, the kernel sends that after the OPEN of thread, as a SETATTR without a handle.
+func (n *inode) noteTruncatingOpen(thread uint32) {
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	for _, h := range n.open.handles {
+		if h.options.PID == thread {
+			n.completeness.NoteTruncatingOpen(&h.writer)
+		}
+	}
+}
+
+// announceAppender stores the entry of an open with O_APPEND, in the commit that its first write would need anyway.
+func (h *Handle) announceAppender(ctx context.Context, s *session) error {
+	n := h.inode
+	err := errSharedAppend
+	if record := n.record.Load(); !n.completeness.NeedsEntry(record, s.ID) {
+		return nil
+	} else if !n.prefersSharedAppend() {
+		if err = s.lockExclusive(ctx, n, !isTooLargeToShare(record)); err == nil {
+			defer n.mutex.Unlock()
+			return n.admitBufferedWrite(s)
+		}
+	}
+	if !errors.Is(err, errSharedAppend) {
+		return err
+	} else if err := s.lockRegisteredAppends(ctx, n); err != nil {
+		return err
+	}
+	n.appends.mutex.Unlock()
+	return s.storeCompleteness(ctx, n, keepLock)
+}
+
+// admitBufferedWrite requires the inode's mutex and the exclusive lock. It precedes a write that returns before its publication.
+func (n *inode) admitBufferedWrite(s *session) error {
+	if change := n.completeness.AdmitWrite(n.record.Load(), s.ID); change != nil {
+		return s.commitWriterState(n, change)
+	}
+	return nil
+}
+
+// markRevokedWriters takes a copy of the record of an inode that no other member has locked exclusively.
+func (n *inode) markRevokedWriters(s *session, record *meta.Inode) {
+	holder := record.Writer
+	if n.getMode() == exclusive {
+		holder = 0
+	}
+	completeness.MarkRevokedWriters(record, &s.fs.config.Volume, func(id uint64) bool { return id == holder || s.IsKnownRevoked(id) })
+}
+
+// updateCompleteness is markRevokedWriters for a commit, which includes the buffer of n unless leavesBuffer. The receipt is for Confirm.
+func (n *inode) updateCompleteness(s *session, record *meta.Inode, leavesBuffer bool) completeness.Receipt {
+	n.markRevokedWriters(s, record)
+	return n.completeness.Apply(record, s.ID, leavesBuffer || n.appends.isPending.Load())
+}
+
+func (n *inode) isCompletenessDue(s *session) bool {
+	record := n.record.Load()
+	if record == nil {
+		return n.completeness.HasLoss()
+	}
+	// The key of an idle appender gives way to an entry, which needs no renewal.
+	hasAppenderKey := n.appends.registeredSession.Load() == s && !n.appends.isIdle.Load()
+	return n.completeness.IsDue(record, s.ID, hasAppenderKey)
+}
+
+// storeCompleteness commits what the record lacks, and continues after ctx has ended. After a failure, maintainInodes calls it again.
+func (s *session) storeCompleteness(ctx context.Context, n *inode, release lockRelease) error {
+	if !n.isCompletenessDue(s) {
+		return nil
+	}
+	return s.runDetached(ctx, n, func() error {
+		if isHeld, err := s.lockIfExclusive(s.Lifetime, n); err != nil {
+			return err
+		} else if isHeld {
+			defer n.mutex.Unlock()
+			if !n.isCompletenessDue(s) {
+				return nil
+			}
+			return s.publishBuffer(n, release)
+		}
+		err := s.transact(s.Lifetime, func(t *transaction) error {
+			t.ticketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive }
+			_, err := t.edit(n)
+			return err
+		})
+		if isGone(err) {
+			n.completeness.Discard()
+			return nil
+		}
+		return err
+	})
+}
+
+// storeLoss is storeCompleteness if the node has a loss to store.
+func (n *inode) storeLoss(ctx context.Context, s *session) {
+	if n.completeness.HasLoss() {
+		_ = s.storeCompleteness(ctx, n, keepLock) // maintainInodes repeats it.
+	}
+}
+
+// failUnfinishedHandles follows the end of s, whose revocation marks the file. Nobody else can use a file without a name, so its handles keep working.
+func (n *inode) failUnfinishedHandles(s *session) {
+	record := n.record.Load()
+	isListed := n.appends.registeredSession.Load() == s ||
+		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
+	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	failed := n.completeness.EndIncarnation(isListed, isTemporary)
+	for _, h := range n.open.handles {
+		if slices.Contains(failed, &h.writer) {
+			h.fail(kv.ErrFenced)
+		}
+	}
+}
+
+// listOtherWriters returns the other members that have an entry of at least minimumKind in the remembered record.
+func (n *inode) listOtherWriters(s *session, minimumKind meta.WriterKind) []uint64 {
+	return listOtherWritersOf(s, n.record.Load(), minimumKind)
+}
+
+func listOtherWritersOf(s *session, record *meta.Inode, minimumKind meta.WriterKind) []uint64 {
+	if record == nil {
+		return nil
+	}
+	return slices.DeleteFunc(completeness.ListWriters(record, minimumKind), func(id uint64) bool { return !s.isOtherMember(id) })
+}
+
+// probeWriters does nothing unless another member has an entry of at least minimumKind. It then returns once each other writer has
+// acknowledged a probe or is known to be revoked, and the remembered record has the losses that preceded the call. Otherwise the output of
+// a dead node would pass for that of a running one until the fence.
+func (n *inode) probeWriters(ctx context.Context, s *session, minimumKind meta.WriterKind) error {
+	if len(n.listOtherWriters(s, minimumKind)) == 0 {
+		return nil
+	}
+	p := &n.open.writerProbes
+	return p.rounds.runUntil(ctx, p.requestCount.Add(1), func() (int64, error) {
+		requestCount := p.requestCount.Load()
+		err := s.locks.ProbeWriters(ctx, n.number, n.listOtherWriters(s, meta.Update))
+		if err == nil {
+			_, err = s.fs.readPartialView(ctx, n, 0, 0, false)
+		}
+		return requestCount, err
+	})
+}
+
+// serveWriterProbe acknowledges only if the store has each loss of the file. After the end of the FUSE connection, writes fail unseen.
+func serveWriterProbe(s *session, probe kv.Pair) {
+	n := s.fs.table.acquire(meta.GetKeyNumber(probe.Key, 1))
+	defer s.fs.table.release(n)
+	if n.storeLoss(s.Lifetime, s); !n.completeness.HasLoss() && !s.fs.config.Kernel.HasConnectionEnded() {
+		var operation kv.Operation
+		lock.PlanAcknowledgement(&operation, probe)
+		_, _ = s.Committer.Commit(&operation) // After a failure, the key is reported again.
+	}
+}
+
+// CheckNoOtherWriter returns syscall.ETXTBSY if a handle on another node is unfinished. It follows Open.
+func (h *Handle) CheckNoOtherWriter(ctx context.Context) error {
+	s, err := h.getSession(ctx)
+	if err == nil {
+		err = h.inode.probeWriters(ctx, s, meta.Update)
+	}
+	if err == nil && len(h.inode.listOtherWriters(s, meta.Update)) > 0 {
+		return syscall.ETXTBSY
+	}
+	return err
+}

@@ -69,10 +69,10 @@ type Allocator struct {
 	incarnation *membership.Incarnation
 	volume      meta.Volume
 	// demandLimit keeps a burst from claiming the space that other nodes need. Each search sets it.
-	demandLimit        atomic.Uint64
-	isShort, isStalled atomic.Bool
-	startPublishing    atomic.Pointer[func()]
-	isOpen             func(inode uint64) bool
+	demandLimit                     atomic.Uint64
+	isShort, isStalled, isContended atomic.Bool
+	startPublishing                 atomic.Pointer[func()]
+	isOpen                          func(inode uint64) bool
 
 	claiming wait.Mutex
 	search   areaSearch

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -73,9 +72,9 @@ func (a *Allocator) WaitForBlockedAllocations(ctx context.Context) error {
 	return nil
 }
 
-// IsStalledByOtherNodes reports whether an allocation waits for the read horizon of another node. It is
+// IsStalledByOtherNodes reports whether an allocation waits for the read horizon or the blocks of another node. It is
 // false if this node's own horizon is stalled, as it is by a hung disk.
-func (a *Allocator) IsStalledByOtherNodes() bool { return a.isStalled.Load() }
+func (a *Allocator) IsStalledByOtherNodes() bool { return a.isStalled.Load() || a.isContended.Load() }
 
 // claimOrWait claims areas if the active ones have fewer than blockCount free blocks. It returns
 // syscall.ENOSPC only after all blocks that were deleted before boot time writeStart have been reclaimed.
@@ -84,7 +83,7 @@ func (a *Allocator) claimOrWait(ctx context.Context, blockCount uint64, writeSta
 	if errors.Is(err, errNoCandidate) && writeStart >= a.search.reclaimedUntil {
 		start := a.incarnation.Now()
 		a.requestPublication() // Buffered overwrites free blocks.
-		if err = a.claimBesideCompactions(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
+		if err = a.claimBesideOtherWriters(ctx, blockCount, writeStart); errors.Is(err, errNoCandidate) {
 			a.search.reclaimedUntil, a.search.shortageRevision = start, a.incarnation.Client.GetRevision()
 		}
 	}
@@ -99,25 +98,6 @@ func (a *Allocator) claimMissing(ctx context.Context, blockCount uint64) error {
 		return a.claimAreas(ctx, blockCount-freeBlocks)
 	}
 	return nil
-}
-
-// claimBesideCompactions repeats claimReclaimed while the uncompacted appends become fewer. A compaction takes the
-// free blocks again and again, so no stage finds them, but each of its steps returns as many.
-func (a *Allocator) claimBesideCompactions(ctx context.Context, blockCount uint64, writeStart time.Duration) error {
-	for previousCount := int64(math.MaxInt64); ; {
-		snapshot, err := a.incarnation.Client.Read(ctx, kv.Query{Span: kv.Prefix(meta.ClassAppend.Key()), CountOnly: true})
-		if err != nil {
-			return err
-		} else if snapshot.Results[0].Count >= previousCount {
-			return errNoCandidate
-		} else if previousCount != math.MaxInt64 {
-			a.search.ownerWait = stageProgress{}
-		}
-		previousCount = snapshot.Results[0].Count
-		if err := a.claimReclaimed(ctx, blockCount, writeStart); !errors.Is(err, errNoCandidate) {
-			return err
-		}
-	}
 }
 
 // claimReclaimed repeats claimMissing until each stage has drained. Work that arrives later does not

@@ -18,7 +18,6 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
@@ -386,11 +385,7 @@ func TestPaddingOfPreallocationsIsWrittenOnAFullVolume(t *testing.T) {
 func TestConcurrentRewritesBeyondTheKeptBlocksAreKept(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		err := writePaddingOnAFullVolume(t, 12*meta.ChunkSize)
-		if err != nil {
-			require.ErrorIs(t, err, syscall.ENOSPC)
-		}
-		knownbug.ExpectIntermittentFailure(t, err)
+		require.NoError(t, writePaddingOnAFullVolume(t, 12*meta.ChunkSize))
 	})
 }
 

@@ -223,12 +223,10 @@ func TestSharedLogIsCompactedInStepsThatFit(t *testing.T) {
 }
 
 // The merged usage omits the latest allocations, so it overstates the space for a compaction. The background
-// compaction can still take the free blocks from a write; see TestWritesUseFreeSpaceBesideACompaction.
+// compaction competes with the writes for the free blocks.
 func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 	t.Parallel()
-	const roundCount, maxFailureCount = 8, 3
-	var violation error
-	failureCount := 0
+	const roundCount = 8
 	for range roundCount {
 		synctest.Test(t, func(t *testing.T) {
 			v, ctx := memvolume.Format(t, 8), t.Context()
@@ -254,18 +252,10 @@ func TestSharedLogIsOverwrittenRightAfterAnotherAllocation(t *testing.T) {
 			require.NoError(t, a.Remove(ctx, meta.RootInode, "spare", false))
 			time.Sleep(2 * time.Second)
 			created, _ := createFile(t, a, "new")
-			if err := created.Write(ctx, 0, make([]byte, meta.ChunkSize), synchronousWrite); err != nil {
-				require.ErrorIs(t, err, syscall.ENOSPC)
-				violation = err
-			}
-			if err := openFile(t, a, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite); err != nil {
-				require.ErrorIs(t, err, syscall.ENOSPC)
-				violation, failureCount = err, failureCount+1
-			}
+			require.NoError(t, created.Write(ctx, 0, make([]byte, meta.ChunkSize), synchronousWrite))
+			require.NoError(t, openFile(t, a, number, writable).Write(ctx, 0, []byte("x"), synchronousWrite))
 		})
 	}
-	require.LessOrEqual(t, failureCount, maxFailureCount)
-	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
 func TestUnalignedHolePunchFreesSpaceOnAFullVolume(t *testing.T) {

@@ -17,6 +17,7 @@ func TestCopyAfterARefusedMoveFails(t *testing.T) {
 	t.Parallel()
 	cluster, a, b := startClusterWithTarget(t)
 	testfs.MakeDirectory(t, a+"/directory")
+	testfs.WriteFile(t, a+"/directory/file", "") // An incomplete update stays readable.
 	startBufferedWriter(t, a+"/directory/file")
 	cluster.GetNode(0).Kill()
 	runtime.LockOSThread()

@@ -18,16 +18,14 @@ import (
 func TestNodeSavesBufferedWritesOnATerminatingSignal(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	expectedCauses := map[string]string{}
 	for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGQUIT, unix.SIGABRT} {
 		name := unix.SignalName(signal)
 		a, b := testfs.MakeDirectory(t, cluster.GetMount(0, name)), cluster.GetMount(1, name)
+		expectedCauses := map[string]string{}
 		startBufferedWriter(t, a+"/saved").Require(fsyncCall)
 		for _, file := range []string{"/mapped", "/written", "/mapped-output", "/written-output"} {
-			if strings.HasSuffix(file, "-output") {
-				expectedCauses["/"+name+file] = "writer-died"
-			} else {
-				testfs.WriteFile(t, a+file, "") // The update of an existing file is marked only if the stop fails to publish or release it.
+			if expectedCauses["/"+name+file] = "writer-died"; !strings.HasSuffix(file, "-output") {
+				testfs.WriteFile(t, a+file, "")
 			}
 			if writer := startBufferedWriter(t, a+file); strings.HasPrefix(file, "/mapped") {
 				writer.Require(testfs.Call{Operation: testfs.Store, Data: []byte("BUFF")})
@@ -36,12 +34,15 @@ func TestNodeSavesBufferedWritesOnATerminatingSignal(t *testing.T) {
 		node := cluster.GetNode(0)
 		require.NoError(t, node.Signal(signal))
 		node.WaitForExit()
+		require.Equal(t, expectedCauses, listLossCauses(t, cluster), name)
+		for path := range expectedCauses {
+			harness.Run(t, "lost-writes", "accept", cluster.GetMount(1)+path).RequireSuccess(t)
+		}
 		for _, suffix := range []string{"", "-output"} {
 			testfs.RequireContent(t, b+"/written"+suffix, "buffered")
 			testfs.RequireContent(t, b+"/mapped"+suffix, "BUFFered")
 		}
 		require.Contains(t, node.ReadLog(), signal.String()+" signal received")
-		require.Equal(t, expectedCauses, listLossCauses(t, cluster), name)
 		cluster.Up()
 	}
 }

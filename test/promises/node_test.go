@@ -106,6 +106,7 @@ func TestPublishedDataSurvivesNodeCrash(t *testing.T) {
 	testfs.WriteFile(t, b+"/buffered", "successor")
 	require.Less(t, time.Since(killTime), takeoverLimit)
 	cluster.Up()
+	requireIncompleteContent(t, b+"/timer", "", string(content))
 	for _, mount := range []string{a, b} {
 		for _, name := range []string{"/timer", "/fsync", "/close", "/O_SYNC", "/O_DSYNC"} {
 			testfs.RequireContent(t, mount+name, content)

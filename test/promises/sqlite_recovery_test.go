@@ -32,8 +32,9 @@ func TestSQLiteRecoversFromALossInAFence(t *testing.T) {
 	cluster.GetNode(0).Pause()
 	testfs.RunScript(t, cluster.GetMount(1), "touch ./*") // It waits for the fence.
 	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
 	for mode, suffix := range suffixes {
-		harness.WaitUntil(t, "the report on "+mode+suffix, func() bool { return listLossCauses(t, cluster)["/"+mode+suffix] == "writes-lost" })
+		require.Equal(t, "writer-died", listLossCauses(t, cluster)["/"+mode+suffix])
 		writers[mode].Kill()
 		for _, nodeIndex := range []int{1, 0} {
 			require.Equal(t, "ok\ncommitted|100", testfs.StartSQLite(t, cluster.GetMount(nodeIndex, mode)).Execute(`.output /dev/null

@@ -78,7 +78,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		if reason != "" && isSendfileBlockedByAppend(o, operations) {
 			reason = besideOwnAppend
 		}
-		if reason != "" && !mayReportMark(o, faults) && !isRefusedForLostLock(o, operations, faults) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !isReadOfIncompleteOutput(o, operations, faults) && !isRefusedForLostLock(o, operations, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}

@@ -51,6 +51,7 @@ func (c *client) recordTail(path string, offset int64) {
 
 func auditAppends(c *client) {
 	for _, path := range c.listGroups() {
+		c.acceptIfUnreadable(path)
 		c.recordTail(path, 0)
 	}
 }

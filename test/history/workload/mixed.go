@@ -67,6 +67,7 @@ func newMixedStep(c *client) func() {
 
 func auditMixed(c *client) {
 	for _, path := range c.listGroups() {
+		c.acceptIfUnreadable(path)
 		c.readLog(path, logReaders[0])
 		for slot := range history.MixedSlotCount {
 			c.readSlot(path, slot, slotReaders[0])

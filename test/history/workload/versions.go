@@ -70,6 +70,7 @@ func (c *client) recordSize(path string) operation {
 
 func auditVersions(c *client) {
 	for _, path := range c.listGroups() {
+		c.acceptIfUnreadable(path)
 		size := c.recordSize(path).Size
 		for offset := int64(0); offset <= size; offset += maxTransferLength {
 			c.recordFileCall(operation{Object: path, Action: history.Read, Offset: offset, Length: maxTransferLength}, path, unix.O_RDONLY, false, readRange)

@@ -1,0 +1,57 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/leasefs/leasefs/test/history"
+)
+
+// isReadOfIncompleteOutput reports whether failure has read a file whose writer's node had a fault before a close or fsync had
+// acknowledged that output. In the audit of a file that is accepted first, only history.CheckReadable may fail.
+func isReadOfIncompleteOutput(failure operation, operations, faults []operation) bool {
+	isImmutable := failure.Workload == history.Durable || failure.Workload == history.Archives
+	actions := []history.Action{history.CheckReadable}
+	if isImmutable || !failure.IsAudit {
+		actions = append(actions, history.Read, history.Stat, history.Close)
+	}
+	if failure.Error != "EIO" || !slices.Contains(actions, failure.Action) || failure.Name == "stat" || (isImmutable && failure.Action != history.Read) {
+		return false
+	}
+	file := getFileName(failure)
+	if failure.Action == history.Close && file == "" { // The key of a retained descriptor has its path and flags.
+		var isReadOnly bool
+		if file, isReadOnly = strings.CutSuffix(failure.Name, ":0"); !isReadOnly {
+			file = strings.TrimSuffix(failure.Name, ":400") // O_NOCTTY
+		}
+	}
+	return slices.ContainsFunc(operations, func(o operation) bool {
+		if o.Object != file || o.Call > failure.Return || (isImmutable && o.Name != failure.Name) {
+			return false
+		}
+		switch o.Workload {
+		case history.Durable, history.Archives, history.Appends, history.SplitAppends, history.Mixed:
+			return o.Action == history.Write && o.HasFailed() && o.Error != quotaExceeded
+		case history.Versions:
+			return o.Name == "O_TRUNC" && isRewriteCutOff(o, failure, operations, faults)
+		}
+		return false
+	})
+}
+
+// isRewriteCutOff reports whether a fault of its node may have ended the rewrite that begins with truncation. A commit that has
+// returned before read, or a later truncation, rules that out.
+func isRewriteCutOff(truncation, read operation, operations, faults []operation) bool {
+	end := read.Return
+	for _, o := range operations {
+		isCommit := o.Action == history.Commit || o.Name == "O_TRUNC" || (o.Action == history.Close && o.Name == "writer")
+		isSameWriter := o.Workload == history.Versions && o.Node == truncation.Node
+		if isSameWriter && isCommit && !o.HasFailed() && o.Call > truncation.Call {
+			if o.Return < read.Call {
+				return false
+			}
+			end = min(end, o.Return)
+		}
+	}
+	return slices.ContainsFunc(faults, func(fault operation) bool { return fault.Call <= end && MayFailCalls(fault, truncation.Node, truncation.Call) })
+}

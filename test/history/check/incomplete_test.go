@@ -1,0 +1,39 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/test/history"
+)
+
+func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
+	newOperation := func(workload history.Workload, action history.Action, name string) operation {
+		return operation{Workload: workload, Object: "group", Action: action, Name: name}
+	}
+	write, read := newOperation(history.Durable, history.Write, "a"), withFailure(withNode(newOperation(history.Durable, history.Read, "a"), 1))
+	truncation, commit := newOperation(history.Versions, history.Truncate, "O_TRUNC"), newOperation(history.Versions, history.Commit, "close")
+	versionRead := withFailure(withNode(newOperation(history.Versions, history.Read, ""), 1))
+	auditCheck := withAudit(withFailure(newOperation(history.Versions, history.CheckReadable, "")))
+	fault := operation{Workload: history.Faults, Action: "kill_node"}
+	for name, testCase := range map[string]struct {
+		operations []operation
+		isAllowed  bool
+	}{
+		"failed write":                 {[]operation{withFailure(write), read}, true},
+		"acknowledged write":           {[]operation{write, fault, read}, false},
+		"failed write of another file": {[]operation{write, withFailure(newOperation(history.Durable, history.Write, "b")), read}, false},
+		"unfinished rewrite":           {[]operation{truncation, fault, versionRead}, true},
+		"rewrite without a fault":      {[]operation{truncation, versionRead}, false},
+		"fault of another node":        {[]operation{truncation, withNode(fault, 2), versionRead}, false},
+		"committed rewrite":            {[]operation{truncation, commit, fault, versionRead}, false},
+		"repeated rewrite":             {[]operation{truncation, fault, truncation, versionRead}, false},
+		"audit before the accept":      {[]operation{truncation, fault, auditCheck}, true},
+		"audit after the accept":       {[]operation{truncation, fault, withAudit(versionRead)}, false},
+	} {
+		operations := assignTimes(testCase.operations)
+		faults := selectOperations(operations, fault.Action)
+		require.Equal(t, testCase.isAllowed, isReadOfIncompleteOutput(operations[len(operations)-1], operations, faults), name)
+	}
+}

@@ -14,8 +14,8 @@ was killed, emptied and restarted. Each row is one run.
 
 | Version | Files/s | Snapshots | Transfer, s | Leader's log, peak |
 |---|---|---|---|---|
-| 0.5.0 | 15,000, `--batch 2` | 1 | about 28 | 50 segments |
-| New | 15,000, `--batch 2` | 1 | about 24 | 39 segments |
+| 0.5.0 | 15,000, `--batch 2` | 1 | Under 30 | 50 segments |
+| New | 15,000, `--batch 2` | 1 | Under 30 | 39 segments |
 | 0.5.0 | 35,000, `--batch 4` | **4 in a row, until the load ended** | 28 to 32 | 50 segments |
 | New | 35,000, `--batch 4` | 1 | 29 | 288 segments (2.3 GB) |
 | New | The same, two more runs | 1; 1 | 28 in the second | 266 in the second |
@@ -25,7 +25,7 @@ The first two rows sampled the log of the replica that led before the restart, w
 
 **Open:** in the last run the follower still took entries from the leader's disk after 120 s, and the log had stopped growing quickly but not shrunk. The machine's load
 average was 40, and the follower starts with a cold cache. It was not measured whether its apply or the leader's reads set that rate.
-`/health` of the follower passes once the snapshot is installed, whatever its lag. Each restart of the emptied replica also caused one election of about 380 ms.
+`/health` of the follower passes once the snapshot is installed, whatever its lag. Each restart of the emptied replica also causes one election of about 380 ms, by design: only a new term makes the leader forget what that replica had stored.
 
 ## Options
 

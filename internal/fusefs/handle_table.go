@@ -8,7 +8,7 @@ import (
 )
 
 // handleTable maps FUSE file handles to open files or directories. A handle is an index, and is reused after its
-// RELEASE, which is the kernel's last request for it. The mutex is a leaf.
+// RELEASE, which is the kernel's last request for it. Only that of mountstate is taken under its mutex.
 type handleTable[Open openFile | vfs.Listing] struct {
 	mutex       sync.Mutex
 	open        []*Open
@@ -16,6 +16,11 @@ type handleTable[Open openFile | vfs.Listing] struct {
 }
 
 func (t *handleTable[Open]) add(open *Open) (index uint64) {
+	return t.addInitialized(open, func(uint64) {})
+}
+
+// addInitialized calls initialize under the mutex, before list can return open.
+func (t *handleTable[Open]) addInitialized(open *Open, initialize func(index uint64)) (index uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if last := len(t.freeIndexes) - 1; last >= 0 {
@@ -23,6 +28,7 @@ func (t *handleTable[Open]) add(open *Open) (index uint64) {
 	} else {
 		index, t.open = uint64(len(t.open)), append(t.open, nil)
 	}
+	initialize(index)
 	t.open[index] = open
 	return index
 }
@@ -44,6 +50,12 @@ func (t *handleTable[Open]) list() []*Open {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(t.open), func(open *Open) bool { return open == nil })
+}
+
+// removeFile frees a file handle. The caller must Close the result.
+func (o *operations) removeFile(index uint64) *openFile {
+	o.files.get(index).state.Remove()
+	return o.files.remove(index)
 }
 
 // CountOpenHandles returns the number of files and directories that programs have open.

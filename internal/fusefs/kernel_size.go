@@ -3,11 +3,11 @@ package fusefs
 import (
 	"context"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -72,19 +72,8 @@ func (s *Server) refreshThroughThread(ctx context.Context, thread uint32, file *
 }
 
 // raiseKernelSize needs no path to the file, and also works while the kernel ignores replies.
-//
-// It sends FUSE_NOTIFY_STORE for the last byte, at a null address. The kernel raises the size first, and then fails
-// with EFAULT. So the page cache gets no data, for which this node would need a lock.
 func (s *Server) raiseKernelSize(inode, size uint64) {
-	if size == 0 {
-		return
+	if size > 0 {
+		s.device.NotifyAndWait(transport.EncodeSizeIncrease(inode, size)...)
 	}
-	var message struct {
-		fuse.OutHeader
-		fuse.NotifyStoreOut
-	}
-	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
-	message.NotifyStoreOut = fuse.NotifyStoreOut{Nodeid: inode, Offset: size - 1, Size: 1}
-	vectors := [2]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&message)), Len: uint64(unsafe.Sizeof(message))}, {Len: 1}}
-	s.device.NotifyAndWait(vectors[:]...) // The write waits for the lock of the page.
 }

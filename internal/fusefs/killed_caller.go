@@ -187,9 +187,9 @@ func (l *lastLookups) listFileNodes(header *fuse.InHeader) []uint64 {
 func (s *Server) discardReply(opcode uint32, content []byte) {
 	switch o := s.operations; opcode {
 	case transport.OpCreate, transport.OpTemporaryFile:
-		o.files.remove(transport.CastPrefix[fuse.CreateOut](content).Fh).Close()
+		o.removeFile(transport.CastPrefix[fuse.CreateOut](content).Fh).Close()
 	case transport.OpOpen:
-		o.files.remove(transport.CastPrefix[fuse.OpenOut](content).Fh).Close()
+		o.removeFile(transport.CastPrefix[fuse.OpenOut](content).Fh).Close()
 	case transport.OpOpenDirectory:
 		o.listings.remove(transport.CastPrefix[fuse.OpenOut](content).Fh).Close()
 	case transport.OpLookup, transport.OpMakeDirectory:

@@ -2,153 +2,100 @@ package fusefs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
-	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// A process whose advisory lock has ended with the node's lease still takes itself for the holder, and the node cannot know what
-// that lock protects. So every change by that process or a descendant fails with EIO, until it has closed the locked file.
+// Package lockholder kills the holders of lost advisory locks. The code here starts it, and keeps the requests that those
+// processes have already made from taking effect.
 
-// lostLock is the lost advisory locks of one open file. It is immutable.
-type lostLock struct {
-	file  *openFile
-	inode uint64
-	// holders has the processes that own the locks, or may share the open file description that owns them.
-	holders []uint32
-}
+const (
+	// mappingSearchTimeout ends only the rejoin's wait for a search, which can itself be waiting for the rejoin.
+	mappingSearchTimeout = time.Second
+	searchRetryInterval  = time.Second
+	// verdictTimeout ends the wait of a failed write, whose inode lock an execve and so a search can be waiting for.
+	verdictTimeout      = 5 * time.Second
+	verdictPollInterval = 10 * time.Millisecond
+)
+
+var errHolderAlive = fmt.Errorf("%w: the holder of a lost advisory lock may still run", kv.ErrFenced)
 
 type lostLocks struct {
-	// mutex serializes changes of the list, which replace it.
-	mutex sync.Mutex
-	list  atomic.Pointer[[]lostLock]
-
-	former formerLocks
+	killer       lockholder.Killer
+	predecessors lockholder.Predecessors
+	// searchCount is the number of running searches for holders.
+	searchCount atomic.Int32
 }
 
-func (l *lostLocks) listLocks() []lostLock {
-	if list := l.list.Load(); list != nil {
-		return *list
-	}
-	return nil
-}
-
-// update passes a copy of the list to change.
-func (l *lostLocks) update(change func([]lostLock) []lostLock) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	list := change(slices.Clone(l.listLocks()))
-	l.list.Store(&list)
-}
-
-// NoteLostLocks implements vfs.Kernel. No file is opened during the call, so each descriptor of a locked file predates the loss.
+// NoteLostLocks implements vfs.Kernel.
 func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
-	files := map[*vfs.Handle]*openFile{}
-	for _, file := range s.operations.files.list() {
-		files[file.Handle] = file
-	}
-	var added []lostLock
-	sharedFiles := map[*openFile]bool{}
+	isLost := map[*vfs.Handle]bool{}
 	for _, lock := range locks {
-		inode, _ := lock.Handle.Identify()
-		lost := lostLock{file: files[lock.Handle], inode: inode}
-		if slices.ContainsFunc(lock.Ranges, func(r meta.AdvisoryLock) bool { return !r.IsProcessOwned }) {
-			sharedFiles[lost.file] = true
-		} else {
-			for _, lockedRange := range lock.Ranges {
-				lost.holders = append(lost.holders, lockedRange.PID)
-			}
-		}
-		if lost.file != nil {
-			added = append(added, lost)
+		isLost[lock.Handle] = true
+	}
+	var files []mountstate.File
+	for _, open := range s.operations.files.list() {
+		if file, isOpen := open.state.Read(); isOpen && isLost[open.Handle] {
+			files = append(files, file)
 		}
 	}
-	// The list precedes the search, so that noteFlush finds the child of a process that forks and exits meanwhile.
-	s.operations.lostLocks.update(func(list []lostLock) []lostLock {
-		return append(list, slices.DeleteFunc(added, func(lost lostLock) bool { return lost.file.isReleased.Load() })...)
+	if len(files) == 0 {
+		return
+	}
+	l, remaining, finished := &s.lostLocks, []mountstate.File(nil), make(chan struct{})
+	l.searchCount.Add(1)
+	isKilled := s.repeatSearch(func() (err error) {
+		remaining, err = l.killer.KillDescriptorHolders(files)
+		return err
 	})
-	var openers map[uint64][]uint32
-	if len(sharedFiles) > 0 {
-		openers = s.findProcessesByOpenInode(procinfo.Host.ListProcesses())
-	}
-	s.operations.lostLocks.update(func(list []lostLock) []lostLock {
-		for index, lost := range list {
-			if sharedFiles[lost.file] {
-				list[index].holders = mergeHolders(lost.holders, openers[lost.inode])
-			}
+	go func() {
+		defer close(finished)
+		if isKilled && s.repeatSearch(func() error { return l.killer.KillMappingHolders(files, remaining) }) {
+			l.searchCount.Add(-1)
 		}
-		return list
-	})
-	for _, lost := range s.operations.lostLocks.listLocks() {
-		slog.Warn("an advisory lock was lost; its holders cannot change the volume until they close the file", "inode", lost.inode, "pids", lost.holders)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(mappingSearchTimeout):
 	}
 }
 
-func mergeHolders(first, second []uint32) []uint32 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
-}
-
-func (s *Server) findProcessesByOpenInode(processes []uint32) map[uint64][]uint32 {
-	byInode := map[uint64][]uint32{}
-	for _, descriptor := range listOpenDescriptors(processes, func(file fileID) bool { return file.device == s.device.Number }) {
-		byInode[descriptor.file.inode] = append(byInode[descriptor.file.inode], descriptor.process)
-	}
-	return byInode
-}
-
-// noteFlush ends the refusals of a holder that has closed its last descriptor of a locked file. Its descendants with such
-// a descriptor may have inherited the lock, and become holders. So do those of any other process that closes file, because
-// an exit closes the descriptors before it reparents the children.
-func (o *operations) noteFlush(header *fuse.InHeader, file *openFile) {
-	if !slices.ContainsFunc(o.lostLocks.listLocks(), func(lost lostLock) bool { return lost.inode == header.NodeId }) {
-		return
-	}
-	lineage := procinfo.Host.ListLineage(header.Pid)
-	if lineage == nil {
-		return
-	}
-	closer := lineage[0]
-	isHeld := func(lost lostLock) bool { return lost.inode == header.NodeId && slices.Contains(lost.holders, closer) }
-	isAffected := func(lost lostLock) bool { return lost.file == file || isHeld(lost) }
-	if !slices.ContainsFunc(o.lostLocks.listLocks(), isAffected) {
-		return
-	}
-	descendants := procinfo.Host.ListDescendants(closer)
-	if slices.ContainsFunc(o.lostLocks.listLocks(), isHeld) {
-		descendants = append(descendants, closer)
-	}
-	successors := o.server.findProcessesByOpenInode(descendants)[header.NodeId]
-	if slices.Contains(successors, closer) {
-		return
-	}
-	o.lostLocks.update(func(list []lostLock) []lostLock {
-		for index, lost := range list {
-			if isAffected(lost) {
-				list[index].holders = slices.DeleteFunc(mergeHolders(lost.holders, successors), func(holder uint32) bool { return holder == closer })
-			}
+// repeatSearch reports false if the connection ends before search succeeds.
+func (s *Server) repeatSearch(search func() error) bool {
+	eventloop.ReserveProcessors()
+	defer eventloop.ReleaseProcessors()
+	defer s.device.SuspendMemoryLimit()()
+	for {
+		err := search()
+		if err == nil || errors.Is(err, lockholder.ErrConnectionEnded) {
+			return err == nil
 		}
-		return list
-	})
+		slog.Error("cannot kill the holders of lost advisory locks; every change through this mount fails meanwhile", "error", err)
+		time.Sleep(searchRetryInterval)
+	}
 }
 
-// noteRelease ends all refusals for the locks of file.
-func (o *operations) noteRelease(file *openFile) {
-	if file.hasRequestedLock.Load() {
-		file.lockRecord.SetLocked(false)
-		o.lostLocks.update(func(list []lostLock) []lostLock {
-			return slices.DeleteFunc(list, func(lost lostLock) bool { return lost.file == file })
-		})
-	}
+// killerConnection implements lockholder.Connection.
+type killerConnection struct{ server *Server }
+
+func (c killerConnection) HasEnded() bool { return c.server.device.HasEnded() }
+
+func (c killerConnection) HasRequestsOfExitedCallers() bool {
+	return len(c.server.abandoned.listRunning()) > 0
 }
 
 // isChange reports whether a request changes the volume for a program.
@@ -173,19 +120,19 @@ func isAdmittedByHandler(r transport.Request) bool {
 	return opcode == transport.OpWrite || opcode == transport.OpSetAttributes
 }
 
-// withFillAdmission treats a fill through a writable descriptor as a change, because a store to a mapping begins with one.
-func (o *operations) withFillAdmission(ctx context.Context, in *fuse.ReadIn) context.Context {
-	if in.Flags&syscall.O_ACCMODE == syscall.O_RDONLY {
-		return ctx
-	}
-	return vfs.WithFillAdmission(ctx, func(ctx context.Context) (vfs.Admission, error) { return o.admitChange(ctx, &in.InHeader) })
-}
-
 // admitChange fails if the caller may rely on a lost lock. The admission must be ended in any case.
-func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (vfs.Admission, error) {
-	admission, err := o.fs.AdmitChange(ctx)
-	if err == nil {
-		err = o.checkLostLocks(ctx, header)
+func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (admission vfs.Admission, err error) {
+	l := &o.server.lostLocks
+	if err = l.checkPredecessors(ctx, header.Pid); err == nil {
+		admission, err = o.fs.AdmitChange(ctx)
+	}
+	if header.Opcode == transport.OpWrite {
+		err = o.server.confirmWrite(ctx, &admission, header.Pid, err)
+	}
+	if l.killer.IsKilled(header.Pid) {
+		return admission, lockholder.ErrCallerKilled
+	} else if err == nil && (l.searchCount.Load() > 0 || l.killer.IsInitAHolder()) {
+		err = errHolderAlive
 	}
 	if err != nil && dcache.IsOwnThread(header.Pid) { // The node's own requests change no file, and expect the handler's answer.
 		return admission, nil
@@ -193,38 +140,43 @@ func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (vf
 	return admission, err
 }
 
-// checkLostLocks takes a caller whose descriptors are hidden for the holder of each lost lock of its user.
-func (o *operations) checkLostLocks(ctx context.Context, header *fuse.InHeader) error {
-	locks := o.lostLocks.listLocks()
-	formerHolders, err := o.server.listFormerHolders(&o.lostLocks.former)
-	if err != nil || len(locks)+len(formerHolders) == 0 {
+// confirmWrite returns err, or the error of a fence that the node has yet to notice. A write that a fence fails marks its file, which
+// the next holder of a lock may have rewritten. So such a failure first waits to learn whether its caller is killed instead.
+func (s *Server) confirmWrite(ctx context.Context, admission *vfs.Admission, thread uint32, err error) error {
+	if err == nil && admission.IsFenced(ctx) {
+		admission.End()
+		*admission, err = vfs.Admission{}, kv.ErrFenced
+	}
+	if !errors.Is(err, kv.ErrFenced) || errors.Is(err, errHolderAlive) || s.state == nil {
 		return err
 	}
-	lineage, isHidden := procinfo.Host.ListLineage(header.Pid), !procinfo.Host.CanListDescriptors(header.Pid)
-	descendsFrom := func(holders []uint32) bool {
-		return slices.ContainsFunc(holders, func(holder uint32) bool { return procinfo.Host.MayDescend(lineage, holder) })
-	}
-	if descendsFrom(formerHolders) {
-		return syscall.EIO
-	}
-	for _, lost := range locks {
-		if !descendsFrom(lost.holders) && (!isHidden || header.Uid != lost.file.lockingUID.Load()) {
-			continue
+	for deadline := time.Now().Add(verdictTimeout); !s.lostLocks.killer.IsKilled(thread) && len(s.state.ListLockedFiles()) > 0; {
+		if s.operations.fs.CheckHealth() == nil && s.lostLocks.searchCount.Load() == 0 || time.Now().After(deadline) {
+			break
 		}
-		if err := o.server.waitForReleaseArrivals(ctx, lost.inode); err != nil {
-			return err
-		} else if !lost.file.isReleased.Load() {
-			return syscall.EIO
-		}
+		time.Sleep(verdictPollInterval)
 	}
-	return nil
+	return err
 }
 
-// holdsAdvisoryLock reports whether the process of thread or an ancestor has a lock that matches. For an unknown process, each lock counts.
-func (o *operations) holdsAdvisoryLock(thread uint32, matches func(meta.AdvisoryLock) bool) bool {
-	lineage := procinfo.Host.ListLineage(thread)
-	isHeld := func(lock meta.AdvisoryLock) bool {
-		return matches(lock) && (lineage == nil || slices.Contains(lineage, lock.PID))
+func (l *lostLocks) checkPredecessors(ctx context.Context, thread uint32) error {
+	err := l.predecessors.CheckCaller(ctx, thread)
+	if errors.Is(err, lockholder.ErrPossibleHolder) {
+		return errHolderAlive
 	}
-	return slices.ContainsFunc(o.files.list(), func(file *openFile) bool { return file.HasAdvisoryLock(isHeld) })
+	return err
+}
+
+// checkOpen precedes the handler of r. It refuses a possible holder a writable descriptor, with which it could store to a mapping.
+func (s *Server) checkOpen(ctx context.Context, r transport.Request) error {
+	header := r.GetHeader()
+	if header.Opcode != transport.OpOpen && header.Opcode != transport.OpCreate && header.Opcode != transport.OpTemporaryFile {
+		return nil
+	} else if err := s.state.Reserve(); err != nil {
+		slog.Error("cannot open another file", "error", err)
+		return syscall.ENFILE
+	} else if header.Opcode != transport.OpOpen || transport.CastPrefix[fuse.OpenIn](r).Flags&syscall.O_ACCMODE == syscall.O_RDONLY {
+		return nil
+	}
+	return s.lostLocks.checkPredecessors(ctx, header.Pid)
 }

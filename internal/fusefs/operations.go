@@ -39,7 +39,6 @@ type operations struct {
 	runningChanges runningChanges
 	parentLinks    parentLinks
 	cachedACLs     cachedACLs
-	lostLocks      lostLocks
 	failedMoves    failedMoves
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool

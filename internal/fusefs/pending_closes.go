@@ -84,9 +84,6 @@ func (p *pendingCloses) noteRequest(r transport.Request, files *handleTable[open
 		file.NoteRelease()
 	}
 	if file != nil && file.hasRequestedLock.Load() {
-		if header.Opcode == transport.OpRelease {
-			file.isReleased.Store(true)
-		}
 		inode, _ := file.Identify()
 		p.lockingRequests.Store(header.Unique, &lockingRequest{inode, make(chan struct{})})
 	}
@@ -98,14 +95,6 @@ func (p *pendingCloses) noteReply(unique uint64) {
 	if value, exists := p.lockingRequests.LoadAndDelete(unique); exists {
 		close(value.(*lockingRequest).answered)
 	}
-}
-
-// waitForReleaseArrivals returns once isReleased is set for each RELEASE of inode in the device's queue. It misses one that
-// the kernel still holds back. Unlike WaitForCloses it waits for no reply, so the handler of any request may call it.
-func (s *Server) waitForReleaseArrivals(ctx context.Context, inode uint64) error {
-	defer s.device.SuspendMemoryLimit()()
-	_, err := s.waitForMarker(ctx, inode)
-	return err
 }
 
 // WaitForCloses implements vfs.Kernel. The second pass is for the RELEASE requests that the first one has let through.

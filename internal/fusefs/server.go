@@ -18,11 +18,13 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -54,7 +56,9 @@ type Server struct {
 	closes         pendingCloses
 	writeback      pendingWriteback
 	connectionHold connectionHold
-	presence       nodePresence
+	state          *mountstate.State
+	watchdog       *watchdog.Watchdog
+	lostLocks      lostLocks
 	callerMappings callerMappings
 	changes        changeGate
 	callers        callerGate
@@ -88,7 +92,9 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err := s.Attach(s.device, &s.directories, resolvedMountPoint); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
-	s.presence = announcePresence(resolvedMountPoint, s.device.Number)
+	if err := s.startWatchdog(resolvedMountPoint); err != nil {
+		return errors.Join(err, s.Unmount(), s.Close())
+	}
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }
@@ -112,14 +118,22 @@ func (s *Server) Unmount() error {
 	return s.device.Unmount()
 }
 
-// Close ends Serve and fails every later call on the mount.
-func (s *Server) Close() error { return s.device.Close() }
+// Close ends Serve, fails every later call on the mount, and kills the holders of its advisory locks.
+func (s *Server) Close() error {
+	err := s.device.Close()
+	if s.watchdog != nil {
+		s.watchdog.Finish()
+	}
+	return err
+}
 
 // Serve answers requests until the mount is removed or the server is closed.
 func (s *Server) Serve() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go s.operations.warnOfLocalLocks(ctx)
+	go s.publishValidity(ctx)
+	go s.lostLocks.predecessors.Prune(ctx)
 	go s.interruptOwnLookups(ctx)
 	go s.abandonKilledFlushes(ctx)
 	runOnDisposableThread(func() {
@@ -137,6 +151,10 @@ func (s *Server) Serve() error {
 func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	header := r.GetHeader()
 	if s.tryAnswerWritebackProbe(r) {
+		return false
+	}
+	if reply := s.lostLocks.killer.TryAnswer(r); reply != nil {
+		s.device.WriteReply(reply)
 		return false
 	}
 	s.closes.noteRequest(r, &s.operations.files)
@@ -219,6 +237,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
+		return toStatus(err)
+	} else if err := s.checkOpen(interruption(cancel), e.request); err != nil {
 		return toStatus(err)
 	}
 	if header := e.request.GetHeader(); isTruncation(e.request) {

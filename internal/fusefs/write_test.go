@@ -24,14 +24,14 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-// lockReportingKernel passes only lost locks to server.
+// lockReportingKernel pretends that server has killed the holder of the first lost lock.
 type lockReportingKernel struct {
 	vfs.CachelessKernel
 	server *Server
 }
 
 func (k lockReportingKernel) NoteLostLocks(locks []vfs.LostLock) {
-	k.server.NoteLostLocks(locks)
+	k.server.lostLocks.killer.FakeKill(locks[0].Ranges[0].PID)
 }
 
 // installBlockedCaller replaces /proc with one in which thread is blocked in a write of two bytes. Each read of its
@@ -77,7 +77,7 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 		expectedStatus    fuse.Status
 		expectedSize      uint64
 	}{
-		"write by the holder":      {transport.OpWrite, callerPID, fuse.EIO, 0},
+		"write by the holder":      {transport.OpWrite, callerPID, fuse.EINTR, 0},
 		"write by another process": {transport.OpWrite, otherPID, fuse.OK, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -87,7 +87,6 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 				installBlockedCaller(t, callerPID, released)
 				server := &Server{proc: procinfo.Host, device: transport.NewFakeDevice(), operations: &operations{}}
 				server.operations.server = server
-				server.operations.lostLocks.former.isEmpty.Store(true)
 				kernel := lockReportingKernel{server: server}
 				fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})
 				require.NoError(t, err)
@@ -100,7 +99,8 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 				}
 				locked, _, _ := createFile("lock")
 				require.NoError(t, locked.Lock(ctx, meta.AdvisoryLock{Owner: 1, End: 1, IsExclusive: true, IsProcessOwned: true, PID: testCase.holderPID}, false))
-				_, logIndex, logInode := createFile("log")
+				log, logIndex, logInode := createFile("log")
+				require.NoError(t, log.Sync(ctx)) // A fence fails an unfinished handle.
 
 				header, status := fuse.InHeader{Opcode: testCase.opcode, NodeId: logInode}, make(chan fuse.Status, 1)
 				header.Pid = callerPID

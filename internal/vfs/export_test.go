@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,11 @@ func (h *Handle) StartTruncationRequest(interrupt func()) (answer func()) {
 func (h *Handle) Truncate(ctx context.Context, size uint64) error {
 	_, err := h.fs.SetAttributes(ctx, h.inode.number, AttributeChange{Size: &size, Handle: h})
 	return err
+}
+
+// HasAdvisoryLock reports whether the handle has a lock that matches.
+func (h *Handle) HasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
+	h.inode.open.mutex.Lock()
+	defer h.inode.open.mutex.Unlock()
+	return slices.ContainsFunc(h.lockedRanges, matches)
 }

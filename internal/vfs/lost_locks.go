@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,10 +13,10 @@ import (
 
 const changePollInterval = 10 * time.Millisecond
 
+// A program may use an advisory lock to protect any file or name. So the Kernel ends the holders of lost locks before the next session
+// starts, which also follows the end of every change that was admitted earlier.
+
 // LostLock describes the advisory locks that a handle had when its session ended.
-//
-// A program may use such a lock to protect any file or name. So the Kernel learns of it before the next session
-// starts, and after the end of every change that was admitted without that knowledge.
 type LostLock struct {
 	Handle *Handle
 	Ranges meta.AdvisoryLocks
@@ -38,6 +39,11 @@ func (fs *FileSystem) AdmitChange(ctx context.Context) (Admission, error) {
 	return Admission{s}, nil
 }
 
+// IsFenced waits until the locks of the session are valid, and reports whether it has ended instead.
+func (a Admission) IsFenced(ctx context.Context) bool {
+	return errors.Is(a.session.WaitUntilValid(ctx), kv.ErrFenced)
+}
+
 // End follows the last call of the change. It accepts the zero value.
 func (a Admission) End() {
 	if a.session != nil {
@@ -48,20 +54,25 @@ func (a Admission) End() {
 // reportLostLocks follows the end of the session. It must precede isAwaitingRejoin, so that each admitted change fails
 // instead of waiting for the next session.
 func (s *session) reportLostLocks(ctx context.Context) error {
-	var locks []LostLock
-	for _, n := range s.fs.table.listAll() {
-		locks = n.open.appendLockingHandles(locks)
-	}
+	locks := s.fs.listLostLocks()
 	if len(locks) == 0 {
 		return nil
 	}
+	s.fs.config.Kernel.NoteLostLocks(locks)
 	for s.admissionCount.Load() > 0 {
 		if err := wait.Sleep(ctx, changePollInterval); err != nil {
 			return err
 		}
 	}
-	s.fs.config.Kernel.NoteLostLocks(locks)
 	return nil
+}
+
+// listLostLocks decides which advisory locks the end of a session has lost: all of them.
+func (fs *FileSystem) listLostLocks() (locks []LostLock) {
+	for _, n := range fs.table.listAll() {
+		locks = n.open.appendLockingHandles(locks)
+	}
+	return locks
 }
 
 func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
@@ -75,18 +86,14 @@ func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
 	return locks
 }
 
-// HasAdvisoryLock reports whether the handle has a lock that matches.
-func (h *Handle) HasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
-	h.inode.open.mutex.Lock()
-	defer h.inode.open.mutex.Unlock()
-	return slices.ContainsFunc(h.lockedRanges, matches)
-}
+// GetValidUntil returns a boot time before which no other node gets any lock of this one.
+func (fs *FileSystem) GetValidUntil() time.Duration { return fs.session.Load().GetValidUntil() }
 
 // LockObserver follows the advisory locks of one handle.
 type LockObserver interface {
-	// SetLocked follows each grant and release, also one through another handle of the same owner. It does not follow
-	// a loss, because the program still relies on that lock. It must not call the file system.
-	SetLocked(isLocked bool)
+	// SetLocks follows each grant and release, also one through another handle of the same owner. It does not follow
+	// a loss, because the program still relies on that lock. It must neither call the file system nor keep locks.
+	SetLocks(locks meta.AdvisoryLocks)
 }
 
 // SetLockObserver precedes the handle's first Lock.
@@ -99,6 +106,6 @@ func (h *Handle) SetLockObserver(observer LockObserver) {
 // notifyLockObserver requires inode.open.mutex.
 func (h *Handle) notifyLockObserver() {
 	if h.lockObserver != nil {
-		h.lockObserver.SetLocked(len(h.lockedRanges) > 0)
+		h.lockObserver.SetLocks(h.lockedRanges)
 	}
 }

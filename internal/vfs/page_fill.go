@@ -51,7 +51,7 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 func (h *Handle) readPagesInAnySession(ctx context.Context, offset uint64, destination []byte, isReadahead bool) (int, error) {
 	for {
 		s := h.fs.session.Load()
-		length, err := h.tryAdmittedFill(ctx, offset, destination, isReadahead)
+		length, err := h.tryReadPages(ctx, offset, destination, isReadahead)
 		if errors.Is(err, quota.ErrFillsPaused) {
 			if err := wait.Sleep(ctx, pausedFillRetryDelay); err != nil {
 				return 0, err
@@ -68,23 +68,4 @@ func (h *Handle) readPagesInAnySession(ctx context.Context, offset uint64, desti
 			return 0, ctx.Err()
 		}
 	}
-}
-
-type fillAdmissionKey struct{}
-
-// WithFillAdmission makes ReadPages call admit before each attempt. One Admission for the whole call would deadlock,
-// because a fill waits for the next session, which waits for the end of all admissions.
-func WithFillAdmission(ctx context.Context, admit func(context.Context) (Admission, error)) context.Context {
-	return context.WithValue(ctx, fillAdmissionKey{}, admit)
-}
-
-func (h *Handle) tryAdmittedFill(ctx context.Context, offset uint64, destination []byte, isReadahead bool) (int, error) {
-	if admit, isSet := ctx.Value(fillAdmissionKey{}).(func(context.Context) (Admission, error)); isSet {
-		admission, err := admit(ctx)
-		defer admission.End()
-		if err != nil {
-			return 0, err
-		}
-	}
-	return h.tryReadPages(ctx, offset, destination, isReadahead)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// A connection is in a write transaction while its node is fenced. Its COMMIT must neither overwrite the
-// successor's committed transaction, nor remove the journal of the successor's open one.
+// A connection is in a write transaction while its node is fenced. It is killed, because its COMMIT would overwrite the
+// successor's committed transaction, or remove the journal of the successor's open one.
 func TestFencedSQLiteWriterChangesNothing(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "sqlite3")
@@ -36,13 +36,11 @@ func TestFencedSQLiteWriterChangesNothing(t *testing.T) {
 			cluster.GetNode(0).Resume()
 			testfs.WaitForService(t, cluster.GetMount(0))
 			if journalMode == "WAL" {
-				// The reader's page faults make the fenced connection's mapping of the index usable again.
 				require.Equal(t, "successor", connect(0).Execute("SELECT name FROM writers;"))
 			} else {
 				require.Empty(t, successor.Execute("BEGIN IMMEDIATE; UPDATE results SET version = 'abandoned';"))
 			}
-			t.Logf("the fenced COMMIT: %q", fenced.Execute("COMMIT;"))
-			fenced.Kill()
+			fenced.RequireKilled()
 			successor.Kill()
 
 			require.Equal(t, "ok\nsuccessor\ncommitted|100", connect(1).Execute(

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,7 +27,7 @@ func (in *injector) runExtraRecorder(rate float64, use func(pid int) error) erro
 	arguments := append(in.round.listArguments("record", in.target),
 		"--output", path, "--instance", instance, "--seed", fmt.Sprint(in.random.Uint64()), "--rate", fmt.Sprint(rate))
 	command := exec.CommandContext(in.t.Context(), arguments[0], arguments[1:]...)
-	command.Stderr = os.Stderr
+	command.Stdout, command.Stderr = io.Discard, os.Stderr // With that pipe, Wait includes the exit of the lock processes.
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -76,7 +79,7 @@ func starveCallers(in *injector) error {
 				return errors.Join(err, unix.SchedSetaffinity(0, &allowed))
 			})
 		}
-		return errors.Join(forEachThread(pid, func(thread int) error {
+		return errors.Join(forEachThread(pid, func(_, thread int) error {
 			return cmp.Or(unix.Setpriority(unix.PRIO_PROCESS, thread, 19), unix.SchedSetaffinity(thread, &chosen))
 		}), loops.Wait())
 	})
@@ -87,17 +90,23 @@ func signalCallers(in *injector) (err error) {
 	pid := in.round.recorders[in.target.index].getProcess().PID
 	for count := 0; count < 200 && err == nil; count++ {
 		in.sleepBetween(0, 0.04)
-		err = forEachThread(pid, func(thread int) error { return unix.Tgkill(pid, thread, unix.SIGURG) })
+		err = forEachThread(pid, func(process, thread int) error { return unix.Tgkill(process, thread, unix.SIGURG) })
 	}
 	return err
 }
 
-// forEachThread ignores threads that exit meanwhile.
-func forEachThread(pid int, call func(thread int) error) error {
+// forEachThread includes the descendants of pid, and ignores threads that exit meanwhile.
+func forEachThread(pid int, call func(process, thread int) error) error {
 	threads, err := procfs.AllThreads(pid)
 	for _, thread := range threads {
-		if threadErr := call(thread.PID); !errors.Is(threadErr, unix.ESRCH) {
+		if threadErr := call(pid, thread.PID); !errors.Is(threadErr, unix.ESRCH) {
 			err = cmp.Or(err, threadErr)
+		}
+	}
+	for field := range strings.FieldsSeq(readThreadFiles(pid, "children")) {
+		child, parseErr := strconv.Atoi(field)
+		if childErr := cmp.Or(parseErr, forEachThread(child, call)); !errors.Is(childErr, os.ErrNotExist) && !errors.Is(childErr, unix.ESRCH) {
+			err = cmp.Or(err, childErr)
 		}
 	}
 	return err

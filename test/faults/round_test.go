@@ -101,6 +101,7 @@ func (r *round) listArguments(subcommand string, n *node) []string {
 func (r *round) finish(auditor *node) []check.Violation {
 	require.NoError(r.t, r.recoverAll())
 	for _, recorder := range r.recorders {
+		require.True(r.t, recorder.getProcess().IsAlive(), "%s holds no lock, but has ended", recorder.name)
 		require.NoError(r.t, recorder.getProcess().Signal(syscall.SIGTERM))
 	}
 	deadline := time.Now().Add(waitTimeout)

@@ -100,6 +100,8 @@ const (
 	NoReturn = "no return"
 	// Killed is the Error of a call whose process was killed. Its Return is a time after the exit.
 	Killed = "killed"
+	// HolderKilled is the Error of the call that has found its lock process killed by the file system.
+	HolderKilled = "lock holder killed"
 )
 
 // Operation is one call and its result. Times are in nanoseconds of the recorder's Clock.

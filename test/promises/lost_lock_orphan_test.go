@@ -1,112 +1,101 @@
 package promises
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// orphanScript is for sh. It signals its start on the FIFO $0/started, creates the directory $1 once $0/input
-// is written, and sends the error message to $0/output.
-const orphanScript = `exec 3<>"$0/input"; echo >"$0/started"; timeout 120 head -n1 <&3 && mkdir "$1" >"$0/output" 2>&1`
-
-// startShellUnderSubreaper returns a shell that leads a session, and whose orphans become its siblings.
-func startShellUnderSubreaper(t *testing.T, arguments ...string) *testfs.Interpreter {
-	testfs.SkipWithoutPrograms(t, "perl", "setsid", "flock")
-	shell := testfs.StartShell(t, arguments...)
-	require.Empty(t, shell.Execute(fmt.Sprintf(`exec perl -e 'syscall(%d, %d, 1) == 0 or die $!; system "setsid", "bash", "-s", "--", @ARGV' "$@"`,
-		unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER)))
-	return shell
-}
-
-// startOrphan runs orphanScript at the %s of launchFormat. The result makes it create path, and returns its error message.
-func startOrphan(t *testing.T, shell *testfs.Interpreter, launchFormat, path string) (createDirectory func() string) {
-	fifoDirectory := t.TempDir()
-	for _, name := range []string{"started", "input", "output"} {
-		require.NoError(t, unix.Mkfifo(filepath.Join(fifoDirectory, name), 0o600))
-	}
-	command := fmt.Sprintf(`sh -c '%s' '%s' '%s' </dev/null >/dev/null 2>&1`, orphanScript, fifoDirectory, path)
-	shell.Execute(fmt.Sprintf(launchFormat+`; read <'%s/started'`, command, fifoDirectory)) // The close of a lost lock prints an error.
-	return func() string {
-		return shell.Execute(fmt.Sprintf(`echo >'%[1]s/input'; cat '%[1]s/output'`, fifoDirectory))
-	}
-}
-
-func TestOrphanOfALockHolderChangesNothing(t *testing.T) {
+// An orphan without the locked description holds no lock. It outlives the holder, as it does on a local file system.
+func TestOrphanedSessionLeaderOutlivesAKilledHolder(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	holder, bystander := startShellUnderSubreaper(t, cluster.GetMount(0)), startShellUnderSubreaper(t)
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
-	path := cluster.GetMount(0, "new")
-	const withoutDescriptor, withDescriptor = `(exec 9>&-; %s &)`, `(setsid %s &)`
-	orphans := map[string]func() string{
-		"before the fence": startOrphan(t, holder, withoutDescriptor, path),
-		"double fork":      startOrphan(t, holder, `setsid -w bash -c 'eval "$0 &"' "$(cat <<'END'`+"\n%s\nEND\n"+`)" 9>&-`, path),
+	testfs.SkipWithoutPrograms(t, "flock", "setsid")
+	cluster, localDirectory := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), t.TempDir()
+	for directory, endHolder := range map[string]func(holder *testfs.Interpreter){
+		localDirectory:      func(holder *testfs.Interpreter) { require.NoError(t, unix.Kill(holder.GetPID(), unix.SIGKILL)) },
+		cluster.GetMount(0): func(*testfs.Interpreter) { fenceLockHolder(t, cluster, "lock") },
+	} {
+		holder, fifo := testfs.StartShell(t, directory), t.TempDir()+"/fifo"
+		require.NoError(t, unix.Mkfifo(fifo, 0o600))
+		require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
+		orphan := observeProcess(t, holder.Execute(fmt.Sprintf(`(exec 9>&-; setsid sh -c 'read line <%s; mkdir "$0/new"' "$1" & echo $!)`, fifo)))
+		endHolder(holder)
+		holder.RequireKilled()
+		testfs.WriteFile(t, fifo, "\n")
+		harness.WaitUntil(t, "the exit of the orphan", orphan.hasExited)
+		require.DirExists(t, directory+"/new")
 	}
-	survivor := startOrphan(t, holder, withoutDescriptor, path)
-	fenceLockHolder(t, cluster, "lock")
-	orphans["after the fence"] = startOrphan(t, holder, withoutDescriptor, path)
-	orphans["session leader with the descriptor"] = startOrphan(t, holder, withDescriptor, path)
-	for name, createDirectory := range orphans {
-		assert.Contains(t, createDirectory(), "Input/output error", name)
-	}
-	require.Empty(t, startOrphan(t, bystander, withoutDescriptor, cluster.GetMount(0, "unrelated"))(), "another process's orphan")
-
-	inheritor := startOrphan(t, holder, withDescriptor, path)
-	holder.Execute(`exec 9>&-`)
-	assert.Contains(t, inheritor(), "Input/output error", "with the descriptor, after the holder's close")
-	require.Empty(t, survivor(), "without the descriptor, after the holder's close")
 }
 
-func TestOrphanOfALockHolderOfAKilledNodeChangesNothing(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	holder := startShellUnderSubreaper(t, cluster.GetMount(0))
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
-	createDirectory := startOrphan(t, holder, `(exec 9>&-; %s &)`, cluster.GetMount(0, "new"))
-	cluster.GetNode(0).Kill()
-	cluster.Up()
-	require.Contains(t, createDirectory(), "Input/output error")
+// Each holder forks its successor and exits, so the process that has the lock changes during the search.
+func TestHolderThatKeepsForkingIsKilled(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		fifo := t.TempDir() + "/fifo"
+		require.NoError(t, unix.Mkfifo(fifo, 0o600))
+		reader := testfs.OpenFile(t, fifo, unix.O_RDONLY|unix.O_NONBLOCK)
+		launcher := startPerlInterpreter(t, cluster.GetMount(0))
+		require.Empty(t, launcher.Execute(`if (!fork) { open(W, ">", "`+fifo+`") and open(F, ">", "$ARGV[0]/lock") and flock(F, LOCK_EX) or die; `+
+			`require POSIX; while (-e "`+fifo+`") { fork and POSIX::_exit(0); select(undef, undef, undef, 0.02) } POSIX::_exit(0) } wait`))
+		isRunning := func() bool {
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(reader.Fd())}}, 0) // Only POLLHUP is reported.
+			return readyCount == 0 || err != nil
+		}
+		require.True(t, isRunning())
+		loseLocks()
+		harness.WaitUntil(t, "the exit of the last holder", func() bool { return !isRunning() })
+	})
 }
 
 // The FLUSH of a close-on-exec descriptor arrives while the kernel keeps some of its process's files in /proc locked.
-func TestHolderOfALostLockExecutesPrograms(t *testing.T) {
+func TestHolderOfALostLockIsKilledDuringAnExecve(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	holder := testfs.StartShell(t, cluster.GetMount(0))
-	const script = `$| = 1; open(LOCK, ">", "$ARGV[0]/lock") && flock(LOCK, 2) or die $!; system scalar <STDIN> for 1 .. 3; exec "bash", "-s", "--", @ARGV`
-	require.Empty(t, holder.Execute(`exec perl -e '`+script+`' "$@"`))
-	fenceLockHolder(t, cluster, "lock")
-	require.Contains(t, holder.Execute("mkdir "+cluster.GetMount(0, "new")), "Input/output error")
-	require.Empty(t, holder.Execute(`mkdir "$1/new"`), "after execve has closed the file")
+	holder := startPerlInterpreter(t, cluster.GetMount(0))
+	require.Empty(t, holder.Execute(`open(F, ">", "$ARGV[0]/lock") and flock(F, LOCK_EX) and open(G, "<", "$ARGV[0]/lock") and fcntl(G, F_SETFD, FD_CLOEXEC) or die`))
+	pauseLockHolder(t, cluster, "lock")
+	child := holder.Execute(`print fork || exec("sleep", 600), "\n"`)
+	process := observeProcess(t, child)
+	harness.WaitUntil(t, "the close in execve", func() bool { return strings.Contains(testfs.ReadText(t, "/proc/"+child+"/stack"), "fuse_flush") })
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	holder.RequireKilled()
+	harness.WaitUntil(t, "the exit of the child", process.hasExited)
 }
 
-// Nothing in /proc tells such an orphan from a later child of the subreaper.
-func TestOrphanedSessionLeaderUnderASubreaperChangesNothing(t *testing.T) {
+func TestNodeThatDescendsFromAHolderSparesItself(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	holder := startShellUnderSubreaper(t, cluster.GetMount(0))
+	testfs.SkipWithoutPrograms(t, "flock")
+	cluster, mount, log := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t), t.TempDir()+"/log"
+	holder := testfs.StartShell(t, mount, harness.GetBinary(t), cluster.Directory, log)
+	node := observeProcess(t, holder.Execute(`: >"$4"; "$2" mount "$1" --dir "$3" >>"$4" 2>&1 & echo $!`))
+	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(testfs.ReadText(t, log), "msg=serving") })
 	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
-	createDirectory := startOrphan(t, holder, `(exec 9>&-; setsid %s &)`, cluster.GetMount(0, "new"))
-	fenceLockHolder(t, cluster, "lock")
-	var violation error
-	if message := createDirectory(); message == "" {
-		_, err := os.Stat(cluster.GetMount(1, "new"))
-		require.NoError(t, err)
-		violation = errors.New("a descendant of a process that has lost its lock created a directory")
-	} else {
-		require.Contains(t, message, "Input/output error")
-	}
-	knownbug.ExpectFailure(t, violation)
+	require.NoError(t, unix.PidfdSendSignal(node.pidfd, unix.SIGSTOP, nil, 0))
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(flockCall)
+	require.NoError(t, unix.PidfdSendSignal(node.pidfd, unix.SIGCONT, nil, 0))
+	holder.RequireKilled()
+	testfs.WaitForService(t, mount)
+	require.Equal(t, 1, strings.Count(testfs.ReadText(t, log), "killed a process"))
+}
+
+// The node and the holder run in a PID namespace of their own.
+func TestInitThatLosesALockIsRefusedInsteadOfKilled(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "flock", "unshare")
+	cluster := harness.NewCluster(t)
+	shell := testfs.StartShell(t, harness.GetBinary(t), cluster.Directory)
+	require.Equal(t, "1", shell.Execute(`exec unshare --pid --fork --kill-child --mount-proc bash -s -- "$@"`+"\necho $$"))
+	shell.Execute(`"$1" up --detach --dir "$2" --nodes 2 --replicas 1; node=$(perl -0ne 'print /"nodes".*?"pid": *(\d+)/s' "$2/cluster.json")`)
+	require.Empty(t, shell.Execute(`exec 9>"$2/mnt/0/lock"; flock 9; (exec 9>&-; kill -STOP $node; flock "$2/mnt/1/lock" true; kill -CONT $node)`))
+	require.Contains(t, shell.Execute(`until stat "$2/mnt/0/lock" &>/dev/null; do sleep 0.1; done; mkdir "$2/mnt/0/new"`), "Input/output error")
+	shell.Execute(`exec 9>&-`)
+	harness.WaitUntil(t, "the end of the refusals", func() bool { return shell.Execute(`mkdir "$2/mnt/0/new"`) == "" })
+	shell.Execute(`"$1" down --dir "$2"`)
 }

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -12,74 +15,167 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// fenceLockHolder pauses node 0 until node 1 has got the flock of the file name, and returns once node 0 has joined again.
-func fenceLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
+var flockCall = testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX}
+
+// pauseLockHolder pauses node 0 until node 1 has got the flock of the file name.
+func pauseLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
 	cluster.GetNode(0).Pause()
-	successor := testfs.OpenInProcess(t, cluster.GetMount(1, name), unix.O_RDONLY)
-	successor.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	testfs.OpenInProcess(t, cluster.GetMount(1, name), unix.O_RDONLY).Require(flockCall)
+}
+
+// fenceLockHolder is pauseLockHolder, and returns once node 0 has joined again.
+func fenceLockHolder(t *testing.T, cluster *harness.Cluster, name string) {
+	pauseLockHolder(t, cluster, name)
 	cluster.GetNode(0).Resume()
 	testfs.WaitForService(t, cluster.GetMount(0))
 }
 
+// runWithEachLoss runs test for each way in which node 0 loses its locks. loseLocks needs a flock of the file "lock", and returns once
+// node 0 serves again.
+func runWithEachLoss(t *testing.T, test func(t *testing.T, cluster *harness.Cluster, loseLocks func())) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "flock", "perl", "setsid")
+	for name, loseLocks := range map[string]func(t *testing.T, cluster *harness.Cluster){
+		"fence": func(t *testing.T, cluster *harness.Cluster) { fenceLockHolder(t, cluster, "lock") },
+		"crash": func(_ *testing.T, cluster *harness.Cluster) { cluster.GetNode(0).Kill(); cluster.Up() },
+		"stop":  func(_ *testing.T, cluster *harness.Cluster) { cluster.GetNode(0).Terminate(); cluster.Up() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+			test(t, cluster, func() { loseLocks(t, cluster) })
+		})
+	}
+}
+
+// startPerlInterpreter returns an interpreter of one line of Perl at a time, whose $ARGV[0] is directory.
+func startPerlInterpreter(t *testing.T, directory string) *testfs.Interpreter {
+	perl := testfs.StartShell(t, directory)
+	require.Empty(t, perl.Execute(`exec perl -MFcntl=:DEFAULT,:flock -e '$| = 1; $^F = 255; while (<STDIN>) { s/^echo // ? print : eval; print $@ }' "$1"`))
+	return perl
+}
+
+// observedProcess is a process that is no child of the test.
+type observedProcess struct{ pidfd int }
+
+// observeProcess takes the id that a script has printed. The process is killed when the test ends.
+func observeProcess(t *testing.T, id string) observedProcess {
+	pid, err := strconv.Atoi(id)
+	require.NoError(t, err)
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _, _ = unix.PidfdSendSignal(pidfd, unix.SIGKILL, nil, 0), unix.Close(pidfd) })
+	return observedProcess{pidfd}
+}
+
+func (p observedProcess) hasExited() bool {
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(p.pidfd), Events: unix.POLLIN}}, 0)
+	return readyCount > 0
+}
+
+// listKilledProcesses returns the ids in the log of node 0.
+func listKilledProcesses(cluster *harness.Cluster) (ids []string) {
+	for _, match := range regexp.MustCompile(`loss of an advisory lock.* pid=(\d+) `).FindAllStringSubmatch(cluster.GetNode(0).ReadLog(), -1) {
+		ids = append(ids, match[1])
+	}
+	return ids
+}
+
+func TestOnlyHoldersOfALostLockAndTheirDescendantsAreKilled(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		mount := cluster.GetMount(0)
+		holder, parent, reader, remote := testfs.StartShell(t, mount), testfs.StartShell(t, mount), testfs.StartShell(t, mount), testfs.StartShell(t, cluster.GetMount(1))
+		require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
+		killed := map[string]string{
+			"child without the descriptor": holder.Execute(`sleep 600 9>&- & echo $!`),
+			"grandchild":                   holder.Execute(`read pid < <(exec 9>&-; setsid sleep 600 & echo $!; wait); echo $pid`),
+			"orphan with the descriptor":   holder.Execute(`(setsid sleep 600 & echo $!)`),
+			// The process that has requested this lock has exited, and the one that has opened the file has closed it.
+			"only heir of a lock": parent.Execute(`exec 9>"$1/second"; flock 9; sleep 600 & echo $!; exec 9>&-; exec 9<"$1/second"`),
+		}
+		require.Empty(t, reader.Execute(`exec 9<"$1/lock" 8<"$1/second"`))
+		require.Empty(t, remote.Execute(`exec 9<"$1/lock" 8>"$1/remote"; flock 8`))
+		// An fcntl lock belongs to its process alone, although that shares the description.
+		sharer := startPerlInterpreter(t, mount)
+		killed["owner of an fcntl lock"] = sharer.Execute(`open(F, ">", "$ARGV[0]/ranges") or die; pipe(R, W); if (!fork) { ` +
+			`fcntl(F, F_SETLK, my $range = pack("ssx4qqx8", F_WRLCK, 0, 0, 1)) or die; print W "$$\n"; close(W); sleep 600 } print scalar <R>`)
+		require.Empty(t, sharer.Execute(fmt.Sprintf(`sysopen(P, "$ARGV[0]/lock", %d) or die`, unix.O_PATH)))
+		processes, expectedIDs := map[string]observedProcess{}, []string{fmt.Sprint(holder.GetPID())}
+		for name, id := range killed {
+			processes[name] = observeProcess(t, id)
+			expectedIDs = append(expectedIDs, id)
+		}
+		parents := []string{fmt.Sprint(testfs.ReadParent(t, killed["grandchild"]))}
+		inode := testfs.GetStat(t, cluster.GetMount(1, "lock")).Ino
+
+		loseLocks()
+		holder.RequireKilled()
+		for name, process := range processes {
+			harness.WaitUntil(t, "the exit of the "+name, process.hasExited)
+		}
+		for index, shell := range []*testfs.Interpreter{parent, reader, remote} {
+			require.True(t, strings.HasSuffix(shell.Execute(fmt.Sprintf(`mkdir "$1/%d" && echo created`, index)), "created"), "bystander %d", index)
+		}
+		require.Equal(t, "1", sharer.Execute(`print mkdir("$ARGV[0]/sharer"), "\n"`))
+		require.ElementsMatch(t, append(expectedIDs, parents...), listKilledProcesses(cluster))
+		require.Contains(t, cluster.GetNode(0).ReadLog(), fmt.Sprintf("pid=%[1]d name=bash holder_pid=%[1]d inode=%d", holder.GetPID(), inode))
+	})
+}
+
+// The holder's calls wait in the kernel or the node while it is paused.
 func TestHolderOfALostLockChangesNothing(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "flock")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	holder, bystander := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0))
-	require.Empty(t, holder.Execute(`cd "$1"; echo saved >data; mkdir directory; exec 8>>data 9>lock; flock 9`))
-	require.Empty(t, bystander.Execute(`cd "$1"; exec 8>>log`))
-	fenceLockHolder(t, cluster, "lock")
-
-	for _, change := range []string{
+	holder, bystander, fifo := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0)), t.TempDir()+"/fifo"
+	require.NoError(t, unix.Mkfifo(fifo, 0o600))
+	require.Empty(t, holder.Execute(`cd "$1"; echo saved >data; mkdir directory; exec 7<>`+fifo+` 8>>data 9>lock; sync data; flock 9`))
+	require.Empty(t, bystander.Execute(`cd "$1"; exec 8>>log; sync log`))
+	changes := []string{
 		"echo lost >&8", "echo lost >data", "echo lost >new", "truncate -s 0 data", "fallocate -p -l 4096 data", "chmod 0 data", "rm data",
 		"mv data new", "ln data new", "ln -s data new", "mkfifo new", "mkdir new", "rmdir directory", "cp /etc/passwd data",
-	} {
-		require.Contains(t, holder.Execute(change), "Input/output error", change)
 	}
-	require.Equal(t, "saved", holder.Execute("cat data"))
+	var children []observedProcess
+	for _, change := range changes {
+		children = append(children, observeProcess(t, holder.Execute(`(read -N1 <&7; while :; do `+change+`; done) 2>/dev/null & echo $!`)))
+	}
+	pauseLockHolder(t, cluster, "lock")
+	require.Empty(t, holder.Execute("echo "+strings.Repeat("x", len(changes))+" >&7"))
+	time.Sleep(200 * time.Millisecond)
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	holder.RequireKilled()
+	for index, child := range children {
+		harness.WaitUntil(t, "the exit of "+changes[index], child.hasExited)
+	}
 	require.ElementsMatch(t, []string{"data", "directory", "lock", "log", "probe"}, testfs.ListNames(t, cluster.GetMount(1)))
-	require.Empty(t, bystander.Execute("echo kept >&8; exec 9<lock; mkdir unrelated"), "a process without the lock")
-
-	// A child that has inherited the lock stays a holder after its parent's close.
-	fifo := t.TempDir() + "/fifo"
-	require.NoError(t, unix.Mkfifo(fifo, 0o600))
-	holder.Execute(`(read <` + fifo + `; rm data) & exec 9>&-`)
-	require.Empty(t, holder.Execute("mkdir new"), "after the close")
-	require.Contains(t, holder.Execute(`echo >`+fifo+`; wait`), "Input/output error")
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved\n")
+	require.NotZero(t, testfs.GetStat(t, cluster.GetMount(1, "data")).Mode&0o777)
+	require.Empty(t, bystander.Execute("echo kept >&8; exec 9<lock; mkdir unrelated"), "a process without the lock")
 }
 
-func TestHolderOfALostLockCannotMapAFileForWriting(t *testing.T) {
+// No request tells the node of a store to a page that another process has made writable.
+func TestHolderOfALostLockCannotStoreToAMapping(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
-	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
-	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	fenceLockHolder(t, cluster, "lock")
-	holder.Require(testfs.Call{Operation: testfs.Open, Path: cluster.GetMount(0, "data"), Flags: unix.O_RDWR})
-	require.False(t, holder.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")}), "the store")
-	testfs.RequireContent(t, cluster.GetMount(1, "data"), "saved")
-}
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	holder.Require(flockCall)
+	holder.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
+	holder.Require(fsyncCall)
+	pauseLockHolder(t, cluster, "data")
+	holder.Start(testfs.Call{Operation: testfs.Store, Data: []byte("stale")})
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	holder.RequireKilled()
 
-// The kernel delays a file's RELEASE until the reply to these requests, so their check must not wait for that.
-func TestFaultAndDirectWriteThroughALostLockFail(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
-	mapper := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
-	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR|unix.O_DIRECT)
-	mapper.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_SH})
-	writer.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_SH})
-	mapper.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
-	mapper.Require(fsyncCall)
-	fenceLockHolder(t, cluster, "data")
-	require.Equal(t, unix.EIO, writer.Run(testfs.Call{Operation: testfs.Write, Data: []byte("stale")}).Errno)
-	require.False(t, mapper.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")}), "the store")
-	testfs.RequireContent(t, cluster.GetMount(1, "data"), "first")
+	other := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+	other.Require(testfs.Call{Operation: testfs.Store, Data: []byte("o")})
+	other.Require(fsyncCall)
+	testfs.RequireContent(t, cluster.GetMount(1, "data"), "oirst")
 }
 
 func TestNodeThatLosesALockRejoinsDuringAPageFault(t *testing.T) {
@@ -87,7 +183,7 @@ func TestNodeThatLosesALockRejoinsDuringAPageFault(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
 	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
 	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
-	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	holder.Require(flockCall)
 	mapper := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
 	writer := testfs.OpenInProcess(t, cluster.GetMount(2, "data"), unix.O_WRONLY)
 	writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("other")})
@@ -99,149 +195,136 @@ func TestNodeThatLosesALockRejoinsDuringAPageFault(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "store")
 }
 
-func TestHolderOfALockOfAKilledNodeChangesNothing(t *testing.T) {
+// mapAndCloseFormat is Perl that maps the file %s, runs %s, and closes the file.
+var mapAndCloseFormat = fmt.Sprintf(`open(F, "<$ARGV[0]/%%s") or die; %%s; syscall(%d, 0, 1, 1, 1, fileno(F), 0) != -1 or die; close(F)`, unix.SYS_MMAP)
+
+func TestHolderOfALockThatOnlyAMappingKeepsIsKilled(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		testfs.WriteFile(t, cluster.GetMount(1, "lock"), "x")
+		testfs.WriteFile(t, cluster.GetMount(1, "second"), "x")
+		holder, bystander, launcher := startPerlInterpreter(t, cluster.GetMount(0)), startPerlInterpreter(t, cluster.GetMount(0)), startPerlInterpreter(t, cluster.GetMount(0))
+		require.Empty(t, holder.Execute(fmt.Sprintf(mapAndCloseFormat, "lock", "flock(F, LOCK_EX) or die")))
+		require.Empty(t, bystander.Execute(fmt.Sprintf(mapAndCloseFormat, "lock", "")))
+		daemon := observeProcess(t, launcher.Execute(`if (!fork) { `+fmt.Sprintf(mapAndCloseFormat, "second", "flock(F, LOCK_EX) or die")+
+			`; $child = fork or sleep 600; print "$child\n"; exec "true" } wait`))
+		loseLocks()
+		holder.RequireKilled()
+		harness.WaitUntil(t, "the exit of the orphan that has inherited the mapping", daemon.hasExited)
+		require.Equal(t, "1", bystander.Execute(`print mkdir("$ARGV[0]/bystander"), "\n"`))
+		require.Equal(t, "1", launcher.Execute(`print mkdir("$ARGV[0]/launcher"), "\n"`))
+	})
+}
+
+// killWithWatchdog leaves nobody to kill the holders of the node's locks.
+func killWithWatchdog(t *testing.T, node *harness.Process) {
+	node.Pause()
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", node.PID))
+	require.NoError(t, err)
+	var children []string
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A thread can exit.
+		children = append(children, strings.Fields(string(content))...)
+	}
+	require.Len(t, children, 1)
+	watchdog := observeProcess(t, children[0])
+	require.NoError(t, unix.PidfdSendSignal(watchdog.pidfd, unix.SIGKILL, nil, 0))
+	harness.WaitUntil(t, "the exit of the watchdog", watchdog.hasExited)
+	node.Kill()
+}
+
+func TestHolderOfALockOfANodeKilledWithItsWatchdogChangesNothing(t *testing.T) {
 	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "flock")
+	testfs.SkipWithoutPrograms(t, "flock", "perl")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	holder, bystander := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0))
-	require.Empty(t, holder.Execute(`echo saved >"$1/data"; exec 9>"$1/lock"; flock 9`))
+	holder, bystander, mapper := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0)), startPerlInterpreter(t, cluster.GetMount(0))
+	require.Empty(t, holder.Execute(`echo saved >"$1/data"; echo x >"$1/mapped"; exec 9>"$1/lock"; flock 9`))
 	require.Empty(t, bystander.Execute(`exec 8<"$1/data"`))
+	require.Empty(t, mapper.Execute(fmt.Sprintf(mapAndCloseFormat, "mapped", "flock(F, LOCK_EX) or die")))
+	killWithWatchdog(t, cluster.GetNode(0))
 	for range 2 {
-		cluster.GetNode(0).Kill()
 		cluster.Up()
 		require.Contains(t, holder.Execute(`rm "$1/data"`), "Input/output error")
+		require.Contains(t, holder.Execute(`: <>"$1/data"`), "Input/output error", "a descriptor for a writable mapping")
+		require.Contains(t, mapper.Execute(`mkdir("$ARGV[0]/new") or die $!`), "Input/output error")
 		require.Empty(t, bystander.Execute(`touch "$1/data"`))
+		cluster.GetNode(0).Kill()
 	}
+	cluster.Up()
 	holder.Execute(`exec 7>&9 9>&-`)
 	require.Contains(t, holder.Execute(`rm "$1/data"`), "Input/output error", "with another descriptor")
 	holder.Execute(`exec 7>&-`)
 	require.Empty(t, holder.Execute(`rm "$1/data"`), "after the close")
+	mapper.Kill()
 }
 
-// checkFormerHolderIsRefused returns a violation if output, that of a former lock holder's change, is not EIO.
-func checkFormerHolderIsRefused(t *testing.T, output string) error {
-	if output == "" {
-		return errors.New("the holder of a lost lock has changed the volume")
-	}
-	require.Contains(t, output, "Input/output error")
-	return nil
-}
-
-func TestHolderOfAMappedLockOfAKilledNodeChangesNothing(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "perl")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(0, "lock"), "x")
-	holder := testfs.StartShell(t, cluster.GetMount(0))
-	require.Empty(t, holder.Execute(`exec perl -e '$| = 1; while (<STDIN>) { s/^echo // ? print : eval; print $@ }' "$1"`))
-	require.Empty(t, holder.Execute(fmt.Sprintf(
-		`open(F, "<$ARGV[0]/lock") or die; flock(F, 2) or die; syscall(%d, 0, 1, 1, 1, fileno(F), 0) != -1 or die; close(F)`, unix.SYS_MMAP)))
-	cluster.GetNode(0).Kill()
-	cluster.Up()
-	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, holder.Execute(`mkdir("$ARGV[0]/new") or die $!`)))
-}
-
-func startOverlappingNode(t *testing.T, cluster *harness.Cluster, mount string) *harness.Process {
-	node := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory)
+func startOverlappingNode(t *testing.T, cluster *harness.Cluster, mount string, arguments ...string) *harness.Process {
+	node := harness.StartProcess(t, nil, append([]string{"mount", mount, "--dir", cluster.Directory}, arguments...)...)
 	harness.WaitUntil(t, "the node serves", func() bool { return strings.Contains(node.ReadLog(), "msg=serving") })
 	return node
 }
 
-func TestExitOfAThirdOverlappingNodeKeepsALockValid(t *testing.T) {
+func TestHolderOnAReadOnlyMountIsSpared(t *testing.T) {
 	t.Parallel()
-	testfs.SkipUnlessRoot(t)
-	testfs.SkipWithoutPrograms(t, "flock")
 	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	lockingNode, holder := startOverlappingNode(t, cluster, mount), testfs.StartShell(t, mount)
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"`))
-	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
-	unrelatedNode := startOverlappingNode(t, cluster, mount)
-	require.Empty(t, holder.Execute(`exec 8<"$1"`))
+	testfs.WriteFile(t, cluster.GetMount(0, "lock"), "content")
+	node := startOverlappingNode(t, cluster, mount, "-o", "ro")
+	holder := testfs.OpenInProcess(t, mount+"/lock", unix.O_RDONLY)
+	holder.Require(flockCall)
+	node.Pause()
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(flockCall)
+	node.Resume()
+	harness.WaitUntil(t, "the rejoin", func() bool { return errors.Is(unix.Access(mount+"/missing", unix.F_OK), unix.ENOENT) })
+	holder.RequireErrno(unix.EIO, testfs.Call{Operation: testfs.Read})
+	holder.Kill()
+}
+
+// startHolderOfOverlappingNode returns a process that has locked the file "lock" through the lazily unmounted node previous, and
+// another node that serves its mount point.
+func startHolderOfOverlappingNode(t *testing.T) (cluster *harness.Cluster, mount string, previous *harness.Process, holder *testfs.Process) {
+	cluster, mount = harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
+	previous, holder = startOverlappingNode(t, cluster, mount), testfs.OpenInProcess(t, mount+"/lock", unix.O_CREAT|unix.O_RDONLY)
+	holder.Require(flockCall)
 	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
 	startOverlappingNode(t, cluster, mount)
-	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
-
-	unrelatedNode.Kill()
-	require.Empty(t, holder.Execute(`mkdir "$1/valid"`))
-
-	lockingNode.Kill()
-	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	require.Contains(t, holder.Execute(`mkdir "$1/late"`), "Input/output error")
+	return cluster, mount, previous, holder
 }
 
 func TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles(t *testing.T) {
 	t.Parallel()
-	testfs.SkipUnlessRoot(t)
-	testfs.SkipWithoutPrograms(t, "flock")
-	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	startOverlappingNode(t, cluster, mount)
-	holder := testfs.StartShell(t, mount)
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
-	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
-	startOverlappingNode(t, cluster, mount)
-	var violation error
-	if output := holder.Execute(`mkdir "$1/new"`); output != "" {
-		require.Contains(t, output, "Input/output error")
-		violation = errors.New(output)
-	}
-	knownbug.ExpectFailure(t, violation)
-}
+	cluster, mount, previous, holder := startHolderOfOverlappingNode(t)
+	holder.Require(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/first"})
 
-// changeAfterLossOfOverlappingNode locks a file through a lazily unmounted node, and kills that node if isKilled, or pauses it. Once
-// another node has the lock, it returns the output of the former holder's change through a new mount at the same path.
-func changeAfterLossOfOverlappingNode(t *testing.T, isKilled bool) string {
-	testfs.SkipUnlessRoot(t)
-	testfs.SkipWithoutPrograms(t, "flock")
-	cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
-	previous, holder := startOverlappingNode(t, cluster, mount), testfs.StartShell(t, mount)
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"`))
+	unrelatedUser := testfs.OpenInProcess(t, mount, unix.O_RDONLY)
 	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
 	startOverlappingNode(t, cluster, mount)
-	require.Empty(t, holder.Execute(`mkdir "$1/early"; flock 9`))
-	if isKilled {
-		previous.Kill()
-	} else {
-		previous.Pause()
-	}
-	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	if !isKilled {
-		previous.Resume() // The exit of mkdir flushes descriptor 9.
-	}
-	return holder.Execute(`mkdir "$1/late"`)
+	unrelatedUser.Kill() // Its node then exits.
+	holder.Require(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/second"})
+
+	previous.Pause()
+	time.Sleep(2100 * time.Millisecond) // The locks are in doubt, but the lease has not expired.
+	holder.Start(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/third"})
+	holder.RequireBlocked(100 * time.Millisecond)
+	previous.Resume()
+	require.Zero(t, holder.WaitResult().Errno)
+	holder.Kill()
 }
 
 func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, changeAfterLossOfOverlappingNode(t, true), "Input/output error")
+	_, _, previous, holder := startHolderOfOverlappingNode(t)
+	previous.Kill()
+	holder.RequireKilled()
 }
 
 func TestHolderOfALockOfAFencedOverlappingNodeChangesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, checkFormerHolderIsRefused(t, changeAfterLossOfOverlappingNode(t, false)))
-}
-
-// No request tells the node of a store to a page that another process has made writable.
-func TestHolderOfALostLockCannotStoreToAMapping(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(1, "data"), "saved")
-	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
-	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-	holder.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})
-	holder.Require(fsyncCall)
-	fenceLockHolder(t, cluster, "data")
-
-	other := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
-	other.Require(testfs.Call{Operation: testfs.Store, Data: []byte("other")})
-	hasStored := holder.TryRun(testfs.Call{Operation: testfs.Store, Data: []byte("stale")})
-	other.Require(fsyncCall)
-	content, err := os.ReadFile(cluster.GetMount(1, "data"))
-	require.NoError(t, err)
-	var violation error
-	if hasStored && string(content) == "stale" {
-		violation = errors.New("the store of a process that has lost its lock was saved")
-	} else {
-		require.Equal(t, "other", string(content))
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	cluster, mount, previous, holder := startHolderOfOverlappingNode(t)
+	previous.Pause()
+	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(flockCall)
+	require.NoError(t, unix.Mknod(mount+"/unrelated", unix.S_IFREG|0o644, 0), "a process without the lock")
+	holder.Start(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/late"})
+	holder.RequireBlocked(500 * time.Millisecond)
+	previous.Resume()
+	holder.RequireKilled()
+	require.ElementsMatch(t, []string{"lock", "unrelated"}, testfs.ListNames(t, cluster.GetMount(0)))
 }

@@ -17,7 +17,7 @@ const lockScriptFormat = `exec perl -MFcntl=:DEFAULT,:flock -e '$^F = 255;
 	sub lock_byte { fcntl($_[0], F_SETLK, my $range = pack("ssx4qqx8", $_[1], 0, $_[2], 1)) or die $! }
 	open(FIRST, "+>>", $ARGV[0]) and open(SECOND, "+>>", $ARGV[0]) or die $!; %s; exec "bash", "-s", "--", @ARGV' "$1"`
 
-func TestRestartRefusesOnlyProcessesThatHeldALock(t *testing.T) {
+func TestCrashKillsOnlyProcessesThatHeldALock(t *testing.T) {
 	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "perl")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
@@ -44,23 +44,10 @@ func TestRestartRefusesOnlyProcessesThatHeldALock(t *testing.T) {
 	cluster.GetNode(0).Kill()
 	cluster.Up()
 	for index, c := range cases {
-		if message := shells[index].Execute(`mkdir "$1.new"`); c.isHolder {
-			assert.Contains(t, message, "Input/output error", c.name)
+		if c.isHolder {
+			shells[index].RequireKilled()
 		} else {
-			assert.Empty(t, message, c.name)
+			assert.Equal(t, "created", shells[index].Execute(`mkdir "$1.new" && echo created`), c.name)
 		}
 	}
-}
-
-func TestRestartRefusesTheHolderOfALockThatWasLostInAFence(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "flock")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	holder := testfs.StartShell(t, cluster.GetMount(0))
-	require.Empty(t, holder.Execute(`exec 9>"$1/lock"; flock 9`))
-	fenceLockHolder(t, cluster, "lock")
-	require.Contains(t, holder.Execute(`flock 9`), "Input/output error")
-	cluster.GetNode(0).Terminate()
-	cluster.Up()
-	require.Contains(t, holder.Execute(`mkdir "$1/new"`), "Input/output error")
 }

@@ -87,8 +87,10 @@ func (r *Reader) walkLineage(thread uint32) (lineage []uint32) {
 	return lineage
 }
 
-// CanListDescriptors tells an unknown result of ListDescriptors from an empty one.
-func (r *Reader) CanListDescriptors(thread uint32) bool {
-	_, err := os.Readlink(r.getThreadPath(thread, "root")) // It needs the same permission as the link of a descriptor.
-	return err == nil
+// isInit reports whether process has the id 1 in its own PID namespace.
+func (r *Reader) isInit(process uint32) bool {
+	status, _ := r.readThreadFile(process, "status")
+	_, ids, _ := strings.Cut(status, "\nNSpid:")
+	ids, _, _ = strings.Cut(ids, "\n")
+	return process == 1 || strings.HasSuffix(ids, "\t1")
 }

@@ -41,7 +41,6 @@ type Device struct {
 	attachment Attachment
 	memory     requestMemory
 	workers    workerPool
-	watchdog   watchdog
 	// stopped is closed under closing, after stopError is set.
 	stopped   chan struct{}
 	stopError error
@@ -74,7 +73,6 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 	if err = errors.Join(err, identifyErr); err != nil {
 		return nil, errors.Join(err, d.Unmount(), d.Close())
 	}
-	d.watchdog.bindConnection(d.Number)
 	return d, nil
 }
 
@@ -298,6 +296,5 @@ func NewPart(data []byte) unix.Iovec {
 func (d *Device) NotifyAndWait(parts ...unix.Iovec) (isKnown bool) {
 	eventloop.ReserveProcessors()
 	defer eventloop.ReleaseProcessors()
-	d.watchdog.start()
 	return d.Notify(parts...)
 }

@@ -46,7 +46,6 @@ func (d *Device) ExpireName(parentNode uint64, name string) (isFound bool) {
 		fuse.OutHeader{Length: uint32(len(message)), Status: -fuse.NOTIFY_INVAL_ENTRY},
 		fuse.NotifyInvalEntryOut{Parent: parentNode, NameLen: uint32(len(name)), Flags: expireOnly},
 	}
-	d.watchdog.start()
 	d.descriptor.Use(func(number uintptr) { isFound = rawio.WriteWithoutProcessor(number, message) == 0 })
 	return isFound
 }

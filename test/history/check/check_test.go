@@ -276,8 +276,10 @@ func TestCheckErrors(t *testing.T) {
 	retained.OpenedAt = 50 * second
 	change := operation{Action: history.Mkdir, Error: "EIO"}
 	lostLock := operation{Action: history.Close, OpenedAt: 50 * second, HasAdvisoryLock: true, Error: "EIO"}
-	keptLock := lostLock
-	keptLock.Action, keptLock.Error = history.Stat, ""
+	killedHolder := lostLock
+	killedHolder.Error = history.HolderKilled
+	killedBystander := killedHolder
+	killedBystander.HasAdvisoryLock = false
 	runScenarios(t, func(operations []operation) *Violation {
 		if violations := checkErrors(operations, Options{}); len(violations) > 0 {
 			return &violations[0]
@@ -286,13 +288,11 @@ func TestCheckErrors(t *testing.T) {
 	}, map[string]scenario{
 		"after a fault":                    {[]operation{fault, failure}, ""},
 		"descriptor of a fault":            {[]operation{fault, {}, retained}, ""},
-		"change with a lost lock":          {[]operation{fault, {}, change, lostLock}, ""},
-		"change after its close":           {[]operation{fault, lostLock, change}, "no such fault"},
-		"read with a lost lock":            {[]operation{fault, {}, {Action: history.Read, Error: "EIO"}, lostLock}, "no such fault"},
-		"lost lock of another node":        {[]operation{fault, {}, withNode(change, 1), lostLock}, "no such fault"},
-		"lock that a later fault ends":     {[]operation{fault, {}, keptLock, change, {Workload: history.Faults, Action: "kill_node"}, lostLock}, "no such fault"},
-		"change with a kept lock":          {[]operation{fault, {}, change, keptLock}, "no such fault"},
-		"failed descriptor without a lock": {[]operation{fault, {}, change, retained}, "no such fault"},
+		"late change beside a lost lock":   {[]operation{fault, {}, change, lostLock}, "no such fault"},
+		"killed holder":                    {[]operation{fault, {}, killedHolder}, ""},
+		"killed holder of another node":    {[]operation{fault, {}, withNode(killedHolder, 1)}, "no such fault"},
+		"killed holder of a later lock":    {[]operation{fault, {}, {Action: history.LockShared, Error: history.HolderKilled}}, "no such fault"},
+		"killed process without a lock":    {[]operation{fault, {}, killedBystander}, "no fault may cause"},
 		"long after a fault":               {[]operation{fault, {}, failure}, "no such fault"},
 		"fault of another node":            {[]operation{fault, withNode(failure, 1)}, "no such fault"},
 		"ENOSPC with free space":           {[]operation{fault, {Error: "ENOSPC"}}, "no such fault"},

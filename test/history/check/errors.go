@@ -54,7 +54,16 @@ func isFaultError(failure operation) bool {
 		isRemovable := failure.Workload == history.Publish || failure.Workload == history.Archives
 		return isRemovable && isRead || failure.Workload == history.Names && usesDescriptor
 	}
+	if failure.Error == history.HolderKilled {
+		return mayHoldLock(failure)
+	}
 	return slices.Contains([]string{"EIO", "ENOTCONN", "ECONNABORTED", "ENOSPC", quotaExceeded}, failure.Error) || isShortSplitAppend(failure)
+}
+
+// mayHoldLock reports whether the process of o can have had an advisory lock since o.GetStart(), or at the end of its previous call.
+// The descriptors for FIONREAD stay locked between calls.
+func mayHoldLock(o operation) bool {
+	return o.HasAdvisoryLock || o.Action == history.LockShared || o.Action == history.LockExclusive || o.Name == "FIONREAD"
 }
 
 // isShortSplitAppend reports whether a later request of a split append has failed. The kernel discards its errno.
@@ -78,7 +87,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		if reason != "" && isSendfileBlockedByAppend(o, operations) {
 			reason = besideOwnAppend
 		}
-		if reason != "" && !mayReportMark(o, faults) && !isReadOfIncompleteOutput(o, operations, faults) && !isRefusedForLostLock(o, operations, faults) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !isReadOfIncompleteOutput(o, operations, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}

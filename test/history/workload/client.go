@@ -30,15 +30,17 @@ type client struct {
 	root      int
 	// retained holds the descriptors that stay open between steps, by path.
 	retained map[string]descriptor
+	// lockedFiles is retained for the descriptors of locks.
+	lockedFiles map[string]*lockedFile
+	locks       lockProcess
 	// hasFailed is set by a failed call, and ends the use of root and retained.
 	hasFailed bool
 }
 
 // descriptor is an open file.
 type descriptor struct {
-	fd              int
-	openedAt        int64
-	hasAdvisoryLock bool
+	fd       int
+	openedAt int64
 }
 
 func (c *client) newStamp() uint64 {
@@ -104,7 +106,7 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 	key := fmt.Sprintf("%s:%o", path, flags)
 	file, isOpen := c.retained[key]
 	if isRetained && isOpen {
-		request.OpenedAt, request.HasAdvisoryLock = file.openedAt, file.hasAdvisoryLock
+		request.OpenedAt = file.openedAt
 		return c.recordTransfer(request, func(result *operation) error { return call(file.fd, result) })
 	}
 	return c.recordTransfer(request, func(result *operation) error {
@@ -114,7 +116,7 @@ func (c *client) recordFileCall(request operation, path string, flags int, isRet
 		}
 		if isRetained {
 			err = call(fd, result)
-			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call, hasAdvisoryLock: result.HasAdvisoryLock})
+			c.retainDescriptor(key, descriptor{fd: fd, openedAt: result.Call})
 			return err
 		}
 		return cmp.Or(call(fd, result), unix.Close(fd))
@@ -134,7 +136,7 @@ func (c *client) openPath(path string, flags int) (int, error) {
 
 // recordClose closes file in an operation of its own.
 func (c *client) recordClose(request operation, file descriptor) {
-	request.Action, request.OpenedAt, request.HasAdvisoryLock = history.Close, file.openedAt, file.hasAdvisoryLock
+	request.Action, request.OpenedAt = history.Close, file.openedAt
 	c.record(request, func(*operation) error { return unix.Close(file.fd) })
 }
 
@@ -143,6 +145,10 @@ func (c *client) closeAll() {
 		c.recordClose(operation{Name: key}, file)
 	}
 	clear(c.retained)
+	for path, file := range c.lockedFiles {
+		c.recordLockedClose(operation{Name: path}, file)
+	}
+	clear(c.lockedFiles)
 	_ = unix.Close(c.root) // The kernel sends no FLUSH for a directory.
 }
 

@@ -14,17 +14,26 @@ import (
 // A fenced node cannot keep its kernel from answering. So the descriptor holds an advisory lock, whose loss fails the
 // read that follows.
 func (c *client) recordKernelSize(path string) {
-	const flags = unix.O_RDONLY | unix.O_NOCTTY // The extra flag selects a descriptor whose position no other call moves.
-	request := operation{Object: path, Action: history.Stat, Name: "FIONREAD"}
-	c.recordFileCall(request, path, flags, true, func(fd int, result *operation) error {
-		if result.OpenedAt == 0 {
-			err := unix.Flock(fd, unix.LOCK_SH)
-			result.HasAdvisoryLock = err == nil
-			return cmp.Or(err, statSize(fd, result))
+	request, file := operation{Object: path, Action: history.Stat, Name: "FIONREAD"}, c.lockedFiles[path]
+	if file != nil {
+		request.OpenedAt, request.HasAdvisoryLock = file.openedAt, file.isLocked
+	}
+	c.recordTransfer(request, func(result *operation) (err error) {
+		if file != nil {
+			return file.run(lockCall{Step: stepReadKernelSize}, result)
+		} else if file, err = c.openLockedFile(path, unix.O_RDONLY, result.Call); err != nil {
+			return err
 		}
-		size, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
-		result.Size = int64(size)
-		_, readErr := unix.Pread(fd, make([]byte, 1), 0)
-		return cmp.Or(err, readErr)
+		c.lockedFiles[path] = file
+		err = file.run(lockCall{Step: stepLock, Kind: flockKind, LockType: unix.F_RDLCK, IsBlocking: true}, result)
+		result.HasAdvisoryLock, file.isLocked = err == nil, err == nil
+		return cmp.Or(err, file.run(lockCall{Step: stepStat}, result))
 	})
+}
+
+func readKernelSize(fd int, result *operation) error {
+	size, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
+	result.Size = int64(size)
+	_, readErr := unix.Pread(fd, make([]byte, 1), 0)
+	return cmp.Or(err, readErr)
 }

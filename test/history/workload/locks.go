@@ -23,6 +23,8 @@ type lockKind struct {
 	setLock func(fd int, lockType int16, isBlocking bool) error
 }
 
+const flockKind = 0
+
 // The last kind belongs to the process, so only one client per process uses it.
 var lockKinds = []lockKind{
 	{".flock", setFlock},
@@ -63,7 +65,7 @@ func newLocksStep(c *client) func() {
 		kinds = kinds[:len(kinds)-1]
 	}
 	return func() {
-		group, kind, sectionCount := c.chooseGroup(), kinds[c.random.IntN(len(kinds))], 1
+		group, kind, sectionCount := c.chooseGroup(), c.random.IntN(len(kinds)), 1
 		isReadOnly := false
 		if c.chooseOneIn(15) { // A node keeps the locks of such a burst in memory.
 			sectionCount, isReadOnly = lockBurstLength, c.chooseOneIn(3)
@@ -81,32 +83,34 @@ func newLocksStep(c *client) func() {
 // auditLocks takes every lock, and so blocks if one has leaked.
 func auditLocks(c *client) {
 	for _, group := range c.listGroups() {
-		for _, kind := range lockKinds {
+		for kind := range lockKinds {
 			c.runSection(group, kind, history.LockExclusive, true)
 		}
 	}
 }
 
-func (c *client) runSection(group string, kind lockKind, action history.Action, isBlocking bool) {
-	request := operation{Object: group + kind.suffix, Action: action, Section: c.newStamp(), IsBlocking: isBlocking}
+// runSection takes the lock lockKinds[kind].
+func (c *client) runSection(group string, kind int, action history.Action, isBlocking bool) {
+	request := operation{Object: group + lockKinds[kind].suffix, Action: action, Section: c.newStamp(), IsBlocking: isBlocking}
 	lockType := map[history.Action]int16{history.LockShared: unix.F_RDLCK, history.LockExclusive: unix.F_WRLCK}[action]
-	fd := -1
+	var file *lockedFile
 	locked := c.record(request, func(result *operation) (err error) {
-		if fd, err = c.openPath(request.Object, unix.O_RDWR); err != nil {
+		if file, err = c.openLockedFile(request.Object, unix.O_RDWR, result.Call); err != nil {
 			return err
 		}
-		if err = kind.setLock(fd, lockType, isBlocking); isBlocking {
+		if err = file.run(lockCall{Step: stepLock, Kind: kind, LockType: lockType, IsBlocking: isBlocking}, result); isBlocking {
 			return err
 		}
 		return acceptAnswer(result, err, unix.EAGAIN)
 	})
-	if fd < 0 {
+	if file == nil {
 		return
 	}
-	request.IsBlocking, request.HasAdvisoryLock = false, !locked.HasFailed() && locked.Answer == ""
+	file.isLocked = !locked.HasFailed() && locked.Answer == ""
+	request.IsBlocking, request.HasAdvisoryLock = false, file.isLocked
 	defer func(request operation) {
-		if fd >= 0 {
-			c.recordClose(request, descriptor{fd: fd, openedAt: locked.Call, hasAdvisoryLock: request.HasAdvisoryLock})
+		if file != nil {
+			c.recordLockedClose(request, file)
 		}
 	}(request)
 	if !request.HasAdvisoryLock {
@@ -115,18 +119,19 @@ func (c *client) runSection(group string, kind lockKind, action history.Action, 
 
 	time.Sleep(time.Duration(c.random.ExpFloat64() * float64(10*time.Millisecond)))
 	request.Action, request.OpenedAt, request.Length = history.Read, locked.Call, lockedValueLength
-	if c.record(request, func(result *operation) error { return readRange(fd, result) }).HasFailed() {
+	if c.record(request, func(result *operation) error { return file.run(lockCall{Step: stepRead}, result) }).HasFailed() {
 		return
 	}
 	if action == history.LockExclusive && !c.isAudit {
 		// There is no fsync: the unlock or close must publish the value.
 		request.Action, request.Stamp = history.Write, c.newStamp()
 		c.record(request, func(result *operation) error {
+			release := lockCall{Step: stepLock, Kind: kind, LockType: unix.F_UNLCK}
 			if c.chooseOneIn(2) {
-				defer func() { fd = -1 }()
-				return cmp.Or(writeRange(fd, result), unix.Close(fd))
+				defer func() { file = nil }()
+				release = lockCall{Step: stepClose}
 			}
-			return cmp.Or(writeRange(fd, result), kind.setLock(fd, unix.F_UNLCK, false))
+			return cmp.Or(file.run(lockCall{Step: stepWrite}, result), file.run(release, result))
 		})
 	}
 }

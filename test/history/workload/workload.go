@@ -4,9 +4,11 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -91,19 +93,32 @@ func Prepare(config Config) error {
 }
 
 // Run runs the clients of one node until ctx ends and their calls in flight have returned.
-func Run(ctx context.Context, config Config, recorder *history.Recorder) {
-	var clients sync.WaitGroup
+func Run(ctx context.Context, config Config, recorder *history.Recorder) (err error) {
+	runtime.LockOSThread() // The lock processes end with this thread.
+	defer runtime.UnlockOSThread()
+	var clients []*client
 	for workloadIndex, workload := range history.SelectWorkloads(config.Set) {
 		for index := int(min(config.Instance, 1)); index < clientsPerWorkload; index++ {
 			number := uint64(config.Node+1)<<8 | uint64(workloadIndex)<<4 | uint64(index)
 			c := &client{
-				Config: config, workload: workload, index: index, recorder: recorder,
+				Config: config, workload: workload, index: index, recorder: recorder, lockedFiles: map[string]*lockedFile{},
 				random: rand.New(rand.NewPCG(config.Seed, number)), lastStamp: number<<32 | config.Instance<<instanceShift,
 			}
-			clients.Go(func() { runClient(ctx, c) })
+			if takesLocks := workload == history.Locks || workload == history.Appends; takesLocks && config.LocalMutex == nil {
+				if err := c.locks.start(); err != nil {
+					return fmt.Errorf("start a lock process: %w", err)
+				}
+			}
+			defer func() { err = errors.Join(err, c.locks.stop()) }()
+			clients = append(clients, c)
 		}
 	}
-	clients.Wait()
+	var running sync.WaitGroup
+	for _, c := range clients {
+		running.Go(func() { runClient(ctx, c) })
+	}
+	running.Wait()
+	return nil
 }
 
 // runClient reopens the directory of the run after each failure, since the mount may be a new

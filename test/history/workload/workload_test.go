@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/test/history"
@@ -31,7 +32,7 @@ func recordRun(t *testing.T, set history.WorkloadSet, duration time.Duration, ge
 	for node := range nodeCount {
 		config := config
 		config.Node, config.Directory = node, getDirectory(node)
-		nodes.Go(func() { workload.Run(ctx, config, recorder) })
+		nodes.Go(func() { assert.NoError(t, workload.Run(ctx, config, recorder)) })
 	}
 	nodes.Wait()
 	config.Directory = getDirectory(0)

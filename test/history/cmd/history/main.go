@@ -111,8 +111,7 @@ func newRecordCommand() *cobra.Command {
 		defer cancel()
 		ctx, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
-		workload.Run(ctx, config, recorder)
-		return nil
+		return workload.Run(ctx, config, recorder)
 	})
 	command.Flags().DurationVar(&duration, "duration", time.Minute, "length of the run")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")

@@ -1,0 +1,90 @@
+package lockholder
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+)
+
+// errNoDuplicate means that the main thread of the process has exited, or that a security policy forbids pidfd_getfd.
+var errNoDuplicate = errors.New("the descriptor cannot be duplicated")
+
+// Prober finds the FUSE handle of another process's descriptor, which /proc does not show.
+type Prober struct {
+	runningCount atomic.Int32
+	// probes has a *probe for each thread that has a duplicate.
+	probes sync.Map
+}
+
+type probe struct {
+	// handle is valid once isAnswered is set.
+	handle     atomic.Uint64
+	isAnswered atomic.Bool
+}
+
+// findHandle reports false if the descriptor has been closed, or belongs to another mount by now.
+func (p *Prober) findHandle(process uint32, descriptor int) (handle uint64, isKnown bool, _ error) {
+	var result probe
+	finished := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		thread := uint32(unix.Gettid())
+		p.probes.Store(thread, &result)
+		p.runningCount.Add(1)
+		defer p.runningCount.Add(-1)
+		defer p.probes.Delete(thread)
+		duplicate, err := duplicateDescriptor(process, descriptor)
+		if err != nil {
+			finished <- err
+			return
+		}
+		// The close waits for the file's writeback, and so possibly for the node's next incarnation.
+		defer unix.Close(duplicate)
+		for errors.Is(unix.FcntlFlock(uintptr(duplicate), unix.F_OFD_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}), unix.EINTR) {
+		}
+		finished <- nil
+	}()
+	err := <-finished
+	return result.handle.Load(), result.isAnswered.Load(), err
+}
+
+func duplicateDescriptor(process uint32, descriptor int) (int, error) {
+	pidfd, err := unix.PidfdOpen(int(process), 0)
+	if err == nil {
+		defer unix.Close(pidfd)
+		descriptor, err = unix.PidfdGetfd(pidfd, descriptor, 0)
+	}
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		return 0, os.NewSyscallError("pidfd_getfd", err)
+	} else if err != nil {
+		return 0, errNoDuplicate
+	}
+	return descriptor, nil
+}
+
+// TryAnswer returns the reply to r if a probe has sent it, and otherwise nil. It does not block.
+func (p *Prober) TryAnswer(r transport.Request) (reply []byte) {
+	header := r.GetHeader()
+	if p.runningCount.Load() == 0 || header.Opcode != transport.OpGetLock && header.Opcode != transport.OpFlush {
+		return nil
+	}
+	value, isProbe := p.probes.Load(header.Pid)
+	if !isProbe {
+		return nil
+	}
+	status := fuse.OK
+	if result := value.(*probe); header.Opcode == transport.OpGetLock {
+		result.handle.Store(transport.CastPrefix[fuse.LkIn](r).Fh)
+		result.isAnswered.Store(true)
+		status = fuse.Status(unix.ENOLCK)
+	}
+	return transport.EncodeStatus(header.Unique, status)
+}

@@ -1,0 +1,120 @@
+package mountstate
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const maxRequesterCount = 9
+
+// slot is the shared form of a File. Its inode is 0 while the handle is free.
+type slot struct {
+	inode, serial         atomic.Uint64
+	lockedAt              atomic.Int64
+	isDescriptionTheOwner atomic.Bool
+	// requesters ends at the first 0.
+	requesters [maxRequesterCount]atomic.Uint32
+}
+
+// File is an open file description.
+type File struct {
+	Handle, Inode uint64
+	// IsDescriptionTheOwner means that each process which shares the description holds its locks, as for flock and OFD locks. It
+	// is also set if over maxRequesterCount processes have taken fcntl locks through it.
+	IsDescriptionTheOwner bool
+	// Requesters has the processes that have taken the locks. Each had its id at the boot time LockedAt.
+	Requesters []uint32
+	LockedAt   time.Duration
+
+	// serial distinguishes the files that have had Handle.
+	serial uint64
+}
+
+// IsLocked reports whether an advisory lock has been granted through the file, and has not been released.
+func (f File) IsLocked() bool { return f.IsDescriptionTheOwner || len(f.Requesters) > 0 }
+
+func (s *slot) read(handle uint64) File {
+	file := File{
+		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(),
+		IsDescriptionTheOwner: s.isDescriptionTheOwner.Load(), LockedAt: time.Duration(s.lockedAt.Load()),
+	}
+	for index := 0; index < len(s.requesters) && s.requesters[index].Load() != 0; index++ {
+		file.Requesters = append(file.Requesters, s.requesters[index].Load())
+	}
+	return file
+}
+
+func (s *slot) setLocks(locks meta.AdvisoryLocks) {
+	requesters, isDescriptionTheOwner := make([]uint32, 0, maxRequesterCount+1), false
+	for _, lock := range locks {
+		isKnown := slices.Contains(requesters, lock.PID)
+		if !isKnown && len(requesters) < maxRequesterCount {
+			requesters, isKnown = append(requesters, lock.PID), true
+		}
+		isDescriptionTheOwner = isDescriptionTheOwner || !lock.IsProcessOwned || !isKnown
+	}
+	s.lockedAt.Store(int64(wait.GetBootTime()))
+	s.isDescriptionTheOwner.Store(isDescriptionTheOwner)
+	for index, process := range append(requesters, 0)[:min(len(requesters)+1, maxRequesterCount)] {
+		s.requesters[index].Store(process)
+	}
+}
+
+// IsOpen reports whether file, a result of ListFiles, is still open.
+func (s *State) IsOpen(file File) bool {
+	return s.shared.slots[file.Handle].serial.Load() == file.serial
+}
+
+// Entry updates one File. It does nothing once that is removed, and neither does the zero value.
+type Entry struct {
+	state          *State
+	handle, serial uint64
+}
+
+// Add records an open file, before the kernel learns of handle. It follows Reserve.
+func (s *State) Add(handle, inode uint64) Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastSerial++
+	s.shared.slots[handle].serial.Store(s.lastSerial)
+	s.shared.slots[handle].inode.Store(inode)
+	s.shared.slotCount.Store(max(s.shared.slotCount.Load(), int64(handle)+1))
+	return Entry{s, handle, s.lastSerial}
+}
+
+// GetEntry returns the entry of file, a result of ListFiles.
+func (s *State) GetEntry(file File) Entry { return Entry{s, file.Handle, file.serial} }
+
+func (e Entry) update(change func(*slot)) {
+	if e.state == nil {
+		return
+	}
+	e.state.mutex.Lock()
+	defer e.state.mutex.Unlock()
+	if s := &e.state.shared.slots[e.handle]; s.serial.Load() == e.serial {
+		change(s)
+	}
+}
+
+// Read reports false once the file is removed.
+func (e Entry) Read() (file File, isOpen bool) {
+	e.update(func(s *slot) { file, isOpen = s.read(e.handle), true })
+	return file, isOpen
+}
+
+// SetLocks replaces the file's advisory locks. It precedes the reply that grants one.
+func (e Entry) SetLocks(locks meta.AdvisoryLocks) { e.update(func(s *slot) { s.setLocks(locks) }) }
+
+// Remove precedes the reuse of the handle.
+func (e Entry) Remove() {
+	e.update(func(s *slot) {
+		s.inode.Store(0)
+		s.serial.Store(0)
+		s.isDescriptionTheOwner.Store(false)
+		s.requesters[0].Store(0)
+	})
+}

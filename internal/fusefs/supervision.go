@@ -1,0 +1,37 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
+	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const validityPublicationInterval = 100 * time.Millisecond
+
+// startWatchdog precedes the first request.
+func (s *Server) startWatchdog(mountPoint string) (err error) {
+	if err := s.lostLocks.predecessors.Load(mountPoint, s.device.Number); err != nil {
+		return err
+	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {
+		return err
+	}
+	s.lostLocks.killer.Attach(s.state, killerConnection{s}, os.Getpid())
+	if s.watchdog, err = watchdog.Start(s.device, s.state); err != nil {
+		return errors.Join(err, s.state.Remove())
+	}
+	return nil
+}
+
+// publishValidity tells the watchdog, and any later node at the mount point, until when no process relies on a lost lock.
+func (s *Server) publishValidity(ctx context.Context) {
+	wait.Repeat(ctx, validityPublicationInterval, func() {
+		if validUntil := s.operations.fs.GetValidUntil(); s.lostLocks.searchCount.Load() == 0 {
+			s.state.ExtendValidity(validUntil)
+		}
+	})
+}

@@ -1,0 +1,183 @@
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	validityPollInterval = 200 * time.Millisecond
+	// takeoverTimeout ends the work before the abort, which can wait for a request that a thread of the dead node keeps open.
+	// What is left undone then stays in the state for the next node.
+	takeoverTimeout = 3 * time.Second
+	// sizeIncrement leaves the result of FIONREAD unchanged, which has 32 bits.
+	sizeIncrement = 1 << 32
+)
+
+// The child is the node's own executable, which can be a test.
+func init() {
+	if len(os.Args) != 3 || os.Args[0] != processName {
+		return
+	}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if os.Args[2] == "true" {
+		handler = slog.NewJSONHandler(os.Stderr, nil)
+	}
+	slog.SetDefault(slog.New(handler).With("process", processName))
+	if err := runChild(os.Args[1]); err != nil {
+		slog.Error("the watchdog failed", "error", err)
+		unix.Exit(1)
+	}
+	unix.Exit(0)
+}
+
+// child is the state of the watchdog's process.
+type child struct {
+	connection *transport.Clone
+	state      *mountstate.State
+}
+
+func runChild(statePath string) error {
+	state, err := mountstate.Map(os.NewFile(stateDescriptor, statePath))
+	if err != nil {
+		return err
+	}
+	c := child{transport.NewClone(connectionDescriptor), state}
+	// A service manager sends these to all of a node's processes. SIGPIPE would follow a write to a log that has lost its reader.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
+	nodeLifetime, noteNodeEnd := signal.NotifyContext(context.Background(), nodeDeathSignal)
+	defer noteNodeEnd()
+	nodeLifetime, noteEndOfInput := context.WithCancel(nodeLifetime)
+	go func() {
+		defer noteEndOfInput()
+		_, _ = io.Copy(io.Discard, os.Stdin) // The node writes nothing.
+	}()
+	node := os.Getppid()
+	_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has ended.
+	c.watchValidity(nodeLifetime)
+	return c.takeOver(node)
+}
+
+// watchValidity drops the pages once for each period without valid locks, in which the node answers no page fill.
+func (c *child) watchValidity(nodeLifetime context.Context) {
+	var droppedAt time.Duration
+	for wait.Sleep(nodeLifetime, validityPollInterval) == nil {
+		if validUntil := c.state.GetValidUntil(); wait.GetBootTime() >= validUntil && validUntil != droppedAt {
+			droppedAt = validUntil
+			go dropPages(c.connection.InvalidatePages, c.listInodes(), func() bool { return c.state.GetValidUntil() == validUntil })
+		}
+	}
+}
+
+// listInodes returns the open files. No call reaches the pages or size of another file without a request.
+func (c *child) listInodes() map[uint64]bool {
+	inodes := map[uint64]bool{}
+	for _, file := range c.state.ListFiles() {
+		inodes[file.Inode] = true
+	}
+	return inodes
+}
+
+// takeOver follows the end of the node.
+func (c *child) takeOver(node int) error {
+	c.state.EndValidity()
+	killer := new(lockholder.Killer)
+	killer.Attach(c.state, c, node)
+	go c.connection.Serve(func(r transport.Request) []byte { return answerRequest(killer, r) })
+	inodes := c.listInodes()
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		if err := killHolders(killer, c.state); err != nil && !errors.Is(err, lockholder.ErrConnectionEnded) {
+			slog.Error("cannot kill the holders of advisory locks", "error", err)
+		}
+	})
+	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }) })
+	tasks.Go(func() { c.raiseSizes(inodes) })
+	waitWithTimeout(tasks.Wait)
+	_, abortErr := unix.Write(abortDescriptor, []byte{'1'})
+	waitWithTimeout(func() {
+		tasks.Wait() // The abort has ended the requests for which an invalidation waited.
+		if _, err := lockholder.RemoveIfUnused(c.state); err != nil {
+			slog.Error("cannot remove the state of the mount", "error", err)
+		}
+	})
+	return os.NewSyscallError("abort the connection", abortErr)
+}
+
+func waitWithTimeout(task func()) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		task()
+	}()
+	select {
+	case <-finished:
+	case <-time.After(takeoverTimeout):
+	}
+}
+
+// answerRequest leaves STATFS to the abort, because the next node replaces the mount as soon as that call fails.
+func answerRequest(killer *lockholder.Killer, r transport.Request) (reply []byte) {
+	header := r.GetHeader()
+	if reply = killer.TryAnswer(r); reply != nil || header.Opcode == transport.OpStatFS {
+		return reply
+	}
+	return transport.EncodeStatus(header.Unique, fuse.Status(unix.ENOTCONN)) // The kernel rejects it for a FORGET.
+}
+
+func killHolders(killer *lockholder.Killer, state *mountstate.State) error {
+	files := state.ListLockedFiles()
+	if len(files) == 0 {
+		return nil
+	}
+	remaining, err := killer.KillDescriptorHolders(files)
+	if err != nil {
+		return err
+	}
+	return killer.KillMappingHolders(files, remaining)
+}
+
+// HasEnded implements lockholder.Connection.
+func (c *child) HasEnded() bool { return c.connection.HasEnded() }
+
+// HasRequestsOfExitedCallers implements lockholder.Connection.
+func (*child) HasRequestsOfExitedCallers() bool { return false }
+
+// raiseSizes makes copy_file_range, splice and asynchronous reads send a request, which fails, where they would report the end of the
+// file at the kernel's old size.
+func (c *child) raiseSizes(inodes map[uint64]bool) {
+	if len(inodes) == 0 || c.HasEnded() {
+		return
+	}
+	isRaised := map[uint64]bool{}
+	processes, err := procinfo.Host.ListAllProcesses()
+	for _, process := range processes {
+		files, listErr := procinfo.Host.ListOpenFiles(process, c.state.GetDevice(), inodes)
+		err = errors.Join(err, listErr)
+		for _, file := range files {
+			if !isRaised[file.Inode] {
+				isRaised[file.Inode] = true
+				c.connection.RaiseSize(file.Inode, file.Size+sizeIncrement)
+			}
+		}
+	}
+	if err != nil {
+		slog.Error("cannot list the open files of the mount", "error", err)
+	}
+}

@@ -4,24 +4,16 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
-// On some kernels, FUSE does not advance the offset of an io_uring transfer. The position of its descriptor then stays, and
-// io_uring continues a short transfer at its first offset, which repeats or misplaces data. So a request is served only
-// if it is a whole transfer at an explicit offset: some queue entry describes exactly that request, and no entry
-// that is anything else can have sent it. An entry can be stale, so it never decides where data goes.
-
-const (
-	// currentPosition is the offset with which an entry asks for the descriptor's position.
-	currentPosition = 1<<64 - 1
-	// registeredFileFlag is IOSQE_FIXED_FILE. The descriptor of such an entry is an index of the ring's own table, and can be any file.
-	registeredFileFlag = 1
-)
+// A program can overwrite a queue entry while its transfer runs, and completed entries stay. So a request of io_uring is served
+// only if an entry describes it, and no entry of another kind can have sent it. An entry never
+// decides where data goes. Where ringProbe finds that the kernel does not advance offsets, an entry must have an explicit one.
 
 // ringOpcodes has the vectored, fixed, plain and vectored fixed transfers of linux/io_uring.h.
 var ringOpcodes = map[uint8]transferOpcode{
@@ -32,8 +24,11 @@ var ringOpcodes = map[uint8]transferOpcode{
 // ringSubmission is a queue entry.
 type ringSubmission struct {
 	submission
-	descriptor   uint32
+	descriptor uint32
+	// isRegistered means that descriptor is an index of the ring's own table, and can be any file.
 	isRegistered bool
+	// transfer is set by findRingSubmissions.
+	transfer ringTransfer
 }
 
 // listRingSubmissions returns the reads or the writes in the queues of the process of thread.
@@ -44,7 +39,8 @@ func (s *Server) listRingSubmissions(ctx context.Context, thread uint32, isWrite
 		for entry := range s.proc.ReadRingEntries(thread) {
 			if opcode, isTransfer := ringOpcodes[entry.Opcode]; isTransfer && opcode.isWrite == isWrite {
 				memory := s.locateMemory(caller, entry.Buffer, uint64(entry.Length), opcode.isVector)
-				if !yield(ringSubmission{submission{entry.Flags, entry.Offset, memory}, entry.Descriptor, entry.EntryFlags&registeredFileFlag != 0}) {
+				e := ringSubmission{submission: submission{entry.Flags, entry.Offset, memory}, descriptor: entry.Descriptor, isRegistered: entry.EntryFlags&uring.RegisteredFile != 0}
+				if !yield(e) {
 					return
 				}
 			}
@@ -52,26 +48,33 @@ func (s *Server) listRingSubmissions(ctx context.Context, thread uint32, isWrite
 	}
 }
 
-// findRingSubmissions returns the entries that can have sent r. There is at least one, and r is the whole of each.
-func (s *Server) findRingSubmissions(ctx context.Context, r transferRequest) (found []ringSubmission, err error) {
+// findRingSubmissions returns the entries of the file of r that can have sent it, and admits r to the progress of their transfers.
+func (s *Server) findRingSubmissions(ctx context.Context, progress *ringProgress, r transferRequest) (found []ringSubmission, senders []ringTransfer, err error) {
+	var queued []ringTransfer
 	isFile := s.matchDescriptors(r.thread, r.inode)
 	for e := range s.listRingSubmissions(ctx, r.thread, r.isWrite) {
-		if e.offset != r.offset && e.offset != currentPosition && !r.isAppendOf(e.submission) {
+		isAppend := r.isAppendOf(e.submission)
+		t := ringTransfer{byteRange{e.offset, e.offset}, r.isWrite, e.memory.countBuffers()}
+		if e.offset == uring.CurrentPosition || isAppend {
+			t.start = r.offset
+		}
+		if t.start > r.offset || (r.isWrite && t.start != r.offset) {
+			continue
+		} else if t.end = t.start + e.memory.countBytes(); t.end <= r.offset || (!e.isRegistered && !isFile(e.descriptor)) {
 			continue
 		}
-		switch length, isPossible := r.mayStart(e.memory); {
-		case !isPossible || (!e.isRegistered && !isFile(e.descriptor)):
-		case e.offset == currentPosition && !r.isAppendOf(e.submission) && !s.mayBeAtPosition(r):
-		case e.offset == currentPosition || length > uint64(r.length):
-			return nil, errUnidentifiedTransfer
-		default:
-			found = append(found, e)
+		switch {
+		case e.offset != uring.CurrentPosition && !isAppend:
+		case !r.mayStart(t.end-t.start, t.bufferCount) || (!isAppend && !s.mayBeAtPosition(r)):
+			continue
+		case (e.offset == uring.CurrentPosition && !s.ringProbe.advancesOffset(r.descriptorFlags)) || (isAppend && t.end-t.start > uint64(r.length)):
+			return nil, nil, errUnidentifiedTransfer
 		}
+		e.transfer = t
+		found, queued = append(found, e), append(queued, t)
 	}
-	if found == nil {
-		return nil, errUnidentifiedTransfer
-	}
-	return found, nil
+	senders, err = progress.admitRequest(r, queued)
+	return slices.DeleteFunc(found, func(e ringSubmission) bool { return !slices.Contains(senders, e.transfer) }), senders, err
 }
 
 // mayBeAtPosition is false if the caller has descriptors of the file, and none has the offset of r as its position.
@@ -88,14 +91,17 @@ func (s *Server) mayBeAtPosition(r transferRequest) bool {
 	return !hasDescriptor
 }
 
-// describeRingWrite returns the write of io_uring that consists of r. The kernel sends an append at its own size, so only
+// describeRingWrite returns the write of io_uring whose first request is r. The kernel sends an append at its own size, so only
 // another offset confirms entries that are no appends.
-func (s *Server) describeRingWrite(ctx context.Context, header *fuse.InHeader, r transferRequest) (writeCall, error) {
-	entries, err := s.findRingSubmissions(ctx, r)
+func (s *Server) describeRingWrite(ctx context.Context, progress *ringProgress, header *fuse.InHeader, r transferRequest) (writeCall, error) {
+	entries, senders, err := s.findRingSubmissions(ctx, progress, r)
 	if err != nil {
 		return writeCall{}, err
+	} else if slices.ContainsFunc(senders, func(t ringTransfer) bool { return t.end != senders[0].end }) {
+		progress.noteReply(r, senders, 0)
+		return writeCall{}, errUnidentifiedTransfer
 	}
-	write := writeCall{placement: atOffsetIfUnambiguous, length: uint64(r.length)}
+	write := writeCall{placement: atOffsetIfUnambiguous, length: senders[0].end - r.offset, memory: entries[0].memory, ringTransfers: senders}
 	// The kernel sends no FLUSH for the close of a registered file, and its RELEASE follows the completion.
 	write.isSynchronous = slices.ContainsFunc(entries, func(e ringSubmission) bool { return e.isRegistered })
 	if !slices.ContainsFunc(entries, func(e ringSubmission) bool { return r.isAppendOf(e.submission) }) {
@@ -106,47 +112,39 @@ func (s *Server) describeRingWrite(ctx context.Context, header *fuse.InHeader, r
 	return write, nil
 }
 
-// admitRead precedes a program's READ. Its caller must pass the length of each reply that isRing to noteRingRead.
-func (s *Server) admitRead(ctx context.Context, history *transferHistory, in *fuse.ReadIn) (isRing bool, err error) {
-	r := transferRequest{thread: in.Pid, inode: in.NodeId, offset: in.Offset, length: in.Size}
+func describeRead(in *fuse.ReadIn) transferRequest {
+	return transferRequest{thread: in.Pid, inode: in.NodeId, offset: in.Offset, length: in.Size, descriptorFlags: in.Flags}
+}
+
+// admitRead precedes a program's READ. If that is from io_uring, it returns the transfers for ringProgress.noteReply.
+func (s *Server) admitRead(ctx context.Context, history *transferHistory, r transferRequest) ([]ringTransfer, error) {
+	mappings := s.listCallerMappings(r.thread)
+	if len(mappings) == 0 && s.ringProbe.advancesOffset(r.descriptorFlags) {
+		return nil, nil // The answer is the same for any call.
+	}
 	origin, err := s.identifyTransfer(ctx, history, r)
 	if err != nil || !origin.isRing {
-		return false, err
+		return nil, err
 	}
-	entries, err := s.findRingSubmissions(ctx, r)
-	requested := byteRange{in.Offset, in.Offset + uint64(in.Size)}
-	shortRead := history.findShortRead(requested, err != nil)
-	switch {
-	case err != nil && shortRead != (byteRange{}):
-		// After any error, io_uring reports the bytes that it has. It would first repeat the request after errUnidentifiedTransfer.
-		return true, syscall.EINTR
-	case err == nil && (s.hasRingRead(ctx, in.Pid, shortRead) || s.mayReadIntoMapping(in.Pid, entries)):
-		return true, errUnidentifiedTransfer
+	entries, senders, err := s.findRingSubmissions(ctx, &history.ring, r)
+	if err == nil && hasBufferInMappings(entries, mappings) {
+		history.ring.noteReply(r, senders, 0)
+		return nil, errUnidentifiedTransfer
 	}
-	return true, err
+	return senders, err
 }
 
-// hasRingRead reports whether an entry in the process of thread reads that range of any file.
-func (s *Server) hasRingRead(ctx context.Context, thread uint32, read byteRange) bool {
-	if read == (byteRange{}) {
-		return false
+// listCallerMappings returns the shared mappings of this mount in the process of thread. It costs one load while no open file has had writable pages.
+func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
+	if fillCount := s.operations.fs.CountWritableFills(); fillCount != 0 {
+		return s.callerMappings.listMappings(thread, s.device.Number, fillCount)
 	}
-	for e := range s.listRingSubmissions(ctx, thread, false) {
-		if e.offset == read.start && e.memory.countBytes() == read.end-read.start {
-			return true
-		}
-	}
-	return false
+	return nil
 }
 
-// mayReadIntoMapping reports whether a buffer of entries is in a shared mapping of this mount. The node would have to store
-// the data at its address, which a stale entry does not prove.
-func (s *Server) mayReadIntoMapping(thread uint32, entries []ringSubmission) bool {
-	fillCount := s.operations.fs.CountWritableFills()
-	if fillCount == 0 {
-		return false
-	}
-	for _, mapping := range s.callerMappings.listMappings(thread, s.device.Number, fillCount) {
+// hasBufferInMappings is true for a read whose data the node would have to store at its address, which a stale entry does not prove.
+func hasBufferInMappings(entries []ringSubmission, mappings []procinfo.Mapping) bool {
+	for _, mapping := range mappings {
 		for _, entry := range entries {
 			for _, buffer := range entry.memory.listBuffers() {
 				if uint64(buffer.Base) < mapping.End && mapping.Start < uint64(buffer.Base)+uint64(buffer.Len) {
@@ -156,27 +154,4 @@ func (s *Server) mayReadIntoMapping(thread uint32, entries []ringSubmission) boo
 		}
 	}
 	return false
-}
-
-// noteRingRead precedes the reply to a READ of io_uring that returns length bytes.
-func (h *transferHistory) noteRingRead(in *fuse.ReadIn, length int) {
-	if length == 0 || length == int(in.Size) {
-		return
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	read := byteRange{in.Offset, in.Offset + uint64(in.Size)}
-	h.shortReads.set(byteRange{read.start, read.end - uint64(length)}, read)
-	h.shortReads.set(byteRange{read.start + uint64(length), read.end}, read) // This kernel may advance the offset.
-}
-
-// findShortRead returns the read that a READ of requested can continue, or the zero value. It forgets that only if
-// isContinuation, because the continuation can still follow a request that an entry describes.
-func (h *transferHistory) findShortRead(requested byteRange, isContinuation bool) byteRange {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if isContinuation {
-		defer h.shortReads.remove(requested)
-	}
-	return h.shortReads.get(requested)
 }

@@ -60,6 +60,7 @@ type Server struct {
 	watchdog       *watchdog.Watchdog
 	lostLocks      lostLocks
 	callerMappings callerMappings
+	ringProbe      ringProbe
 	changes        changeGate
 	callers        callerGate
 	ready          chan struct{}
@@ -109,7 +110,7 @@ func resolvePath(path string) (string, error) {
 	return os.Readlink(procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), descriptor))
 }
 
-// Ready is closed once the kernel's handshake is answered.
+// Ready is closed once the kernel's handshake is answered, and its io_uring is probed.
 func (s *Server) Ready() <-chan struct{} { return s.ready }
 
 // Unmount detaches the mount. Files that are still open keep working until Close.
@@ -143,14 +144,19 @@ func (s *Server) Serve() error {
 	})
 	defer s.StopWalker()
 	runOnDisposableThread(s.device.RunRelay)
-	close(s.ready)
+	probeRoot, releaseProbeRoot := s.openProbeRoot() // No program's call has been answered yet.
+	go func() {
+		s.probeRing(probeRoot)
+		releaseProbeRoot()
+		close(s.ready)
+	}()
 	return s.device.Serve(s)
 }
 
 // Inspect implements transport.Handler.
 func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	header := r.GetHeader()
-	if s.tryAnswerWritebackProbe(r) {
+	if s.tryAnswerProbe(r) || s.tryAnswerWritebackProbe(r) {
 		return false
 	}
 	if reply := s.lostLocks.killer.TryAnswer(r); reply != nil {

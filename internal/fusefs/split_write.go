@@ -28,8 +28,9 @@ type splitWrite struct {
 	hasCount          bool
 }
 
-// identifySplitWrite requires that the thread of call waits for the reply to one of its pieces.
-func (s *Server) identifySplitWrite(ctx context.Context, call procinfo.Call) splitWrite {
+// identifySplitWrite requires that thread waits for the reply to one of its pieces. call is the zero value for a worker of io_uring.
+func (s *Server) identifySplitWrite(ctx context.Context, thread uint32, call procinfo.Call) splitWrite {
+	call.Thread = thread
 	write := splitWrite{call: call}
 	if call.Number != unix.SYS_IO_SUBMIT { // It does not change the count.
 		write.earlierWriteCount, write.hasCount = s.proc.ReadWriteCount(ctx, call.Thread)
@@ -43,7 +44,7 @@ func (s *Server) readSplitWriteID(ctx context.Context, thread uint32) uint64 {
 	ctx, stop := s.ignoreHandledSignals(ctx, thread)
 	defer stop()
 	call, _ := s.proc.ReadCall(ctx, thread)
-	return s.identifySplitWrite(ctx, call).computeID()
+	return s.identifySplitWrite(ctx, thread, call).computeID()
 }
 
 // computeID returns the vfs.AppendCall.ID.
@@ -67,7 +68,7 @@ func (s *Server) isSplitWriteRunning(ctx context.Context, w splitWrite) bool {
 }
 
 func (s *Server) isBlockedInSplitWrite(ctx context.Context, w splitWrite) bool {
-	if s.identifySplitWrite(ctx, w.call) != w {
+	if s.identifySplitWrite(ctx, w.call.Thread, w.call) != w {
 		return false
 	}
 	// A write of io_uring at the end of the call follows the change of the count.

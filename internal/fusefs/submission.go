@@ -40,18 +40,17 @@ func isAppend(hasAppendFlag bool, callFlags uint32) bool {
 
 // isAppendOf reports whether e, if it has sent r, is an append.
 func (r transferRequest) isAppendOf(e submission) bool {
-	return r.isWrite && isAppend(r.hasAppendFlag, e.flags)
+	return r.isWrite && isAppend(r.hasAppendFlag(), e.flags)
 }
 
-// mayStart reports whether r has a length that the first request of a transfer of memory can have, and returns the length of that transfer.
-func (r transferRequest) mayStart(memory transferMemory) (byteCount uint64, isPossible bool) {
-	byteCount = memory.countBytes()
+// mayStart reports whether r has a length that the first request for byteCount bytes in bufferCount buffers can have.
+func (r transferRequest) mayStart(byteCount, bufferCount uint64) bool {
 	if byteCount <= uint64(r.length) {
-		return byteCount, byteCount == uint64(r.length)
-	} else if memory.countBuffers() == 1 {
-		return byteCount, int(r.length) >= fullRequestBytes
+		return byteCount == uint64(r.length)
+	} else if bufferCount == 1 {
+		return int(r.length) >= fullRequestBytes
 	}
-	return byteCount, r.length >= minCutRequestBytes && mayExceedOneRequest(byteCount, memory.countBuffers())
+	return r.length >= minCutRequestBytes && mayExceedOneRequest(byteCount, bufferCount)
 }
 
 // listSubmittedTransfers returns the reads or the writes of inode in an io_submit. It reads them one at a time.
@@ -97,8 +96,8 @@ func (s *Server) describeSubmittedWrite(call procinfo.Call, r transferRequest) (
 		if !r.isAppendOf(block) && block.offset != r.offset {
 			continue
 		}
-		length, isPossible := r.mayStart(block.memory)
-		if !isPossible {
+		length := block.memory.countBytes()
+		if !r.mayStart(length, block.memory.countBuffers()) {
 			continue
 		} else if (r.isAppendOf(block) && length > uint64(r.length)) || (write.length != 0 && write.length != length) {
 			return writeCall{}, errUnidentifiedTransfer

@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -12,7 +11,7 @@ import (
 )
 
 // A READ or WRITE has neither the flags nor the length of its call, and does not show whether that is a system call or an
-// entry of io_uring. So the node identifies the call of each one, and fails it with errUnidentifiedTransfer, before any effect,
+// entry of io_uring. So the node identifies the call wherever that can change the answer, and fails the request with errUnidentifiedTransfer, before any effect,
 // if that is impossible. journal/decisions/identified-callers.md has the reasons for each refusal.
 
 // errUnidentifiedTransfer is the errno on which libuv repeats an io_uring operation as a system call.
@@ -25,13 +24,14 @@ type byteRange struct{ start, end uint64 }
 
 // transferRequest is a READ or WRITE of a program.
 type transferRequest struct {
-	thread        uint32
-	inode, offset uint64
-	length        uint32
-	isWrite       bool
-	// hasAppendFlag is the O_APPEND of the descriptor.
-	hasAppendFlag bool
+	thread          uint32
+	inode, offset   uint64
+	length          uint32
+	isWrite         bool
+	descriptorFlags uint32
 }
+
+func (r transferRequest) hasAppendFlag() bool { return r.descriptorFlags&unix.O_APPEND != 0 }
 
 // transferOrigin is what has sent a transferRequest.
 type transferOrigin struct {
@@ -46,11 +46,7 @@ type transferOrigin struct {
 type transferHistory struct {
 	// descriptor is 1 plus the number through which a system call has read or written the file since its last FLUSH, or 0.
 	descriptor atomic.Int64
-
-	// mutex is a leaf.
-	mutex sync.Mutex
-	// shortReads has the short reads of io_uring, by each range that it may request to continue them.
-	shortReads recentMap[byteRange, byteRange]
+	ring       ringProgress
 }
 
 // identifyTransfer costs one read of /proc if the thread is in a call that matches r, on a descriptor that has reached the file before.

@@ -51,7 +51,7 @@ func (f *openFile) noteWriteResult(offset uint64, err error) {
 }
 
 // writeForCaller identifies the call of a program's WRITE, and then writes.
-func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) error {
+func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *fuse.WriteIn, data []byte) (err error) {
 	options, isLaterPiece := handle.FindSplitWrite(in.Offset, func() uint64 { return o.server.readSplitWriteID(ctx, in.Pid) })
 	finishWrite := handle.StartWrite(in.LockOwner)
 	defer finishWrite()
@@ -64,19 +64,32 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			o.server.acknowledgeWrite(&in.InHeader, len(data))
 		}
 	}
+	var ringTransfers []ringTransfer
+	defer func() {
+		if ringTransfers != nil {
+			if err != nil {
+				data = nil
+			}
+			handle.history.ring.noteReply(describeWriteRequest(in), ringTransfers, uint64(len(data)))
+		}
+	}()
 	if isLaterPiece { // The node keeps the file's lock for this call, so it must not read the caller's memory.
 		if options.Call.Length <= uint64(in.Size) {
 			o.server.splitWrites.remove(in.NodeId)
+			ringTransfers = handle.history.ring.findSplitWrites(in.Offset + uint64(in.Size))
 		}
 		if options.IsAppend { // EINTR would cut the append.
 			var stop func()
 			ctx, stop = o.server.ignoreHandledSignals(ctx, in.Pid)
 			defer stop()
 		}
-	} else if err := o.server.applyWriteCall(ctx, handle, in, &options); err != nil {
+	} else if ringTransfers, err = o.server.applyWriteCall(ctx, handle, in, &options); err != nil {
 		return err
 	}
-	err := o.admitAndWrite(ctx, handle, in, data, options)
+	if ringTransfers != nil { // Their progress must precede the next request.
+		options.Acknowledge = nil
+	}
+	err = o.admitAndWrite(ctx, handle, in, data, options)
 	if !errors.Is(err, vfs.ErrAmbiguousOffset) {
 		return err
 	}
@@ -87,28 +100,33 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	return syscall.EAGAIN
 }
 
-// applyWriteCall sets the options that depend on the call whose first request is in.
-func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.WriteIn, options *vfs.WriteOptions) error {
-	r := transferRequest{thread: in.Pid, inode: in.NodeId, offset: in.Offset, length: in.Size, isWrite: true, hasAppendFlag: in.Flags&syscall.O_APPEND != 0}
+func describeWriteRequest(in *fuse.WriteIn) transferRequest {
+	return transferRequest{thread: in.Pid, inode: in.NodeId, offset: in.Offset, length: in.Size, isWrite: true, descriptorFlags: in.Flags}
+}
+
+// applyWriteCall sets the options that depend on the call whose first request is in. Even with an error, it returns the
+// transfers for ringProgress.noteReply.
+func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.WriteIn, options *vfs.WriteOptions) ([]ringTransfer, error) {
+	r := describeWriteRequest(in)
 	origin, err := s.identifyTransfer(ctx, &handle.history, r)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	write, err := s.describeWrite(ctx, &in.InHeader, origin, r)
+	write, err := s.describeWrite(ctx, &handle.history, &in.InHeader, origin, r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options.IsAppend, options.MayBeAppend = write.placement == atEnd, write.placement == atOffsetIfUnambiguous
 	options.IsSynchronous = write.isSynchronous || in.Flags&syscall.O_DSYNC != 0
 	if write.length == uint64(in.Size) {
-		return nil
+		return write.ringTransfers, nil
 	} else if options.Call.Length, err = s.admitSplitWrite(ctx, write, r); err != nil {
-		return err
+		return write.ringTransfers, err
 	}
-	split := s.identifySplitWrite(ctx, origin.blockedCall)
+	split := s.identifySplitWrite(ctx, in.Pid, origin.blockedCall)
 	s.splitWrites.add(in.NodeId, split)
 	options.Call.ID = split.computeID()
-	return ctx.Err()
+	return write.ringTransfers, ctx.Err()
 }
 
 // admitAndWrite holds an admission only for the write itself; see isAdmittedByHandler.

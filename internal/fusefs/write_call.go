@@ -38,22 +38,24 @@ type writeCall struct {
 	// memory is valid if there are several pieces.
 	memory        transferMemory
 	isSynchronous bool
+	// ringTransfers is for ringProgress.noteReply.
+	ringTransfers []ringTransfer
 }
 
 // describeWrite returns the call whose first request is r. It can read the caller's memory.
-func (s *Server) describeWrite(ctx context.Context, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
+func (s *Server) describeWrite(ctx context.Context, history *transferHistory, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
 	call := origin.call
 	switch {
 	case origin.isRing:
-		return s.describeRingWrite(ctx, header, r)
+		return s.describeRingWrite(ctx, &history.ring, header, r)
 	case call.Number == unix.SYS_IO_SUBMIT:
 		return s.describeSubmittedWrite(call, r)
 	case call.Number&x32Bit != 0:
 		return writeCall{}, errUnidentifiedTransfer
 	case !call.IsWrite(): // The kernel writes for a splice, a core dump or a loop device, and passes no flags.
-		return writeCall{placement: selectPlacement(r.hasAppendFlag), length: uint64(r.length)}, nil
+		return writeCall{placement: selectPlacement(r.hasAppendFlag()), length: uint64(r.length)}, nil
 	}
-	write := writeCall{placement: selectPlacement(isAppend(r.hasAppendFlag, getWriteFlags(call))), length: uint64(r.length)}
+	write := writeCall{placement: selectPlacement(isAppend(r.hasAppendFlag(), getWriteFlags(call))), length: uint64(r.length)}
 	write.memory = s.locateMemory(call, call.Arguments[1], call.Arguments[2], call.HasVector())
 	if write.memory.isVector && (r.length < minCutRequestBytes || !mayExceedOneRequest(uint64(r.length), write.memory.countBuffers())) {
 		return write, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/uring"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -103,15 +105,19 @@ func TestLargeAsynchronousAppendsAreRefused(t *testing.T) {
 	}
 }
 
-// io_uring would continue a short write at its first offset, so it must not start one that can end between two requests.
-func TestLargeRingOverwritesAreRefused(t *testing.T) {
+// On some kernels, io_uring continues a short write at its first offset.
+func TestShortRingWriteDoesNotMisplaceItsRest(t *testing.T) {
 	t.Parallel()
-	testfs.NewSuite(t, 2).Run("one buffer and many", func(t *testing.T, a, b string) {
-		testfs.WriteFile(t, a+"/f", testfs.GenerateBytes(1, 4*mib))
-		file := testfs.OpenFile(t, a+"/f", unix.O_WRONLY)
-		requireRefusal(t, transferByRing, transfer{file: file, isWrite: true, buffer: allocateAligned(t, mib+1)}, b+"/f")
-		requireRefusal(t, transferByRing, describeVectorWrite(t, file, 257, 3), b+"/f")
-		require.Equal(t, 256*3, requireTransfer(t, transferByRing, describeVectorWrite(t, file, 256, 3)))
+	testfs.NewSuite(t, 2).Run("the greatest file size", func(t *testing.T, a, b string) {
+		const offset = meta.MaxFileSize - mib
+		write := transfer{file: testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_WRONLY|unix.O_DIRECT), isWrite: true, buffer: allocateAligned(t, 2*mib), offset: offset}
+		copy(write.buffer, testfs.GenerateBytes(1, 2*mib))
+		submit := openLastingRing(t, write.file)
+		require.Equal(t, mib, requireTransfer(t, submit, write))
+		require.NoError(t, write.file.Sync())
+		actual := make([]byte, mib)
+		require.NoError(t, ignoreLength(testfs.OpenFile(t, b+"/f", unix.O_RDONLY).ReadAt(actual, offset)))
+		testfs.RequireBytes(t, write.buffer[:mib], actual, "the written part")
 	})
 }
 
@@ -178,42 +184,64 @@ func TestReadsAcrossTheEndOfAFile(t *testing.T) {
 	}
 }
 
-// A FUSE request holds at most 256 pages, so the kernel splits each of these reads. io_uring would continue it at its first offset.
+// A FUSE request holds at most 256 pages, so the kernel splits each of these reads. With O_DIRECT, Linux 6.12 continues it at its first offset.
 func TestLargeReadsAcrossTheEndOfAFile(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for _, testCase := range []struct{ fileBytes, bufferBytes, misalignment int }{
-		{5000, 4 * mib, 0}, {5000, mib + pageBytes, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
+		{5000, 4 * mib, 0}, {5000, mib, 16}, {mib, 2 * mib, 0}, {1536 * kib, 2 * mib, 0}, {1536 * kib, 8 * mib, 16},
 	} {
-		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, b string) {
+		suite.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T, a, _ string) {
 			expected := testfs.GenerateBytes(1, testCase.fileBytes)
 			testfs.WriteFile(t, a+"/f", expected)
-			file := testfs.OpenFile(t, a+"/f", unix.O_RDONLY)
 			buffer := allocateAligned(t, testCase.misalignment+testCase.bufferBytes)[testCase.misalignment:]
-			for _, entryFlags := range []uint8{0, forceWorker, registeredFile, registeredFile | forceWorker} {
-				requireRefusal(t, transferByRing, transfer{file: file, buffer: buffer, entryFlags: entryFlags}, b+"/f")
-				// One request across the end is served.
-				read := transfer{file: file, buffer: allocateAligned(t, mib), offset: max(len(expected)-mib/2, 7), entryFlags: entryFlags}
-				testfs.RequireBytes(t, expected[read.offset:], read.buffer[:requireTransfer(t, transferByRing, read)], "a read of 1 MiB")
+			for _, flags := range []int{unix.O_RDONLY, unix.O_RDONLY | unix.O_DIRECT} {
+				file := testfs.OpenFile(t, a+"/f", flags)
+				// Each read also shows that the node does not take it for a continuation of the previous one.
+				for index, read := range []transfer{
+					{buffer: buffer}, {buffer: buffer[:len(expected)]}, {buffer: buffer, offset: len(expected)},
+					{buffer: buffer, entryFlags: forceWorker}, {buffer: buffer, entryFlags: registeredFile},
+					{buffer: buffer, entryFlags: registeredFile | forceWorker}, {buffer: buffer}, {buffer: buffer, offset: 7},
+				} {
+					clear(buffer)
+					read.file = file
+					testfs.RequireBytes(t, expected[read.offset:], buffer[:requireTransfer(t, transferByRing, read)], fmt.Sprint("read ", index))
+				}
 			}
-			testfs.RequireBytes(t, expected, buffer[:requireTransfer(t, transferByAIO, transfer{file: file, buffer: buffer})], "io_submit")
 		})
 	}
 }
 
-// Some kernels do not advance the position.
-func TestRingTransfersAtTheCurrentPositionAreRefused(t *testing.T) {
+// The position advances, or the kernel is one that would not advance it, and the transfer is refused.
+func TestRingTransfersAtTheCurrentPositionDoNotOverlap(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for _, length := range []int{1, 3 * mib} {
-		for name, isWrite := range map[string]bool{"read": false, "write": true} {
-			suite.Run(fmt.Sprintf("%s of %d bytes", name, length), func(t *testing.T, a, b string) {
-				testfs.WriteFile(t, a+"/f", testfs.GenerateBytes(1, 2*length))
-				for _, flags := range []int{unix.O_RDWR, unix.O_RDWR | unix.O_DIRECT, unix.O_RDWR | unix.O_APPEND} {
-					file := testfs.OpenFile(t, a+"/f", flags)
-					for _, entryFlags := range []uint8{0, registeredFile} {
-						requireRefusal(t, transferByRing, transfer{file: file, isWrite: isWrite, buffer: allocateAligned(t, length), offset: -1, entryFlags: entryFlags}, b+"/f")
+		for name, isWrite := range map[string]bool{"reads": false, "writes": true} {
+			for _, flags := range []int{0, unix.O_DIRECT} {
+				suite.Run(fmt.Sprintf("two %s of %d bytes with flags %#o", name, length, flags), func(t *testing.T, a, b string) {
+					expected, buffer := testfs.GenerateBytes(1, 2*length), allocateAligned(t, 2*length)
+					if isWrite {
+						copy(buffer, expected)
+					} else {
+						testfs.WriteFile(t, a+"/f", expected)
 					}
-				}
-			})
+					file, transferredBytes := testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR|flags), 0
+					for piece := range slices.Chunk(buffer, length) {
+						count, err := transferByRing(transfer{file: file, isWrite: isWrite, buffer: piece, offset: -1})
+						if transferredBytes += count; err != nil {
+							require.ErrorIs(t, err, unix.EOPNOTSUPP)
+						}
+					}
+					position, err := file.Seek(0, io.SeekCurrent)
+					require.NoError(t, errors.Join(err, file.Sync()))
+					require.EqualValues(t, transferredBytes, position)
+					require.Contains(t, []int{0, 2 * length}, transferredBytes)
+					if isWrite {
+						testfs.RequireContent(t, b+"/f", expected[:transferredBytes])
+					} else {
+						testfs.RequireBytes(t, expected[:transferredBytes], buffer[:transferredBytes], "buffer")
+					}
+				})
+			}
 		}
 	}
 }
@@ -280,8 +308,8 @@ func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 			submit     func(transfer) (int, error)
 			entryFlags uint8
 		}{
-			"io_uring": {readByRingInPieces, 0}, "pread": {transferByPread, 0},
-			"worker": {readByRingInPieces, forceWorker}, "io_submit": {transferByAIO, 0},
+			"io_uring": {transferByRing, 0}, "pread": {transferByPread, 0},
+			"worker": {transferByRing, forceWorker}, "io_submit": {transferByAIO, 0},
 		} {
 			suite.Run(fmt.Sprintf("%s %+v", name, testCase), func(t *testing.T, a, b string) {
 				expected := testfs.GenerateBytes(1, 4*mib+1)
@@ -293,18 +321,6 @@ func TestOneLargeReadReachesTheNewSize(t *testing.T) {
 			})
 		}
 	}
-}
-
-// readByRingInPieces fills the buffer of r with reads of one request each, until one is short.
-func readByRingInPieces(r transfer) (total int, err error) {
-	for piece := range slices.Chunk(r.buffer, mib-pageBytes) {
-		r.buffer, r.offset = piece, total
-		length, err := transferByRing(r)
-		if total += length; err != nil || length < len(piece) {
-			return total, err
-		}
-	}
-	return total, nil
 }
 
 func transferByPread(r transfer) (int, error) {

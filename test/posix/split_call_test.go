@@ -26,21 +26,14 @@ func TestRingReadsIntoManyBuffersEndWithTheFile(t *testing.T) {
 			expected := testfs.GenerateBytes(1, testCase.fileBytes)
 			testfs.WriteFile(t, a+"/f", expected)
 			entry, buffers := describeVectorRead(t, a+"/f", testCase.bufferBytes)
-			ring, variants := requireRing(t), []uring.Entry{{}, {EntryFlags: forceWorker}, {Offset: 7}}
 			registeredEntryMutex.RLock()
 			defer registeredEntryMutex.RUnlock()
-			for _, variant := range variants {
-				whole := entry
-				whole.EntryFlags, whole.Offset, whole.Length = variant.EntryFlags, variant.Offset, 128 // Each buffer takes two pages at most.
-				length, err := ring.Run(whole, nil)
-				require.NoError(t, err)
-				end := min(len(expected), int(whole.Offset)+128*testCase.bufferBytes)
-				testfs.RequireBytes(t, expected[whole.Offset:end], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
-			}
-			for _, variant := range variants {
+			ring := requireRing(t)
+			for _, variant := range []uring.Entry{{}, {EntryFlags: forceWorker}, {Offset: 7}} {
 				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
-				_, err := ring.Run(entry, nil)
-				require.ErrorIs(t, err, unix.EOPNOTSUPP, "a read of several requests")
+				length, err := ring.Run(entry, nil)
+				require.NoError(t, err)
+				testfs.RequireBytes(t, expected[entry.Offset:], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
 			}
 		})
 	}
@@ -51,10 +44,12 @@ func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 	suite := testfs.NewSuite(t, 2)
 	for name, testCase := range map[string]struct {
 		flags, bufferCount, bufferBytes int
-		usesAIO                         bool
+		// submit is nil for pwritev.
+		submit func(transfer) (int, error)
 	}{
-		"one buffer": {0, 1, 16*mib + 1, false}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib, false}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib, false},
-		"small buffers": {unix.O_DSYNC, 1024, 3, false}, "io_submit": {unix.O_DSYNC, 1, 4 * mib, true}, "io_submit of small buffers": {unix.O_DSYNC, 1024, 3, true},
+		"one buffer": {0, 1, 16*mib + 1, nil}, "O_DSYNC": {unix.O_DSYNC, 1, 4 * mib, nil}, "O_DIRECT": {unix.O_DIRECT, 1, 16 * mib, nil},
+		"small buffers": {unix.O_DSYNC, 1024, 3, nil}, "io_submit": {unix.O_DSYNC, 1, 4 * mib, transferByAIO}, "io_submit of small buffers": {unix.O_DSYNC, 1024, 3, transferByAIO},
+		"io_uring": {unix.O_DSYNC, 1, 4 * mib, transferByRing}, "io_uring of small buffers": {unix.O_DSYNC, 1024, 3, transferByRing},
 	} {
 		suite.RunOnAllMounts(name, func(t *testing.T, directories []string) {
 			testfs.WriteFile(t, directories[0]+"/f", "")
@@ -64,10 +59,10 @@ func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 					files = append(files, testfs.OpenFile(t, directory+"/f", unix.O_WRONLY|testCase.flags))
 				}
 				testfs.RunConcurrently(t, len(files), func(index int) error {
-					if testCase.usesAIO {
+					if testCase.submit != nil {
 						write := describeVectorWrite(t, files[index], testCase.bufferCount, testCase.bufferBytes)
 						copy(write.buffer, bytes.Repeat([]byte{byte(index)}, len(write.buffer)))
-						return errors.Join(ignoreLength(transferByAIO(write)), files[index].Close())
+						return errors.Join(ignoreLength(repeatAfterEAGAIN(testCase.submit)(write)), files[index].Close())
 					}
 					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
 					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)

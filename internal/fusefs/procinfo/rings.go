@@ -10,23 +10,14 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/uring"
 )
 
 const (
-	// ringEntriesOffset is IORING_OFF_SQES, the mmap offset of the array of entries.
-	ringEntriesOffset = 0x1000_0000
 	// maxRingBytes is IORING_MAX_ENTRIES entries of twice the size. The kernel accepts a longer mapping.
-	maxRingBytes = 32768 * 2 * uint64(unsafe.Sizeof(RingEntry{}))
+	maxRingBytes = 32768 * 2 * uint64(unsafe.Sizeof(uring.Entry{}))
 )
-
-// RingEntry is struct io_uring_sqe.
-type RingEntry struct {
-	Opcode, EntryFlags uint8
-	Descriptor         uint32
-	Offset, Buffer     uint64
-	Length, Flags      uint32
-	_                  [4]uint64
-}
 
 // ringFramePattern matches the functions of io_uring/rw.c that start a transfer, with any suffix of the compiler.
 var ringFramePattern = regexp.MustCompile(`\] (__)?io_(read|write)[+._]`)
@@ -68,13 +59,13 @@ func (r *Reader) listRingMappings(thread uint32) (mappings []Mapping, isKnown bo
 
 // ReadRingEntries returns the slots of all io_uring submission queues in the process of thread. Nothing marks an entry as
 // completed, and the program can overwrite one that is still running.
-func (r *Reader) ReadRingEntries(thread uint32) iter.Seq[RingEntry] {
+func (r *Reader) ReadRingEntries(thread uint32) iter.Seq[uring.Entry] {
 	mappings, _ := r.listRingMappings(thread)
 	pageBytes := uint64(os.Getpagesize())
-	return func(yield func(RingEntry) bool) {
+	return func(yield func(uring.Entry) bool) {
 		for _, m := range mappings {
-			for address := m.Start; m.offset == ringEntriesOffset && address < min(m.End, m.Start+maxRingBytes); address += pageBytes {
-				for _, entry := range ReadArray[RingEntry](r, thread, address, pageBytes/uint64(unsafe.Sizeof(RingEntry{}))) {
+			for address := m.Start; m.offset == uring.EntriesOffset && address < min(m.End, m.Start+maxRingBytes); address += pageBytes {
+				for _, entry := range ReadArray[uring.Entry](r, thread, address, pageBytes/uint64(unsafe.Sizeof(uring.Entry{}))) {
 					if !yield(entry) {
 						return
 					}

@@ -96,7 +96,9 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	// With the current size, the kernel sends the retry of an append with the right offset.
 	path, release := o.server.findInodePath(ctx, in.Pid, in.NodeId)
 	defer release()
-	_, _ = refreshKernelCopy(ctx, path)
+	if _, _ = refreshKernelCopy(ctx, path); in.Flags&syscall.O_APPEND != 0 {
+		return errUnidentifiedTransfer // It can be RWF_NOAPPEND at the old size. Beside other appenders, each retry could fail again.
+	}
 	return syscall.EAGAIN
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -45,10 +46,11 @@ func requireRefusal(t *testing.T, submit func(transfer) (int, error), r transfer
 	testfs.RequireBytes(t, buffer, r.buffer, "the buffer")
 }
 
-// repeatAfterEAGAIN is for a write of io_uring that the kernel can have sent at an old size of the file.
-func repeatAfterEAGAIN(submit func(transfer) (int, error)) func(transfer) (int, error) {
+// repeatAfterRefusal is for a write of io_uring that the kernel can have sent at an old size of the file.
+func repeatAfterRefusal(submit func(transfer) (int, error)) func(transfer) (int, error) {
 	return func(r transfer) (length int, err error) {
-		for err = unix.EAGAIN; errors.Is(err, unix.EAGAIN); {
+		deadline := time.Now().Add(testfs.Timeout)
+		for err = unix.EAGAIN; (errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EOPNOTSUPP)) && time.Now().Before(deadline); {
 			length, err = submit(r)
 		}
 		return length, err
@@ -82,7 +84,10 @@ func TestAsynchronousAppendsStayWhole(t *testing.T) {
 				file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
 				transfers = append(transfers, transfer{file: file, isWrite: true, buffer: allocateAligned(t, recordBytes)})
 			}
-			requireWholeAsynchronousAppends(t, repeatAfterEAGAIN(submit), transfers)
+			if name == "io_uring" {
+				submit = repeatAfterRefusal(submit)
+			}
+			requireWholeAsynchronousAppends(t, submit, transfers)
 		})
 	}
 }
@@ -253,7 +258,7 @@ func TestRingAppendsFromSmallBuffersStayWhole(t *testing.T) {
 			file := testfs.OpenFile(t, directory+"/f", unix.O_CREAT|unix.O_RDWR|unix.O_APPEND|unix.O_DSYNC)
 			transfers = append(transfers, describeVectorWrite(t, file, 256, 3))
 		}
-		requireWholeAsynchronousAppends(t, repeatAfterEAGAIN(transferByRing), transfers)
+		requireWholeAsynchronousAppends(t, repeatAfterRefusal(transferByRing), transfers)
 	})
 }
 

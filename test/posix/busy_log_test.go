@@ -69,7 +69,7 @@ func TestFullRingAppendAfterAnUnlinkOfAnotherName(t *testing.T) {
 		require.NoError(t, os.Remove(a+"/link"))
 		time.Sleep(500 * time.Millisecond)
 		testfs.Append(t, b+"/f", "remote")
-		require.Equal(t, mib, requireTransfer(t, repeatAfterEAGAIN(submit), write))
+		require.Equal(t, mib, requireTransfer(t, repeatAfterRefusal(submit), write))
 		require.NoError(t, file.Sync())
 		testfs.RequireContent(t, b+"/f", record+"remote"+record)
 	})

@@ -62,7 +62,7 @@ func TestOverlappingLargeWritesDoNotInterleave(t *testing.T) {
 					if testCase.submit != nil {
 						write := describeVectorWrite(t, files[index], testCase.bufferCount, testCase.bufferBytes)
 						copy(write.buffer, bytes.Repeat([]byte{byte(index)}, len(write.buffer)))
-						return errors.Join(ignoreLength(repeatAfterEAGAIN(testCase.submit)(write)), files[index].Close())
+						return errors.Join(ignoreLength(repeatAfterRefusal(testCase.submit)(write)), files[index].Close())
 					}
 					buffers := slices.Repeat([][]byte{bytes.Repeat([]byte{byte(index)}, testCase.bufferBytes)}, testCase.bufferCount)
 					_, err := unix.Pwritev(int(files[index].Fd()), buffers, 0)

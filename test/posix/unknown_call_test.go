@@ -66,7 +66,7 @@ func TestRingWritesWithOverwrittenEntries(t *testing.T) {
 		"offset -1":                         {offset: -1, expected: unix.EOPNOTSUPP},
 		"RWF_APPEND replaced by its offset": {flags: unix.RWF_APPEND, replacement: &uring.Entry{Offset: 2}, expected: unix.EAGAIN},
 		"RWF_NOAPPEND replaced by an append": {
-			openFlags: unix.O_APPEND, offset: 1, flags: unix.RWF_NOAPPEND, replacement: &uring.Entry{}, expected: unix.EAGAIN,
+			openFlags: unix.O_APPEND, offset: 1, flags: unix.RWF_NOAPPEND, replacement: &uring.Entry{}, expected: unix.EOPNOTSUPP,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

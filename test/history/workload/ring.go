@@ -48,14 +48,6 @@ func transferByRing(opcode uint8, fd int, buffer []byte, offset int64) (int, err
 	}, nil)
 }
 
-// writeByRing repeats a write after EAGAIN, with which a node refuses one that may be an append at an old size.
-func writeByRing(fd int, data []byte, offset int64) (count int, err error) {
-	for err = unix.EAGAIN; errors.Is(err, unix.EAGAIN); {
-		count, err = transferByRing(ringOpWrite, fd, data, offset)
-	}
-	return count, err
-}
-
 func readRangeByRing(fd int, result *operation) error {
 	data := make([]byte, result.Length)
 	count, err := transferByRing(uring.OpRead, fd, data, result.Offset)
@@ -68,8 +60,13 @@ func writeRangeByRing(fd int, request *operation) error {
 	return checkWriteCount(count, request.Length, err)
 }
 
-// appendByRing requires a descriptor with O_APPEND.
+// appendByRing requires a descriptor with O_APPEND. A node refuses the append after another one has changed the size. As libuv
+// does, this then repeats it with write(2), so a refusal that has had an effect shows as a duplicate record.
 func appendByRing(fd int, request *operation) error {
-	count, err := writeByRing(fd, history.Encoding(history.Relocatable).Encode(request.Stamp, 0, request.Length), 0)
+	record := history.Encoding(history.Relocatable).Encode(request.Stamp, 0, request.Length)
+	count, err := transferByRing(ringOpWrite, fd, record, 0)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		count, err = unix.Write(fd, record)
+	}
 	return checkWriteCount(count, request.Length, err)
 }

@@ -37,8 +37,6 @@ type kernelAttributes struct {
 	// truncationRequestMutex is a leaf. It guards truncationRequestCount and the writes of truncationAnswered.
 	truncationRequestMutex sync.Mutex
 	truncationRequestCount int
-	// releaseStart is the time at which the latest release began to wait for the end of a split write.
-	releaseStart atomic.Int64
 	// shrinkCount advances before each reply that can lower the size.
 	shrinkCount atomic.Uint32
 	size        sizeTracking
@@ -51,8 +49,8 @@ type kernelAttributes struct {
 	truncationWaiterCount atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
-	// privilegeChecks counts the kernel's reads of the file's capabilities that no truncation has followed yet.
-	privilegeChecks atomic.Int32
+	// hasPrivilegeCheck means that the kernel has read the file's capabilities, as it does before a truncation.
+	hasPrivilegeCheck atomic.Bool
 	// skippedSizeUpdates counts the replies whose size the kernel may not have applied, because no invalidator or no path was known.
 	skippedSizeUpdates atomic.Uint32
 	// updating is held without any other lock.
@@ -210,7 +208,7 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32, updateSize func() error) error {
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
-	n.kernel.privilegeChecks.Add(1)
+	n.kernel.hasPrivilegeCheck.Store(true)
 	n.kernel.invalidator.CompareAndSwap(0, thread+1)
 	if skipCount := n.kernel.skippedSizeUpdates.Load(); skipCount != 0 {
 		if err := updateSize(); err != nil {
@@ -220,18 +218,6 @@ func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32, updateSiz
 	}
 	return nil
 }
-
-// TakePrivilegeCheck removes one record of NotePrivilegeCheck, and reports whether there was one.
-func (h *Handle) TakePrivilegeCheck() bool {
-	for checks := &h.inode.kernel.privilegeChecks; ; {
-		if count := checks.Load(); count == 0 || checks.CompareAndSwap(count, count-1) {
-			return count != 0
-		}
-	}
-}
-
-// ClearPrivilegeChecks removes all records of NotePrivilegeCheck.
-func (h *Handle) ClearPrivilegeChecks() { h.inode.kernel.privilegeChecks.Store(0) }
 
 // AttributeUse is the purpose of the kernel's request for a file's attributes.
 type AttributeUse int
@@ -288,7 +274,7 @@ func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, cl
 	}
 	if !isCurrent || !isOpen {
 		// A truncation by path needs no handle, and can start at any time after its privilege check.
-		if !isCurrent || k.privilegeChecks.Load() == 0 {
+		if !isCurrent || !k.hasPrivilegeCheck.Load() {
 			k.invalidator.CompareAndSwap(invalidator, 0)
 		}
 		return nil

@@ -17,7 +17,6 @@ import (
 const (
 	inodeLockPollInterval  = time.Millisecond
 	callInspectionInterval = 10 * time.Millisecond
-	resumptionTimeout      = 2 * time.Second
 )
 
 type replyKind uint8
@@ -112,32 +111,6 @@ func (n *inode) noteInodeLockHolder() {
 	n.kernel.lastReply.Store(noAttributeReply)
 	n.kernel.zeroing.Store(nil)
 	n.open.splitAppend.Swap(nil).releaseReservation()
-}
-
-// noteProbableInodeLockHolder is for a request that holds the kernel's lock of the file, unless another node has just rebound
-// its name. No probe returns before it does, so an append of unknown length stops delaying a release if no piece arrives within
-// fillStallTimeout. As after splitAppendTimeout, a later piece fails if it would follow another node's data.
-// endProbableInodeLockHold must precede the request's reply.
-func (n *inode) noteProbableInodeLockHolder() {
-	if pending := n.open.splitAppend.Load(); pending != nil && pending.mayBeComplete && !pending.hasShortTimeout && !pending.isProbablyComplete {
-		noted := *pending
-		noted.isProbablyComplete = true
-		n.open.splitAppend.CompareAndSwap(pending, &noted)
-	}
-}
-
-func (n *inode) hasProbableInodeLockHolder() bool {
-	pending := n.open.splitAppend.Load()
-	return pending != nil && pending.isProbablyComplete
-}
-
-// endProbableInodeLockHold is resumeAppend under the kernel's lock of a directory, which a refresh can need.
-func (s *session) endProbableInodeLockHold(n *inode) {
-	if n.hasProbableInodeLockHolder() {
-		ctx, cancel := context.WithTimeout(s.Lifetime, resumptionTimeout)
-		defer cancel()
-		s.resumeAppend(ctx, n)
-	}
 }
 
 // startInodeLockProbe returns a channel that is closed after the probe.

@@ -12,7 +12,6 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/knownbug"
-	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -27,36 +26,6 @@ func (k *lockedKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint64) {
 	case <-k.unlocked:
 	case <-ctx.Done():
 	}
-}
-
-// The second append has queued for the kernel's lock before the probe.
-func TestAppendAfterARemovalThatGaveUpTheLockIsNoContinuation(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), &lockedKernel{unlocked: make(chan struct{})}
-		defer close(kernel.unlocked)
-		local := startNodeWithKernel(t, v, func() memstore.Delivery { return memstore.Delivery{RequestDelay: 200 * time.Millisecond} }, kernel)
-		attributes, err := local.Make(ctx, describeFile("log"))
-		require.NoError(t, err)
-		_, err = local.Link(ctx, attributes.Inode, meta.RootInode, "link")
-		require.NoError(t, err)
-		remote, err := startNode(t, v, nil).Open(ctx, attributes.Inode, writeOnly)
-		require.NoError(t, err)
-		appender, err := local.Open(ctx, attributes.Inode, writeOnly)
-		require.NoError(t, err)
-		options := vfs.WriteOptions{IsAppend: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength}}
-		appender.StartWriteRequest(0)
-		require.NoError(t, appender.Write(ctx, 0, []byte("first"), options))
-		remoteErrors := make(chan error, 1)
-		go func() {
-			remoteErrors <- remote.Write(ctx, uint64(len("first")), []byte("remote"), vfs.WriteOptions{IsSynchronous: true})
-		}()
-		require.NoError(t, local.Rename(ctx, meta.RootInode, "link", meta.RootInode, "renamed", vfs.RenameReplace))
-		time.Sleep(2 * time.Second)
-		require.NoError(t, appender.Write(ctx, max(uint64(len("first")), kernel.size.Load()), []byte("second"), options))
-		appender.Close()
-		require.NoError(t, <-remoteErrors)
-	})
 }
 
 // The kernel zeroes the punched range in its page cache before it releases its lock of the file.

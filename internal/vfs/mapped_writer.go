@@ -115,8 +115,8 @@ func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) erro
 	return s.runDetached(ctx, n, func() error { return s.publishOwnStores(n) })
 }
 
-// requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt, for which
-// resolveRemoval has noted the kernel's lock of the file. It leaves a long writeback to Reserve if the stall policy allows that.
+// requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt.
+// It leaves a long writeback to Reserve if the stall policy allows that.
 func (t *transaction) requirePublishedStores(n *inode) error {
 	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.number) }
 	if !n.mayHaveDirtyPages() || isPublished() {

@@ -129,7 +129,7 @@ func (s *session) admitWrite(ctx context.Context, n *inode, offset uint64, lengt
 	if err != nil || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
 		return err
 	}
-	if pending := n.open.splitAppend.Load(); (pending == nil || pending.callID != options.Call.ID) && options.Call.Length != UnboundedLength {
+	if pending := n.open.splitAppend.Load(); pending == nil || pending.callID != options.Call.ID {
 		length = max(length, int(options.Call.Length)) // The refusal of a later piece would cut the append.
 	}
 	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: int64(meta.CountBlocks(length)), Inode: n.number}

@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,20 +20,17 @@ import (
 
 func TestLimitThatIsSetDuringAnAppendDoesNotCutIt(t *testing.T) {
 	t.Parallel()
-	// Successive calls of unknown length look like one, so the limit must refuse their pieces.
-	for length, expected := range map[uint64]error{3 * meta.ChunkSize: nil, vfs.UnboundedLength: syscall.EDQUOT} {
-		synctest.Test(t, func(t *testing.T) {
-			v, ctx, piece := memvolume.Format(t, 100), t.Context(), make([]byte, meta.ChunkSize)
-			handle, _ := createUserFile(t, startNode(t, v, nil), "log")
-			options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: length}}
-			require.NoError(t, handle.Write(ctx, 0, piece, options))
-			setLimits(t, v, testUser, meta.Limits{Bytes: meta.ChunkSize})
-			time.Sleep(2 * time.Second)
-			require.Equal(t, expected, handle.Write(ctx, meta.ChunkSize, piece, options))
-			require.Equal(t, expected, handle.Write(ctx, 2*meta.ChunkSize, piece, options))
-			require.Equal(t, syscall.EDQUOT, handle.Write(ctx, 3*meta.ChunkSize, piece, options), "the next call")
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		v, ctx, piece := memvolume.Format(t, 100), t.Context(), make([]byte, meta.ChunkSize)
+		handle, _ := createUserFile(t, startNode(t, v, nil), "log")
+		options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: 3 * meta.ChunkSize}}
+		require.NoError(t, handle.Write(ctx, 0, piece, options))
+		setLimits(t, v, testUser, meta.Limits{Bytes: meta.ChunkSize})
+		time.Sleep(2 * time.Second)
+		require.NoError(t, handle.Write(ctx, meta.ChunkSize, piece, options))
+		require.NoError(t, handle.Write(ctx, 2*meta.ChunkSize, piece, options))
+		require.Equal(t, syscall.EDQUOT, handle.Write(ctx, 3*meta.ChunkSize, piece, options), "the next call")
+	})
 }
 
 func TestLaterPieceLeavesAnotherWritersLossToTheNextSync(t *testing.T) {
@@ -69,7 +67,7 @@ func TestAppendOfKnownLengthIsStoredWholeOrRefused(t *testing.T) {
 				require.NoError(t, handle.Sync(ctx))
 
 				require.NoError(t, fs.Remove(ctx, meta.RootInode, fillerName, false))
-				options.Call = vfs.AppendCall{ID: 2, Length: vfs.UnboundedLength - 1}
+				options.Call = vfs.AppendCall{ID: 2, Length: math.MaxInt32}
 				require.ErrorIs(t, handle.Write(ctx, pieceCount*pieceBytes, piece, options), syscall.ENOSPC)
 				handle.Close()
 				require.EqualValues(t, pieceCount*pieceBytes, readRecord(t, v, number).Size)
@@ -90,11 +88,11 @@ func TestAbandonedAppendReleasesItsBlocks(t *testing.T) {
 	})
 }
 
-// writeUntilPieceFails appends the synchronous pieces of one call of unknown length to "log" until the volume is full.
+// writeUntilPieceFails writes the synchronous pieces of one call to "log" until the volume is full.
 func writeUntilPieceFails(t *testing.T, fs *vfs.FileSystem) (number uint64) {
 	handle, number := createFile(t, fs, "log")
 	defer handle.Close()
-	options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: vfs.UnboundedLength, IsFullPiece: true}}
+	options := vfs.WriteOptions{IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: math.MaxInt32}}
 	for offset := uint64(0); ; offset += meta.ChunkSize {
 		if err := handle.Write(t.Context(), offset, make([]byte, meta.ChunkSize), options); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
@@ -104,7 +102,7 @@ func writeUntilPieceFails(t *testing.T, fs *vfs.FileSystem) (number uint64) {
 	}
 }
 
-func TestSynchronousAppendThatIsCutMarksTheFile(t *testing.T) {
+func TestSynchronousWriteThatIsCutMarksTheFile(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)

@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,18 +16,6 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 	"github.com/leasefs/leasefs/test/testfs"
 )
-
-func TestAppendOfUnknownLengthIsNotCutByAFullVolume(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		v := memvolume.Format(t, 8)
-		var violation error
-		if size := readRecord(t, v, writeUntilPieceFails(t, startNode(t, v, nil))).Size; size > 0 {
-			violation = fmt.Errorf("the file has %d bytes of the failed append", size)
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
-}
 
 func TestAcceptedWriteIsKeptWhenTheStoreIsFull(t *testing.T) {
 	t.Parallel()

@@ -3,7 +3,6 @@ package vfs
 import (
 	"cmp"
 	"context"
-	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,36 +17,26 @@ const (
 	splitAppendTimeout = 20 * time.Second
 	// fillStallTimeout is how long a page fill waits for its lock before overwrites stop keeping theirs.
 	fillStallTimeout = 250 * time.Millisecond
-	// pieceDelay is how long a release waits for a call of known length before it also probes the kernel's lock.
+	// pieceDelay is how long a release waits for a call before it also probes the kernel's lock.
 	pieceDelay = 50 * time.Millisecond
 	// reservationProbeDelay is how long an append keeps its reservation without a piece before the node probes the kernel's lock.
 	reservationProbeDelay = 250 * time.Millisecond
-	// pieceNotificationTimeout is how long a synchronous piece of unknown length keeps the lock from other nodes while it waits for
-	// the subscribers. Their refresh can wait for a page whose fill needs that lock. A full piece seldom ends its call, so it then
-	// stops waiting for a subscriber that needs the lock. Any other ends a call of up to 256 buffers, so it gives up the lock.
-	pieceNotificationTimeout = time.Second
-	// slowSubscriberTimeout is the same for a full piece and any other subscriber. It outlasts the fence of a dead one.
-	slowSubscriberTimeout = splitAppendTimeout / 2
-
-	// UnboundedLength is the length of an AppendCall of which more pieces may follow.
-	UnboundedLength = math.MaxUint64
 )
 
 // AppendCall describes the system call that a write belongs to, which may arrive in several pieces.
 type AppendCall struct {
 	// ID is equal for all pieces.
 	ID uint64
-	// Length is the sum of all pieces. If that is unknown, it is UnboundedLength, or 0 for the last piece.
+	// Length is the sum of all pieces.
 	Length uint64
-	// IsFullPiece means that the kernel may have cut this piece from a larger buffer.
-	IsFullPiece bool
 }
 
 // splitAppend is a write of which some pieces are still to come. It is immutable.
 //
 // The kernel sends the pieces in order, and no other write to the file between them. The node keeps
-// the exclusive lock meanwhile, but for a limited time, because the caller's page fault may be waiting for the
-// node that waits for the lock. A piece that would then follow another node's data fails, which makes the call a short write.
+// the exclusive lock meanwhile, but for a limited time, because a page of the buffer can be evicted again, and its
+// fault may be waiting for the node that waits for the lock.
+// A piece that would then follow another node's data fails, which makes the call a short write.
 type splitAppend struct {
 	handle *Handle
 	callID uint64
@@ -57,15 +46,9 @@ type splitAppend struct {
 	releaseCount     uint64
 	// modifyTimeAtRelease is 0 unless the lock was released before the next piece.
 	modifyTimeAtRelease int64
-	// mayBeComplete means that the length is unknown, so that only the kernel's lock of the file shows the end.
-	mayBeComplete bool
-	isAppend      bool
-	isSynchronous bool
-	// hasShortTimeout means that a release waits only for pieceNotificationTimeout.
-	hasShortTimeout bool
-	// isProbablyComplete is set by noteProbableInodeLockHolder.
-	isProbablyComplete bool
-	// reservation has the blocks for the remaining bytes of an append of known length, and is otherwise nil. It is released
+	isAppend            bool
+	isSynchronous       bool
+	// reservation has the blocks for the remaining bytes of an append, and is otherwise nil. It is released
 	// at the end of the call; see watchReservation.
 	reservation *alloc.Reservation
 	// isProbed is shared by all pieces of a call with a reservation.
@@ -79,7 +62,7 @@ func (a *splitAppend) releaseReservation() {
 	}
 }
 
-// watchReservation releases the reservation of pending if its call ends without a request, as at an unreadable page of its buffer.
+// watchReservation releases the reservation of pending if its call ends without a request, as after a fatal signal.
 // A probe of the kernel's lock returns only after the call, so each call gets at most one. splitAppendTimeout covers a probe that cannot reach the file.
 func (s *session) watchReservation(n *inode, pending *splitAppend) {
 	time.AfterFunc(splitAppendTimeout, pending.releaseReservation)
@@ -116,18 +99,18 @@ func (n *inode) continueOrEndAppend(offset uint64, options *WriteOptions) *split
 }
 
 // FindSplitWrite must precede any inspection of a writer's memory, whose mmap lock can be held by a thread that waits for another node.
-// If the write at offset is a later piece of a call of known length, it returns the options of that call, with the remaining bytes
+// If the write at offset is a later piece of a call, it returns the options of that call, with the remaining bytes
 // as Call.Length. If the write cannot continue the last call, the node stops keeping the lock for it. readCallID returns AppendCall.ID.
 func (h *Handle) FindSplitWrite(offset uint64, readCallID func() uint64) (_ WriteOptions, isFound bool) {
 	pending := h.inode.open.splitAppend.Load()
 	if pending == nil {
 		return WriteOptions{}, false
-	} else if pending.nextOffset != offset || (!pending.mayBeComplete && pending.callID != readCallID()) {
+	} else if pending.nextOffset != offset || pending.callID != readCallID() {
 		h.inode.endSplitWrite(pending)
 		return WriteOptions{}, false
 	}
 	call := AppendCall{ID: pending.callID, Length: pending.remainingBytes}
-	return WriteOptions{IsAppend: pending.isAppend, IsSynchronous: pending.isSynchronous, Call: call}, !pending.mayBeComplete
+	return WriteOptions{IsAppend: pending.isAppend, IsSynchronous: pending.isSynchronous, Call: call}, true
 }
 
 // EndSplitWrite follows a write at offset that has failed, and so has ended its call.
@@ -141,7 +124,7 @@ func (h *Handle) EndSplitWrite(offset uint64) {
 // No limit may refuse it, because that would cut the append.
 func (n *inode) continuesAdmittedAppend(offset uint64, call AppendCall) bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && pending.isAppend && !pending.mayBeComplete && pending.callID == call.ID && pending.nextOffset == offset
+	return pending != nil && pending.isAppend && pending.callID == call.ID && pending.nextOffset == offset
 }
 
 func (h *Handle) endOwnAppend() {
@@ -150,29 +133,13 @@ func (h *Handle) endOwnAppend() {
 	}
 }
 
-// isPieceDue reports whether a write of known length is incomplete.
-func (n *inode) isPieceDue() bool {
-	pending := n.open.splitAppend.Load()
-	return pending != nil && !pending.mayBeComplete
-}
+// isPieceDue reports whether a write is incomplete.
+func (n *inode) isPieceDue() bool { return n.open.splitAppend.Load() != nil }
 
 // isAwaitingPiece reports whether the exclusive lock must be kept for the rest of a write.
 func (s *session) isAwaitingPiece(n *inode) bool {
 	pending := n.open.splitAppend.Load()
 	return pending != nil && pending.releaseCount == n.releaseCount.Load()
-}
-
-// GetLockedSize returns the file's size with this node's buffered writes, if the node holds the exclusive lock.
-func (h *Handle) GetLockedSize(ctx context.Context) (size uint64, isLocked bool) {
-	n := h.inode
-	if n.getMode() != exclusive || n.mutex.Lock(ctx) != nil {
-		return 0, false
-	}
-	defer n.mutex.Unlock()
-	if n.getMode() != exclusive {
-		return 0, false
-	}
-	return n.getWorkingRecord().Size, true
 }
 
 // appendPiece writes data under the exclusive lock. previous is nil for the first piece of a call.
@@ -209,7 +176,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	} else if options.MayBeAppend && n.isOffsetAmbiguous(offset) {
 		return ErrAmbiguousOffset
 	}
-	if previous != nil && remainingBytes != UnboundedLength {
+	if previous != nil {
 		remainingBytes = min(remainingBytes, previous.remainingBytes)
 	}
 	var next *splitAppend
@@ -217,11 +184,9 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
 			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
-			isSynchronous:   options.IsSynchronous,
-			mayBeComplete:   remainingBytes == UnboundedLength,
-			hasShortTimeout: remainingBytes == UnboundedLength && options.IsSynchronous && !options.Call.IsFullPiece,
+			isSynchronous: options.IsSynchronous,
 		}
-		if options.IsAppend && !next.mayBeComplete {
+		if options.IsAppend {
 			if next.reservation, next.isProbed = new(s.allocator.NewReservation()), new(atomic.Bool); previous == nil {
 				options.laterBlockCount = countLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
 			} else if previous.isProbed != nil {
@@ -244,64 +209,20 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	if isAppend {
 		return a.size != n.getWorkingRecord().Size
 	}
-	return !a.mayBeComplete && a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
+	return a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
 }
 
-// syncWrite makes a synchronous write durable. Each piece that can be the last waits for the subscribers; see pieceNotificationTimeout.
+// syncWrite makes a synchronous write durable. Only the last piece waits for the subscribers, whose refresh can need the lock.
 // A later piece does not report the loss of another writer, because the kernel would replace that error with a short count.
 func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
 	n := h.inode
-	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) && !pending.hasShortTimeout {
-		if err := cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure()); err != nil || !pending.mayBeComplete {
-			return err
-		}
-		err := s.notifyUnlessBlocking(s.Lifetime, n, pieceNotificationTimeout, func() bool { return s.mayNotificationNeedLock(n) })
-		if err != nil || n.kernel.notifier.isDue() {
-			return cmp.Or(h.getFailure(), err, s.raiseSizeAfterAppend(s.Lifetime, n))
-		}
+	if s.isAwaitingPiece(n) {
+		return cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure())
 	}
-	defer s.endShortTimeout(n)
 	if isLaterPiece {
 		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
-}
-
-// mayNotificationNeedLock reports whether a subscriber's refresh may be waiting for the release that the running piece delays.
-func (s *session) mayNotificationNeedLock(n *inode) bool {
-	if n.released.Load() == nil {
-		return false
-	} else if s.Now() >= time.Duration(n.kernel.releaseStart.Load())+slowSubscriberTimeout {
-		return true
-	}
-	hasWaiter, err := s.locks.HasNotifiedWaiter(s.Lifetime, n.number)
-	return hasWaiter || err != nil
-}
-
-// endShortTimeout precedes the reply to a piece that may have given up the lock.
-func (s *session) endShortTimeout(n *inode) {
-	if pending := n.open.splitAppend.Load(); pending != nil && pending.hasShortTimeout {
-		s.resumeAppend(s.Lifetime, n)
-	}
-}
-
-// resumeAppend follows a time in which an append of unknown length may have given up the lock. The first piece of the caller's next
-// call must not look like an interrupted continuation. So the node holds the lock again, or the kernel has a size beyond nextOffset.
-// After a failure, that call can get EINTR.
-func (s *session) resumeAppend(ctx context.Context, n *inode) {
-	if s.lockExclusive(ctx, n, false) != nil {
-		return
-	}
-	pending := n.open.splitAppend.Load()
-	hasGrown := pending != nil && pending.isAppend && n.getWorkingRecord().Size > pending.size
-	if pending != nil && !hasGrown {
-		resumed := *pending
-		resumed.releaseCount, resumed.hasShortTimeout, resumed.isProbablyComplete = n.releaseCount.Load(), false, false
-		n.open.splitAppend.CompareAndSwap(pending, &resumed)
-	}
-	if n.mutex.Unlock(); hasGrown {
-		_, _ = s.tryRefreshKernelCopy(ctx, n, 0, false)
-	}
 }
 
 // startFillWait counts a page fill as stalled from fillStallTimeout after the call until finish.
@@ -319,7 +240,6 @@ func (fs *FileSystem) startFillWait() (finish func()) {
 func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
-	n.kernel.releaseStart.Store(int64(s.Now()))
 	for start, isProbing := s.Now(), false; ; {
 		if err := s.lockInodeWithoutAnyPages(n); err != nil || !s.isAwaitingPiece(n) {
 			return err
@@ -330,14 +250,14 @@ func (s *session) lockInodeForRelease(n *inode) error {
 		} else if pending != previous {
 			previous, progressTime = pending, s.Now()
 		}
-		mayBeDeadlocked := (pending.isProbablyComplete || (!pending.isAppend && s.fs.stalledFillCount.Load() > 0)) && s.Now() >= progressTime+fillStallTimeout
-		if mayBeDeadlocked || (pending.hasShortTimeout && s.Now() >= progressTime+pieceNotificationTimeout) || s.Now() >= start+splitAppendTimeout {
+		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
+		if mayBeDeadlocked || s.Now() >= start+splitAppendTimeout {
 			released := *pending
 			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime
 			n.open.splitAppend.CompareAndSwap(pending, &released)
 			return nil
 		}
-		if n.mutex.Unlock(); !isProbing && (pending.mayBeComplete || s.Now() >= start+pieceDelay) {
+		if n.mutex.Unlock(); !isProbing && s.Now() >= start+pieceDelay {
 			isProbing = true
 			s.startInodeLockProbe(s.Lifetime, n, pending.handle.options.PID)
 		}

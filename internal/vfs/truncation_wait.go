@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -89,28 +87,6 @@ func (n *inode) isMutexBusy() bool {
 func (n *inode) startTruncationWait() (finish func()) {
 	n.kernel.truncationWaiterCount.Add(1)
 	return func() { n.kernel.truncationWaiterCount.Add(-1) }
-}
-
-// notifyUnlessBlocking is notifyAfterChange, except that the notification continues in the background once isBlocking has held for
-// timeout, because its wait may be part of a deadlock. The next Sync or Flush still waits for it.
-func (s *session) notifyUnlessBlocking(ctx context.Context, n *inode, timeout time.Duration, isBlocking func() bool) error {
-	if !n.kernel.notifier.isDue() {
-		return nil
-	}
-	limited, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for blockedTime := time.Duration(0); blockedTime < timeout && wait.Sleep(limited, blockingPollInterval) == nil; {
-			if blockedTime += blockingPollInterval; !isBlocking() {
-				blockedTime = 0
-			}
-		}
-	}()
-	if err := s.notifyAfterChange(limited, n); !errors.Is(err, ErrNotificationPending) || ctx.Err() != nil {
-		return err
-	}
-	return nil
 }
 
 // suspendedWritebackTimeout ends a release's wait for a truncation that may be waiting for that release.

@@ -229,13 +229,13 @@ func TestFlockUnlockReportsTheLossOfAnInheritingProcess(t *testing.T) {
 }
 
 // readDuringSplitWrite starts a flock unlock between the two pieces of an append, and returns what another node reads before the second.
-func readDuringSplitWrite(t *testing.T, callLength uint64) string {
+func readDuringSplitWrite(t *testing.T) string {
 	v := memvolume.Format(t, 8)
 	local, remote := startNode(t, v, nil), startNode(t, v, nil)
 	locked, _ := createFile(t, local, "lock")
 	log, logInode := createFile(t, local, "log")
 	require.NoError(t, locked.Lock(t.Context(), descriptionLock, false))
-	options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: callLength}}
+	options := vfs.WriteOptions{IsAppend: true, Owner: otherProcess, Call: vfs.AppendCall{ID: 1, Length: 2}}
 	require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
 	unlockResult := make(chan error, 1)
 	go func() { unlockResult <- locked.Unlock(descriptionLock) }()
@@ -249,7 +249,7 @@ func readDuringSplitWrite(t *testing.T, callLength uint64) string {
 
 func TestUnlockPublishesNoPartOfARunningWrite(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { require.Empty(t, readDuringSplitWrite(t, 2)) })
+	synctest.Test(t, func(t *testing.T) { require.Empty(t, readDuringSplitWrite(t)) })
 }
 
 func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {
@@ -300,16 +300,5 @@ func TestFlockUnlockDoesNotWaitAfterAnUnrelatedShortWrite(t *testing.T) {
 		require.NoError(t, locked.Unlock(descriptionLock))
 		require.Less(t, time.Since(start), time.Second)
 		require.Equal(t, "a", readFileContent(t, startNode(t, v, nil), logInode))
-	})
-}
-
-func TestUnlockPublishesNoPartOfAWriteOfUnknownLength(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if content := readDuringSplitWrite(t, vfs.UnboundedLength); content != "" {
-			violation = fmt.Errorf("another node read %q during the call", content)
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

@@ -135,10 +135,14 @@ func (area *ownedArea) addFreeRun(run meta.Run) {
 }
 
 // Release empties the reservation.
-func (r *Reservation) Release() {
+func (r *Reservation) Release() { r.Reduce(math.MaxUint64) }
+
+// Reduce releases up to blockCount blocks.
+func (r *Reservation) Reduce(blockCount uint64) {
 	a := r.allocator
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.reservedBlocks, r.blockCount = a.reservedBlocks-r.blockCount, 0
+	blockCount = min(blockCount, r.blockCount)
+	a.reservedBlocks, r.blockCount = a.reservedBlocks-blockCount, r.blockCount-blockCount
 	a.retireDueAreas()
 }

@@ -3,6 +3,7 @@ package quota
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"syscall"
@@ -30,6 +31,10 @@ const (
 	// creditLifetime ends the polling of the counter of an idle account.
 	creditLifetime = time.Minute
 )
+
+// ErrFillsPaused tells a page fill to try again soon, while Admit runs in the background. The fill must not just wait: Admit
+// publishes other files, and only a further attempt tells a recall that the fill's locked pages are not valid.
+var ErrFillsPaused = errors.New("the credit for mapped holes is being renewed")
 
 var minCredits = [...]int64{Blocks: 16 << 20 / disk.BlockSize, Inodes: 256}
 
@@ -182,21 +187,6 @@ func (t *Tracker) Admit(ctx context.Context, request Request) error {
 	return nil
 }
 
-// CheckNotExceeded fails like Admit if the linked files of owner were beyond a limit on blocks at the last merge.
-// It waits only for the store.
-func (t *Tracker) CheckNotExceeded(ctx context.Context, owner meta.Owner) error {
-	accounts := owner.ListAccounts()
-	counters, err := readMergedCounters(ctx, t.incarnation.Client, accounts[:])
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, next := range t.appendCharges(nil, Request{Owner: owner, Resource: Blocks, Amount: 1}) {
-		if t.isExceeded(next.creditKey, counters[next.account].AccountUsage) {
-			return next.getErrno()
-		}
-	}
-	return err
-}
-
 func (t *Tracker) tryDebit(debited charge) (c *credit, isDebited bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -283,12 +273,7 @@ func (t *Tracker) applyRenewal(debited charge, usage meta.AccountUsage, memberCo
 
 // computeCredit returns the node's share of what remains of a limit, up to the largest credit. It requires mutex.
 func (t *Tracker) computeCredit(key creditKey, usage meta.AccountUsage) int64 {
-	return t.computeShare(key, usage, t.credits[key].memberCount)
-}
-
-// computeShare is computeCredit among memberCount nodes.
-func (t *Tracker) computeShare(key creditKey, usage meta.AccountUsage, memberCount int64) int64 {
-	limit := t.getLimit(key, usage)
+	limit, memberCount := t.getLimit(key, usage), t.credits[key].memberCount
 	remaining := limit - key.resource.getUsed(usage)
 	return min(max(remaining, 0)/(2*memberCount), max(limit/creditShare/memberCount, minCredits[key.resource]))
 }

@@ -19,8 +19,6 @@ type Publisher struct {
 	PublishInodes func(ctx context.Context, numbers []uint64)
 	// StartPublishingAll does not wait.
 	StartPublishingAll func()
-	// PublishPages returns once the dirty pages of the inodes are written back and published.
-	PublishPages func(numbers []uint64)
 }
 
 // Tracker logs the usage changes of one incarnation, and admits its writes and creates. It is safe for concurrent use.
@@ -36,18 +34,17 @@ type Tracker struct {
 	announcedUntil                       time.Duration
 	hasPolled                            bool
 
-	mutex       sync.Mutex
-	volume      volumeLimit
-	limits      map[meta.Account]meta.Limits
-	credits     map[creditKey]*credit
-	fillCredits map[meta.Owner]*fillCredit
+	mutex   sync.Mutex
+	volume  volumeLimit
+	limits  map[meta.Account]meta.Limits
+	credits map[creditKey]*credit
 	// rewriteCredit is that of WaitForRewriteCredit.
 	rewriteCredit credit
 }
 
 // Start returns a Tracker that follows the limits until the incarnation ends.
 func Start(ctx context.Context, incarnation *membership.Incarnation, publisher Publisher) (*Tracker, error) {
-	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}, fillCredits: map[meta.Owner]*fillCredit{}}
+	t := &Tracker{incarnation: incarnation, publisher: publisher, limits: map[meta.Account]meta.Limits{}, credits: map[creditKey]*credit{}}
 	t.rewriteCredit.unpublished = map[uint64]struct{}{}
 	if err := t.poll(ctx); err != nil {
 		return nil, err

@@ -18,6 +18,5 @@ func (CachelessKernel) HasConnectionEnded() bool                                
 func (CachelessKernel) RefreshAttributes(context.Context, uint32, *Attributes) bool      { return true }
 func (CachelessKernel) OpenKernelSize(context.Context, uint32, uint64) KernelSize        { return nil }
 func (CachelessKernel) WaitForCloses(context.Context, uint64) error                      { return nil }
-func (CachelessKernel) StartWriteback(context.Context) error                             { return nil }
 func (CachelessKernel) WaitForWriteback(context.Context, uint64) error                   { return nil }
 func (CachelessKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool { return true }

@@ -3,8 +3,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/quota"
 )
 
-// The admit functions run before a call has had an effect. All but admitPageFill run without the mutex of any inode.
+// The admit functions run before a call has had an effect. They run without the mutex of any inode.
 
 // ReadCounters returns the usage of the whole volume, as of about a second ago.
 func (fs *FileSystem) ReadCounters(ctx context.Context) (meta.AccountUsage, error) {
@@ -28,7 +26,6 @@ func (s *session) startPublishingAll() {
 		numbers = append(numbers, n.number)
 	}
 	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
-	s.tasks.Go(func() { s.publishPages(numbers) })
 }
 
 func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
@@ -44,27 +41,6 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 		}
 	}
 	_ = group.Wait() // A failure is reported to the file's writers.
-}
-
-// publishPages publishes the stores to the mappings of the inodes, so that they count in the usage. It must drop no page:
-// a read may have pinned one as its buffer, and would then succeed without changing the file.
-func (s *session) publishPages(numbers []uint64) {
-	mapped := slices.DeleteFunc(slices.Clone(numbers), func(number uint64) bool {
-		n := s.fs.table.find(number)
-		return n == nil || n.getMode() != exclusive || !n.hasKernelPages()
-	})
-	if len(mapped) == 0 {
-		return
-	}
-	kernel := s.fs.config.Kernel
-	err := kernel.StartWriteback(s.Lifetime)
-	for index := 0; index < len(mapped) && err == nil; index++ {
-		err = kernel.WaitForWriteback(s.Lifetime, mapped[index])
-	}
-	if err != nil && s.Lifetime.Err() == nil {
-		slog.Warn("cannot write back mapped pages, so their stores count against limits later", "error", err)
-	}
-	s.publishInodes(s.Lifetime, mapped)
 }
 
 // compactCommittedAppends makes the appends that have committed so far count in the usage.
@@ -196,31 +172,6 @@ func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint6
 	return s.countWrittenBlocks(ctx, n, offset, length)
 }
 
-// admitPageFill refuses writable pages of a hole to an owner that is beyond a limit, because a refusal of their
-// writeback would lose data. It requires the inode's mutex and a lock.
-func (s *session) admitPageFill(ctx context.Context, h *Handle, offset uint64, length int) error {
-	if !s.quotas.HasLimits() || !h.options.IsWritable {
-		return nil
-	}
-	record := h.inode.getWorkingRecord()
-	if offset >= record.Size || !s.quotas.IsLimited(record.GetOwner(), quota.Blocks) {
-		return nil
-	}
-	written, err := s.countWrittenBlocks(ctx, h.inode, offset, int(min(uint64(length), record.Size-offset)))
-	request := quota.Request{Owner: record.GetOwner(), Resource: quota.Blocks, Amount: written.addedCount, Inode: h.inode.number}
-	if request.Amount == 0 && s.quotas.MayBeOvercommitted() {
-		request.Amount, request.IsPreallocated = written.preallocatedCount, true
-	}
-	if request.Amount == 0 {
-		return err
-	}
-	err = s.quotas.AdmitPageFill(ctx, request)
-	if isLimitError(err) && isSpliceFill(ctx) {
-		return nil
-	}
-	return err
-}
-
 type spliceCheckKey struct{}
 
 // WithSpliceCheck returns a context for ReadPages, under which no limit refuses a fill if isSplice reports true.
@@ -299,6 +250,6 @@ func (s *session) admitOwnerChange(ctx context.Context, n *inode, change Attribu
 	if err := s.quotas.Admit(ctx, request); err != nil {
 		return err
 	}
-	request.Resource, request.Amount = quota.Blocks, int64(n.record.Load().CountChargedBlocks())
+	request.Resource, request.Amount = quota.Blocks, n.record.Load().GetUsage().Blocks
 	return s.quotas.Admit(ctx, request)
 }

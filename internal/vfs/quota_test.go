@@ -128,20 +128,20 @@ func TestByteLimitRefusesOnlyGrowth(t *testing.T) {
 
 func TestHolesAreNotMappedForWritingBeyondTheByteLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		v, ctx, chunk := memvolume.Format(t, 16), t.Context(), make([]byte, meta.ChunkSize)
+		v, ctx, page := memvolume.Format(t, 16), t.Context(), make([]byte, disk.BlockSize)
 		setLimits(t, v, testUser, meta.Limits{Bytes: disk.BlockSize})
 		fs := startNode(t, v, nil)
 		handle, number := createUserFile(t, fs, "sparse")
 		_, err := fs.SetAttributes(ctx, number, vfs.AttributeChange{Size: new(uint64(meta.ExtentBlockSize))})
 		require.NoError(t, err)
-		_, err = handle.ReadPages(ctx, 0, chunk)
+		_, err = handle.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
-		require.NoError(t, handle.WritePages(ctx, 0, chunk))
+		require.NoError(t, handle.WritePages(ctx, 0, page))
 		require.NoError(t, handle.Sync(ctx))
 		time.Sleep(2 * time.Second)
-		_, err = handle.ReadPages(ctx, meta.ChunkSize, chunk)
+		_, err = handle.ReadPages(ctx, meta.ChunkSize, page)
 		require.Equal(t, syscall.EDQUOT, err)
-		_, err = handle.ReadPages(ctx, 0, chunk)
+		_, err = handle.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
 	})
 }

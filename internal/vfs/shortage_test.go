@@ -39,18 +39,36 @@ func stallHorizon(t *testing.T, v *memvolume.Volume, duration time.Duration) {
 // startNodeWithStalledFrees returns a node on a full volume whose space was deleted, but is not reclaimed for duration.
 func startNodeWithStalledFrees(t *testing.T, v *memvolume.Volume, duration time.Duration) *vfs.FileSystem {
 	fs := startNode(t, v, nil)
-	fillVolume(t, fs).Close()
-	stallHorizon(t, v, duration)
-	require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+	stallFrees(t, v, fs, duration)
 	return fs
 }
 
-// bufferUnreservedData stores data to a mapping of an empty file. Unlike a write, the writeback leaves the wait for space to the publication.
-func bufferUnreservedData(t *testing.T, fs *vfs.FileSystem, handle *vfs.Handle, number uint64, data []byte) {
-	_, err := fs.SetAttributes(t.Context(), number, vfs.AttributeChange{Size: new(uint64(len(data)))})
-	require.NoError(t, err)
+func stallFrees(t *testing.T, v *memvolume.Volume, fs *vfs.FileSystem, duration time.Duration) {
+	fillAllSpace(t, fs)
+	stallHorizon(t, v, duration)
+	require.NoError(t, fs.Remove(t.Context(), meta.RootInode, fillerName, false))
+}
+
+// fillAllSpace is fillVolume that leaves no block.
+func fillAllSpace(t *testing.T, fs *vfs.FileSystem) {
+	filler := fillVolume(t, fs)
+	number, _ := filler.Identify()
+	filler.Close()
+	filler = openFile(t, fs, number, writable)
+	defer filler.Close()
+	for index := uint64(0); ; index++ {
+		if err := filler.Write(t.Context(), 1<<40+index*meta.ChunkSize, []byte("x"), synchronousWrite); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			return
+		}
+	}
+}
+
+// bufferUnreservedData stores data to a mapping of a file's first block, which is no hole. Unlike a write, the writeback leaves the
+// wait for space to the publication.
+func bufferUnreservedData(t *testing.T, handle *vfs.Handle, data []byte) {
 	page := make([]byte, 4096)
-	_, err = handle.ReadPages(t.Context(), 0, page)
+	_, err := handle.ReadPages(t.Context(), 0, page)
 	require.NoError(t, err)
 	copy(page, data)
 	require.NoError(t, handle.WritePages(t.Context(), 0, page))
@@ -61,15 +79,16 @@ func TestWriteWaitsForDeletedSpaceWhileAHorizonIsStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 8), t.Context()
 		writer, other := startNode(t, v, nil), startNode(t, v, nil)
-		fillVolume(t, other).Close()
-		stallHorizon(t, v, 3*time.Minute)
-		require.NoError(t, other.Remove(ctx, meta.RootInode, fillerName, false))
-
 		output, inode := createFile(t, writer, "output")
-		bufferUnreservedData(t, writer, output, inode, []byte("data"))
+		require.NoError(t, output.Write(ctx, 0, []byte("none"), synchronousWrite))
+		stallFrees(t, v, other, 3*time.Minute)
+
+		start := time.Now()
+		bufferUnreservedData(t, output, []byte("data"))
 		// The recall outlasts its deadline, which must not evict the writer.
 		_, err := other.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: new(uint32(0o600))})
 		require.NoError(t, err)
+		require.Greater(t, time.Since(start), time.Minute)
 		require.NoError(t, output.Sync(ctx))
 		requireContent(t, openFile(t, other, inode, vfs.OpenOptions{}), 0, []byte("data"))
 	})
@@ -79,9 +98,11 @@ func TestWaitForSpaceIsInterruptedWithoutAnEffect(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 8)
-		fs := startNodeWithStalledFrees(t, v, 10*time.Minute)
-		output, number := createFile(t, fs, "output")
-		bufferUnreservedData(t, fs, output, number, []byte("data"))
+		fs := startNode(t, v, nil)
+		output, _ := createFile(t, fs, "output")
+		require.NoError(t, output.Write(t.Context(), 0, []byte("none"), synchronousWrite))
+		stallFrees(t, v, fs, 10*time.Minute)
+		bufferUnreservedData(t, output, []byte("data"))
 
 		for index, call := range []func(context.Context) error{
 			func(ctx context.Context) error { return output.Write(ctx, 0, []byte("more"), synchronousAppend) },

@@ -55,12 +55,20 @@ type retainedError struct{ cause error }
 func (e retainedError) Error() string { return "buffered writes await publication: " + e.cause.Error() }
 func (e retainedError) Unwrap() error { return e.cause }
 
-// GetCause returns None unless err wraps a result of State.Retain.
+// GetCause returns None unless err wraps a result of State.Retain or Postpone.
 func GetCause(err error) Cause {
 	if retained, isRetained := errors.AsType[retainedError](err); isRetained {
 		return Classify(retained.cause)
 	}
 	return None
+}
+
+// Postpone makes Retry repeat an attempt that has failed with err before it had an effect, unless Classify returns None.
+func Postpone(err error) error {
+	if Classify(err) == None || GetCause(err) != None {
+		return err
+	}
+	return retainedError{err}
 }
 
 // State tells whether the last publication of one buffer has failed. The caller serializes Retain and Clear.

@@ -59,9 +59,6 @@ func (k *kernel) InvalidatePages(inode, offset, length uint64) {
 	}
 }
 
-// StartWriteback leaves the pages dirty, because no scenario depends on when their stores count in the usage.
-func (k *kernel) StartWriteback(context.Context) error { return nil }
-
 func (k *kernel) WaitForWriteback(context.Context, uint64) error { return nil }
 
 func (k *kernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool { return true }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -97,33 +96,33 @@ func fillVolume(t *testing.T, mount string) {
 	}
 }
 
-func TestStopFailsIfItCannotPublishDirtyPages(t *testing.T) {
+func TestStopWaitsForBlocksForDirtyPages(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 32 << 20})
-	testfs.RunScript(t, cluster.GetMount(0), "truncate -s 1M file")
-	fillVolume(t, cluster.GetMount(0))
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 32 << 20})
+	oldContent := string(make([]byte, 1<<20))
+	testfs.WriteFile(t, cluster.GetMount(0, "file"), oldContent)
+	fillVolume(t, cluster.GetMount(1))
 	startIdleScript(t, storeToMappingScript, cluster.GetMount(0, "file"))
 	node := cluster.GetNode(0)
-	node.Terminate()
-	require.Regexp(t, `(?ms)^leasefs: .*were not published`, node.ReadLog())
+	require.NoError(t, node.Signal(syscall.SIGTERM))
+	waitForLogText(t, node, "keeping them and retrying")
+	testfs.RunScript(t, cluster.GetMount(1), "rm filler-*")
+	node.WaitForExit()
+	require.NotContains(t, node.ReadLog(), "were not published")
+	require.NotEqual(t, oldContent[:64], readFile(t, cluster.GetMount(1, "file"))[1<<20-64:])
 }
 
 // storeToMappingScript maps 1 MiB of the file that is its argument, closes it, and has the kernel store to the mapping.
 var storeToMappingScript = fmt.Sprintf(`open(F, "+<", $ARGV[0]) or die; $address = syscall(%d, 0, 1 << 20, 3, 1, fileno(F), 0); $address != -1 or die;
 	close(F) or die; open(R, "<", "/dev/urandom") or die; syscall(%d, fileno(R), $address, 1 << 20) == 1 << 20 or die;`, unix.SYS_MMAP, unix.SYS_READ)
 
-func TestKnownBugFailedStoresAfterLastCloseReachNoCaller(t *testing.T) {
+func TestStoresToAHoleOfAFullVolumeFailInTheirProgram(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 32 << 20})
-	path := cluster.GetMount(0, "file")
 	testfs.RunScript(t, cluster.GetMount(0), "truncate -s 1M file")
 	fillVolume(t, cluster.GetMount(0))
-	var violation error
-	if harness.RunProgram(t, nil, "perl", "-e", storeToMappingScript, path).ExitCode == 0 {
-		harness.WaitUntil(t, "the file is marked", func() bool { return strings.Contains(cluster.Run("lost-writes").RequireSuccess(t), `"/file"`) })
-		violation = errors.New("the stores were lost, and every call of their program succeeded")
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	require.EqualValues(t, unix.EFAULT, harness.RunProgram(t, nil, "perl", "-e", storeToMappingScript, cluster.GetMount(0, "file")).ExitCode)
+	require.NotContains(t, cluster.GetNode(0).ReadLog(), "were not published")
 }
 
 func TestStopLeavesTheSuccessorsMount(t *testing.T) {

@@ -51,14 +51,31 @@ func TestByteLimitBoundsMappedStoresAndAllowsSendfile(t *testing.T) {
 	testfs.RequireBytes(t, make([]byte, testfs.MiB), hole, "hole")
 }
 
+// loadUntilFault reads mapping up to the first hole that has no room.
+func loadUntilFault(t *testing.T, mapping []byte) (loaded []byte) {
+	buffer := make([]byte, testfs.MiB)
+	for offset := 0; offset < len(mapping); offset += len(buffer) {
+		if err := testfs.CopyInKernel(buffer, mapping[offset:][:len(buffer)]); err != nil {
+			require.ErrorIs(t, err, unix.EFAULT)
+			require.Positive(t, offset)
+			return mapping[:offset]
+		}
+	}
+	return mapping
+}
+
 func TestByteLimitBoundsStoresToLoadedHoles(t *testing.T) {
 	t.Parallel()
 	file, mapping := mapSparseFileUnderALimit(t)
-	buffer := make([]byte, testfs.MiB)
-	for offset := 0; offset < len(mapping); offset += len(buffer) {
-		require.NoError(t, testfs.CopyInKernel(buffer, mapping[offset:][:len(buffer)]), "load at offset %d", offset)
-	}
-	knownbug.ExpectIntermittentFailure(t, checkMappedStoreBound(t, file, mapping))
+	require.Len(t, loadUntilFault(t, mapping), 4*testfs.MiB)
+	require.EqualValues(t, 4*testfs.MiB, storeUntilFault(t, file, mapping))
+}
+
+func TestByteLimitBoundsStoresToHolesThatAReaderHasLoaded(t *testing.T) {
+	t.Parallel()
+	file, mapping := mapSparseFileUnderALimit(t)
+	loadUntilFault(t, testfs.MapFile(t, testfs.OpenFile(t, file.Name(), unix.O_RDONLY), sparseMappingBytes, unix.MAP_PRIVATE))
+	require.LessOrEqual(t, storeUntilFault(t, file, mapping), int64(maxMappedStoreBytes))
 }
 
 func TestByteLimitBoundsMappedStoresBeneathAnotherMount(t *testing.T) {
@@ -68,14 +85,7 @@ func TestByteLimitBoundsMappedStoresBeneathAnotherMount(t *testing.T) {
 	mountPoint := filepath.Dir(file.Name())
 	require.NoError(t, unix.Mount("tmpfs", mountPoint, "tmpfs", 0, ""))
 	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
-	knownbug.ExpectIntermittentFailure(t, checkMappedStoreBound(t, file, mapping))
-}
-
-func checkMappedStoreBound(t *testing.T, file *os.File, mapping []byte) error {
-	if storedBytes := storeUntilFault(t, file, mapping); storedBytes > maxMappedStoreBytes {
-		return fmt.Errorf("%d bytes are stored, expected at most %d", storedBytes, maxMappedStoreBytes)
-	}
-	return nil
+	require.LessOrEqual(t, storeUntilFault(t, file, mapping), int64(maxMappedStoreBytes))
 }
 
 // compareSendfileWithRead requires that read(2) works, and returns an ENOSPC from sendfile.
@@ -98,14 +108,10 @@ func TestWritesUseFreeSpaceBesideACompaction(t *testing.T) {
 	testfs.WriteFile(t, cluster.GetMount(0, "padding"), make([]byte, 29*testfs.MiB))
 	fillVolumeWithSharedLog(t, cluster, 20_000)
 	require.NoError(t, os.Remove(cluster.GetMount(0, "spare")))
-	var violation error
 	for _, name := range []string{"new", "log"} {
-		if _, err := testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC).Write(make([]byte, 64*testfs.KiB)); err != nil {
-			require.ErrorIs(t, err, unix.ENOSPC)
-			violation = err
-		}
+		_, err := testfs.OpenFile(t, cluster.GetMount(0, name), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC).Write(make([]byte, 64*testfs.KiB))
+		require.NoError(t, err, name)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
 }
 
 func TestSendfileReadsASharedLogOnAFullVolume(t *testing.T) {
@@ -202,12 +208,12 @@ func TestSendfileReadsADamagedSharedLogThroughAWritableDescriptor(t *testing.T) 
 	knownbug.ExpectViolation(t, "E13", "input/output error", sendFirstKiB(t, testfs.OpenFile(t, cluster.GetMount(0, "log"), unix.O_RDWR), content))
 }
 
-// SQLite in WAL mode gets the same failure of its mapped index as SIGBUS.
+// SQLite in WAL mode would get a failed fill of its mapped index as SIGBUS.
 func TestMappingIsReadableAfterAWritebackOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, DiskSize: 16 * testfs.MiB})
-	path := cluster.GetMount(0, "mapped")
-	testfs.WriteFile(t, path, testfs.GenerateBytes(1, 4*testfs.MiB))
+	path, content := cluster.GetMount(0, "mapped"), testfs.GenerateBytes(1, 4*testfs.MiB)
+	testfs.WriteFile(t, path, content)
 	filler := testfs.OpenFile(t, cluster.GetMount(0, "filler"), unix.O_WRONLY|unix.O_CREAT|unix.O_SYNC)
 	var err error
 	for data := make([]byte, 64*testfs.KiB); err == nil; {
@@ -215,9 +221,12 @@ func TestMappingIsReadableAfterAWritebackOnAFullVolume(t *testing.T) {
 	}
 	require.ErrorIs(t, err, unix.ENOSPC)
 	mapping := testfs.MapFile(t, testfs.OpenFile(t, path, unix.O_RDWR), 4*testfs.MiB, unix.MAP_SHARED)
-	if err := testfs.CopyInKernel(mapping, make([]byte, 2*testfs.MiB)); err != nil {
-		require.ErrorIs(t, err, unix.EFAULT)
-	}
-	require.Contains(t, []error{nil, unix.ENOSPC}, unix.Msync(mapping, unix.MS_SYNC))
-	knownbug.ExpectIntermittentFailure(t, testfs.CopyInKernel(make([]byte, 1), mapping[len(mapping)-1:]))
+	require.NoError(t, testfs.CopyInKernel(mapping, make([]byte, 2*testfs.MiB)))
+	require.Equal(t, unix.ENOSPC, unix.Msync(mapping, unix.MS_SYNC))
+	require.NoError(t, testfs.CopyInKernel(make([]byte, 1), mapping[len(mapping)-1:]))
+
+	require.NoError(t, os.Truncate(filler.Name(), 0))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	copy(content, make([]byte, 2*testfs.MiB))
+	testfs.RequireContent(t, path, content)
 }

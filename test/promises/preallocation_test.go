@@ -248,22 +248,16 @@ func TestAcceptedWritesAreKeptAfterARestoreOvercommitsTheVolume(t *testing.T) {
 func TestStoresToLoadedPagesAreKeptOnAnOvercommittedVolume(t *testing.T) {
 	t.Parallel()
 	_, file := restorePreallocation(t, overcommittingBytes)
-	mapping, data := testfs.MapFile(t, file, overcommittingBytes, unix.MAP_SHARED), make([]byte, testfs.MiB)
-	for pages := range slices.Chunk(mapping, len(data)) {
-		require.NoError(t, testfs.CopyInKernel(data, pages))
+	loaded, data := loadUntilFault(t, testfs.MapFile(t, file, overcommittingBytes, unix.MAP_SHARED)), testfs.GenerateBytes(2, testfs.MiB)
+	require.Less(t, len(loaded), overcommittingBytes)
+	for pages := range slices.Chunk(loaded, len(data)) {
+		require.NoError(t, testfs.CopyInKernel(pages, data))
 	}
-	data = testfs.GenerateBytes(2, testfs.MiB)
-	for pages := range slices.Chunk(mapping, len(data)) {
-		if err := testfs.CopyInKernel(pages, data); err != nil {
-			require.ErrorIs(t, err, unix.EFAULT)
-			break
-		}
-	}
-	err := errors.Join(file.Sync(), file.Close())
-	if err != nil {
-		require.ErrorIs(t, err, unix.ENOSPC)
-	}
-	knownbug.ExpectIntermittentFailure(t, err)
+	require.NoError(t, file.Sync())
+	actual := make([]byte, len(data))
+	_, err := file.ReadAt(actual, int64(len(loaded)-len(data)))
+	require.NoError(t, errors.Join(err, file.Close()))
+	testfs.RequireBytes(t, data, actual, "last loaded MiB")
 }
 
 func TestMappedStoreUsesAPreallocationOverQuotaOnAnOvercommittedVolume(t *testing.T) {

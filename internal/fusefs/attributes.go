@@ -59,7 +59,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	// The kernel sends the same request for a stat and for the permission check of a path walk.
 	hasWaited, mayBeRename := false, true
 	attributes, err := o.fs.GetNeededAttributes(interruption(cancel), inode, func() bool {
-		call, isKnown := procinfo.Host.ReadCall(interruption(cancel), in.Pid)
+		call, isKnown := o.server.proc.ReadCall(interruption(cancel), in.Pid)
 		mayBeRename = !isKnown || call.IsRename()
 		hasWaited = isKnown && o.prefetchNames(interruption(cancel), call, inode)
 		return !isKnown || !call.WalksPathWithoutTimes()
@@ -97,7 +97,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	change := vfs.AttributeChange{
 		Caller:           getCaller(&in.InHeader),
-		OwnerCheck:       selectAttributeOwnerCheck(in),
+		OwnerCheck:       o.server.selectAttributeOwnerCheck(in),
 		Mode:             selectIf(in.Valid&fuse.FATTR_MODE, in.Mode),
 		UID:              selectIf(in.Valid&fuse.FATTR_UID, in.Uid),
 		GID:              selectIf(in.Valid&fuse.FATTR_GID, in.Gid),
@@ -217,13 +217,13 @@ func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name 
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
 			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
-			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0, OwnerCheck: selectXattrOwnerCheck(&in.InHeader, name),
+			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0, OwnerCheck: o.server.selectXattrOwnerCheck(&in.InHeader, name),
 		})
 	})
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return o.changeInode(cancel, header, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
-		return o.fs.RemoveXattr(ctx, inode, name, selectXattrOwnerCheck(header, name))
+		return o.fs.RemoveXattr(ctx, inode, name, o.server.selectXattrOwnerCheck(header, name))
 	})
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // openCallerMountReference returns a reference to the superblock through a descriptor or mapping of inode in thread.
@@ -17,12 +15,12 @@ import (
 func (s *Server) openCallerMountReference(thread uint32, inode uint64) (int, error) {
 	path := s.findDescriptorPath(thread, inode)
 	if path == "" {
-		path = procinfo.Host.FindMappingPath(thread, s.device.Number, inode)
+		path = s.proc.FindMappingPath(thread, s.device.Number, inode)
 	}
 	file, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, fmt.Errorf("open inode %d through thread %d: %w", inode, thread, err)
-	} else if !s.isPathOf(procinfo.Host.GetDescriptorPath(uint32(os.Getpid()), file), inode) {
+	} else if !s.isPathOf(s.proc.GetDescriptorPath(uint32(os.Getpid()), file), inode) {
 		return -1, errors.Join(fmt.Errorf("%s no longer leads to inode %d", path, inode), unix.Close(file))
 	}
 	clone, err := cloneMountInNamespace(thread, file)

@@ -10,8 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -49,7 +47,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	if err := o.checkCreationAfterMove(interruption(cancel), &in.InHeader, name); err != nil {
 		return toStatus(err)
 	}
-	request, key := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask), nodeid.Entry{Parent: o.getInode(in.NodeId), Name: name}
+	request := o.describeNewInode(&in.InHeader, name, in.Mode, in.Umask)
 	options := getOpenOptions(&in.InHeader, in.Flags, in.OpenFlags)
 	var handle *vfs.Handle
 	var attributes vfs.Attributes
@@ -57,7 +55,7 @@ func (o *operations) Create(cancel <-chan struct{}, in *fuse.CreateIn, name stri
 	if o.server.retryingThreads.Get(in.Pid) != nil {
 		handle, attributes, err = o.createOrOpen(interruption(cancel), request, options, in.Flags, requestGroups)
 	} else {
-		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() { markDuringRetry(&o.conflictedNames, key) })
+		handle, attributes, err = o.fs.StartCreate(interruption(cancel), request, options, func() {})
 	}
 	if err == nil {
 		out.OpenOut = o.registerFile(handle, in.Flags)
@@ -74,7 +72,7 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 			return handle, attributes, err
 		}
 		if attributes, err = o.fs.Lookup(ctx, request.Parent, request.Name); err == nil {
-			err = checkAccess(&attributes, request.Caller, flags, requestGroups)
+			err = o.server.checkOpenPermission(&attributes, request.Caller, flags, requestGroups)
 		}
 		if err == nil {
 			handle, err = o.openInode(ctx, attributes.Inode, options)
@@ -85,9 +83,9 @@ func (o *operations) createOrOpen(ctx context.Context, request vfs.NewInode, opt
 	}
 }
 
-// checkAccess repeats the kernel's check of an open. For a caller whose groups it cannot read, it allows only what
+// checkOpenPermission repeats the kernel's check of an open. For a caller whose groups it cannot read, it allows only what
 // any superset of requestGroups would allow.
-func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32, requestGroups []uint32) error {
+func (s *Server) checkOpenPermission(file *vfs.Attributes, caller vfs.Caller, flags uint32, requestGroups []uint32) error {
 	required := [...]uint32{syscall.O_RDONLY: 4, syscall.O_WRONLY: 2, syscall.O_RDWR: 6, syscall.O_ACCMODE: 6}[flags&syscall.O_ACCMODE]
 	if flags&syscall.O_TRUNC != 0 {
 		required |= 2
@@ -99,10 +97,10 @@ func checkAccess(file *vfs.Attributes, caller vfs.Caller, flags uint32, requestG
 	default:
 		return syscall.EEXIST
 	}
-	groups, areGroupsKnown := procinfo.Host.ListGroups(caller.PID)
+	groups, areGroupsKnown := s.proc.ListGroups(caller.PID)
 	credentials := fuse.Caller{Owner: fuse.Owner{Uid: caller.UID, Gid: caller.GID}, Pid: caller.PID}
 	if file.GrantsAccess(caller.UID, slices.Concat(groups, requestGroups, []uint32{caller.GID}), !areGroupsKnown, required) ||
-		(isPrivileged(credentials, unix.CAP_DAC_OVERRIDE, file.UID) && (caller.UID == 0 || procinfo.Host.MapsGroup(caller.PID, file.GID))) {
+		(s.isPrivileged(credentials, unix.CAP_DAC_OVERRIDE, file.UID) && (caller.UID == 0 || s.proc.MapsGroup(caller.PID, file.GID))) {
 		return nil
 	}
 	return syscall.EACCES

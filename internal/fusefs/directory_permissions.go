@@ -15,7 +15,8 @@ import (
 // The kernel checks a path walk against its own copy of a directory's mode and owner. It ignores the reply to that
 // GETATTR if it has applied another since the request, although that one may be older.
 
-// pathRefreshTimeout ends a deadlock of a node that is not root. It opens the directory by path, for which it can need a lock of the caller.
+// pathRefreshTimeout ends a deadlock of a node without CAP_DAC_READ_SEARCH.
+// It opens the directory by path, for which it can need a lock of the caller.
 const pathRefreshTimeout = 5 * time.Second
 
 func getPermissions(directory *vfs.Attributes) nodeid.Permissions {

@@ -15,8 +15,9 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// The inode directory replaces file handles for a node that is not root. It is a synthetic directory in the root, which
-// only this process can look up, and in which every file has its inode number as a name. No program holds its lock.
+// The inode directory replaces file handles for a node without CAP_DAC_READ_SEARCH, as in a container. It is a synthetic
+// directory in the root, which only this process can look up, and in which every file has its inode number as a name.
+// No program holds its lock.
 
 // inodeDirectoryTimeout ends a deadlock on the root's lock, which a lookup needs only if the kernel lacks the directory's dentry.
 const inodeDirectoryTimeout = 5 * time.Second

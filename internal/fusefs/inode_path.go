@@ -99,11 +99,11 @@ func (s *Server) findDescriptorPath(thread uint32, inode uint64) string {
 	descriptorHints.mutex.Lock()
 	hint := descriptorHints.byInode.get(inode)
 	descriptorHints.mutex.Unlock()
-	if path := procinfo.Host.GetDescriptorPath(thread, hint); hint != 0 && s.isPathOf(path, inode) {
+	if path := s.proc.GetDescriptorPath(thread, hint); hint != 0 && s.isPathOf(path, inode) {
 		return path
 	}
-	for _, descriptor := range procinfo.Host.ListDescriptors(thread) {
-		path := procinfo.Host.GetDescriptorPath(thread, descriptor)
+	for _, descriptor := range s.proc.ListDescriptors(thread) {
+		path := s.proc.GetDescriptorPath(thread, descriptor)
 		if file := readKernelCopy(path); file.device == s.device.Number {
 			descriptorHints.mutex.Lock()
 			descriptorHints.byInode.set(file.inode, descriptor)
@@ -120,7 +120,7 @@ func (s *Server) openOnIsolatedThread(ctx context.Context, inode uint64, open fu
 	var opened string
 	release, err := runOnIsolatedThread(ctx, func() error {
 		descriptor, err := open()
-		opened = procinfo.Host.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
+		opened = s.proc.GetDescriptorPath(uint32(unix.Gettid()), descriptor)
 		return err
 	})
 	if err != nil || !s.isPathOf(opened, inode) {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -36,13 +35,13 @@ func (s *Server) describeKernelCopy(file *vfs.Attributes) kernelCopy {
 func (o *operations) getAttributesForSeek(ctx context.Context, thread uint32, file *openFile) (vfs.Attributes, error) {
 	file.StartInvalidatingCall(thread)
 	inode, _ := file.Identify()
-	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	call, isKnown := o.server.proc.ReadCall(ctx, thread)
 	var path string
 	if !isKnown || call.Number == unix.SYS_LSEEK {
 		file.NoteInodeLockHolder()
 		var release func()
 		if isKnown {
-			path, release = o.server.reopenPath(procinfo.Host.GetDescriptorPath(thread, call.GetDescriptor()), inode)
+			path, release = o.server.reopenPath(o.server.proc.GetDescriptorPath(thread, call.GetDescriptor()), inode)
 		}
 		if path == "" {
 			path, release = o.server.findInodePath(ctx, thread, inode)
@@ -84,7 +83,7 @@ func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, 
 	return o.updateKernelCopyForUse(ctx, file, func() vfs.AttributeUse {
 		if dcache.IsOwnThread(caller) {
 			return vfs.UseInUpdate
-		} else if call, isKnown := procinfo.Host.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
+		} else if call, isKnown := o.server.proc.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
 			return vfs.UseWithoutSize
 		} else if isKnown && call.IsStat() {
 			return vfs.UseInStat

@@ -52,7 +52,7 @@ func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
 		fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
 		require.NoError(t, err)
 		require.NoError(t, fs.Close(ctx))
-		o := &operations{fs: fs, server: &Server{device: &transport.Device{Number: old.device}}}
+		o := &operations{fs: fs, server: &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}}}
 
 		file := vfs.Attributes{Inode: old.inode, Size: 1, Mode: old.mode, UID: old.uid, GID: old.gid}
 		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, func(uint64) bool { return true })
@@ -89,7 +89,7 @@ func createResizedFile(t *testing.T) *resizedFile {
 	fs, err := vfs.Start(t.Context(), vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: vfs.CachelessKernel{}, WallClock: time.Now})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = fs.Close(context.Background()) })
-	server := &Server{device: &transport.Device{Number: old.device}, mountPoint: t.TempDir()}
+	server := &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}, mountPoint: t.TempDir()}
 	server.operations = &operations{fs: fs, server: server}
 	f := &resizedFile{operations: server.operations, t: t, volume: v, local: local}
 	for size := range uint64(2) {

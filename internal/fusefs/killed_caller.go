@@ -11,7 +11,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -66,7 +65,7 @@ func (s *Server) abandonKilledFlushes(ctx context.Context) {
 	for wait.Sleep(ctx, killPollInterval) == nil {
 		if s.operations.fs.CheckHealth() != nil {
 			for _, unique := range s.device.ListRequests(transport.OpFlush) {
-				if thread, _, _ := s.device.FindCaller(unique); procinfo.Host.IsExitingBySignal(thread) {
+				if thread, _, _ := s.device.FindCaller(unique); s.proc.IsExitingBySignal(thread) {
 					s.abandonIfKilled(unique)
 				}
 			}
@@ -81,9 +80,9 @@ func (s *Server) abandonIfKilled(unique uint64) (isCallerWaiting bool) {
 		return isRunning
 	}
 	if opcode == transport.OpFlush { // Other calls can run under a temporary signal mask.
-		procinfo.Host.ForwardFatalSignal(thread)
+		s.proc.ForwardFatalSignal(thread)
 	}
-	if !mayAbandon(thread, opcode) {
+	if !s.mayAbandon(thread, opcode) {
 		return true
 	}
 	s.device.Abandon(unique, s.abandoned.add)
@@ -92,15 +91,15 @@ func (s *Server) abandonIfKilled(unique uint64) (isCallerWaiting bool) {
 
 // mayAbandon keeps the FLUSH of a thread that exit_group(2) or execve(2) of its own process has killed, because the
 // process's exit status does not show that its files are unpublished.
-func mayAbandon(thread, opcode uint32) bool {
+func (s *Server) mayAbandon(thread, opcode uint32) bool {
 	if opcode != transport.OpFlush {
-		return procinfo.Host.IsKilled(thread)
+		return s.proc.IsKilled(thread)
 	}
-	return procinfo.Host.IsKilled(thread) && procinfo.Host.HasSignalInExitStatus(thread) || procinfo.Host.IsFatalSignalNext(thread)
+	return s.proc.IsKilled(thread) && s.proc.HasSignalInExitStatus(thread) || s.proc.IsFatalSignalNext(thread)
 }
 
 // mayOvertakeAbandoned reports whether an abandoned request can be waiting for r, or r does not depend on any.
-func mayOvertakeAbandoned(r transport.Request) bool {
+func (s *Server) mayOvertakeAbandoned(r transport.Request) bool {
 	header := r.GetHeader()
 	switch header.Opcode {
 	case transport.OpOpenDirectory, transport.OpDestroy:
@@ -112,7 +111,7 @@ func mayOvertakeAbandoned(r transport.Request) bool {
 			return true
 		}
 	case transport.OpFlush:
-		return !procinfo.Host.IsKilled(header.Pid) && !procinfo.Host.IsFatalSignalNext(header.Pid)
+		return !s.proc.IsKilled(header.Pid) && !s.proc.IsFatalSignalNext(header.Pid)
 	case transport.OpRead:
 		return transport.CastPrefix[fuse.ReadIn](r).ReadFlags&fuse.READ_LOCKOWNER == 0
 	}
@@ -121,7 +120,7 @@ func mayOvertakeAbandoned(r transport.Request) bool {
 
 // waitForAbandoned fails only after an interrupt, and r must then not run.
 func (s *Server) waitForAbandoned(ctx context.Context, r transport.Request, claim *transport.ReplyClaim) error {
-	if !s.abandoned.isInUse.Load() || mayOvertakeAbandoned(r) {
+	if !s.abandoned.isInUse.Load() || s.mayOvertakeAbandoned(r) {
 		return nil
 	}
 	if header := r.GetHeader(); header.Opcode == transport.OpFlush { // It must run, because it releases locks.

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -26,7 +25,7 @@ func (o *operations) warnOfLocalLocks(ctx context.Context) {
 			continue
 		}
 		// The kernel has no record of the locks that this process grants.
-		if description, isFound := procinfo.Host.FindAdvisoryLock(o.server.device.Number); isFound {
+		if description, isFound := o.server.proc.FindAdvisoryLock(o.server.device.Number); isFound {
 			slog.Warn("a lock on a directory or special file does not exclude other nodes; lock a regular file",
 				"proc_locks_entry", description)
 			return

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -71,7 +70,7 @@ func (o *operations) startLocalRename(ctx context.Context, thread uint32, dentry
 // kernel applied r. After another move, or a FORGET and a lookup, a dentry with its node id can have that name again.
 func (o *operations) isLateRevalidation(ctx context.Context, thread uint32, r *localRename) bool {
 	return wait.IsClosed(r.finished) && !r.hasOutlastedBarrier && !r.isSuperseded.Load() &&
-		o.server.directories.GetVersion(r.node) == r.version && procinfo.Host.IsRevalidating(ctx, thread)
+		o.server.directories.GetVersion(r.node) == r.version && o.server.proc.IsRevalidating(ctx, thread)
 }
 
 // tryKeepRenamedDentry answers a LOOKUP that began at startTime, if its result could invalidate a renamed dentry.

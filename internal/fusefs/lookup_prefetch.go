@@ -30,7 +30,7 @@ func (o *operations) prefetchNames(ctx context.Context, call procinfo.Call, dire
 	hints := make([]vfs.NameHint, 0, 2)
 	for index := range cap(hints) {
 		if argument, exists := call.GetPath(index); exists {
-			if name := readFinalName(call.Thread, argument.Address, directoryName); name != "" {
+			if name := o.server.readFinalName(call.Thread, argument.Address, directoryName); name != "" {
 				hints = append(hints, vfs.NameHint{Name: name, Use: getNameUse(call, index)})
 			}
 		}
@@ -39,12 +39,12 @@ func (o *operations) prefetchNames(ctx context.Context, call procinfo.Call, dire
 }
 
 // readFinalName is getFinalName for the path at address in the memory of thread.
-func readFinalName(thread uint32, address uint64, directoryName string) string {
+func (s *Server) readFinalName(thread uint32, address uint64, directoryName string) string {
 	buffer := pathBuffers.Get().(*[unix.PathMax]byte)
 	defer pathBuffers.Put(buffer)
-	path, isKnown := procinfo.Host.ReadPath(thread, address, buffer[:shortPathBytes])
+	path, isKnown := s.proc.ReadPath(thread, address, buffer[:shortPathBytes])
 	if !isKnown {
-		path, _ = procinfo.Host.ReadPath(thread, address, buffer[:])
+		path, _ = s.proc.ReadPath(thread, address, buffer[:])
 	}
 	return getFinalName(path, directoryName)
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
-	"log/slog"
 	"slices"
 	"sync"
 	"syscall"
@@ -46,13 +46,13 @@ type callerMappings struct {
 	byThread recentMap[uint32, mappingList]
 }
 
-func (c *callerMappings) listMappings(thread uint32, device, fillCount uint64) []procinfo.Mapping {
+func (c *callerMappings) listMappings(proc *procinfo.Reader, thread uint32, device, fillCount uint64) []procinfo.Mapping {
 	c.mutex.Lock()
 	list, now := c.byThread.get(thread), wait.GetMonotonicTime()
 	if c.mutex.Unlock(); list.fillCount == fillCount && now < list.expiresAt {
 		return list.mappings
 	}
-	list = mappingList{procinfo.Host.ListSharedMappings(thread, device), fillCount, now + mappingListLifetime}
+	list = mappingList{proc.ListSharedMappings(thread, device), fillCount, now + mappingListLifetime}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.byThread.set(thread, list)
@@ -67,15 +67,11 @@ type mappedPart struct {
 
 // findMappedParts costs one load while no open file has had writable pages.
 func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []mappedPart) {
-	fillCount := s.operations.fs.CountWritableFills()
-	if fillCount == 0 {
-		return nil
-	}
-	mappings := s.callerMappings.listMappings(in.Pid, s.device.Number, fillCount)
+	mappings := s.listCallerMappings(in.Pid)
 	if len(mappings) == 0 {
 		return nil
 	}
-	call, isKnown := procinfo.Host.ReadCall(ctx, in.Pid)
+	call, isKnown := s.proc.ReadCall(ctx, in.Pid)
 	if !isKnown {
 		return nil
 	}
@@ -94,7 +90,7 @@ func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []
 			offset += uint64(buffer.Len)
 		}
 	}
-	if parts != nil && call.Number != unix.SYS_IO_SUBMIT && !s.isPathOf(procinfo.Host.GetDescriptorPath(in.Pid, call.GetDescriptor()), in.NodeId) {
+	if parts != nil && call.Number != unix.SYS_IO_SUBMIT && !s.isPathOf(s.proc.GetDescriptorPath(in.Pid, call.GetDescriptor()), in.NodeId) {
 		return nil // A stacked file system has sent the request.
 	}
 	return parts
@@ -111,7 +107,7 @@ func (s *Server) listReads(call procinfo.Call, inode uint64) iter.Seq[submission
 		return slices.Values(reads)
 	case call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || int64(offset) == -1:
 		var isKnown bool
-		if offset, isKnown = procinfo.Host.ReadPosition(call.Thread, call.GetDescriptor()); !isKnown {
+		if offset, isKnown = s.proc.ReadPosition(call.Thread, call.GetDescriptor()); !isKnown {
 			return slices.Values(reads)
 		}
 	}
@@ -125,7 +121,7 @@ func (s *Server) storeMappedParts(thread uint32, parts []mappedPart, reply []byt
 		for _, part := range parts {
 			address, length := part.address, uint64(len(reply))
 			for piece := range slices.Chunk(reply[min(part.start, length):min(part.end, length)], storedPieceBytes) {
-				if err := storeAndVerify(thread, address, piece); err != nil {
+				if err := s.storeAndVerify(thread, address, piece); err != nil {
 					return err
 				}
 				address += storedPieceBytes
@@ -138,20 +134,15 @@ func (s *Server) storeMappedParts(thread uint32, parts []mappedPart, reply []byt
 }
 
 // storeAndVerify reads data back, because its own store pins the pages too.
-func storeAndVerify(thread uint32, address uint64, data []byte) error {
+func (s *Server) storeAndVerify(thread uint32, address uint64, data []byte) error {
 	for range maxStoreAttempts {
 		if err := procinfo.WriteMemory(thread, address, data); errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.ENOSYS) {
-			warnOfRefusedStore()
-			return nil // The caller then counts as hidden.
+			return fmt.Errorf("process_vm_writev of a read into a shared mapping: %w", err)
 		} else if err != nil {
 			return syscall.EFAULT
-		} else if bytes.Equal(data, procinfo.Host.ReadWritableMemory(thread, address, uint64(len(data)))) {
+		} else if bytes.Equal(data, s.proc.ReadWritableMemory(thread, address, uint64(len(data)))) {
 			return nil
 		}
 	}
 	return syscall.EIO
 }
-
-var warnOfRefusedStore = sync.OnceFunc(func() {
-	slog.Warn("process_vm_writev is refused, so a read into a shared mapping can lose data; see docs/consistency.md")
-})

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
 // The kernel refuses a rename without a request if its source or target is an ancestor of the other's dentry. A relative path
@@ -17,7 +15,7 @@ func (o *operations) followAncestors(ctx context.Context, header *fuse.InHeader)
 	for _, ancestor := range o.server.directories.ListAncestors(header.NodeId) {
 		if o.fs.FindParentLease(ctx, ancestor.Inode, ancestor.Parent).IsOffered() {
 			continue
-		} else if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); isKnown && !call.IsRename() {
+		} else if call, isKnown := o.server.proc.ReadCall(ctx, header.Pid); isKnown && !call.IsRename() {
 			break
 		}
 		attributes, err := o.fs.GetNeededAttributes(ctx, ancestor.Inode, func() bool { return false })

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -144,7 +143,7 @@ func (o *operations) rememberLookup(ctx context.Context, header *fuse.InHeader, 
 // chooseFileNode returns the node id for the file that a thread's lookup has found.
 func (o *operations) chooseFileNode(ctx context.Context, thread uint32, lookup *fileLookup, file *vfs.Attributes, isVictim bool) uint64 {
 	isRemoval := func() bool {
-		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+		call, isKnown := o.server.proc.ReadCall(ctx, thread)
 		return isKnown && call.IsRemoval()
 	}
 	preceding := lookup.preceding

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -119,7 +118,7 @@ func (o *operations) prepareSizeReply(ctx context.Context, header *fuse.InHeader
 	}
 	if isLimited, err = o.fs.SetKernelSize(ctx, file, false); !isLimited {
 		return false, err
-	} else if call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid); !isKnown || !call.IsStat() {
+	} else if call, isKnown := o.server.proc.ReadCall(ctx, header.Pid); !isKnown || !call.IsStat() {
 		return true, nil
 	}
 	return o.fs.SetKernelSize(ctx, file, true)

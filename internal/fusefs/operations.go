@@ -31,9 +31,7 @@ type operations struct {
 	server   *Server
 	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
-	// conflictedNames has the names for which a deferred create failed a moment ago.
-	conflictedNames sparse.Map[nodeid.Entry, *int]
-	retries         retry.Table
+	retries  retry.Table
 	// dentryMoves is keyed by thread.
 	dentryMoves    sparse.Map[uint32, *dentryMove]
 	runningChanges runningChanges

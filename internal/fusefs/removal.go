@@ -37,7 +37,7 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 		c.Remove = r.apply
 	}
 	return o.runChange(cancel, c, func(ctx context.Context, pending *retry.Pending) error {
-		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func(uid, gid uint32) bool { return overridesStickyBit(header.Caller, uid, gid) }}
+		options := vfs.RemovalOptions{UID: header.Uid, IsPrivileged: func(uid, gid uint32) bool { return o.server.overridesStickyBit(header.Caller, uid, gid) }}
 		switch {
 		case !r.hasVictim:
 		case pending == nil:

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -57,10 +56,10 @@ func (o *operations) isMovedSourceOfRename(ctx context.Context, thread uint32, e
 	if source.inode != found.Inode || source.entry == entry || now-source.foundAt > maxSourceAge {
 		return false
 	}
-	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+	call, isKnown := o.server.proc.ReadCall(ctx, thread)
 	hasFinalName := func(pathIndex int, name string) bool {
 		argument, _ := call.GetPath(pathIndex)
-		path, _ := procinfo.Host.ReadPath(thread, argument.Address, make([]byte, unix.PathMax))
+		path, _ := o.server.proc.ReadPath(thread, argument.Address, make([]byte, unix.PathMax))
 		_, finalName := splitPath(path)
 		return string(finalName) == name
 	}

@@ -137,7 +137,7 @@ func (s *Server) admitRead(ctx context.Context, history *transferHistory, r tran
 // listCallerMappings returns the shared mappings of this mount in the process of thread. It costs one load while no open file has had writable pages.
 func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
 	if fillCount := s.operations.fs.CountWritableFills(); fillCount != 0 {
-		return s.callerMappings.listMappings(thread, s.device.Number, fillCount)
+		return s.callerMappings.listMappings(s.proc, thread, s.device.Number, fillCount)
 	}
 	return nil
 }

@@ -3,6 +3,18 @@
 // Regular files use direct I/O, so every read and write reaches this process. The kernel caches only
 // locked directories, for a time that ends within the node's validity.
 // FUSE node ids are inode numbers, which are never reused, except as package nodeid describes.
+//
+// # Lock order
+//
+//  1. The kernel's locks of directories and files, which the caller of a request holds until after the reply.
+//  2. The caller's mmap lock, for which a read of its memory or maps file waits. Its holder can be waiting for a
+//     page fill, so such a read must precede all that follows.
+//  3. The admission of a change; see admitChange.
+//  4. The locks of vfs. It holds some of them during its calls of vfs.Kernel.
+//  5. connectionHold.mutex, under which the list of an inode's handles in vfs is read.
+//  6. Every other mutex of this package. Each is a leaf: no other lock is taken under it, and no request is awaited.
+//
+// Each subpackage states its own order. A system call on this process's own mount starts again at 1, so it runs on an isolated thread.
 package fusefs
 
 import (
@@ -90,13 +102,13 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err != nil {
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	if err := s.Attach(s.device, &s.directories, resolvedMountPoint); err != nil {
+	if err := s.Attach(s.proc, s.device, &s.directories, resolvedMountPoint); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
 	if err := s.startWatchdog(resolvedMountPoint); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
-	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{FileSystem: fs, Cache: &s.Cache}}
+	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, parentLinks: parentLinks{proc: s.proc}, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{Proc: s.proc, FileSystem: fs, Cache: &s.Cache}}
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -49,7 +50,7 @@ func queueTruncationBehindAbandoned(t *testing.T, abandonedDuration time.Duratio
 		_, err = mapped.ReadPages(ctx, 0, page)
 		require.NoError(t, err)
 
-		server := &Server{device: &transport.Device{}, operations: &operations{fs: fs}}
+		server := &Server{proc: procinfo.Host, device: &transport.Device{}, operations: &operations{fs: fs}}
 		server.operations.server = server
 		request, finished := make(transport.Request, unsafe.Sizeof(fuse.SetAttrIn{})), make(chan struct{})
 		server.abandoned.add(finished)

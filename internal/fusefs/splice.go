@@ -30,7 +30,7 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 	p := &file.splicedPages
 	p.mutex.Lock()
 	isSpliced := p.isSpliced
-	if p.mutex.Unlock(); !isSpliced && !isFillForSplice(ctx, file, in.Pid) {
+	if p.mutex.Unlock(); !isSpliced && !s.isFillForSplice(ctx, file, in.Pid) {
 		return
 	}
 	inode, filled := in.NodeId, byteRange{in.Offset, in.Offset + uint64(in.Size)}
@@ -51,12 +51,12 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 	})
 }
 
-func isFillForSplice(ctx context.Context, file *openFile, thread uint32) bool {
+func (s *Server) isFillForSplice(ctx context.Context, file *openFile, thread uint32) bool {
 	if file.isMapped.Load() {
 		return false
 	}
 	// The caller of a splice soon blocks, but that of a readahead may keep running.
-	call, state := procinfo.Host.PollCall(ctx, thread, procinfo.ShortRunTime)
+	call, state := s.proc.PollCall(ctx, thread, procinfo.ShortRunTime)
 	isSplice := state == procinfo.BlockedInCall && call.IsSplice()
 	if !isSplice && state != procinfo.StillRunning {
 		file.isMapped.Store(true)

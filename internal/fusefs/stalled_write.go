@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
@@ -21,7 +20,7 @@ func (o *operations) lookUpAfterStalledWrite(ctx context.Context, thread uint32,
 	if err != nil || file.Mode&syscall.S_IFMT == syscall.S_IFDIR || !o.fs.HasStalledChange(file.Inode, retry.StallTimeout) {
 		return file, err
 	}
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); !isKnown || !call.IsLink() || o.server.lookups.followsOtherFile(thread, entry) {
+	if call, isKnown := o.server.proc.ReadCall(ctx, thread); !isKnown || !call.IsLink() || o.server.lookups.followsOtherFile(thread, entry) {
 		return file, nil
 	}
 	if err := o.fs.Reserve(ctx, vfs.Scope{Inode: file.Inode}); err != nil && ctx.Err() != nil {

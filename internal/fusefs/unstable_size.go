@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
@@ -25,7 +24,7 @@ func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uin
 	barrier := s.sizeBarriers.Add(node, thread, func() {})
 	return func() {
 		barrier.HasSucceeded.Store(true)
-		barrier.RemoveWhen(dcache.WatchSystemCall(ctx, thread))
+		barrier.RemoveWhen(s.WatchSystemCall(ctx, thread))
 		barrier.RemoveWhen(func() bool { return s.hasReleasedInodeLock(thread, node&^nodeid.MovedBit) })
 	}
 }
@@ -37,7 +36,7 @@ func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
 	if s.tryTakeInodeLock(ctx, thread, inode) {
 		return true
 	}
-	_, state := procinfo.Host.PollCall(ctx, thread, returnRunTime)
+	_, state := s.proc.PollCall(ctx, thread, returnRunTime)
 	return state != procinfo.BlockedInCall
 }
 

@@ -34,10 +34,10 @@ func (k lockReportingKernel) NoteLostLocks(locks []vfs.LostLock) {
 	k.server.lostLocks.killer.FakeKill(locks[0].Ranges[0].PID)
 }
 
-// installBlockedCaller replaces /proc with one in which thread is blocked in a write of two bytes. Each read of its
+// createBlockedCaller returns a /proc in which thread is blocked in a write of two bytes. Each read of its
 // memory waits for the close of released.
-func installBlockedCaller(t *testing.T, thread uint32, released <-chan struct{}) {
-	root, host := t.TempDir(), procinfo.Host
+func createBlockedCaller(t *testing.T, thread uint32, released <-chan struct{}) *procinfo.Reader {
+	root := t.TempDir()
 	directory := filepath.Join(root, fmt.Sprint(thread))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	for name, content := range map[string]string{
@@ -47,9 +47,7 @@ func installBlockedCaller(t *testing.T, thread uint32, released <-chan struct{})
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
 	require.NoError(t, os.Symlink("/", filepath.Join(directory, "root")))
-	require.NoError(t, os.Symlink("/proc/thread-self", filepath.Join(root, "thread-self")))
-	procinfo.Host = procinfo.NewFakeWithMemory(root, func(_ uint32, _ uint64, buffer []byte) int { <-released; return len(buffer) })
-	t.Cleanup(func() { procinfo.Host = host })
+	return procinfo.NewFakeWithMemory(root, func(_ uint32, _ uint64, buffer []byte) int { <-released; return len(buffer) })
 }
 
 // buildAppend returns a WRITE of one byte.
@@ -84,8 +82,7 @@ func TestNodeRejoinsWhileAChangeWaitsForItsCallersMemory(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				v, ctx, released := memvolume.Format(t, 4), t.Context(), make(chan struct{})
 				isolateThreadsInBubble(t)
-				installBlockedCaller(t, callerPID, released)
-				server := &Server{proc: procinfo.Host, device: transport.NewFakeDevice(), operations: &operations{}}
+				server := &Server{proc: createBlockedCaller(t, callerPID, released), device: transport.NewFakeDevice(), operations: &operations{}}
 				server.operations.server = server
 				kernel := lockReportingKernel{server: server}
 				fs, err := vfs.Start(ctx, vfs.Config{Membership: v.NewConfig(nil, nil), Volume: v.Volume, Disk: v.Disk, Kernel: kernel, WallClock: time.Now})

@@ -12,7 +12,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
@@ -110,16 +109,16 @@ func (b *Barrier) RemoveWhen(condition func() bool) {
 }
 
 // WatchSystemCall returns a test of whether a thread, which waits for a reply, has left that call.
-// It stays false for a thread that computes without blocking, or that lives on and is hidden from this process.
-func WatchSystemCall(ctx context.Context, thread uint32) (hasReturned func() bool) {
-	call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+// It stays false for a thread that computes without blocking.
+func (c *Cache) WatchSystemCall(ctx context.Context, thread uint32) (hasReturned func() bool) {
+	call, isKnown := c.proc.ReadCall(ctx, thread)
 	return func() bool {
 		if errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) {
 			return true
 		}
 		poll, cancel := context.WithTimeout(context.Background(), PollInterval)
 		defer cancel()
-		current, isCurrentKnown := procinfo.Host.ReadLatestCall(poll, thread)
+		current, isCurrentKnown := c.proc.ReadLatestCall(poll, thread)
 		return isKnown && isCurrentKnown && current != call
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
@@ -19,6 +20,7 @@ type Cache struct {
 	// WalkBarriers delay the GETATTR requests of directories.
 	WalkBarriers BarrierSet
 
+	proc        *procinfo.Reader
 	device      *transport.Device
 	directories *nodeid.Directories
 	mountPoint  string
@@ -27,8 +29,8 @@ type Cache struct {
 }
 
 // Attach connects the cache to a mount. mountPoint is absolute and has no symbolic link.
-func (c *Cache) Attach(device *transport.Device, directories *nodeid.Directories, mountPoint string) (err error) {
-	c.device, c.directories, c.mountPoint = device, directories, mountPoint
+func (c *Cache) Attach(proc *procinfo.Reader, device *transport.Device, directories *nodeid.Directories, mountPoint string) (err error) {
+	c.proc, c.device, c.directories, c.mountPoint = proc, device, directories, mountPoint
 	c.grants.all, c.refreshes.states = map[*grant]struct{}{}, map[uint64]*refreshState{}
 	c.grants.walker, err = newWalker()
 	return err

@@ -27,8 +27,6 @@ const (
 	PollInterval  = 2 * time.Millisecond
 )
 
-const everyName = "/"
-
 // grantedName is a dentry. entry has the inode number of the parent, and parentNode its node id.
 type grantedName struct {
 	entry      nodeid.Entry
@@ -58,7 +56,7 @@ type grantTracker struct {
 	prunedAt        time.Duration
 	withdrawalCount int
 	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
-	// the directory itself, and everyName for all its entries.
+	// the directory itself.
 	forbidden map[nodeid.Entry]int
 }
 
@@ -83,7 +81,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.forbidden[entry] > 0 || t.forbidden[nodeid.Entry{Parent: entry.Parent, Name: everyName}] > 0 || t.forbidden[nodeid.Entry{Parent: attributes.Inode}] > 0 {
+	if t.forbidden[entry] > 0 || t.forbidden[nodeid.Entry{Parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()

@@ -31,11 +31,7 @@ func (c *Cache) BlockWalks(directory uint64, thread uint32) *Barrier {
 // An expiry of the name proves that for any caller. But it can queue behind a call that holds the directory's lock
 // and waits at the barrier, so the thread is watched too.
 func (c *Cache) removeAfterReturn(ctx context.Context, barrier *Barrier, parentNode uint64, name string) {
-	if barrier.thread != 0 {
-		barrier.RemoveWhen(WatchSystemCall(ctx, barrier.thread))
-	} else { // A caller outside this process's PID namespace cannot be watched, so its next removals are to need no barrier.
-		time.AfterFunc(2*maxNameTimeout, c.grants.forbid(nodeid.Entry{Parent: barrier.inode, Name: everyName}))
-	}
+	barrier.RemoveWhen(c.WatchSystemCall(ctx, barrier.thread))
 	barrier.RemoveWhen(func() bool {
 		c.device.ExpireName(parentNode&^nodeid.MovedBit, name)
 		return true

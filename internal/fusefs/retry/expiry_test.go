@@ -28,7 +28,7 @@ func TestRetryIsRecognizedHoweverLongItsCallIsBlocked(t *testing.T) {
 		return isKnown && call.MayCreate()
 	}, time.Minute, time.Millisecond)
 	synctest.Test(t, func(t *testing.T) {
-		var table Table
+		table := Table{Proc: procinfo.Host}
 		apply := func(_ context.Context, pending *Pending) error {
 			if pending == nil {
 				return vfs.ErrRebound

@@ -68,6 +68,7 @@ type Pending struct {
 
 // Table has the pending retry of each thread.
 type Table struct {
+	Proc       *procinfo.Reader
 	FileSystem *vfs.FileSystem
 	Cache      *dcache.Cache
 	byThread   sparse.Map[uint32, *Pending]
@@ -80,7 +81,7 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 		if c.HasRetry == nil {
 			return true
 		}
-		call, isKnown := procinfo.Host.ReadCall(ctx, thread)
+		call, isKnown := t.Proc.ReadCall(ctx, thread)
 		return isKnown && c.HasRetry(call)
 	}
 	if p := t.byThread.Get(thread); p != nil {
@@ -124,7 +125,7 @@ func (t *Table) expectRetry(c Change, isStalled bool) {
 
 // expireRetry keeps p while its thread may still wait for a kernel lock, or the retry could get a second ESTALE.
 func (t *Table) expireRetry(thread uint32, p *Pending) {
-	call, state := procinfo.Host.PollCall(context.Background(), thread, time.Millisecond)
+	call, state := t.Proc.PollCall(context.Background(), thread, time.Millisecond)
 	if state == procinfo.BlockedInCall && call.WalksPathWithoutTimes() && t.byThread.Get(thread) == p {
 		p.expiry.Reset(MaxDelay)
 	} else {

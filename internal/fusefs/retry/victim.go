@@ -3,7 +3,6 @@ package retry
 import (
 	"context"
 
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -22,7 +21,7 @@ func (t *Table) FindRemoval(ctx context.Context, thread uint32, entry vfs.Name) 
 		return nil
 	}
 	p.lastDryRun.Store(nil)
-	if call, isKnown := procinfo.Host.ReadCall(ctx, thread); isKnown && call.IsRemoval() {
+	if call, isKnown := t.Proc.ReadCall(ctx, thread); isKnown && call.IsRemoval() {
 		return p
 	}
 	return nil

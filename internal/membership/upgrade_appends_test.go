@@ -46,6 +46,6 @@ func TestUpgradeOfVersion1MarksNoLogAfterACleanStop(t *testing.T) {
 		if v.CountKeys(meta.ClassAppender) > 0 {
 			violation = errors.New("the log has the appender key of a revoked incarnation, which marks it")
 		}
-		knownbug.ExpectFailure(t, violation)
+		knownbug.ExpectViolation(t, "E43", "the appender key of a revoked incarnation", violation)
 	})
 }

@@ -271,7 +271,7 @@ func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {
 		if duration := time.Since(start); duration > time.Second {
 			violation = fmt.Errorf("the unlock took %v", duration)
 		}
-		knownbug.ExpectFailure(t, violation)
+		knownbug.ExpectViolation(t, "E6", "the unlock took", violation)
 	})
 }
 

@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config, recorder *history.Recorder) (err er
 				Config: config, workload: workload, index: index, recorder: recorder, lockedFiles: map[string]*lockedFile{},
 				random: rand.New(rand.NewPCG(config.Seed, number)), lastStamp: number<<32 | config.Instance<<instanceShift,
 			}
-			if takesLocks := workload == history.Locks || workload == history.Appends; takesLocks && config.LocalMutex == nil {
+			if takesLocks := workload == history.Locks || workload == history.Appends || workload == history.SplitAppends; takesLocks && config.LocalMutex == nil {
 				if err := c.locks.start(); err != nil {
 					return fmt.Errorf("start a lock process: %w", err)
 				}

@@ -141,5 +141,8 @@ func CheckNotRestored(ctx context.Context, client *kv.Client, device *disk.Devic
 	if err != nil {
 		return err
 	}
-	return membership.CheckNotRestored(ctx, client, device, record)
+	if err := membership.CheckNotRestored(ctx, client, device, record); err != nil {
+		return err
+	}
+	return membership.CheckCopiedStore(ctx, client)
 }

@@ -113,6 +113,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, method.Close()) }()
 
+	if err := membership.CheckCopiedStore(joinContext, client); err != nil {
+		return err
+	}
 	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime}
 	if err := member.SetDiskBytes(device, record); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/leasefs/leasefs/internal/localcluster"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -37,7 +35,7 @@ func TestRecoverFencesANodeThatJoinedAfterTheBackup(t *testing.T) {
 	require.NotContains(t, cluster.Run("recover").Stderr, "fenced a member")
 }
 
-// The disk gets a generation stamp only once a second, so it cannot show the loss of later commits.
+// The disk gets a generation stamp only once a second, so only the replicas can show the loss of later commits.
 func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1, Store: localcluster.StoreBuiltin})
@@ -61,13 +59,43 @@ func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 
-	var violation error
-	if result := cluster.Run("up", "--detach"); result.ExitCode != 0 {
-		result.RequireFailure(t, "leasefs recover")
-	} else if _, err := os.Stat(cluster.GetMount(0, "confirmed")); errors.Is(err, os.ErrNotExist) {
-		violation = errors.New("the rolled-back store mounts without recover, and lacks a closed file")
+	cluster.Run("up", "--detach").RequireFailure(t, "have started from copies", "leasefs recover")
+	cluster.Run("recover", "--checksums").RequireSuccess(t)
+	cluster.Up()
+	require.NoFileExists(t, cluster.GetMount(0, "confirmed"), "the copy is not older than the file")
+}
+
+func TestCopiesOfAllReplicasNeedNoRecoveryIfNoNodeHasCrashed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 3, Store: localcluster.StoreBuiltin})
+	client := connectToCluster(t, cluster)
+	moveReplicas := func() {
+		for index := range cluster.GetState().Replicas {
+			cluster.GetReplica(index).Kill()
+		}
+		for _, replica := range cluster.GetState().Replicas {
+			moved := t.TempDir()
+			require.NoError(t, os.CopyFS(moved, os.DirFS(replica.DataDirectory)))
+			require.NoError(t, os.RemoveAll(replica.DataDirectory))
+			require.NoError(t, os.CopyFS(replica.DataDirectory, os.DirFS(moved)))
+		}
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	var previousRevision int64
+	for _, stoppedCount := range []int{1, 2} {
+		writeFile(t, cluster.GetMount(1, "file"), []byte{byte(stoppedCount)})
+		for index := range stoppedCount {
+			cluster.GetNode(index).Terminate()
+		}
+		moveReplicas()
+		cluster.Up()
+		revision, err := client.ReadCopyRevision(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, revision, previousRevision)
+		previousRevision = revision
+		content, err := os.ReadFile(cluster.GetMount(0, "file"))
+		require.NoError(t, err)
+		require.Equal(t, []byte{byte(stoppedCount)}, content)
+	}
 }
 
 func TestRecoverMarksAFileThatWasBeingWrittenAtTheBackup(t *testing.T) {

@@ -35,7 +35,9 @@ type recoveryState struct {
 	trusted   bool
 	stamping  bool
 	floor     entryID
-	recovery  string
+	// hasOnlyCopies is that of the recoveryPlan.
+	hasOnlyCopies bool
+	recovery      string
 	// ownerID is the result of findDirectoryOwner at the start. epoch is that of this run; see identity.
 	ownerID, epoch uint64
 	// nonce is random and not 0. It identifies this run in probe replies.
@@ -89,6 +91,8 @@ type recoveryPlan struct {
 	floor           entryID
 	// epochs has the highest reported epoch of each member.
 	epochs map[uint64]uint64
+	// hasOnlyCopies means that the cluster has a log, but no voter has a stamp.
+	hasOnlyCopies bool
 	// obstacle says why the replica must keep waiting, or is empty.
 	obstacle string
 }
@@ -149,6 +153,7 @@ func planRecovery(config Config, replies map[string]probeReply, formerPeers []st
 			stampedCount++
 		}
 	}
+	plan.hasOnlyCopies = stampedCount == 0 && plan.floor.Index > 1
 	if len(unreachable) > 0 && own.IsStamped {
 		plan.obstacle = fmt.Sprintf("after a reboot only the other voters can tell whether the disk was rolled back; waiting for %v; if it was not, restart with --trust-data; "+
 			"with the packaged unit, run on this replica: echo LEASEFS_TRUST_DATA=true > /run/leasefs-store.env && systemctl restart leasefs-store", unreachable)
@@ -273,6 +278,7 @@ func (replica *Replica) adoptPlan(plan recoveryPlan, epoch uint64) error {
 		}
 	}
 	replica.clusterID, replica.id, replica.epoch, replica.floor = plan.clusterID, plan.members[plan.self].ID, epoch, plan.floor
+	replica.hasOnlyCopies = plan.hasOnlyCopies
 	replica.hardState.Term, replica.hardState.Vote = max(replica.hardState.Term, plan.term), replica.id
 	replica.recovery = fmt.Sprintf("catching up to log index %d", plan.floor.Index)
 	return replica.appendToLog(replica.hardState, nil)
@@ -284,8 +290,13 @@ func (replica *Replica) finishRecovery() {
 		return
 	}
 	replica.stamping = true
-	stampHash := replica.stampHash
+	stampHash, hasOnlyCopies := replica.stampHash, replica.hasOnlyCopies
 	replica.startWorker(func() (err error) {
+		if hasOnlyCopies {
+			if err := replica.waitForCopyRecord(); err != nil {
+				return err
+			}
+		}
 		if stampHash == 0 {
 			if stampHash, err = writeStamp(replica.config.State.Directory); err != nil {
 				return err

@@ -2,9 +2,6 @@ package store_test
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -44,34 +41,4 @@ func TestIntactMajorityServesAfterAReboot(t *testing.T) {
 
 	cluster.startReplica(others[0])
 	survivor.requireValue(t, "key", "value")
-}
-
-// The image of a running machine has its runtime directory too, so the replica finds its old log confirmed.
-func TestWriteSurvivesTheResumeOfAMachineImage(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 3, "LEASEFS_CHECKPOINT_INTERVAL=1h")
-	leader, followers := cluster.findRoles()
-	resumed, lagging := followers[0], followers[1]
-	leader.putKey(t, "key", "old")
-	cluster.requireEqualStates()
-	lagging.process.Kill()
-	resumed.process.Kill()
-	image, log := t.TempDir(), filepath.Join(resumed.directory, "log")
-	copyDirectory(t, log, filepath.Join(image, "log"))
-	copyDirectory(t, resumed.runtimeDirectory, filepath.Join(image, "run"))
-	cluster.startReplica(resumed)
-	leader.putKey(t, "key", "new")
-	leader.process.Kill()
-	resumed.process.Kill()
-	copyDirectory(t, filepath.Join(image, "log"), log)
-	copyDirectory(t, filepath.Join(image, "run"), resumed.runtimeDirectory)
-	require.NoError(t, os.Chmod(resumed.runtimeDirectory, 0o700))
-
-	cluster.startReplica(resumed)
-	cluster.startReplica(lagging)
-	var violation error
-	if value, err := lagging.readValueWithin(t, 30*time.Second); err == nil && value != "new" {
-		violation = fmt.Errorf("the key has the value %q, expected the acknowledged value \"new\"", value)
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
 }

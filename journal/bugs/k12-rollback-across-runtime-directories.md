@@ -10,3 +10,5 @@
   epoch.
 - **Test:** `TestDirectoryIsRejectedAfterItsCopyHasRun`.
 - **Cost:** A recovery takes a second round of probes, and a synced write on each replica.
+
+The resumed image is now [an assumption](../decisions/rolled-back-replicas.md), with two strict tests.

@@ -8,3 +8,5 @@
 - **Attempt.** A prototype wrote the store's revision to the disk after each commit, before its reply. The test then showed no bug in 5 of 5 runs. It was not finished: the tests of `lock` and `alloc` hung and
   the simulation rejected its writes, probably from the prototype's shortcuts. By design it adds a synchronous disk write to every commit, and a node whose disk stalls could release no lock. It brings no file back.
 - **Test.** `TestRollbackOfAllReplicasByLessThanAGenerationIsRefused`, expected to fail.
+
+Copies that the replicas can recognize are [now refused](../decisions/rolled-back-replicas.md), and that test is strict.

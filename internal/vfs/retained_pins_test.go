@@ -165,6 +165,21 @@ func TestUnpinnedOrphanOfAFencedNodeFailsOnceItsSpaceIsReused(t *testing.T) {
 	})
 }
 
+func TestOwnerChangeDoesNotWaitForARetainedPin(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := openOnVictim(t, true, 20*time.Second)
+		f.fenceVictim()
+		attributes, err := f.survivor.Lookup(t.Context(), meta.RootInode, "open")
+		require.NoError(t, err)
+		start := time.Now()
+		_, err = f.survivor.SetAttributes(t.Context(), attributes.Inode, vfs.AttributeChange{UID: new(uint32(1))})
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), time.Second)
+		require.Equal(t, 1, f.volume.CountKeys(meta.ClassPin))
+	})
+}
+
 func TestExitOfAFencedProcessReleasesItsOrphans(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -2,7 +2,6 @@ package posix
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,27 +43,15 @@ func TestSplitWriteWithAnUnreadablePageHasNoEffect(t *testing.T) {
 }
 
 // The kernel shortens the call to the limit before its first request.
-func TestSynchronousWriteThatTheFileSizeLimitShortensWaitsForASlowReader(t *testing.T) {
+func TestSynchronousWriteThatTheFileSizeLimitShortensWaitsForReaders(t *testing.T) {
+	t.Parallel()
 	testfs.SkipWithoutPrograms(t, "prlimit", "perl")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
-	testfs.WriteFile(t, cluster.GetMount(0, "f"), "")
-	// The close would publish the size too, so the writer stays until the test has read it.
-	writer := exec.CommandContext(t.Context(), "prlimit", fmt.Sprint("--fsize=", 2*mib), "perl", "-e", fmt.Sprintf(
-		`$| = 1; sysopen(F, shift, %d) or die; <STDIN>; print syswrite(F, "x" x (3 << 20)), "\n"; <STDIN>`, unix.O_WRONLY|unix.O_SYNC), cluster.GetMount(0, "f"))
-	input, err := writer.StdinPipe()
-	require.NoError(t, err)
-	output, err := writer.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, writer.Start())
-	var length int
-	kernelSize := getSizeOfPausedReader(t, cluster, func() error {
-		if _, err := fmt.Fprintln(input); err != nil {
-			return err
-		}
-		return ignoreLength(fmt.Fscan(output, &length))
+	testfs.NewSuite(t, 2).Run("FIONREAD", func(t *testing.T, a, b string) {
+		testfs.WriteFile(t, a+"/f", "")
+		const limit = 7 * mib / 2
+		source := fmt.Sprintf(`sysopen(W, shift, %d) and open(R, "<", shift) or die; $length = syswrite(W, "x" x (5 << 20));
+			ioctl(R, %d, $size = "") or die; print "$length ", unpack("i", $size)`, unix.O_WRONLY|unix.O_SYNC, unix.TIOCINQ)
+		output := harness.RunProgram(t, nil, "prlimit", fmt.Sprint("--fsize=", limit), "perl", "-e", source, a+"/f", b+"/f").RequireSuccess(t)
+		require.Equal(t, fmt.Sprint(limit, limit), output, "the count, and the other kernel's size")
 	})
-	require.NoError(t, input.Close())
-	require.NoError(t, writer.Wait())
-	require.Equal(t, 2*mib, length)
-	require.Equal(t, 2*mib, kernelSize, "FIONREAD")
 }

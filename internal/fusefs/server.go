@@ -40,6 +40,7 @@ import (
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/metrics"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/vmpause"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -86,6 +87,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
 func NewServer() *Server {
+	vmpause.Start()
 	return &Server{proc: procinfo.Host, callers: callerGate{proc: procinfo.Host}, ready: make(chan struct{})}
 }
 
@@ -254,6 +256,7 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
+	waitAfterMachinePause()
 	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
 		return toStatus(err)
 	} else if err := s.checkOpen(interruption(cancel), e.request); err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/vmpause"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -30,8 +32,24 @@ func (s *Server) startWatchdog(mountPoint string) (err error) {
 // publishValidity tells the watchdog, and any later node at the mount point, until when no process relies on a lost lock.
 func (s *Server) publishValidity(ctx context.Context) {
 	wait.Repeat(ctx, validityPublicationInterval, func() {
-		if validUntil := s.operations.fs.GetValidUntil(); s.lostLocks.searchCount.Load() == 0 {
+		resumedAt, validUntil := vmpause.GetResumeTime(), s.operations.fs.GetValidUntil()
+		if validUntil <= resumedAt+membership.ValidityWindow {
+			validUntil = min(validUntil, resumedAt)
+		}
+		if s.lostLocks.searchCount.Load() == 0 {
 			s.state.ExtendValidity(validUntil)
 		}
 	})
+}
+
+// waitAfterMachinePause precedes each request. If a pause has stopped the boot clock, it waits until that clock too has passed the end of
+// every earlier lease. None lasts longer than membership.ValidityWindow.
+func waitAfterMachinePause() {
+	for resumedAt := vmpause.GetResumeTime(); resumedAt != 0; resumedAt = vmpause.GetResumeTime() {
+		remaining := resumedAt + membership.ValidityWindow - wait.GetBootTime()
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(remaining)
+	}
 }

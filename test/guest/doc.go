@@ -1,2 +1,2 @@
-// Package guest holds the scripts that run tests on another kernel in QEMU, and the test of an unsupported kernel.
+// Package guest holds the scripts that run tests on another kernel in QEMU, and the tests that need such a machine.
 package guest

@@ -41,7 +41,7 @@ func TestStallOfEtcdAtItsQuotaKeepsTheLease(t *testing.T) {
 		cluster.GetReplica(0).Resume()
 		time.Sleep(validityTimeout)
 		var violation error
-		if strings.Contains(cluster.GetNode(0).ReadLog(), "an advisory lock was lost") {
+		if strings.Contains(cluster.GetNode(0).ReadLog(), "after the loss of an advisory lock") {
 			violation = fmt.Errorf("the node has lost its locks in a stall of %v", stallDuration)
 		}
 		return violation

@@ -152,9 +152,10 @@ func TestRestoreMarksRedirectedOutputsBeforeTheirFirstWrite(t *testing.T) {
 	for _, name := range []string{"lock", "existing", "existing and recalled"} {
 		require.NoError(t, os.WriteFile(cluster.GetMount(1, name), []byte("previous result"), 0o644))
 	}
-	lockFile := redirectOutput("lock")
+	holder := testfs.StartShell(t, cluster.GetMount(0, "lock"))
+	require.Empty(t, holder.Execute(`exec 9>"$1"`))
 	recallLock("lock")
-	require.NoError(t, unix.Flock(int(lockFile.Fd()), unix.LOCK_EX))
+	require.Empty(t, holder.Execute("flock 9"))
 
 	expected := map[string]string{}
 	for _, name := range []string{"existing", "new", "existing and recalled", "new and recalled"} {

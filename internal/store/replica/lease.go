@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
+	"github.com/leasefs/leasefs/internal/vmpause"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -22,6 +23,12 @@ const (
 
 // readBootTime returns CLOCK_BOOTTIME in nanoseconds. Unlike Go's clock, it counts a suspend.
 func readBootTime() int64 { return wait.GetBootTime().Nanoseconds() }
+
+// readLeaseTime returns the time that a lease must outlast to be valid now. After a pause that has stopped the boot clock, only a lease
+// from a later heartbeat does.
+func readLeaseTime() int64 {
+	return max(vmpause.GetResumeTime().Nanoseconds()+leaseDuration, readBootTime())
+}
 
 type leaseState struct {
 	// Pacing follows the round trips of the heartbeats.
@@ -85,14 +92,14 @@ func (replica *Replica) resignLeadership() {
 }
 
 // HasLease reports whether ConfirmLeadership would succeed without waiting.
-func (replica *Replica) HasLease() bool { return readBootTime() < replica.leaseExpiry.Load() }
+func (replica *Replica) HasLease() bool { return readLeaseTime() < replica.leaseExpiry.Load() }
 
 // ConfirmLeadership returns nil if this replica was the only leader at some instant of the call.
 // A read of Engine afterwards is linearizable: a write becomes visible anywhere only after the
 // leader has applied it, so the read need not wait for entries that are merely committed.
 // Without a valid lease it waits for a heartbeat round, as ReadIndex does.
 func (replica *Replica) ConfirmLeadership(ctx context.Context) error {
-	for start := readBootTime(); start >= replica.leaseExpiry.Load(); {
+	for start := readLeaseTime(); start >= replica.leaseExpiry.Load(); {
 		replica.mutex.Lock()
 		if replica.leaseChanged == nil {
 			replica.leaseChanged = make(chan struct{})

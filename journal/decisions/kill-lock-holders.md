@@ -1,0 +1,59 @@
+Status: built. It replaces the refusals of [B8](../bugs/b8-changes-after-lost-lock.md).
+
+# A process that loses an advisory lock is killed
+
+## Problem
+
+A lock can protect any file or name. 0.5.0 refused every change by a former holder and its descendants, which needed a guess about each caller's
+ancestry. Six known issues remained: a store to a page that another process had loaded (L4), an orphan (L5), a lock kept by a mapping (L6), overlapping
+nodes (L7), and two kinds of damage by the refusals themselves (E24, E25). No request precedes the store of L4, so no refusal can close it.
+
+A killed holder leaves the state of a holder's death on ext4, which programs already handle. The price is that an idle SQLite connection in WAL mode, or a
+workflow manager with a lock file, dies where it got `EIO`.
+
+## Who holds a lock
+
+The kernel records no lock that a FUSE server grants, and `/proc` does not show a descriptor's FUSE handle.
+
+| Option | Verdict |
+|---|---|
+| Every process that has the file open, as in 0.5.0 | It kills readers and waiters, with their descendants |
+| The requester and opener, and their `kcmp` equals | `flock 9` exits at once. A launcher that passes the lock to a child and opens the file again would be killed in its place |
+| Tag the description at the grant, by `F_SETSIG` or an epoll entry | The close of the duplicate sends a FLUSH and consumes a writeback error, for each locked open |
+| Kill at the next start, by device and inode from a record | The kernel reuses the device number of a dead mount, and other volumes have the same inode numbers |
+| **Duplicate each candidate with `pidfd_getfd`, and send `F_OFD_GETLK` through it** | Chosen. The request carries the handle. It costs nothing until a lock is lost |
+
+That proof needs a live connection. So at a crash or stop, the watchdog answers on a clone of the connection and kills at once. The locks are in a shared
+mapping, which replaces a create and an unlink on tmpfs for each critical section.
+
+The search reads `fdinfo` first, because following a link in `/proc/PID/fd` waits for an `execve`, whose close can be waiting for another paused mount.
+`/proc/PID/maps` waits for the mmap lock, whose holder can be a page fault that waits for the rejoin. So mappings are searched last, only where they
+can matter, and beside the rejoin if that takes over 1 s. Changes fail until the search ends.
+
+`SIGSTOP` before the kill would close the race with `fork`, but a shell takes a stopped job for a finished one. Parents are killed first instead, and the
+search is repeated until it finds nobody.
+
+A killed thread's request can still arrive, so its thread ids are refused until it has exited. A write that is pending at the fence waits up to 5 s for
+that verdict, because a fenced write marks its file, and a killed one need not have started (E24).
+
+`vfs.listLostLocks` is the one place that decides which locks a fence has lost.
+
+## Overlapping nodes
+
+A paused node cannot kill. Its watchdog could, but it does not know whether the lease has ended: a stall of the whole store loses no lock.
+So the next node at the mount point reads the old node's validity, and holds a possible holder's changes while that has lapsed. The first version waited without
+a limit, under the kernel's lock of the directory, and so blocked bystanders. It now fails the call after 6 s.
+
+## Control runs on ext4
+
+- L5: `exec 9>lock; flock 9; (exec 9>&-; setsid sh -c 'sleep 1; mkdir new' &)`, then `SIGKILL` of the shell. The next holder got the lock, and the orphan then created
+  its directory. `TestOrphanedSessionLeaderOutlivesAKilledHolder` runs the same on a local directory and on a mount.
+- W14: on an image whose data writes failed, `flock`, a write of 8 MiB to another file, its failed writeback, and `LOCK_UN`. The unlock returned 0, even in the writer's own process.
+
+## What remains
+
+- A child that has closed the descriptor, and was forked within the moment before its parent's signal, is such an orphan.
+- A process that keeps the lock only through an inherited mapping is missed if its requester has exited and the file has a second description on that mount.
+  A mapping cannot be duplicated, and a read of it sends no request if the file is empty.
+- If the node dies with its watchdog, nothing can be proven. The next node refuses each process that has a locked file open or mapped, as 0.5.0 did.
+- Through another mount, a holder acts until it is killed. After `umount -l` that includes stores to mappings on the new mount, and a change that was admitted there while the old node was valid.

@@ -29,11 +29,11 @@ func TestRingReadsIntoManyBuffersEndWithTheFile(t *testing.T) {
 			registeredEntryMutex.RLock()
 			defer registeredEntryMutex.RUnlock()
 			ring := requireRing(t)
-			for _, variant := range []uring.Entry{{}, {EntryFlags: forceWorker}, {Offset: 7}} {
+			for _, variant := range []uring.Entry{{}, {EntryFlags: forceWorker}, {}, {Offset: 7}, {Offset: uring.CurrentPosition}} {
 				entry.EntryFlags, entry.Offset = variant.EntryFlags, variant.Offset
 				length, err := ring.Run(entry, nil)
 				require.NoError(t, err)
-				testfs.RequireBytes(t, expected[entry.Offset:], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
+				testfs.RequireBytes(t, expected[max(int64(entry.Offset), 0):], slices.Concat(buffers...)[:length], fmt.Sprintf("%+v", variant))
 			}
 		})
 	}

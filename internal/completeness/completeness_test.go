@@ -70,15 +70,25 @@ func (n *node) writeSynchronously() {
 func (n *node) refuseWrite() { n.file.NoteWrite(&n.writer); n.file.NoteRefusedWrite(&n.writer) }
 func (n *node) sync()        { n.file.NoteSync(&n.writer); n.commitIfDue() }
 func (n *node) syncReader()  { n.file.NoteSync(new(completeness.Writer)); n.commitIfDue() }
-func (n *node) closeLast()   { n.file.NoteClose(&n.writer, true, true); n.commitIfDue() }
-func (n *node) closeCopy()   { n.file.NoteClose(&n.writer, false, true); n.commitIfDue() }
-func (n *node) closeIdle()   { n.file.NoteClose(&n.writer, false, false); n.commitIfDue() }
+func (n *node) closeLast()   { n.close(true, true) }
+func (n *node) closeCopy()   { n.close(false, true) }
+func (n *node) closeIdle()   { n.close(false, false) }
 func (n *node) release()     { n.file.NoteRelease(&n.writer) }
 func (n *node) tick()        { n.file.Tick(); n.commitIfDue() }
+func (n *node) fill()        { n.file.NoteWritableFill(&n.writer); n.commitIfDue() }
 func (n *node) lock()        { n.file.NoteLockRequest(&n.writer); n.commitIfDue() }
 func (n *node) unlock()      { n.file.NoteUnlock(); n.commitIfDue() }
 func (n *node) stop()        { n.file.NoteWriteDuringStop(&n.writer); n.commitIfDue() }
 func (n *node) fail()        { n.file.Fail(&n.writer, meta.ConfirmedLoss); n.commitIfDue() }
+
+func (n *node) close(isLast, isWriter bool) {
+	n.file.NoteClose(&n.writer, isLast, isWriter)
+	for range 3 { // A close can take any time.
+		n.file.Tick()
+	}
+	n.commitIfDue()
+	n.file.FinishClose(&n.writer)
+}
 
 func (n *node) loseBuffer() {
 	n.bufferedBytes = 0
@@ -114,7 +124,7 @@ var (
 	write, writeSynchronously, refuseWrite, publish step = (*node).write, (*node).writeSynchronously, (*node).refuseWrite, (*node).publish
 	sync, syncReader, lock, unlock                  step = (*node).sync, (*node).syncReader, (*node).lock, (*node).unlock
 	closeLast, closeCopy, closeIdle, release, tick  step = (*node).closeLast, (*node).closeCopy, (*node).closeIdle, (*node).release, (*node).tick
-	stop, fail, loseBuffer                          step = (*node).stop, (*node).fail, (*node).loseBuffer
+	fill, stop, fail, loseBuffer                    step = (*node).fill, (*node).stop, (*node).fail, (*node).loseBuffer
 	truncateOnOpen, empty, meetOtherWriter          step = (*node).truncateOnOpen, (*node).empty, (*node).meetOtherWriter
 )
 
@@ -141,6 +151,9 @@ func TestMarkAfterACrash(t *testing.T) {
 		"closed and released":             {create, []step{write, closeLast, release, tick, tick}, meta.Finished, 0},
 		"closed but not released":         {create, []step{write, closeLast, tick, tick}, meta.Output, 1},
 		"closed but possibly mapped":      {truncate, []step{write, closeLast, tick, tick}, meta.Finished, 0},
+		"mapped after its close":          {truncate, []step{write, closeLast, fill}, meta.Output, 1},
+		"mapped beyond its close":         {truncate, []step{fill, write, closeLast, tick, tick}, meta.Output, 1},
+		"mapped after a sync":             {truncate, []step{write, sync, closeLast, fill}, meta.Finished, 0},
 		"written after a presumed close":  {create, []step{write, closeLast, write}, meta.Output, 1},
 		"closed again, with a duplicate":  {create, []step{write, closeLast, closeIdle}, meta.Output, 1},
 		"synced":                          {create, []step{write, sync}, meta.Finished, 0},
@@ -153,6 +166,7 @@ func TestMarkAfterACrash(t *testing.T) {
 		"appended to a shared log":        {appendTo, []step{meetOtherWriter, write}, meta.Update, 0},
 		"output beside another writer":    {create, []step{meetOtherWriter, write}, meta.Output, 0},
 		"opened for an update":            {update, nil, meta.Finished, 0},
+		"program opened for an update":    {completeness.Access{IsProgram: true}, nil, meta.Update, 0},
 		"updated":                         {update, []step{write}, meta.Update, 0},
 		"updated under a lock":            {update, []step{lock, write, unlock}, meta.Finished, 0},
 		"new file":                        {createNew, []step{write, publish}, meta.NewFile, 0},

@@ -70,7 +70,7 @@ func (f *File) Open(w *Writer, access Access, hasOtherWriter bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	*w = Writer{access: access, isActive: true, writeKind: access.getKind(), hasSeenOtherWriter: hasOtherWriter}
-	if access.Creates || access.Truncates || access.IsAppend {
+	if access.Creates || access.Truncates || access.IsAppend || access.IsProgram {
 		w.kind = w.writeKind
 	}
 	if f.writers == nil {
@@ -178,26 +178,33 @@ func (f *File) DependsOnLastClose(w *Writer) (depends bool) {
 }
 
 // NoteClose precedes the publication for the close of one descriptor. isWriter means that the closing process has written through w.
-func (f *File) NoteClose(w *Writer, isLast, isWriter bool) {
+// The close must fail if it marks the file, because it then saves nothing.
+func (f *File) NoteClose(w *Writer, isLast, isWriter bool) (marksFile bool) {
 	f.update(w, func() {
-		if isWriter || isLast {
-			f.markRefusedWrite(w)
-		}
+		w.runningCloseCount++
+		marksFile = (isWriter || isLast) && f.markRefusedWrite(w)
 		if w.reopen(); isLast {
 			closedKind := w.kind
 			f.closeLast(w)
-			w.closedKind, w.closedTickCount = closedKind, 0
+			w.closedKind = closedKind
 		} else if w.isUsed = true; isWriter && w.hasUnsavedWrite {
 			f.save()
 		}
 	})
+	return marksFile
 }
 
-func (f *File) markRefusedWrite(w *Writer) {
-	if w.isLastWriteRefused && w.access.getKind() == meta.Output && (w.access.Creates || w.access.Truncates) {
+// FinishClose follows each NoteClose, right before the reply.
+func (f *File) FinishClose(w *Writer) {
+	f.update(w, func() { w.runningCloseCount, w.closedTickCount = w.runningCloseCount-1, 0 })
+}
+
+func (f *File) markRefusedWrite(w *Writer) (isMarked bool) {
+	if isMarked = w.isLastWriteRefused && w.access.getKind() == meta.Output && (w.access.Creates || w.access.Truncates); isMarked {
 		f.addLoss(meta.ConfirmedLoss, meta.Update)
 	}
 	w.isLastWriteRefused = false
+	return isMarked
 }
 
 func (f *File) closeLast(w *Writer) {
@@ -208,16 +215,24 @@ func (f *File) closeLast(w *Writer) {
 	w.finish()
 }
 
+// NoteWritableFill precedes the reply with a page that a program can store to. A mapping outlasts the last close, and continues its output.
+func (f *File) NoteWritableFill(w *Writer) {
+	f.update(w, func() {
+		w.hasWritablePages = true
+		w.reopen()
+	})
+}
+
 // NoteRelease records the kernel's proof that w has no descriptor left. Close follows.
 func (f *File) NoteRelease(w *Writer) { f.update(w, func() { w.isReleased = true }) }
 
 // Tick is periodic. It revises a presumed last close that no release has followed: the descriptor has passed through a socket, or to
-// a child that executes no program. A handle that can read may remain for a mapping, which meta.Inode.WriterHasPages covers.
+// a child that executes no program. A handle that can read may remain for a mapping, so it needs a NoteWritableFill.
 func (f *File) Tick() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, w := range f.writers {
-		if w.closedTickCount++; w.closedTickCount >= reopenTickCount && w.access.IsWriteOnly && !w.isReleased {
+		if w.closedTickCount++; w.runningCloseCount == 0 && w.closedTickCount >= reopenTickCount && (w.access.IsWriteOnly || w.hasWritablePages) && !w.isReleased {
 			w.reopen()
 		}
 	}
@@ -241,10 +256,10 @@ func (f *File) remove(w *Writer) {
 // process follows, a new output is marked, because exit(3) drops the error of its last write.
 func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.isLastWriteRefused = true }) }
 
-// NoteWriteDuringStop marks an output or an unfinished update to which a clean stop has refused a write, whatever follows.
+// NoteWriteDuringStop marks an output, a new file or an unfinished update to which a clean stop has refused a write, whatever follows.
 func (f *File) NoteWriteDuringStop(w *Writer) {
 	f.update(w, func() {
-		if w.access.getKind() == meta.Output || w.kind != meta.Finished {
+		if w.access.getKind() > meta.Update || w.kind != meta.Finished {
 			f.addLoss(meta.PossibleLoss, meta.Update)
 		}
 	})

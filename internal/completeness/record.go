@@ -15,7 +15,9 @@
 package completeness
 
 import (
+	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/meta"
 )
@@ -134,6 +136,18 @@ func MarkRevokedWriters(record *meta.Inode, volume *meta.Volume, isRevoked func(
 // MarkAllWriters is MarkRevokedWriters for a volume without members.
 func MarkAllWriters(record *meta.Inode, volume *meta.Volume) {
 	MarkRevokedWriters(record, volume, func(uint64) bool { return true })
+	endUnusedLimit(record)
+}
+
+// DescribeViolation returns "" if the functions of this package can have produced record.
+func DescribeViolation(record *meta.Inode) string {
+	switch {
+	case record.GetType() != syscall.S_IFREG && !record.IsReclaimed() && (IsMarked(record) || len(record.UnfinishedWriters) > 0):
+		return fmt.Sprintf("mode %#o is not a regular file, but the inode has lost writes or an unfinished writer", record.Mode)
+	case record.SavedSize > 0 && !MayLimitReads(record):
+		return fmt.Sprintf("the saved size is %d, expected 0 without an unfinished or incomplete output", record.SavedSize)
+	}
+	return ""
 }
 
 // MarkRevokedAppender accounts for the meta.ClassAppender key of a revoked incarnation, which is an entry outside the record.

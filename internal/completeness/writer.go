@@ -8,6 +8,8 @@ type Access struct {
 	Creates, Truncates    bool
 	// IsDatabase means that the file's name shows a program that recovers it after a crash.
 	IsDatabase bool
+	// IsProgram means that the file has an execute permission. Its entry precedes any write, so that no other node runs it.
+	IsProgram bool
 }
 
 // getKind returns the kind of the handle's writes.
@@ -28,11 +30,12 @@ type Writer struct {
 	// isActive is true from File.Open until the handle is closed or fails.
 	isActive bool
 	// kind is meta.Finished unless the handle is unfinished. A write raises it to writeKind.
-	kind, writeKind meta.WriterKind
-	// closedKind is the kind that the presumed last close has ended, closedTickCount calls of File.Tick ago.
-	closedKind      meta.WriterKind
-	closedTickCount int
-	isReleased      bool
+	kind, writeKind   meta.WriterKind
+	runningCloseCount int
+	// closedKind is the kind that the presumed last close has ended. That has returned closedTickCount calls of File.Tick ago.
+	closedKind                   meta.WriterKind
+	closedTickCount              int
+	isReleased, hasWritablePages bool
 	// isUsed means that a change, close, sync or lock request has followed the open.
 	isUsed                      bool
 	hasWritten, hasUnsavedWrite bool

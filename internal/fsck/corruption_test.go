@@ -145,6 +145,10 @@ var corruptions = []corruption{
 	{name: "link count of a named file", apply: editInode("/small", func(i *meta.Inode) { i.Links = 0 }), kind: fsck.KindLinkCount, path: "/small"},
 	{name: "file type", apply: editInode("/small", func(i *meta.Inode) { i.Mode &= 0o777 }), kind: fsck.KindInvalidInode, path: "/small"},
 	{name: "extents of a fifo", apply: editInode("/small", func(i *meta.Inode) { i.Mode = syscall.S_IFIFO }), kind: fsck.KindInvalidInode, path: "/small", changed: []string{"/small"}},
+	{name: "writer of a symbolic link", kind: fsck.KindInvalidInode, path: "/symlink", apply: editInode("/symlink", func(i *meta.Inode) {
+		i.UnfinishedWriters = []meta.UnfinishedWriter{{Incarnation: 1, Kind: meta.Output}}
+	})},
+	{name: "saved size of a complete file", apply: editInode("/small", func(i *meta.Inode) { i.SavedSize = 1 }), kind: fsck.KindInvalidInode, path: "/small"},
 	{name: "size of a symbolic link", apply: editInode("/symlink", func(i *meta.Inode) { i.Size++ }), kind: fsck.KindInvalidInode, path: "/symlink"},
 
 	{name: "missing directory times", apply: deleteKeyOf(meta.ClassDirectoryTime, "/outer"), kind: fsck.KindDirectoryTime, path: "/outer"},

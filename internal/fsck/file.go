@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/fsck/records"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -78,7 +79,7 @@ func describeInvalidFields(inode *meta.Inode) string {
 	case inode.GetType() == syscall.S_IFLNK && inode.Size != uint64(len(inode.Target)):
 		return fmt.Sprintf("the symbolic link has size %d, but its target has %d bytes", inode.Size, len(inode.Target))
 	}
-	return ""
+	return completeness.DescribeViolation(inode)
 }
 
 // checkOwners checks the inodes that the first number of each key names.

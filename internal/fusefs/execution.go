@@ -16,18 +16,24 @@ func (o *operations) openInode(ctx context.Context, inode uint64, options vfs.Op
 			return nil, err
 		}
 	}
-	return o.fs.Open(ctx, inode, options)
+	handle, err := o.fs.Open(ctx, inode, options)
+	if err == nil && options.IsWritable && !options.Truncates { // An execve may have missed the handle.
+		if err = o.fs.CheckNotExecuting(ctx, inode); err != nil {
+			handle.Close()
+			return nil, err
+		}
+	}
+	return handle, err
 }
 
 // startExecution also makes a recall of the execution lock wait for the file's RELEASE, which follows the program's exit.
 func (f *openFile) startExecution(ctx context.Context) error {
-	if err := f.CheckNoOtherWriter(ctx); err != nil {
-		return err
-	}
 	isStarted, err := f.StartExecution(ctx)
 	f.isExecuting.Store(isStarted)
-	f.hasRequestedLock.Store(isStarted)
-	return err
+	if f.hasRequestedLock.Store(isStarted); err != nil {
+		return err
+	}
+	return f.CheckNoOtherWriter(ctx)
 }
 
 // Close ends the file's execution, and closes its handle.

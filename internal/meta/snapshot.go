@@ -45,6 +45,8 @@ type Snapshot struct {
 	PartialChunkBlocks uint64 `json:"partial_chunk_blocks,omitempty"`
 	// RecoveredIncarnations replaces that of the Volume in a restore. It adds the members at the snapshot's revision.
 	RecoveredIncarnations []uint64 `json:"recovered_incarnations,omitempty"`
+	// LiveIncarnations had a lease at the snapshot's revision. The unfinished outputs of all others were incomplete by then.
+	LiveIncarnations []uint64 `json:"live_incarnations,omitempty"`
 }
 
 // Encode returns the stored form of the record.

@@ -146,6 +146,8 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 	members := image.Scan(ctx, meta.ClassMember.GetSpan())
 	if c.record.RecoveredIncarnations, err = meta.AddIncarnations(c.volume.RecoveredIncarnations, members); err != nil {
 		return err
+	} else if c.record.LiveIncarnations, err = meta.AddIncarnations(nil, image.Scan(ctx, meta.ClassAlive.GetSpan())); err != nil {
+		return err
 	}
 	references, err := c.storeSegments(ctx, image)
 	if err != nil {

@@ -101,14 +101,14 @@ func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 				handle := createOutputBesideSpareFile(t, fs)
 				size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
 				require.NoError(t, handle.FlushDuplicate(ctx, childOwner))
-				expectedError := vfs.ErrIncompleteFile
+				expectedError, expectedCloseError := vfs.ErrIncompleteFile, error(syscall.ENOSPC)
 				if repeatsWrite {
 					require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
 					time.Sleep(10 * time.Second)
 					require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))
-					expectedError = nil
+					expectedError, expectedCloseError = nil, nil
 				}
-				require.NoError(t, handle.Flush(ctx, writerOwner))
+				require.ErrorIs(t, handle.Flush(ctx, writerOwner), expectedCloseError)
 				require.ErrorIs(t, renameLog(t, other), expectedError)
 			})
 		})
@@ -123,7 +123,7 @@ func TestWriteThatIsRepeatedAfterAFlushLeavesNoMark(t *testing.T) {
 		fs := startNode(t, v, nil)
 		handle := createOutputBesideSpareFile(t, fs)
 		size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
-		require.NoError(t, handle.FlushDuplicate(ctx, options.Owner))
+		require.ErrorIs(t, handle.FlushDuplicate(ctx, options.Owner), syscall.ENOSPC)
 		require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
 		time.Sleep(10 * time.Second)
 		require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))

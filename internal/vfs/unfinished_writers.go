@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // This file stores the decisions of package completeness, which each publication and each edit of a record includes. lost_writes.go
@@ -36,10 +37,15 @@ func (h *Handle) openWriter(s *session, name string, creates bool) {
 	if options := h.options; options.IsWritable {
 		access := completeness.Access{
 			IsWriteOnly: options.IsWriteOnly, IsAppend: options.IsAppend, Creates: creates, Truncates: options.Truncates,
-			IsDatabase: !options.IsWriteOnly && isSQLiteJournalName(name),
+			IsDatabase: !options.IsWriteOnly && isSQLiteJournalName(name), IsProgram: h.inode.isProgram(),
 		}
 		h.inode.completeness.Open(&h.writer, access, options.IsAppend && len(h.inode.listOtherWriters(s, meta.Update)) > 0)
 	}
+}
+
+func (n *inode) isProgram() bool {
+	record := n.record.Load()
+	return record != nil && record.Mode&0o111 != 0
 }
 
 // noteTruncatingOpen applies O_TRUNC. Without ATOMIC_O_TRUNC, the kernel sends that after the OPEN of thread, as a SETATTR without a handle.
@@ -80,6 +86,16 @@ func (n *inode) admitBufferedWrite(s *session) error {
 		return s.commitWriterState(n, change)
 	}
 	return nil
+}
+
+// admitOutputFill requires the inode's mutex and a lock. The record's WriterHasPages stands only for an entry of meta.Update.
+func (h *Handle) admitOutputFill(s *session) error {
+	n := h.inode
+	if !h.allowsWritableMapping() || n.record.Load().GetMappedWriter() != s.ID {
+		return nil
+	}
+	n.completeness.NoteWritableFill(&h.writer)
+	return n.admitBufferedWrite(s)
 }
 
 // markRevokedWriters takes a copy of the record of an inode that no other member has locked exclusively.
@@ -133,6 +149,20 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release lockR
 		}
 		return err
 	})
+}
+
+// waitForCompleteness is storeCompleteness for a close, fsync or unlock. Like their publication, it outlasts a full store.
+func (n *inode) waitForCompleteness(ctx context.Context, s *session, release lockRelease) error {
+	for {
+		err := n.waitForPublication(ctx, func() error { return s.storeCompleteness(ctx, n, release) })
+		if !errors.Is(err, kv.ErrStoreFull) {
+			return err
+		} else if n.isUnlinked() {
+			return nil // No rename or open can depend on its entry.
+		} else if err := wait.Sleep(ctx, kv.StoreFullRetryDelay); err != nil {
+			return err
+		}
+	}
 }
 
 // storeLoss is storeCompleteness if the node has a loss to store.
@@ -199,9 +229,13 @@ func serveWriterProbe(s *session, probe kv.Pair) {
 	}
 }
 
-// CheckNoOtherWriter returns syscall.ETXTBSY if a handle on another node is unfinished. It follows Open.
+// CheckNoOtherWriter returns syscall.ETXTBSY if a handle on another node is unfinished. It follows StartExecution, and a writer repeats
+// CheckNotExecuting after its Open, so at most one of them succeeds.
 func (h *Handle) CheckNoOtherWriter(ctx context.Context) error {
 	s, err := h.getSession(ctx)
+	if err == nil {
+		_, err = s.getRecord(ctx, h.inode)
+	}
 	if err == nil {
 		err = h.inode.probeWriters(ctx, s, meta.Update)
 	}

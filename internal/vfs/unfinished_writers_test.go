@@ -1,7 +1,6 @@
 package vfs_test
 
 import (
-	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -327,12 +326,13 @@ func TestLastCloseWaitsUntilAFullStoreHasRemovedTheEntry(t *testing.T) {
 		v := memvolume.Format(t, 8)
 		handle, inode := createFile(t, startNode(t, v, nil), "empty")
 		v.Store.SetFull(true)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		err := handle.Flush(ctx, 0)
+		result := make(chan error, 1)
+		go func() { result <- handle.Flush(t.Context(), 0) }()
+		time.Sleep(3 * time.Second)
+		hasReturned := len(result) > 0
 		v.Store.SetFull(false)
-		require.Error(t, err)
-		require.NoError(t, handle.Flush(t.Context(), 0))
+		require.False(t, hasReturned)
+		require.NoError(t, <-result)
 		require.Empty(t, readRecord(t, v, inode).UnfinishedWriters)
 	})
 }

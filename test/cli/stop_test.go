@@ -57,7 +57,9 @@ func TestCleanStopPublishesEveryAcceptedWrite(t *testing.T) {
 		<-finished
 		requireCleanExit(t, node)
 		require.Equal(t, acceptedBytes.Load(), testfs.GetStat(t, cluster.GetMount(0, name)).Size)
-		require.NoError(t, os.Rename(cluster.GetMount(0, name), cluster.GetMount(0, "rotated")), "the file is marked")
+		require.ErrorIs(t, os.Rename(cluster.GetMount(0, name), cluster.GetMount(0, "rotated")), unix.EIO, "the log lacks the refused record")
+		harness.Run(t, "lost-writes", "accept", cluster.GetMount(0, name)).RequireSuccess(t)
+		require.Equal(t, strings.Repeat("record\n", int(acceptedBytes.Load())/len("record\n")), readFile(t, cluster.GetMount(0, name)))
 	}
 }
 
@@ -71,6 +73,7 @@ func TestCleanStopOutlastsAnOutageOfTheStore(t *testing.T) {
 	time.Sleep(12 * time.Second)
 	replica.Resume()
 	requireCleanExit(t, node)
+	harness.Run(t, "lost-writes", "accept", cluster.GetMount(1, "file")).RequireSuccess(t)
 	require.Equal(t, "buffered", readFile(t, cluster.GetMount(1, "file")))
 }
 

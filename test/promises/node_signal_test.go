@@ -70,5 +70,5 @@ func TestNodeServesAfterSIGHUPAndWithAClosedLog(t *testing.T) {
 	require.NoError(t, log.Close())
 	require.NoError(t, node.Process.Signal(unix.SIGTERM)) // The node logs this before it publishes, and gets SIGPIPE.
 	require.NoError(t, node.Wait())
-	testfs.RequireContent(t, cluster.GetMount(0, "file"), "buffered")
+	requireIncompleteContent(t, cluster.GetMount(0, "file"), "", "buffered")
 }

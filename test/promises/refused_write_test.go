@@ -52,6 +52,6 @@ func TestWriteBetweenAFenceAndTheRejoinMarksTheFile(t *testing.T) {
 	writer.RequireErrno(unix.EIO, newWriteCall([]byte("after the gap")))
 	writer.RequireErrno(unix.EIO, closeCall)
 	synchronousWriter.Require(newWriteCall([]byte("repeated")))
-	require.Equal(t, map[string]string{"/output": "writes-lost"}, listLossCauses(t, cluster))
+	require.Equal(t, map[string]string{"/output": "writer-died"}, listLossCauses(t, cluster))
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -87,6 +89,7 @@ func (v *volume) loadNode(ctx context.Context, number uint64) (*node, error) {
 	if record == nil {
 		return nil, errors.Join(fmt.Errorf("the snapshot has no valid record of inode %d", number), err)
 	}
+	completeness.MarkRevokedWriters(record, &meta.Volume{}, func(id uint64) bool { return !slices.Contains(v.reader.Record.LiveIncarnations, id) })
 	n := &node{volume: v, record: record, size: record.Size}
 	if record.IsDirectory() {
 		// One damaged segment has the times of many directories, whose files may be intact.

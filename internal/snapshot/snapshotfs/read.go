@@ -3,6 +3,7 @@ package snapshotfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 
@@ -10,9 +11,12 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/snapshot"
 )
+
+var errIncompleteFile = errors.New("the file is incomplete, because its writer had failed before the snapshot")
 
 // extent is a chunk at its offset in the file.
 type extent struct {
@@ -47,6 +51,11 @@ func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, sys
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		return nil, 0, syscall.EROFS
 	}
+	if limit, isLimited := completeness.GetReadLimit(n.record, false); isLimited && limit == 0 {
+		return nil, 0, n.reportError(errIncompleteFile)
+	} else if isLimited {
+		return nil, fuse.FOPEN_DIRECT_IO, 0 // The page cache would answer the read at the end of the file.
+	}
 	return nil, fuse.FOPEN_KEEP_CACHE, 0
 }
 
@@ -56,8 +65,14 @@ func (*node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { retur
 func (n *node) Read(request context.Context, _ fs.FileHandle, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	ctx, cancel := n.watchCaller(request)
 	defer cancel()
-	start := min(uint64(offset), n.size)
-	destination = destination[:min(uint64(len(destination)), n.size-start)]
+	end := n.size
+	if limit, isLimited := completeness.GetReadLimit(n.record, false); isLimited {
+		if end = min(end, limit); uint64(offset) >= end {
+			return nil, n.reportError(errIncompleteFile)
+		}
+	}
+	start := min(uint64(offset), end)
+	destination = destination[:min(uint64(len(destination)), end-start)]
 	if err := n.readRange(ctx, destination, start); err != nil {
 		return nil, n.reportError(err)
 	}

@@ -197,6 +197,9 @@ func checkWriteCount(count int, expected int64, err error) error {
 func readRange(fd int, result *operation) error {
 	data := make([]byte, result.Length)
 	count, err := unix.Pread(fd, data, result.Offset)
+	if err == nil && count > 0 && count < len(data) { // The next read tells the end of the file from an unreadable part.
+		_, err = unix.Pread(fd, make([]byte, 1), result.Offset+int64(count))
+	}
 	if err == nil {
 		result.Runs = history.Encoding(history.Positional).Decode(data[:count], result.Offset)
 	}

@@ -52,6 +52,12 @@ func TestRestartOrOperatorReleasesTheSpaceOfACrashedNode(t *testing.T) {
 	restarted := volume.startNode("a")
 	harness.WaitUntil(t, "the restart has released the space", isReleased)
 
+	// This restart does not wait for a fence by another node.
+	testfs.WriteFile(t, restarted.mount+"/unfenced", "unfenced")
+	restarted.Kill()
+	restarted = volume.startNode("a")
+	require.Empty(t, volume.readStatus().Retainers)
+
 	volume.crashWhileWriting(restarted, "second")
 	volume.run("fence", "release", "b").RequireFailure(t, `no fenced node named "b"`)
 	volume.run("fence", "release", "a").RequireSuccess(t)
@@ -60,7 +66,7 @@ func TestRestartOrOperatorReleasesTheSpaceOfACrashedNode(t *testing.T) {
 	volume.crashWhileWriting(volume.startNode("a"), "third")
 	volume.run("fence", "a", "--force").RequireSuccess(t)
 	harness.WaitUntil(t, "the forced fence has released the space", isReleased)
-	for _, name := range []string{"first", "second", "third"} {
+	for _, name := range []string{"first", "unfenced", "second", "third"} {
 		requireContent(t, survivor.mount+"/"+name, name)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kernelcall"
+	"github.com/leasefs/leasefs/internal/kv"
 )
 
 // Until the reply to a truncation, the kernel suspends the file's writeback, and so the release of its lock. The nodes for which the
@@ -35,7 +36,11 @@ func (c truncationCall) startWait(task func(context.Context) error) <-chan error
 	s.fs.table.retain(c.inode)
 	s.tasks.Go(func() {
 		defer s.fs.table.release(c.inode)
-		outcome <- task(s.Lifetime)
+		if err := task(s.Lifetime); err != nil && s.Lifetime.Err() != nil {
+			outcome <- kv.ErrFenced
+		} else {
+			outcome <- err
+		}
 	})
 	return outcome
 }

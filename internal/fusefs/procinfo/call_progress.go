@@ -1,6 +1,7 @@
 package procinfo
 
 import (
+	"fmt"
 	"context"
 	"errors"
 	"slices"
@@ -67,7 +68,9 @@ func (w *callWatch) inspect() kernelcall.Progress {
 
 func (w *callWatch) inspectRunnable() kernelcall.Progress {
 	const userTimeIndex = 14 - 3 // That of proc_pid_stat(5), from the first field after the name.
-	ticks, err := strconv.ParseUint(w.reader.readStatField(w.thread, userTimeIndex), 10, 64)
+	// /proc/TID/stat has the times of the whole process.
+	content, _ := w.reader.readThreadFile(w.thread, fmt.Sprintf("task/%d/stat", w.thread))
+	ticks, err := strconv.ParseUint(parseStatField(content, userTimeIndex), 10, 64)
 	if err != nil {
 		return kernelcall.Pending
 	}

@@ -46,6 +46,10 @@ func (r *Reader) ReadCPU(thread uint32) (cpu int, isKnown bool) {
 // readStatField returns "" if the field is unknown. It blocks while thread closes its descriptors in execve.
 func (r *Reader) readStatField(thread uint32, indexAfterName int) string {
 	content, _ := r.readThreadFile(thread, "stat")
+	return parseStatField(content, indexAfterName)
+}
+
+func parseStatField(content string, indexAfterName int) string {
 	if fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:]); len(fields) > indexAfterName {
 		return fields[indexAfterName]
 	}

@@ -31,7 +31,7 @@ func TestLockOfANodeThatDiedWithoutAPeerIsNotReported(t *testing.T) {
 func TestStallOfEtcdAtItsQuotaKeepsTheLease(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 7 * time.Second
-	knownbug.ExpectViolationInAttempts(t, "E38", "has lost its locks", 3, func(t *testing.T) error {
+	knownbug.ExpectViolationInAttempts(t, "E38", "has lost its lease", 3, func(t *testing.T) error {
 		cluster := startSmallEtcd(t)
 		holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDWR|unix.O_CREAT)
 		holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
@@ -42,7 +42,7 @@ func TestStallOfEtcdAtItsQuotaKeepsTheLease(t *testing.T) {
 		time.Sleep(validityTimeout)
 		var violation error
 		if strings.Contains(cluster.GetNode(0).ReadLog(), "after the loss of an advisory lock") {
-			violation = fmt.Errorf("the node has lost its locks in a stall of %v", stallDuration)
+			violation = fmt.Errorf("the node has lost its lease in a stall of %v", stallDuration)
 		}
 		return violation
 	})

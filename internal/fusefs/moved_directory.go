@@ -18,7 +18,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -86,11 +85,45 @@ func (o *operations) hasOldParent(node uint64, attributes *vfs.Attributes) bool 
 	return parent != 0 && parent != attributes.Parent
 }
 
+// hasOldName reports whether the dentry of node has another name than attributes, which no other dentry of the directory has.
+func (o *operations) hasOldName(node uint64, attributes *vfs.Attributes) bool {
+	return attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR && attributes.Links > 0 && attributes.Name != "" &&
+		o.server.directories.GetName(node) != "" && !o.server.directories.HasNodeNamed(attributes.Inode, attributes.Name)
+}
+
+// keepRenamedNode makes a LOOKUP that began at startTime return the node id that a directory had before another node renamed it
+// within its parent. The kernel then moves the dentry, which needs no lock there, with its watches, mounts and working directories.
+func (o *operations) keepRenamedNode(ctx context.Context, thread uint32, dentry nodeid.Entry, inode uint64, startTime time.Duration) {
+	node := o.server.directories.FindRenamed(dentry, inode, startTime)
+	if node == 0 {
+		return
+	}
+	// The kernel completes a rename without a request if both names lead to one node id.
+	if call, isKnown := o.server.proc.ReadCall(ctx, thread); isKnown && call.HasKnownPaths() && !call.IsRemoval() &&
+		o.server.directories.FindRenamed(dentry, inode, startTime) == node {
+		o.server.directories.NoteMove(node, dentry)
+	}
+}
+
+// tryRenameDentry corrects the name that getcwd returns. No path resolution depends on that, so a failure is left to the next request.
+func (o *operations) tryRenameDentry(ctx context.Context, thread uint32, node uint64, attributes *vfs.Attributes) {
+	// A change may hold the lock of the parent, which the lookup needs.
+	if call, isKnown := o.server.proc.ReadCall(ctx, thread); !isKnown || call.ChangesInode() || dcache.IsOwnThread(thread) ||
+		readKernelCopy(o.server.mountPoint).device != o.server.device.Number {
+		return
+	}
+	if parentPath, err := o.findDirectoryPath(ctx, attributes.Parent); err == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout)
+		defer cancel()
+		_ = o.lookUpForMove(ctx, &dentryMove{node: node, inode: attributes.Inode}, path.Join(parentPath, attributes.Name))
+	}
+}
+
 // followMove runs before the reply to a GETATTR, and reports false if it may leave a directory's dentry under an old parent.
 func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attributes *vfs.Attributes) (isCurrent bool, err error) {
 	switch {
 	case o.hasOldParent(header.NodeId, attributes):
-		call, isKnown := procinfo.Host.ReadCall(ctx, header.Pid)
+		call, isKnown := o.server.proc.ReadCall(ctx, header.Pid)
 		mayHoldLock := isKnown && (call.IsRemoval() || dcache.IsOwnThread(header.Pid) || (call.ChangesInode() && !o.mayResolveParent(ctx, header.Pid)))
 		isCurrent, err = o.moveDentry(ctx, header.Pid, header.NodeId, attributes.Inode, mayHoldLock)
 		if isCurrent || err != nil || !o.mayResolveParent(ctx, header.Pid) {
@@ -100,6 +133,9 @@ func (o *operations) followMove(ctx context.Context, header *fuse.InHeader, attr
 		if isCurrent, err = o.fs.WasRemovedFrom(ctx, attributes.Inode, o.server.directories.GetParent(header.NodeId)); isCurrent || err != nil {
 			return isCurrent, err
 		}
+	case o.hasOldName(header.NodeId, attributes):
+		o.tryRenameDentry(ctx, header.Pid, header.NodeId, attributes)
+		return true, nil
 	default:
 		return true, nil
 	}
@@ -209,7 +245,7 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 	move.offered.Store(nil)
 	entry := nodeid.Entry{Parent: header.NodeId, Name: name}
 	attributes, err := o.fs.GetAttributes(ctx, move.inode)
-	if err != nil || !o.hasOldParent(move.node, &attributes) || attributes.Parent != o.getInode(header.NodeId) ||
+	if err != nil || (!o.hasOldParent(move.node, &attributes) && !o.hasOldName(move.node, &attributes)) || attributes.Parent != o.getInode(header.NodeId) ||
 		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.TryAddLookup(move.node, entry) {
 		return false
 	}

@@ -52,6 +52,8 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), o.convertAttributes(&attributes)
 		return fuse.OK
+	} else if err == nil {
+		o.keepRenamedNode(interruption(cancel), header.Pid, dentry, attributes.Inode, startTime)
 	}
 	return o.fillEntry(header, name, attributes, err, out)
 }

@@ -33,6 +33,8 @@ type directoryTimes struct {
 	lease   atomic.Pointer[timeLease]
 	keys    atomic.Pointer[directoryKeys]
 	listing atomic.Pointer[cachedListing]
+	// atRemoval caches the last attributes of a removed directory.
+	atRemoval atomic.Pointer[meta.Inode]
 }
 
 // directoryKeys caches the keys that each change of a directory's entries uses.

@@ -31,8 +31,15 @@ func (s *session) recallBeforeRemoval(ctx context.Context, key nameKey) (hasWait
 	ctx, cancel := context.WithTimeout(ctx, max(earlyRecallCommitCount*s.Client.GetTiming().CommitLatency, minEarlyRecallTimeout))
 	defer cancel()
 	firstEntry, ownKey := kv.Query{Span: kv.Prefix(meta.ClassEntry.Key(n.number)), Limit: 1, KeysOnly: true}, lock.GetSharedKey(n.number, s.ID)
-	snapshot, err := s.Client.Read(ctx, firstEntry, lock.ListSharedKeys(n.number))
-	if err == nil && len(snapshot.Results[0].Pairs) == 0 &&
+	snapshot, err := s.Client.Read(ctx, append([]kv.Query{firstEntry, lock.ListSharedKeys(n.number)}, meta.GetDirectoryTimeQueries(n.number)...)...)
+	if err != nil {
+		return true
+	}
+	// This spares deleteDirectory a read.
+	if version, err := meta.DecodeDirectoryTime(snapshot.Results[2].GetFirst(), snapshot.Results[3].GetFirst()); err == nil {
+		s.fs.observeDirectoryTime(n, version)
+	}
+	if len(snapshot.Results[0].Pairs) == 0 &&
 		slices.ContainsFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return pair.Key != ownKey }) {
 		s.locks.TryRecallAll(ctx, n.number)
 	}

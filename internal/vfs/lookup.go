@@ -186,12 +186,8 @@ func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64, needs
 	if err == nil {
 		n.isBeingOpened.Store(false)
 	}
-	if record := n.record.Load(); isGone(err) && record != nil && record.IsDirectory() {
-		// A removed directory can still be open, or be a working directory.
-		attributes = getAttributesOf(record)
-		attributes.applyRememberedTime(n)
-		attributes.Links = 0
-		return attributes, nil
+	if record := n.record.Load(); record != nil && record.IsDirectory() && (isGone(err) || (err == nil && record.Links == 0)) {
+		return fs.getRemovedDirectoryAttributes(ctx, n, record, needsTimes)
 	}
 	return attributes, err
 }

@@ -326,8 +326,9 @@ func (t *transaction) commit() error {
 	changes := make([]inodeChange, 0, maxEdits)
 	for index, edit := range t.edits {
 		if changes = append(changes, edit.inode.describeChange(edit.record, t.promisesVisibility)); edit.record.IsDirectory() && edit.record.Links == 0 {
-			t.Delete(meta.ClassInode.Key(edit.inode.number))
-			meta.DeleteDirectoryTime(&t.Operation, edit.inode.number)
+			if err := t.deleteDirectory(edit.inode, edit.record); err != nil {
+				return err
+			}
 			s.quotas.LogChange(&t.Operation, edit.previous, nil)
 		} else {
 			meta.PutInode(&t.Operation, edit.record)

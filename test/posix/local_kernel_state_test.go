@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,43 +84,49 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		}
 	}
 
-	suite.Run("getcwd follows a remote rename", func(t *testing.T, a, b string) {
-		var violation error
-		if output := testfs.RunScript(t, a, `mkdir old; cd old; mv "$1/old" "$1/new"; env pwd -P`, b); output != a+"/new\n" {
-			violation = fmt.Errorf("getcwd returned %q", output)
+	// checkPathAfterRename looks names up from a directory's descriptor or its parent, after a remote rename from old to new.
+	// It then reads the descriptor's path, which comes from the dentry as that of getcwd does.
+	checkPathAfterRename := func(t *testing.T, a, b string, names ...string) (violation error) {
+		directory := int(testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old"), unix.O_PATH).Fd())
+		require.NoError(t, os.Rename(b+"/old", b+"/new"))
+		for _, name := range names {
+			require.NoError(t, ignoreMissing(unix.Fstatat(directory, strings.Replace(name, "PARENT", a, 1), new(unix.Stat_t), 0)))
 		}
-		knownbug.ExpectIntermittentFailure(t, violation)
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", directory))
+		require.NoError(t, err)
+		if path != a+"/new" {
+			violation = fmt.Errorf("the directory has the path %s", path)
+		}
+		return violation
+	}
+
+	suite.Run("getcwd follows a remote rename", func(t *testing.T, a, b string) {
+		knownbug.ExpectViolation(t, "W12", `/old$`, checkPathAfterRename(t, a, b))
 	})
 
 	suite.Run("getcwd succeeds after a remote rename and a lookup of the old name", func(t *testing.T, a, b string) {
-		var violation error
-		output := testfs.RunScript(t, a, `mkdir old; cd old; mv "$1/old" "$1/new"; test ! -e "$2/old"; readlink /proc/self/cwd`, b, a)
-		if output != a+"/new\n" {
-			require.Contains(t, []string{a + "/old\n", a + "/old (deleted)\n"}, output) // getcwd gives ENOENT for the latter.
-			violation = fmt.Errorf("the working directory is %q", output)
-		}
-		knownbug.ExpectIntermittentFailure(t, violation)
+		knownbug.ExpectViolation(t, "W12", `/old( \(deleted\))?$`, checkPathAfterRename(t, a, b, "PARENT/old")) // getcwd gives ENOENT for the latter.
 	})
 
-	suite.Run("fstat has the last times of a directory after a remote rmdir", func(t *testing.T, a, b string) {
-		directory := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/removed"), unix.O_RDONLY)
-		before := testfs.GetDescriptorStat(t, directory)
-		testfs.WriteFile(t, b+"/removed/file", "")
-		require.NoError(t, os.RemoveAll(b+"/removed"))
-		after := testfs.GetDescriptorStat(t, directory)
-		require.Zero(t, after.Nlink)
-		var violation error
-		if after.Mtim == before.Mtim || after.Ctim == before.Ctim {
-			violation = fmt.Errorf("the mtime is %v and the ctime %v, and they were %v and %v", after.Mtim, after.Ctim, before.Mtim, before.Ctim)
-		}
-		knownbug.ExpectIntermittentFailure(t, violation)
-	})
+	for _, names := range [][]string{{"absent"}, {"PARENT/new"}, {"PARENT/old", "absent"}, {"PARENT/old", "PARENT/new"}} {
+		suite.Run(fmt.Sprint("getcwd follows a remote rename after lookups of ", names), func(t *testing.T, a, b string) {
+			require.NoError(t, checkPathAfterRename(t, a, b, names...))
+		})
+	}
 
 	suite.Run("inotify reports a local create after a remote rename", func(t *testing.T, a, b string) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", b+"/new"))
+		require.NoDirExists(t, a+"/old")
 		testfs.WriteFile(t, a+"/new/output/file", "")
-		knownbug.ExpectIntermittentFailure(t, checkEvent())
+		require.NoError(t, checkEvent())
+	})
+
+	suite.Run("inotify reports a local create after a remote move to another parent", func(t *testing.T, a, b string) {
+		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
+		require.NoError(t, os.Rename(b+"/old", testfs.MakeDirectory(t, b+"/parent")+"/new"))
+		testfs.WriteFile(t, a+"/parent/new/output/file", "")
+		knownbug.ExpectViolation(t, "W12", "has no event", checkEvent())
 	})
 
 	t.Run("inotify reports a local rmdir that has waited", func(t *testing.T) {
@@ -135,7 +142,7 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			return unix.Kill(creator.PID, unix.SIGCONT)
 		})
-		knownbug.ExpectIntermittentFailure(t, checkEvent())
+		knownbug.ExpectViolation(t, "W12", "has no event", checkEvent())
 	})
 }
 

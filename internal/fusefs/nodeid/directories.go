@@ -51,7 +51,7 @@ type directoryNode struct {
 	permissions permissionHistory
 }
 
-// Directories gives a directory a new node id when another node has renamed it.
+// Directories gives a directory a new node id when another node has moved it, unless the caller uses NoteMove.
 //
 // The kernel keeps one dentry for each directory node. If a lookup finds the node under another
 // parent, it moves the dentry, but fails with ESTALE if the old parent or the mount's rename mutex is
@@ -207,6 +207,38 @@ func (d *Directories) GetParent(id uint64) uint64 {
 	return node.entry.Parent &^ MovedBit
 }
 
+// GetName returns the name of the dentry of a node id, or "".
+func (d *Directories) GetName(id uint64) string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.byID[id]; node != nil {
+		return node.entry.Name
+	}
+	return ""
+}
+
+// HasNodeNamed reports whether the kernel has a dentry of inode with name, under any parent.
+func (d *Directories) HasNodeNamed(inode uint64, name string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.ContainsFunc(d.byInode[inode], func(node *directoryNode) bool { return node.entry.Name == name })
+}
+
+// FindRenamed returns the node id of a directory that the kernel knows under another name in the parent of entry, and
+// not under entry, or 0. It ignores a name that was bound after startTime, which may be newer than entry.
+func (d *Directories) FindRenamed(entry Entry, inode uint64, startTime time.Duration) (id uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range d.byInode[inode] {
+		if node.entry == entry {
+			return 0
+		} else if id == 0 && node.entry.Parent == entry.Parent && node.boundAt < startTime {
+			id = node.id
+		}
+	}
+	return id
+}
+
 // Ancestor is a directory above a dentry. Parent is the inode under which the kernel has it.
 type Ancestor struct{ Node, Inode, Parent uint64 }
 
@@ -238,7 +270,7 @@ func (d *Directories) TryAddLookup(id uint64, entry Entry) bool {
 	return true
 }
 
-// NoteMove follows a reply of TryAddLookup that the kernel has accepted.
+// NoteMove binds a node id to entry, for a lookup that moves its dentry there.
 func (d *Directories) NoteMove(id uint64, entry Entry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

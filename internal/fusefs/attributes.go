@@ -80,7 +80,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err != nil {
 		return toStatus(o.describeReclaimedFile(interruption(cancel), &in.InHeader, err, out))
 	}
-	if err := o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited); err != nil {
+	if err := o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited || inode != in.NodeId); err != nil {
 		return toStatus(err)
 	}
 	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
@@ -177,12 +177,6 @@ func (o *operations) GetXAttr(cancel <-chan struct{}, header *fuse.InHeader, nam
 	xattrs, err := o.fs.ListXattrs(interruption(cancel), o.getInode(header.NodeId))
 	if err != nil {
 		return 0, toStatus(err)
-	}
-	if name == capabilityXattr {
-		updateSize := func() error { return o.updateSizeBeforeTruncation(interruption(cancel), header) }
-		if err := o.fs.NotePrivilegeCheck(o.getInode(header.NodeId), header.Pid, updateSize); err != nil {
-			return 0, toStatus(err)
-		}
 	}
 	o.cachedACLs.noteRead(o.getInode(header.NodeId), name, xattrs)
 	index := slices.IndexFunc(xattrs, func(xattr meta.Xattr) bool { return xattr.Name == name })

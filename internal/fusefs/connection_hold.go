@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,16 @@ func (s *Server) HoldConnection(inode uint64, isNeeded func() bool) {
 		go s.releaseConnectionHold()
 	}
 	h.conditions[inode] = isNeeded
+	if err := s.registry.NoteWritableFill(); err != nil {
+		slog.Error("a read from another mount into a mapping of this one can lose its data", "error", err)
+	}
+}
+
+// listInodes returns the files that may have a writable mapping.
+func (h *connectionHold) listInodes() []uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Keys(h.conditions))
 }
 
 // holdConnectionBeforeUnmount needs no privilege, because the node's own unmount also detaches a busy mount.
@@ -117,6 +128,7 @@ func (s *Server) releaseConnectionHold() {
 		}
 		h.mutex.Unlock()
 	}
+	_ = s.registry.Unregister() // A remaining entry only slows some reads.
 	reference, hasReference := h.reference, h.hasReference
 	h.conditions, h.hasReference, h.searchedInodes = nil, false, nil
 	if h.mutex.Unlock(); hasReference {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +31,7 @@ func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64)
 		return path, release
 	}
 	if !s.operations.isDeniedHandles.Load() {
-		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(inode) })
+		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(thread, inode) })
 		if !s.operations.isDeniedHandles.Load() {
 			return path, release
 		}
@@ -130,9 +131,9 @@ func (s *Server) openOnIsolatedThread(ctx context.Context, inode uint64, open fu
 }
 
 // openByNodeID needs CAP_DAC_READ_SEARCH and an isolated thread, whose exit closes its descriptors.
-func (s *Server) openByNodeID(node uint64) (descriptor int, err error) {
+func (s *Server) openByNodeID(thread uint32, node uint64) (descriptor int, err error) {
 	defer func() { s.operations.isDeniedHandles.Store(errors.Is(err, fs.ErrPermission)) }()
-	root, err := unix.Open(s.mountPoint, unix.O_DIRECTORY, 0)
+	root, err := unix.Open(s.findDirectoryPath(thread), unix.O_DIRECTORY, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -141,4 +142,20 @@ func (s *Server) openByNodeID(node uint64) (descriptor int, err error) {
 		return 0, err
 	}
 	return unix.OpenByHandleAt(root, unix.NewFileHandle(fuseHandleType, handle), unix.O_PATH)
+}
+
+// findDirectoryPath returns the path of any directory of this file system, or "". After a lazy unmount, only a program has one.
+func (s *Server) findDirectoryPath(thread uint32) string {
+	isDirectory := func(path string) bool {
+		current := readKernelCopy(path)
+		return current.device == s.device.Number && current.mode&unix.S_IFMT == unix.S_IFDIR
+	}
+	if isDirectory(s.mountPoint) {
+		return s.mountPoint
+	}
+	paths := s.proc.ListStartingPaths(thread, s.device.Number)
+	if index := slices.IndexFunc(paths, isDirectory); index >= 0 {
+		return paths[index]
+	}
+	return ""
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
@@ -80,7 +79,7 @@ func updateKernelCopy(ctx context.Context, path string, expected kernelCopy) (er
 // A series of writes could thus hide another node's chmod from an open for as long as it lasts. And if a truncation
 // starts before the thread has run, its stat can return the size of that copy.
 func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, file *vfs.Attributes, isSizeLimited bool) error {
-	return o.updateKernelCopyForUse(ctx, file, func() vfs.AttributeUse {
+	return o.updateKernelCopyForUse(ctx, caller, file, func() vfs.AttributeUse {
 		if dcache.IsOwnThread(caller) {
 			return vfs.UseInUpdate
 		} else if call, isKnown := o.server.proc.ReadCall(ctx, caller); isSizeLimited || (isKnown && call.WalksPathWithoutTimes()) {
@@ -92,30 +91,17 @@ func (o *operations) updateKernelAttributes(ctx context.Context, caller uint32, 
 	})
 }
 
-// updateSizeBeforeTruncation gives the kernel the present size, in a request whose thread may hold the kernel's lock of the file.
-func (o *operations) updateSizeBeforeTruncation(ctx context.Context, header *fuse.InHeader) error {
-	file, err := o.fs.GetAttributes(ctx, o.getInode(header.NodeId))
-	isSizeLimited := false
-	if err == nil && file.Inode == header.NodeId {
-		isSizeLimited, err = o.prepareSizeReply(ctx, header, &file)
-	}
-	if err == nil && !isSizeLimited {
-		err = o.updateKernelCopyForUse(ctx, &file, func() vfs.AttributeUse { return vfs.UseUnknown })
-	}
-	return err
-}
-
-func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attributes, classify func() vfs.AttributeUse) error {
+func (o *operations) updateKernelCopyForUse(ctx context.Context, caller uint32, file *vfs.Attributes, classify func() vfs.AttributeUse) error {
 	if file.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
 	}
-	return o.fs.UpdateKernelCopy(ctx, file, classify, func(writer uint32, needsSize func(uint64) bool) (bool, error) {
-		isCurrent, writerErr := o.applyAttributes(ctx, writer, file, needsSize)
+	return o.fs.UpdateKernelCopy(ctx, file, classify, func(update vfs.KernelUpdate) (bool, error) {
+		isCurrent, writerErr := o.applyAttributes(ctx, cmp.Or(update.Invalidator, caller), file, update)
 		if isCurrent {
 			return true, nil
 		}
 		// The writer can exit or close its descriptor meanwhile.
-		isCurrent, err := o.applyAttributes(ctx, 0, file, needsSize)
+		isCurrent, err := o.applyAttributes(ctx, caller, file, update)
 		if isCurrent {
 			return true, nil
 		}
@@ -123,9 +109,10 @@ func (o *operations) updateKernelCopyForUse(ctx context.Context, file *vfs.Attri
 	})
 }
 
-// applyAttributes reports whether the kernel's mode and owner, and its size if needsSize, are those of file, or newer.
+// applyAttributes reports whether the kernel's mode and owner, and its size if update needs it, are those of file, or newer.
 // It reports false without an error if it finds no path to the file.
-func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, needsSize func(uint64) bool) (bool, error) {
+func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *vfs.Attributes, update vfs.KernelUpdate) (bool, error) {
+	needsSize := update.NeedsSize
 	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
 	// oldSize is the kernel's size after the first invalidation. Any other size comes from a later reply.
@@ -137,10 +124,14 @@ func (o *operations) applyAttributes(ctx context.Context, thread uint32, file *v
 		} else if current == expected {
 			if isRecent, err := o.isRecentSize(ctx, file, current.size, oldSize, needsSize); isRecent || err != nil {
 				return err == nil, err
-			} else if oldSize == nil {
+			} else if oldSize != nil {
+				update.DelayInvalidatingCalls()
+			} else {
 				o.server.device.InvalidateInode(file.Inode)
 				oldSize = new(readKernelCopy(path).size)
 			}
+		} else {
+			update.DelayInvalidatingCalls()
 		}
 		var err error
 		if expected, err = refreshKernelCopy(ctx, path); err != nil {
@@ -188,7 +179,7 @@ type ownStat struct {
 	returned chan struct{}
 	// ignoredReply, if set, is the reply, which the kernel must not apply.
 	ignoredReply *vfs.Attributes
-	// isWritebackProbe means that the GETATTR is the permission check of probeWriteback.
+	// isWritebackProbe means that the GETATTR is the permission check of runOnProbeDescriptor.
 	isWritebackProbe bool
 }
 

@@ -2,13 +2,11 @@ package fusefs
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -17,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -55,7 +52,7 @@ func TestStoreErrorFailsTheUpdateOfTheKernelSize(t *testing.T) {
 		o := &operations{fs: fs, server: &Server{proc: procinfo.Host, device: &transport.Device{Number: old.device}}}
 
 		file := vfs.Attributes{Inode: old.inode, Size: 1, Mode: old.mode, UID: old.uid, GID: old.gid}
-		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, func(uint64) bool { return true })
+		isCurrent, err := o.applyAttributes(ctx, uint32(os.Getpid()), &file, vfs.KernelUpdate{NeedsSize: func(uint64) bool { return true }})
 		require.ErrorIs(t, err, kv.ErrFenced)
 		require.False(t, isCurrent)
 	})
@@ -108,28 +105,13 @@ func (f *resizedFile) putRecord(record meta.Inode) {
 	require.NoError(f.t, err)
 }
 
-// checkPrivileges is the request that precedes a truncation. The kernel ignores its error.
-func (f *resizedFile) checkPrivileges() error {
-	header := fuse.InHeader{NodeId: f.attributes.Inode}
-	return f.fs.NotePrivilegeCheck(header.NodeId, uint32(os.Getpid()), func() error { return f.updateSizeBeforeTruncation(f.t.Context(), &header) })
-}
-
 // finishStat is the last step of a GETATTR that has read attributes.
 func (f *resizedFile) finishStat() error {
-	return f.updateKernelCopyForUse(f.t.Context(), &f.attributes, func() vfs.AttributeUse { return vfs.UseInStat })
-}
-
-// checkStatSize returns a violation if a stat whose GETATTR returned statError would report the kernel's old size.
-func (f *resizedFile) checkStatSize(statError error) error {
-	if size := readKernelCopy(f.local.Name()).size; statError == nil && size != f.attributes.Size {
-		return fmt.Errorf("the stat succeeds with the kernel's size %d instead of %d", size, f.attributes.Size)
-	}
-	return nil
+	return f.updateKernelCopyForUse(f.t.Context(), uint32(os.Getpid()), &f.attributes, func() vfs.AttributeUse { return vfs.UseInStat })
 }
 
 func TestStatFailsIfItsFileIsReclaimedDuringTheSizeUpdate(t *testing.T) {
 	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
-		require.NoError(t, f.checkPrivileges())
 		f.putRecord(meta.Inode{Number: f.attributes.Inode})
 		require.ErrorIs(t, f.finishStat(), unix.ESTALE)
 	})
@@ -137,17 +119,15 @@ func TestStatFailsIfItsFileIsReclaimedDuringTheSizeUpdate(t *testing.T) {
 
 func TestStatWithoutAPathReturnsNoOldSize(t *testing.T) {
 	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
-		require.NoError(t, f.checkPrivileges())
 		require.NoError(t, f.local.Close())
-		knownbug.ExpectFailure(t, f.checkStatSize(f.finishStat()))
+		require.ErrorIs(t, f.finishStat(), unix.ESTALE)
 	})
 }
 
+// No later request can update the kernel's size before a truncation, so the stat must.
 func TestStatBeforeAFenceReturnsNoOldSize(t *testing.T) {
 	runWithResizedFile(t, func(t *testing.T, f *resizedFile) {
-		statError := f.finishStat()
 		require.NoError(t, f.fs.Close(t.Context()))
-		require.ErrorIs(t, f.checkPrivileges(), kv.ErrFenced)
-		knownbug.ExpectFailure(t, f.checkStatSize(statError))
+		require.ErrorIs(t, f.finishStat(), kv.ErrFenced)
 	})
 }

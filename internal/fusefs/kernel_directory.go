@@ -18,7 +18,7 @@ func (s *Server) refreshDirectory(ctx context.Context, inode uint64) (isApplied 
 
 func (s *Server) refreshDirectoryNode(ctx context.Context, node, inode uint64) (isApplied bool) {
 	directoryPath, release := s.openOnIsolatedThread(ctx, inode, func() (int, error) {
-		if descriptor, err := s.openByNodeID(node); !s.operations.isDeniedHandles.Load() {
+		if descriptor, err := s.openByNodeID(0, node); !s.operations.isDeniedHandles.Load() {
 			return descriptor, err
 		}
 		names, _ := s.directories.AppendReversedPath(nil, node)

@@ -18,8 +18,8 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// The kernel pins the buffer of a read before it sends the request. If that buffer is a shared mapping of a file on this
-// mount, any invalidation, such as that of a recall, removes the pinned pages from the file, and the reply goes to pages that
+// The kernel pins the buffer of a read before it sends the request. If that buffer is a shared mapping of a file on a
+// leasefs mount, any invalidation, such as that of a recall, removes the pinned pages from the file, and the reply goes to pages that
 // nobody sees. So the node also stores the data through the caller's address space, before it replies.
 
 const (
@@ -38,7 +38,7 @@ type mappingList struct {
 	expiresAt time.Duration
 }
 
-// callerMappings has each thread's shared mappings of this mount. A new mapping starts without pages, so a list is
+// callerMappings has each thread's shared mappings of the mounts in the registry. A new mapping starts without pages, so a list is
 // complete until the next page fill.
 type callerMappings struct {
 	// mutex is a leaf.
@@ -46,26 +46,30 @@ type callerMappings struct {
 	byThread recentMap[uint32, mappingList]
 }
 
-func (c *callerMappings) listMappings(proc *procinfo.Reader, thread uint32, device, fillCount uint64) []procinfo.Mapping {
+// listCallerMappings costs two loads while no mount of the machine has writable pages.
+func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
+	c, fillCount := &s.callerMappings, s.registry.CountWritableFills()
+	if fillCount == 0 {
+		return nil
+	}
 	c.mutex.Lock()
 	list, now := c.byThread.get(thread), wait.GetMonotonicTime()
 	if c.mutex.Unlock(); list.fillCount == fillCount && now < list.expiresAt {
 		return list.mappings
 	}
-	list = mappingList{proc.ListSharedMappings(thread, device), fillCount, now + mappingListLifetime}
+	list = mappingList{s.proc.ListSharedMappings(thread, s.registry.HasWritablePages), fillCount, now + mappingListLifetime}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.byThread.set(thread, list)
 	return list.mappings
 }
 
-// mappedPart says that the bytes from start to end of a reply belong at address, in a shared mapping of this mount.
+// mappedPart says that the bytes from start to end of a reply belong at address, in a shared mapping.
 type mappedPart struct {
 	byteRange
 	address uint64
 }
 
-// findMappedParts costs one load while no open file has had writable pages.
 func (s *Server) findMappedParts(ctx context.Context, in *fuse.ReadIn) (parts []mappedPart) {
 	mappings := s.listCallerMappings(in.Pid)
 	if len(mappings) == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
@@ -68,6 +69,10 @@ func (s *Server) openSizeThroughThread(ctx context.Context, thread uint32, inode
 func (o *openSize) Read() uint64 { return readKernelCopy(o.path).size }
 
 func (o *openSize) DiscardReplies() { o.server.device.InvalidateInode(o.inode) }
+
+func (o *openSize) WatchWrite(thread uint32) kernelcall.Inspector {
+	return o.server.proc.WatchFunction(thread, "fuse_direct_io")
+}
 
 func (o *openSize) Close() {
 	go func() {

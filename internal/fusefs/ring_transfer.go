@@ -134,14 +134,6 @@ func (s *Server) admitRead(ctx context.Context, history *transferHistory, r tran
 	return senders, err
 }
 
-// listCallerMappings returns the shared mappings of this mount in the process of thread. It costs one load while no open file has had writable pages.
-func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
-	if fillCount := s.operations.fs.CountWritableFills(); fillCount != 0 {
-		return s.callerMappings.listMappings(s.proc, thread, s.device.Number, fillCount)
-	}
-	return nil
-}
-
 // hasBufferInMappings is true for a read whose data the node would have to store at its address, which a stale entry does not prove.
 func hasBufferInMappings(entries []ringSubmission, mappings []procinfo.Mapping) bool {
 	for _, mapping := range mappings {

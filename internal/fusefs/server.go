@@ -30,6 +30,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/kernelcache"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
@@ -74,6 +75,8 @@ type Server struct {
 	lostLocks      lostLocks
 	callerMappings callerMappings
 	ringProbe      ringProbe
+	registry       kernelcache.Registry
+	storeChecks    storeCheckBudget
 	changes        changeGate
 	callers        callerGate
 	ready          chan struct{}
@@ -104,7 +107,10 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err != nil {
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	if err := s.Attach(s.proc, s.device, &s.directories, resolvedMountPoint); err != nil {
+	if err = s.registry.Open(kernelcache.RegistryPath, s.device.Number); err == nil {
+		err = s.Attach(s.proc, s.device, &s.directories, resolvedMountPoint)
+	}
+	if err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
 	if err := s.startWatchdog(resolvedMountPoint); err != nil {
@@ -270,6 +276,7 @@ func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
 	if s.waitForAbandoned(interruption(cancel), e.request, e.claim) != nil {
 		return fuse.EINTR
 	}
+	s.noteStoreTimes(interruption(cancel), e.request)
 	return s.runUnlessStopping(cancel, e)
 }
 

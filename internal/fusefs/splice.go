@@ -30,7 +30,7 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 	p := &file.splicedPages
 	p.mutex.Lock()
 	isSpliced := p.isSpliced
-	if p.mutex.Unlock(); !isSpliced && !s.isFillForSplice(ctx, file, in.Pid) {
+	if p.mutex.Unlock(); !isSpliced && (file.isMapped.Load() || !s.isFillForSplice(ctx, file, in.Pid)) {
 		return
 	}
 	inode, filled := in.NodeId, byteRange{in.Offset, in.Offset + uint64(in.Size)}
@@ -52,9 +52,6 @@ func (s *Server) expireSplicedPages(ctx context.Context, file *openFile, in *fus
 }
 
 func (s *Server) isFillForSplice(ctx context.Context, file *openFile, thread uint32) bool {
-	if file.isMapped.Load() {
-		return false
-	}
 	// The caller of a splice soon blocks, but that of a readahead may keep running.
 	call, state := s.proc.PollCall(ctx, thread, procinfo.ShortRunTime)
 	isSplice := state == procinfo.BlockedInCall && call.IsSplice()
@@ -62,4 +59,13 @@ func (s *Server) isFillForSplice(ctx context.Context, file *openFile, thread uin
 		file.isMapped.Store(true)
 	}
 	return isSplice
+}
+
+// restartSplice precedes the reply to a fill that has failed with vfs.ErrRefusedSplice. The kernel ignores the error of readahead.
+func (o *operations) restartSplice(ctx context.Context, header *fuse.InHeader) {
+	if o.server.proc.IsReadingPage(ctx, header.Pid) {
+		outcome := make(chan error, 1)
+		outcome <- nil
+		o.newCallControl(header).TryRestartAfter(outcome) // A traced caller gets EINTR.
+	}
 }

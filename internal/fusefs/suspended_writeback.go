@@ -57,8 +57,8 @@ func (s *Server) WaitForSuspendedWriteback(ctx context.Context, inode uint64, re
 	}
 }
 
-// probeWriteback returns nil once the kernel has no writeback in the regions of inode.
-func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uint64) error {
+// runOnProbeDescriptor runs task on an isolated thread, with a descriptor of inode that vfs never sees.
+func (s *Server) runOnProbeDescriptor(ctx context.Context, inode uint64, task func(descriptor int) error) error {
 	path, release := s.findInodePath(ctx, 0, inode)
 	defer release()
 	if path == "" {
@@ -73,6 +73,13 @@ func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uin
 		if err != nil {
 			return err
 		}
+		return task(descriptor)
+	})
+}
+
+// probeWriteback returns nil once the kernel has no writeback in the regions of inode.
+func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uint64) error {
+	return s.runOnProbeDescriptor(ctx, inode, func(descriptor int) error {
 		for index := 0; index < len(regions) && ctx.Err() == nil; {
 			// The null buffer ends the read before it sends a request.
 			switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index]), 0, 0); errno {

@@ -97,7 +97,7 @@ func TestReleaseWaitsForAStarvedExtension(t *testing.T) {
 	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
 		f.fillPage(t)
 		f.extendFile(t)
-		setCallProgress(f.local, f.inode, kernelcall.Runnable)
+		setCallProgress(f.local, f.inode, f.kernel.unlocked, kernelcall.Runnable)
 		writeErrors := make(chan error, 1)
 		go func() { writeErrors <- f.writeRemotely(t.Context()) }()
 		time.Sleep(2 * time.Minute)
@@ -140,7 +140,7 @@ func TestZeroingAfterALimitedRaiseKeepsARemoteWrite(t *testing.T) {
 		caller := new(stoppableCaller)
 		_, err = f.local.SetAttributes(t.Context(), f.inode, vfs.AttributeChange{Size: new(uint64(sizeAfterExtension)), Control: caller})
 		require.NoError(t, err)
-		setCallProgress(f.local, f.inode, kernelcall.WaitingForPage)
+		setCallProgress(f.local, f.inode, f.kernel.unlocked, kernelcall.WaitingForPage)
 		require.EqualValues(t, sizeBeforeExtension, f.kernel.Read())
 		close(returned)
 		require.NoError(t, f.writeRemotely(t.Context()))
@@ -156,7 +156,7 @@ func TestExtensionKeepsTheLockOnlyUntilItsCallHasReturned(t *testing.T) {
 	runWithExtensionFixture(t, func(t *testing.T, f extensionFixture) {
 		f.fillPage(t)
 		f.extendFile(t)
-		setProgress := setCallProgress(f.local, f.inode, kernelcall.WaitingForPage)
+		setProgress := setCallProgress(f.local, f.inode, f.kernel.unlocked, kernelcall.WaitingForPage)
 		writeErrors := make(chan error, 1)
 		go func() { writeErrors <- f.writeRemotely(t.Context()) }()
 		time.Sleep(10 * time.Second)

@@ -12,10 +12,12 @@ import (
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// pendingWriteTimeout is how long a fill waits for a write that will raise the kernel's size beyond the file's, and that may be
-// waiting for the lock of its page. A splice would return the padding of that page, so its fill then fails with EINTR. Any other is
-// answered under a size limit.
+// pendingWriteTimeout is how long a fill waits for an unanswered write that will raise the kernel's size beyond the file's. The fill
+// is then answered under a size limit, and the write drops its pages before the reply.
 const pendingWriteTimeout = 500 * time.Millisecond
+
+// ErrRefusedSplice fails the fill of a splice that would return zeros after the end of the file. The call can be repeated.
+const ErrRefusedSplice = syscall.EINTR
 
 var errWaitingForPage = errors.New("the call that changes the kernel's size waits for a page")
 
@@ -62,6 +64,15 @@ func (c *fillSizeCheck) tryAllowPadding(mayBlockCall bool) bool {
 	return mayBlockCall && c.allowsPadding
 }
 
+// mayBlockWrite reports whether a pending write will drop the fill's pages before it raises the kernel's size, and may be waiting
+// for them. After its reply, the kernel invalidates its range.
+func (c *fillSizeCheck) mayBlockWrite() bool {
+	if reply := c.inode.kernel.lastReply.Load(); reply != nil && reply.kind == writeReply {
+		return c.blocksCall
+	}
+	return c.measureWait() >= pendingWriteTimeout
+}
+
 // isSatisfied requires the inode's mutex and a lock. It reports whether the fill can be answered.
 func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	n := c.inode
@@ -73,18 +84,20 @@ func (c *fillSizeCheck) isSatisfied(pages *kernelPages) bool {
 	size, limit := n.getWorkingRecord().Size, n.getSizeLimit()
 	// A write waits for the node's running stats, which may be waiting for this page. It then drops the pages beyond their limit.
 	mayOutgrowPage := c.end > size && n.getPendingWriteEnd() > size
-	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && !c.tryAllowPadding(c.measureWait() >= pendingWriteTimeout); c.isAwaitingWrite {
+	if c.isAwaitingWrite = mayOutgrowPage && len(n.kernel.size.listRunningStats()) == 0 && !c.tryAllowPadding(c.mayBlockWrite()); c.isAwaitingWrite {
 		return false
 	} else if !mayOutgrowPage && n.kernel.size.isConfirmed(size) && limit >= size && c.end < size+pageset.PageBytes {
 		return true
-	} else if c.kernel == nil {
-		return c.isOpened
+	} else if !c.isOpened {
+		return false
 	}
-	kernelSize, reply := n.raiseKernelSize(c.kernel, size), n.kernel.lastReply.Load()
-	// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
-	if expected := min(size, n.getReplySizeLimit(reply)); kernelSize > expected && c.end > expected {
-		if c.isAwaitingReply = reply.mayBeDroppingPages(kernelSize); !c.isAwaitingReply || !c.tryAllowPadding(c.blocksCall) {
-			return false
+	// A file that the node cannot reach has no descriptors. A refresh still raises its size, and a short fill lowers it.
+	if reply := n.kernel.lastReply.Load(); c.kernel != nil {
+		// The kernel is about to take the size of reply. It ignores a stat until a truncation or fallocate has dropped its pages.
+		if kernelSize, expected := n.raiseKernelSize(c.kernel, size), min(size, n.getReplySizeLimit(reply)); kernelSize > expected && c.end > expected {
+			if c.isAwaitingReply = reply.mayBeDroppingPages(kernelSize); !c.isAwaitingReply || !c.tryAllowPadding(c.blocksCall) {
+				return false
+			}
 		}
 	}
 	// Beyond a limit, the kernel would zero a store or omit it from writeback.
@@ -105,12 +118,16 @@ func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 	switch {
 	case c.isAwaitingZeroing:
 		return c.waitForZeroing(ctx)
+	case c.needsPadding && c.isReadahead:
+		return errRefusedReadahead
 	case c.needsPadding && isSpliceFill(ctx):
-		return syscall.EINTR
+		return ErrRefusedSplice
+	case c.needsPadding && c.offset >= size:
+		return syscall.ENXIO // The fault is beyond the end of the file, and gets SIGBUS.
 	case c.needsPadding:
 		c.needsPadding, c.allowsPadding = false, true
 		return ctx.Err()
-	case !c.isAwaitingWrite && !c.isOpened:
+	case !c.isOpened:
 		c.kernel, c.isOpened = s.openKernelSize(ctx, n), true
 		return ctx.Err()
 	case c.isReadahead && c.measureWait() > sizeLimitTimeout:
@@ -119,21 +136,22 @@ func (c *fillSizeCheck) prepareRetry(ctx context.Context, size uint64) error {
 		return wait.Sleep(ctx, inodeLockPollInterval)
 	}
 	defer n.startTruncationWait()()
-	opener := n.kernel.subscription.getOpener()
+	waitForReply := func(ctx context.Context, observe func(kernelcall.Progress) error) error {
+		return s.watchAttributeReply(ctx, n, n.kernel.subscription.getOpener(), observe)
+	}
 	switch {
 	case c.isAwaitingWrite:
-		limited, cancel := context.WithTimeout(ctx, sizeLimitTimeout)
-		defer cancel()
-		_ = s.waitForAttributeReply(limited, n, opener) // The next attempt sees the outcome.
+		if reply := n.kernel.lastReply.Load(); c.kernel != nil && reply != nil && reply.kind == writeReply {
+			reply.inspector.CompareAndSwap(nil, new(c.kernel.WatchWrite(reply.thread)))
+		}
+		return c.waitUnlessBlocking(ctx, waitForReply)
 	case c.isAwaitingLimit || n.getReplySizeLimit(n.kernel.lastReply.Load()) < size:
 		return c.waitUnlessBlocking(ctx, func(ctx context.Context, observe func(kernelcall.Progress) error) error {
 			return s.watchSizeLimit(ctx, n, size, observe)
 		})
 	case c.isAwaitingReply && c.attemptCount > 0:
 		c.attemptCount = 0
-		return c.waitUnlessBlocking(ctx, func(ctx context.Context, observe func(kernelcall.Progress) error) error {
-			return s.watchAttributeReply(ctx, n, opener, observe)
-		})
+		return c.waitUnlessBlocking(ctx, waitForReply)
 	default:
 		if c.attemptCount++; wait.Backoff(ctx, c.attemptCount-1) == nil {
 			n.tryLowerKernelSize(ctx, c.kernel, size)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
@@ -49,10 +50,6 @@ type kernelAttributes struct {
 	truncationWaiterCount atomic.Int32
 	// invalidator is 1 plus the last thread that called StartInvalidatingCall, whose id can be 0.
 	invalidator atomic.Uint32
-	// hasPrivilegeCheck means that the kernel has read the file's capabilities, as it does before a truncation.
-	hasPrivilegeCheck atomic.Bool
-	// skippedSizeUpdates counts the replies whose size the kernel may not have applied, because no invalidator or no path was known.
-	skippedSizeUpdates atomic.Uint32
 	// updating is held without any other lock.
 	updating sync.RWMutex
 
@@ -201,24 +198,6 @@ func (h *Handle) TryStartInvalidatingCall(thread uint32) bool {
 	return h.inode.kernel.changedPermissions.Load() == nil
 }
 
-// NotePrivilegeCheck records that the kernel has read a file's capabilities, as it does before a truncation by thread.
-//
-// A stat whose thread has not run since its reply returns the kernel's size once that truncation starts. If UpdateKernelCopy
-// has skipped such a reply, NotePrivilegeCheck therefore calls updateSize, and returns its error.
-func (fs *FileSystem) NotePrivilegeCheck(number uint64, thread uint32, updateSize func() error) error {
-	n := fs.table.acquire(number)
-	defer fs.table.release(n)
-	n.kernel.hasPrivilegeCheck.Store(true)
-	n.kernel.invalidator.CompareAndSwap(0, thread+1)
-	if skipCount := n.kernel.skippedSizeUpdates.Load(); skipCount != 0 {
-		if err := updateSize(); err != nil {
-			return err
-		}
-		n.kernel.skippedSizeUpdates.CompareAndSwap(skipCount, 0)
-	}
-	return nil
-}
-
 // AttributeUse is the purpose of the kernel's request for a file's attributes.
 type AttributeUse int
 
@@ -233,57 +212,62 @@ const (
 	UseInUpdate
 )
 
-// UpdateKernelCopy calls update if the kernel may have ignored a change of a file's mode, owner or size, and
-// starts no invalidating call meanwhile. thread made the last such call. update reports whether the
-// kernel is now current. classify describes the request that the caller serves.
-//
-// update may leave the size once needsSize reports false for the present one. A size limit below that can last until
-// the request's caller has released the kernel's lock of the file. After an error, the request must fail.
-func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(thread uint32, needsSize func(presentSize uint64) bool) (bool, error)) error {
+// KernelUpdate is one update of the kernel's copy of a file's attributes.
+type KernelUpdate struct {
+	// Invalidator is the thread that made the last invalidating call, or 0.
+	Invalidator uint32
+	// NeedsSize reports false if the update may leave the kernel's size. A size limit below presentSize can last until the request's
+	// caller has released the kernel's lock of the file.
+	NeedsSize func(presentSize uint64) bool
+	// DelayInvalidatingCalls starts no such call until the update has ended.
+	DelayInvalidatingCalls func()
+}
+
+// UpdateKernelCopy calls update if the kernel may have ignored a change of a file's mode or owner, or may have an old size. A stat
+// returns that size if a truncation starts before its thread has run. update reports whether the kernel is now current, and
+// classify describes the request that the caller serves. After an error, the request must fail.
+func (fs *FileSystem) UpdateKernelCopy(ctx context.Context, file *Attributes, classify func() AttributeUse, update func(KernelUpdate) (bool, error)) error {
 	n := fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
 	k := &n.kernel
 	permissions, size, invalidator := k.changedPermissions.Load(), k.changedSize.Load(), k.invalidator.Load()
-	if invalidator == 0 && size != nil {
-		k.skippedSizeUpdates.Add(1)
-		invalidator = k.invalidator.Load() // A concurrent NotePrivilegeCheck sees the count, or this sees its thread.
-	}
-	if invalidator == 0 || (permissions == nil && size == nil) {
+	if size == nil && (permissions == nil || invalidator == 0) {
 		return nil
 	}
-	use := classify()
+	use, thread := classify(), max(invalidator, 1)-1
 	isOpen, includesSize := n.open.countHandles() > 0, size != nil && use != UseWithoutSize
-	if use == UseInUpdate || (!includesSize && (permissions == nil || !isOpen)) {
+	if use == UseInUpdate || (!includesSize && (permissions == nil || invalidator == 0 || !isOpen)) {
 		return nil
 	} else if includesSize && use == UseInStat {
-		if err := fs.session.Load().waitForAttributeReply(ctx, n, invalidator-1); err != nil {
+		if err := fs.session.Load().waitForAttributeReply(ctx, n, thread); err != nil {
 			return err
 		}
 	}
-	k.updating.Lock()
-	defer k.updating.Unlock()
-	needsSize := func(presentSize uint64) bool {
+	unlock := func() {}
+	defer func() { unlock() }()
+	delayCalls := sync.OnceFunc(func() {
+		k.updating.Lock()
+		unlock = k.updating.Unlock
+	})
+	if invalidator != 0 {
+		delayCalls()
+	}
+	isCurrent, err := update(KernelUpdate{thread, func(presentSize uint64) bool {
 		includesSize = includesSize && n.getSizeLimit() >= presentSize
 		return includesSize
-	}
-	isCurrent, err := update(invalidator-1, needsSize)
+	}, delayCalls})
 	if err != nil {
 		return err
-	} else if !isCurrent && includesSize {
-		k.skippedSizeUpdates.Add(1) // The next truncation's thread may have a descriptor that leads to the file.
-	}
-	if !isCurrent || !isOpen {
-		// A truncation by path needs no handle, and can start at any time after its privilege check.
-		if !isCurrent || !k.hasPrivilegeCheck.Load() {
-			k.invalidator.CompareAndSwap(invalidator, 0)
-		}
-		return nil
+	} else if !isCurrent && includesSize && use == UseInStat {
+		return syscall.ESTALE
+	} else if !isCurrent || !isOpen {
+		k.invalidator.CompareAndSwap(invalidator, 0)
 	}
 	// file can predate the changes.
-	if permissions != nil && file.Mode == permissions.Mode && file.UID == permissions.UID && file.GID == permissions.GID {
+	if isCurrent && isOpen && permissions != nil && file.Mode == permissions.Mode && file.UID == permissions.UID && file.GID == permissions.GID {
 		k.changedPermissions.CompareAndSwap(permissions, nil)
 	}
-	if includesSize && file.Size == size.Size {
+	if isCurrent && includesSize && file.Size == size.Size {
 		k.changedSize.CompareAndSwap(size, nil)
 	}
 	return nil

@@ -1,7 +1,9 @@
 package vfs_test
 
 import (
+	"cmp"
 	"errors"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -11,8 +13,8 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-// A truncation by path has no handle, and can wait for the kernel's lock of the file during any number of stats.
-func TestEveryStatUpdatesTheKernelSizeAfterAPrivilegeCheck(t *testing.T) {
+// A truncation by path has no handle, and can start at any time.
+func TestEachStatAfterARemoteResizeUpdatesTheKernelSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		local, remote := startNode(t, v, nil), startNode(t, v, nil)
@@ -23,24 +25,17 @@ func TestEveryStatUpdatesTheKernelSizeAfterAPrivilegeCheck(t *testing.T) {
 			require.NoError(t, err)
 			file, err := local.GetAttributes(ctx, inode)
 			require.NoError(t, err)
-			require.NoError(t, local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(uint32, func(uint64) bool) (bool, error) {
+			require.NoError(t, local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(vfs.KernelUpdate) (bool, error) {
 				updateCount++
 				return true, nil
 			}))
 		}
-		resizeAndStat(1)
-		resizeAndStat(2)
-		require.Zero(t, updateCount)
-		for range 2 {
-			require.NoError(t, local.NotePrivilegeCheck(inode, 1, func() error {
-				updateCount++
-				return nil
-			}))
-			require.Equal(t, 1, updateCount)
+		_, err := local.GetAttributes(ctx, inode)
+		require.NoError(t, err)
+		for index, size := range []uint64{1, 2, 2, 1} {
+			resizeAndStat(size)
+			require.Equal(t, []int{1, 2, 2, 3}[index], updateCount)
 		}
-		resizeAndStat(3)
-		resizeAndStat(4)
-		require.Equal(t, 3, updateCount)
 	})
 }
 
@@ -56,11 +51,10 @@ func TestFailedUpdateOfTheKernelSizeIsRepeated(t *testing.T) {
 		require.NoError(t, err)
 		// The last update finds no path to the file.
 		for _, updateErr := range []error{errUpdate, errUpdate, nil} {
-			err := local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(uint32, func(uint64) bool) (bool, error) {
+			err := local.UpdateKernelCopy(ctx, &file, func() vfs.AttributeUse { return vfs.UseInStat }, func(vfs.KernelUpdate) (bool, error) {
 				return false, updateErr
 			})
-			require.ErrorIs(t, err, updateErr)
+			require.ErrorIs(t, err, cmp.Or[error](updateErr, syscall.ESTALE))
 		}
-		require.ErrorIs(t, local.NotePrivilegeCheck(inode, 2, func() error { return errUpdate }), errUpdate)
 	})
 }

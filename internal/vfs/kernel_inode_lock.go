@@ -80,7 +80,7 @@ func (s *session) noteWriteReply(n *inode, end uint64, options WriteOptions) {
 	if hasReader, _ := k.subscription.getState(s); !hasReader {
 		return
 	}
-	reply := &attributeReply{kind: writeReply}
+	reply := &attributeReply{thread: max(k.invalidator.Load(), 1) - 1, kind: writeReply}
 	reply.setSize(end)
 	k.lastReply.Store(reply)
 	// A refresh does not wait for a write whose publication may be waiting for the node that has truncated the file.
@@ -143,9 +143,13 @@ func (s *session) watchAttributeReply(ctx context.Context, n *inode, opener uint
 	for n.kernel.lastReply.Load() == reply {
 		select {
 		case <-probed:
-			if ctx.Err() == nil {
-				n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
+			if probed = nil; reply == nil || reply.inspector.Load() == nil { // Otherwise the probe cannot reach the file.
+				if ctx.Err() == nil {
+					n.kernel.lastReply.CompareAndSwap(reply, noAttributeReply)
+				}
+				return ctx.Err()
 			}
+		case <-ctx.Done():
 			return ctx.Err()
 		case progress := <-inspections:
 			if progress == kernelcall.Finished {

@@ -80,7 +80,7 @@ func TestReleaseWaitsUntilAHolePunchIsApplied(t *testing.T) {
 				local, remote := openFile(t, fs, attributes.Inode, c.options), openFile(t, startNode(t, v, nil), attributes.Inode, writeOnly)
 				require.NoError(t, local.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 				require.NoError(t, local.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
-				setProgress := setCallProgress(fs, attributes.Inode, c.progress)
+				setProgress := setCallProgress(fs, attributes.Inode, kernel.unlocked, c.progress)
 				if c.isRenamed {
 					require.NoError(t, fs.Rename(ctx, meta.RootInode, "file", meta.RootInode, "file", vfs.RenameReplace))
 				}
@@ -118,7 +118,7 @@ func TestFillAfterAHolePunchEndsWhileTheLockHolderNeedsItsPage(t *testing.T) {
 				puncher, inode := createFile(t, fs, "file")
 				require.NoError(t, puncher.Write(ctx, 0, page, vfs.WriteOptions{IsSynchronous: true}))
 				require.NoError(t, puncher.Allocate(ctx, 0, 3, vfs.AllocateOptions{KeepsSize: true, Zeroes: true, Releases: true}))
-				setProgress := setCallProgress(fs, inode, kernelcall.Runnable)
+				setProgress := setCallProgress(fs, inode, kernel.unlocked, kernelcall.Runnable)
 				revokeAllLeases(t, v)
 				time.Sleep(10 * time.Second)
 				local := openFile(t, fs, inode, writable)

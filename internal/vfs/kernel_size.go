@@ -40,6 +40,8 @@ type KernelSize interface {
 	TryLower(ctx context.Context, size uint64)
 	// DiscardReplies makes the kernel ignore the attributes for all GETATTR and LOOKUP requests that it has sent.
 	DiscardReplies()
+	// WatchWrite inspects the write of thread whose reply has been sent.
+	WatchWrite(thread uint32) kernelcall.Inspector
 	Close()
 }
 

@@ -21,6 +21,7 @@ import (
 type pageCacheKernel struct {
 	cachelessKernel
 	size, invalidationCount atomic.Uint64
+	writeProgress           atomic.Int32
 }
 
 func (k *pageCacheKernel) OpenKernelSize(context.Context, uint32, uint64) vfs.KernelSize { return k }
@@ -29,6 +30,10 @@ func (k *pageCacheKernel) Read() uint64                                         
 func (k *pageCacheKernel) TryLower(_ context.Context, size uint64)                       { k.size.Store(size) }
 func (k *pageCacheKernel) DiscardReplies()                                               {}
 func (k *pageCacheKernel) Close()                                                        {}
+
+func (k *pageCacheKernel) WatchWrite(uint32) kernelcall.Inspector {
+	return func() kernelcall.Progress { return kernelcall.Progress(k.writeProgress.Load()) }
+}
 
 func (k *pageCacheKernel) Raise(size uint64, onEnd func()) {
 	k.size.Store(size)
@@ -99,11 +104,18 @@ func (k *pageWaitingKernel) ProbeInodeLock(ctx context.Context, _ uint32, _ uint
 	}
 }
 
-// setCallProgress gives the latest reply for inode a call whose progress the result sets.
-func setCallProgress(fs *vfs.FileSystem, inode uint64, initial kernelcall.Progress) (setProgress func(kernelcall.Progress)) {
+// setCallProgress gives the latest reply for inode a call whose progress the result sets. It finishes when unlocked is closed.
+func setCallProgress(fs *vfs.FileSystem, inode uint64, unlocked <-chan struct{}, initial kernelcall.Progress) (setProgress func(kernelcall.Progress)) {
 	var progress atomic.Int32
 	fs.WatchCall(inode, func() kernelcall.Inspector {
-		return func() kernelcall.Progress { return kernelcall.Progress(progress.Load()) }
+		return func() kernelcall.Progress {
+			select {
+			case <-unlocked:
+				return kernelcall.Finished
+			default:
+				return kernelcall.Progress(progress.Load())
+			}
+		}
 	})
 	setProgress = func(next kernelcall.Progress) { progress.Store(int32(next)) }
 	setProgress(initial)
@@ -138,7 +150,7 @@ func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 				_, err := local.SetAttributes(ctx, inode, vfs.AttributeChange{Size: &c.replySize})
 				require.NoError(t, err)
 				kernel.size.Store(c.kernelSize)
-				setCallProgress(local, inode, kernelcall.WaitingForPage)
+				setCallProgress(local, inode, kernel.unlocked, kernelcall.WaitingForPage)
 				remoteErrors := make(chan error, 1)
 				go func() { // The call waits for the local node's refresh, which waits for the local truncation.
 					_, err := remote.SetAttributes(ctx, inode, vfs.AttributeChange{Size: new(uint64(remoteSize))})
@@ -163,4 +175,32 @@ func TestFillEndsWhileATruncationWaitsForItsPage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The offset of the append predates a truncation, so the kernel will raise its size beyond the padding of the page.
+func TestFillWaitsForAnAppendUnlessThatDropsItsPage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size, oldSize = 100, 2000
+		ctx, kernel := t.Context(), &pageWaitingKernel{unlocked: make(chan struct{})}
+		defer close(kernel.unlocked)
+		defer kernel.writeProgress.Store(int32(kernelcall.Finished))
+		handle, _ := createFile(t, startNodeWithKernel(t, memvolume.Format(t, 4), nil, kernel), "file")
+		require.NoError(t, handle.Write(ctx, oldSize, make([]byte, size), vfs.WriteOptions{IsAppend: true}))
+		kernel.writeProgress.Store(int32(kernelcall.Runnable))
+		limited, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		page := make([]byte, 4096)
+		_, err := handle.ReadPages(limited, 0, page)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		kernel.writeProgress.Store(int32(kernelcall.WaitingForPage))
+		_, err = handle.ReadPages(vfs.WithSpliceCheck(ctx, func() bool { return true }), 0, page)
+		require.ErrorIs(t, err, vfs.ErrRefusedSplice)
+		_, err = handle.ReadPages(ctx, 4096, page)
+		require.ErrorIs(t, err, syscall.ENXIO)
+		length, err := handle.ReadPages(ctx, 0, page)
+		require.NoError(t, err)
+		require.Equal(t, size, length)
+	})
 }

@@ -25,7 +25,7 @@ func storeAfterRemoteExtension(t *testing.T, lockHoldTime time.Duration, progres
 	kernel.size.Store(oldSize)
 	_, err := local.SetAttributes(ctx, inode, vfs.AttributeChange{Mode: new(uint32(0o600))})
 	require.NoError(t, err)
-	setCallProgress(local, inode, progress)
+	setCallProgress(local, inode, kernel.unlocked, progress)
 	start := time.Now()
 	time.AfterFunc(lockHoldTime, func() { close(kernel.unlocked) })
 	defer func() { <-kernel.unlocked }()

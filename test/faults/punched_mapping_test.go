@@ -113,9 +113,7 @@ func TestWritesFromEachOthersMappingAfterHolePunches(t *testing.T) {
 	}
 	writers.Wait()
 	require.NoError(t, localErr)
-	if remoteErr != nil {
-		t.Skipf("node 1 has not changed both punched ranges during the pause: %v", remoteErr)
-	}
+	require.NoError(t, remoteErr, "writes of node 1 to both punched ranges during the pause")
 	for index := range fileCount {
 		expected := testfs.GenerateBytes(index, fileBytes)
 		copy(expected[targetOffset:], string(expected[:3])+"new")

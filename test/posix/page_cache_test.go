@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,23 +30,15 @@ func storeAndSync(mapping []byte, offset int, data string) error {
 	return errors.Join(testfs.CopyInKernel(mapping[offset:], []byte(data)), unix.Msync(mapping, unix.MS_SYNC))
 }
 
-// paddingCheck records whether sendfile has returned anything but "x".
-type paddingCheck struct{ violation atomic.Pointer[error] }
+var errPadding = errors.New("sendfile returned bytes that the file never had")
 
-// checkSplice returns only the errors of its calls.
-func (c *paddingCheck) checkSplice(file *os.File, offset int64) error {
+// checkSplicedBytes returns errPadding if sendfile returns anything but "x".
+func checkSplicedBytes(file *os.File, offset int64) error {
 	data, err := testfs.ReadBySendfile(file, offset)
 	if rest := bytes.TrimLeft(data, "x"); len(rest) > 0 {
-		c.violation.Store(new(fmt.Errorf("sendfile returned %.8q at offset %d", rest, int(offset)+len(data)-len(rest))))
+		return fmt.Errorf("%w: %.8q at offset %d", errPadding, rest, int(offset)+len(data)-len(rest))
 	}
 	return err
-}
-
-func (c *paddingCheck) getViolation() error {
-	if violation := c.violation.Load(); violation != nil {
-		return *violation
-	}
-	return nil
 }
 
 func TestWritebackKeepsOtherChangesToItsPage(t *testing.T) {
@@ -66,11 +58,15 @@ func TestWritebackKeepsOtherChangesToItsPage(t *testing.T) {
 			appender.Require(testfs.Call{Operation: testfs.Close})
 			spliced, err := testfs.ReadBySendfile(file, 0)
 			require.NoError(t, err)
-			require.Equal(t, "Headerrecord", strings.TrimRight(string(spliced), "\x00"))
+			tail := ""
+			if name != "msync" {
+				tail = string(make([]byte, 100-len("Headerrecord")))
+			}
+			require.Equal(t, "Headerrecord"+tail, string(spliced))
 			require.NoError(t, storeAndSync(mapping, 1, "E"))
 			content, err := os.ReadFile(b + "/f")
 			require.NoError(t, err)
-			require.Equal(t, "HEaderrecord", strings.TrimRight(string(content), "\x00"))
+			require.Equal(t, "HEaderrecord"+tail, string(content))
 		})
 	}
 
@@ -94,35 +90,37 @@ func TestWritebackKeepsOtherChangesToItsPage(t *testing.T) {
 	}
 }
 
-// The kernel ignores every smaller size during a fallocate without FALLOC_FL_KEEP_SIZE, and ends that call only after the
-// fill of the zeroed page (fuse_file_fallocate). The node refuses that fill only if it sees that the caller is a splice.
-func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
-	addZeroRangeCase(testfs.NewSuite(t, 2))
+func TestSendfileReturnsNoPadding(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for name, sizes := range map[string]struct{ truncated, written int }{"to 0": {0, 256 * kib}, "within a page": {1000, 2000}} {
+		suite.RunWithTimeout("beside a remote truncation "+name, func(t *testing.T, a, b string) {
+			content := bytes.Repeat([]byte("x"), sizes.written)
+			testfs.WriteFile(t, a+"/f", content)
+			reader, writer := testfs.OpenFile(t, a+"/f", unix.O_RDONLY), testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
+			runBesideLoad(t, func() error { return rewriteTail(writer, content, sizes.truncated) }, func() error { return checkSplicedBytes(reader, 0) })
+		})
+	}
 }
 
-func addZeroRangeCase(suite *testfs.Suite) {
-	suite.RunWithTimeout("the last page", func(t *testing.T, a, b string) {
+// rewriteTail truncates a file with content to size, and restores it, 60 times.
+func rewriteTail(writer *os.File, content []byte, size int) error {
+	return repeatCall(60, func(int) error {
+		return errors.Join(writer.Truncate(int64(size)), ignoreLength(writer.WriteAt(content[size:], int64(size))), writer.Sync())
+	})
+}
+
+// The kernel ignores every smaller size during a fallocate without FALLOC_FL_KEEP_SIZE, and ends that call only after the
+// fill of the zeroed page (fuse_file_fallocate). The node refuses that fill, and restarts the splice.
+func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("the last page", func(t *testing.T, a, b string) {
 		const headerBytes = 64
 		content := bytes.Repeat([]byte("x"), 2000)
 		testfs.WriteFile(t, a+"/f", content)
 		file, writer := testfs.OpenFile(t, a+"/f", unix.O_RDWR), testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
-		var padding paddingCheck
-		runBesideLoad(t, func() error {
-			return repeatCall(15, func(int) error {
-				if padding.getViolation() != nil {
-					return nil
-				}
-				return errors.Join(writer.Truncate(1000), ignoreLength(writer.WriteAt(content[1000:], 1000)), writer.Sync())
-			})
-		}, func() error {
-			return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, headerBytes)
-		}, func() error {
-			if err := padding.checkSplice(file, headerBytes); !errors.Is(err, unix.EINTR) {
-				return err
-			}
-			return nil
-		})
-		require.NoError(t, padding.getViolation())
+		require.NoError(t, testfs.CopyInKernel(make([]byte, 1), testfs.MapFile(t, file, 1, unix.MAP_SHARED)))
+		runBesideLoad(t, func() error { return rewriteTail(writer, content, 1000) },
+			func() error { return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, headerBytes) },
+			func() error { return checkSplicedBytes(file, headerBytes) })
 		testfs.RequireContent(t, b+"/f", append(make([]byte, headerBytes), content[headerBytes:]...))
 	})
 }
@@ -157,7 +155,7 @@ func TestMixedPageCacheLoad(t *testing.T) {
 		testfs.WriteFile(t, a+"/f", string(make([]byte, headerBytes))+record)
 		var steps []func() error
 		var appenders []*os.File
-		var padding paddingCheck
+		var paddingErrors [2][]error
 		for node, directory := range []string{a, b} {
 			file := testfs.OpenFile(t, directory+"/f", unix.O_RDWR)
 			header := testfs.MapFile(t, file, headerBytes, unix.MAP_SHARED)
@@ -176,7 +174,13 @@ func TestMixedPageCacheLoad(t *testing.T) {
 						return repeatCall(2, func(int) error { return storeAndSync(mapping, len(mapping)-1, "x") })
 					})
 				},
-				func() error { return padding.checkSplice(file, headerBytes) },
+				func() error {
+					err := checkSplicedBytes(file, headerBytes)
+					if errors.Is(err, errPadding) {
+						paddingErrors[node], err = append(paddingErrors[node], err), nil
+					}
+					return err
+				},
 				func() error {
 					link := fmt.Sprint(directory, "/link", node)
 					return errors.Join(file.Chmod(0o600), ignoreLength(file.Seek(0, unix.SEEK_END)), ignoreLength(file.Seek(0, unix.SEEK_HOLE)),
@@ -197,7 +201,7 @@ func TestMixedPageCacheLoad(t *testing.T) {
 		require.NoError(t, err)
 		testfs.RequireBytes(t, strings.Repeat(record, 1+appendCount), content[headerBytes:], "the records")
 		// filemap_splice_read reads the size after it has taken a page, which an append can replace while that thread is preempted.
-		knownbug.ExpectIntermittentFailure(t, padding.getViolation())
+		knownbug.ExpectRareViolations(t, "W8", `never had: "\\x00`, 1, slices.Concat(paddingErrors[:]...))
 	})
 }
 

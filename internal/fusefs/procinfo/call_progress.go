@@ -32,8 +32,8 @@ type callWatch struct {
 	initialUserTicks *uint64
 }
 
-// WatchCall inspects a thread that waits for the reply to a request of the kernel function named function. That must be called
-// through a pointer, so that no compiler inlines it.
+// WatchCall inspects a thread that waits for the reply to a request of the kernel function named function. That must be exported or
+// called through a pointer, so that no compiler inlines it.
 //
 // The call is finished if the thread has exited, has run in user mode, is blocked in another call or outside function, or waits for
 // the kernel's lock of a file.
@@ -41,6 +41,11 @@ func (r *Reader) WatchCall(ctx context.Context, thread uint32, function string) 
 	w := &callWatch{reader: r, thread: thread, function: function}
 	w.call, w.isCallKnown = r.ReadCall(ctx, thread)
 	return w.inspect
+}
+
+// WatchFunction is WatchCall for a thread that may already have its reply.
+func (r *Reader) WatchFunction(thread uint32, function string) kernelcall.Inspector {
+	return (&callWatch{reader: r, thread: thread, function: function}).inspect
 }
 
 func (w *callWatch) inspect() kernelcall.Progress {
@@ -88,6 +93,13 @@ func (w *callWatch) inspectRunnable() kernelcall.Progress {
 func (r *Reader) IsWaitingForPage(thread uint32) bool {
 	frames, _ := r.readBlockedStack(thread)
 	return isPageWait(frames)
+}
+
+// IsReadingPage reports whether thread waits for the reply to a fill that is no readahead.
+func (r *Reader) IsReadingPage(ctx context.Context, thread uint32) bool {
+	_, state := r.PollCall(ctx, thread, ShortRunTime)
+	frames, _ := r.readBlockedStack(thread)
+	return state == BlockedInCall && hasFrame(frames, "fuse_read_folio")
 }
 
 func isPageWait(frames []string) bool {

@@ -48,8 +48,8 @@ func (r *Reader) listMappings(thread uint32, isSelected func(line string) bool) 
 	return mappings, true
 }
 
-// ListSharedMappings returns the MAP_SHARED mappings of files on device in the process of thread, or nil if they are unknown.
-func (r *Reader) ListSharedMappings(thread uint32, device uint64) (mappings []Mapping) {
+// ListSharedMappings returns the MAP_SHARED mappings of files on selected devices in the process of thread, or nil if they are unknown.
+func (r *Reader) ListSharedMappings(thread uint32, isSelected func(device uint64) bool) (mappings []Mapping) {
 	all, isSupported := r.querySharedMappings(thread)
 	if !isSupported {
 		all, _ = r.listMappings(thread, func(line string) bool {
@@ -58,7 +58,7 @@ func (r *Reader) ListSharedMappings(thread uint32, device uint64) (mappings []Ma
 		})
 	}
 	for _, m := range all {
-		if m.device == device {
+		if isSelected(m.device) {
 			mappings = append(mappings, m)
 		}
 	}
@@ -67,7 +67,7 @@ func (r *Reader) ListSharedMappings(thread uint32, device uint64) (mappings []Ma
 
 // FindMappingPath returns the path in /proc of a MAP_SHARED mapping of inode on device in the process of thread, or "".
 func (r *Reader) FindMappingPath(thread uint32, device, inode uint64) string {
-	for _, m := range r.ListSharedMappings(thread, device) {
+	for _, m := range r.ListSharedMappings(thread, func(mapped uint64) bool { return mapped == device }) {
 		if m.inode == inode {
 			return r.getThreadPath(thread, fmt.Sprintf("map_files/%x-%x", m.Start, m.End))
 		}

@@ -29,8 +29,9 @@ func TestListSharedMappings(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(root, "1"), 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(root, "1", "maps"), text, 0o644))
 
-	mappings := Host.ListSharedMappings(uint32(os.Getpid()), status.Dev)
+	isSelected := func(device uint64) bool { return device == status.Dev }
+	mappings := Host.ListSharedMappings(uint32(os.Getpid()), isSelected)
 	require.Equal(t, []Mapping{{sharedStart, sharedStart + uint64(os.Getpagesize()), 0, status.Dev, status.Ino}}, mappings)
-	require.Equal(t, mappings, NewFake(root).ListSharedMappings(1, status.Dev), "the result without PROCMAP_QUERY")
-	require.Empty(t, Host.ListSharedMappings(0, status.Dev), "a hidden thread")
+	require.Equal(t, mappings, NewFake(root).ListSharedMappings(1, isSelected), "the result without PROCMAP_QUERY")
+	require.Empty(t, Host.ListSharedMappings(0, isSelected), "a hidden thread")
 }

@@ -275,6 +275,20 @@ func TestLossDuringACommitRemainsDue(t *testing.T) {
 	require.False(t, n.file.HasLoss())
 }
 
+func TestCloseDuringTheCommitOfAnEntryIsDue(t *testing.T) {
+	n := openFile(update)
+	n.file.NoteWrite(&n.writer)
+	next := n.record.Clone()
+	receipt := n.file.Apply(next, ownID, false)
+	n.file.Close(&n.writer)
+	require.True(t, n.file.IsDue(&n.record, ownID, false))
+	n.file.Confirm(receipt)
+	require.False(t, n.file.IsIdle())
+	n.record = *next
+	require.Empty(t, n.commitIfDue().record.UnfinishedWriters)
+	require.True(t, n.file.IsIdle())
+}
+
 func TestEndOfAnIncarnation(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		access                 completeness.Access

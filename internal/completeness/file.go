@@ -24,6 +24,8 @@ type File struct {
 	unstored     Receipt
 	// hasLoss mirrors unstored.loss.
 	hasLoss atomic.Bool
+	// mayHaveEntry is set before the commit of an entry, which the caller's record lacks until its reply, and cleared after that of its removal.
+	mayHaveEntry atomic.Bool
 	// eventCount numbers the events in unstored.
 	eventCount uint64
 }
@@ -32,6 +34,7 @@ type File struct {
 type Receipt struct {
 	loss, save, recovery uint64
 	totalLoss            Loss
+	removesEntry         bool
 }
 
 // Loss is what a node has lost. The zero value is nothing.
@@ -299,6 +302,9 @@ func (f *File) clearLoss() {
 // HasLoss reports whether a loss is not yet stored.
 func (f *File) HasLoss() bool { return f.hasLoss.Load() }
 
+// IsIdle reports whether the caller may forget f.
+func (f *File) IsIdle() bool { return !f.hasLoss.Load() && !f.mayHaveEntry.Load() }
+
 // GetLoss returns the loss that is not yet stored.
 func (f *File) GetLoss() Loss {
 	f.mutex.Lock()
@@ -312,6 +318,7 @@ func (f *File) Discard() {
 	defer f.mutex.Unlock()
 	f.clearLoss()
 	f.unstored = Receipt{}
+	f.mayHaveEntry.Store(false)
 }
 
 // EndIncarnation fails and returns the unfinished writers, unless keepsWriters. isListed means that the store has an entry, an appender key or
@@ -325,6 +332,7 @@ func (f *File) EndIncarnation(isListed, keepsWriters bool) (failed []*Writer) {
 			failed = append(failed, w)
 		}
 	}
+	f.mayHaveEntry.Store(false)
 	if f.unstored.save, f.unstored.recovery = 0, 0; isListed || f.unstored.totalLoss.kind == meta.Finished {
 		f.clearLoss()
 	}
@@ -356,10 +364,11 @@ func (f *File) AdmitWrite(record *meta.Inode, incarnation uint64) (change func(*
 	if kind = max(kind, meta.Update); kind <= GetEntry(record, incarnation) || (kind == meta.Update && record.WriterHasPages) {
 		return nil
 	}
+	f.mayHaveEntry.Store(true)
 	return func(next *meta.Inode) { setEntry(next, incarnation, kind) }
 }
 
-// IsDue reports whether Apply would change record. With hasAppenderKey, that key stands for an entry of meta.Update.
+// IsDue reports whether Apply would change record, or the version of a running commit. With hasAppenderKey, that key stands for an entry of meta.Update.
 func (f *File) IsDue(record *meta.Inode, incarnation uint64, hasAppenderKey bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -372,7 +381,7 @@ func (f *File) IsDue(record *meta.Inode, incarnation uint64, hasAppenderKey bool
 	if !isNewFile { // The recovery must not apply to a later loss.
 		f.unstored.recovery = 0
 	}
-	return (kind != stored && !isInKey) || (sharesLog && !record.IsSharedLog) || f.unstored.loss != 0 ||
+	return (kind != stored && !isInKey) || (kind == meta.Finished && f.mayHaveEntry.Load()) || (sharesLog && !record.IsSharedLog) || f.unstored.loss != 0 ||
 		(f.unstored.save != 0 && HasUnsavedBytes(record)) || f.unstored.recovery != 0
 }
 
@@ -398,16 +407,19 @@ func (f *File) Apply(record *meta.Inode, incarnation uint64, leavesWrites bool) 
 	}
 	record.IsSharedLog = record.IsSharedLog || sharesLog
 	setEntry(record, incarnation, kind)
+	if receipt.removesEntry = kind == meta.Finished; !receipt.removesEntry {
+		f.mayHaveEntry.Store(true)
+	}
 	return receipt
 }
 
-// Confirm follows the commit of the record for which Apply has returned receipt.
+// Confirm follows the commit of the record for which Apply has returned receipt. It precedes the next Apply or AdmitWrite.
 func (f *File) Confirm(receipt Receipt) {
-	if receipt == (Receipt{}) {
-		return
-	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if receipt.removesEntry {
+		f.mayHaveEntry.Store(false)
+	}
 	if f.unstored.loss == receipt.loss {
 		f.clearLoss()
 	}

@@ -132,7 +132,7 @@ func (t *table) evictAndListBusy() (busy []*inode) {
 	clear(t.recent[:])
 	for number, n := range t.inodes {
 		idleTicks := n.idleTicks.Add(1)
-		if n.references > 0 || n.getMode() != unlocked || n.hasPageLock() || n.appends.registeredSession.Load() != nil || n.stalePagePasses.Load() > 0 || n.completeness.HasLoss() {
+		if n.references > 0 || n.getMode() != unlocked || n.hasPageLock() || n.appends.registeredSession.Load() != nil || n.stalePagePasses.Load() > 0 || !n.completeness.IsIdle() {
 			n.references++
 			busy = append(busy, n)
 		} else if idleTicks > int32(hintIdleTimeout/maintenanceInterval) {

@@ -217,6 +217,25 @@ func TestEachEndOfANodeLeavesTheSameOutputsIncomplete(t *testing.T) {
 	}
 }
 
+// A maintenance pass stores the entry again, because no release has followed the close.
+func TestReleaseDuringTheCommitOfAnEntryRemovesIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var replyDelay atomic.Int64
+		v := memvolume.Format(t, 8)
+		fs := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{ReplyDelay: time.Duration(replyDelay.Load())} })
+		handle, file, err := fs.Create(t.Context(), describeFile("log"), writeOnly)
+		require.NoError(t, err)
+		flushAsOwner(t, handle, openerOwner)
+		replyDelay.Store(int64(100 * time.Millisecond))
+		for start := time.Now(); len(readRecord(t, v, file.Inode).UnfinishedWriters) == 0; time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(start), 2*time.Second, "the entry was not stored again")
+		}
+		handle.Close()
+		require.Empty(t, readRecord(t, v, file.Inode).UnfinishedWriters)
+	})
+}
+
 func TestOutputOfARunningWriterIsReadable(t *testing.T) {
 	t.Parallel()
 	runWithOutputFixture(t, "", func(f *outputFixture) {

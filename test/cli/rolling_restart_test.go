@@ -105,6 +105,7 @@ func TestTerminatedNodePublishesItsWritesAndLeavesAtOnce(t *testing.T) {
 	require.NoError(t, err)
 
 	cluster.GetNode(0).Terminate()
+	harness.Run(t, "lost-writes", "accept", cluster.GetMount(1, "file")).RequireSuccess(t)
 	require.Equal(t, "buffered", readFile(t, cluster.GetMount(1, "file")))
 	// A member that had not left would be listed until its lease expired and it was fenced.
 	status := cluster.Run("status", "--json").RequireSuccess(t)

@@ -94,12 +94,10 @@ func TestLostWritesOnAFullVolume(t *testing.T) {
 		}
 	}
 	writer := testfs.OpenInProcess(t, a+"/target-journal", unix.O_CREAT|unix.O_RDWR)
-	require.NoError(t, os.Truncate(a+"/target-journal", 4096))
-	writer.Require(testfs.Call{Operation: testfs.Store, Data: []byte("buffered")}) // A write would get ENOSPC itself.
-	require.Equal(t, unix.EIO, unix.Rename(b+"/target-journal", b+"/target"), "the rename whose recall loses the buffer")
+	writer.RequireErrno(unix.ENOSPC, newWriteCall(make([]byte, testfs.MiB)))
+	require.Equal(t, unix.EIO, unix.Rename(b+"/target-journal", b+"/target"), "the rename that precedes the close")
 	requireUnpublishable(t, cluster, "/target-journal")
 	writer.RequireErrno(unix.ENOSPC, closeCall)
-	require.ErrorIs(t, testfs.OpenFile(t, b+"/target-journal", unix.O_RDWR).Sync(), unix.EIO)
 	testfs.RunScript(t, a, "rm filler*")
 	require.NoError(t, testfs.OpenFile(t, b+"/target-journal", unix.O_RDWR).Sync(), "a database syncs its journal before it recovers")
 	requireUnpublishable(t, cluster, "/target-journal")

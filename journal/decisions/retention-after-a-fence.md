@@ -60,6 +60,6 @@ rejoin drops every cache, and inode numbers are not reused. `TestUnpinnedOrphanO
 
 ## Cost
 
-No request of a file operation changes. A join and a leave each read the `d` keys once, and four periodic reads have one more range. An area is at most 1/1,024 of a volume above 256 MiB, and 128 MiB at most;
+No request of a file operation changes. A join and a leave each read the `d` keys once, and the merge, the sweep and the reclaimer each add one range to a read. An area is at most 1/1,024 of a volume above 256 MiB, and 128 MiB at most;
 a node that has not written for 2 s has none. The free blocks of retained areas count as used in `statfs`, and against preallocations.
 A host that dies for good delays the reclamation of deleted files for an hour, unless the space is needed or an operator releases it.

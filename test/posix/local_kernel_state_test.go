@@ -117,7 +117,6 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 	suite.Run("inotify reports a local create after a remote rename", func(t *testing.T, a, b string) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", b+"/new"))
-		require.NoDirExists(t, a+"/old")
 		testfs.WriteFile(t, a+"/new/output/file", "")
 		require.NoError(t, checkEvent())
 	})

@@ -2,7 +2,11 @@ package vfs
 
 import (
 	"context"
+	"log/slog"
+	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -21,9 +25,13 @@ type executions struct {
 	count int
 	// lockSession holds the lock, unless it has ended.
 	lockSession *session
+	// program is nil while no process runs the file.
+	program atomic.Pointer[runningProgram]
 }
 
-// StartExecution makes CheckNotExecuting fail on other nodes until EndExecution, or until this node is fenced.
+func mayBeRunning(record *meta.Inode) bool { return record.Mode&0o111 != 0 || record.WasExecutable }
+
+// StartExecution makes CheckNotExecuting fail on other nodes until EndExecution, except while this node is fenced.
 // If it reports false, the file needs no protection, and EndExecution must not be called.
 func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
 	var magic [len(elfMagic)]byte
@@ -39,8 +47,13 @@ func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
 		return false, err
 	}
 	defer e.mutex.Unlock()
-	if e.lockSession != s {
+	if err := e.noteProgram(ctx, s, h.inode); err != nil {
+		return false, err
+	} else if e.lockSession != s {
 		if err := s.getAdvisory(h.inode).TryLock(ctx, meta.NewExecutionLock(false)); err != nil {
+			if e.count == 0 {
+				e.program.Store(nil)
+			}
 			return false, err
 		}
 	}
@@ -54,13 +67,14 @@ func (h *Handle) EndExecution() {
 	e.mutex.MustLock()
 	defer e.mutex.Unlock()
 	if e.count--; e.count == 0 {
+		e.program.Store(nil)
 		s := e.lockSession
 		_ = s.getAdvisory(h.inode).Unlock(s.Lifetime, meta.AdvisoryLocks{meta.NewExecutionLock(false)}, func(bool) {}) // Nobody is left to report a failure to.
 		e.lockSession = nil
 	}
 }
 
-// CheckNotExecuting returns syscall.ETXTBSY if another node runs a file that has an execute permission.
+// CheckNotExecuting returns syscall.ETXTBSY if another node runs a file.
 // It follows the kernel's permission check, for which this node has just read the mode.
 func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) error {
 	s, n, err := fs.enter(ctx, number)
@@ -68,13 +82,14 @@ func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) erro
 		return err
 	}
 	defer fs.table.release(n)
+	n.open.executions.program.Store(nil) // The kernel has no execution left, although its RELEASE may still be running.
 	record := n.record.Load()
 	if record == nil {
 		if record, err = s.getRecord(ctx, n); err != nil {
 			return err
 		}
 	}
-	if record.Mode&0o111 == 0 {
+	if !mayBeRunning(record) {
 		return nil
 	}
 	conflict, err := s.getAdvisory(n).FindConflict(ctx, meta.NewExecutionLock(true))
@@ -82,4 +97,27 @@ func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) erro
 		return syscall.ETXTBSY
 	}
 	return err
+}
+
+// reclaimExecutionLocks takes the locks of a lost session again, before next serves.
+func (fs *FileSystem) reclaimExecutionLocks(next *session) {
+	var group errgroup.Group
+	group.SetLimit(leaveConcurrency)
+	for _, n := range fs.table.listAll() {
+		if e := &n.open.executions; e.program.Load() != nil {
+			group.Go(func() (err error) {
+				e.mutex.MustLock()
+				defer e.mutex.Unlock()
+				if e.count > 0 {
+					if err = next.getAdvisory(n).TryLock(next.Lifetime, meta.NewExecutionLock(false)); err == nil {
+						e.lockSession = next
+					}
+				}
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		slog.Warn("other nodes can open a running program for writing", "error", err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -75,7 +76,7 @@ type inodeChange struct {
 	movesDirectory        bool
 }
 
-// describeChange compares the next version of n with the current one, and sets its AttributeVersion. With
+// describeChange compares the next version of n with the current one, and sets its AttributeVersion and WasExecutable. With
 // promisesVisibility, kernels must get the size and permissions even if this commit leaves them as they are.
 func (n *inode) describeChange(next *meta.Inode, promisesVisibility bool) inodeChange {
 	current := n.record.Load()
@@ -86,6 +87,7 @@ func (n *inode) describeChange(next *meta.Inode, promisesVisibility bool) inodeC
 	if current == nil || next.IsDirectory() {
 		return inodeChange{n, false, next.Writer == 0, replacedOwnerRevision, current != nil && next.Links > 0 && next.Parent != current.Parent}
 	}
+	next.WasExecutable = mayBeRunning(current) && next.Mode&0o111 == 0 && next.Mode&syscall.S_IFMT == syscall.S_IFREG
 	isChanged := current.Size != next.Size || !hasSamePermissions(current, next)
 	if next.AttributeVersion = current.AttributeVersion; isChanged || current.SharedAppend != next.SharedAppend {
 		next.AttributeVersion++

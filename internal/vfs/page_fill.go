@@ -52,6 +52,9 @@ func (h *Handle) readPagesInAnySession(ctx context.Context, offset uint64, desti
 	for {
 		s := h.fs.session.Load()
 		length, err := h.tryReadPages(ctx, offset, destination, isReadahead)
+		if err == nil {
+			err = h.inode.open.executions.program.Load().verify(ctx, h.fs.session.Load(), h.inode.record.Load())
+		}
 		if errors.Is(err, quota.ErrFillsPaused) {
 			if err := wait.Sleep(ctx, pausedFillRetryDelay); err != nil {
 				return 0, err

@@ -217,14 +217,16 @@ func TestFlockUnlockReportsTheLossOfAHiddenCaller(t *testing.T) {
 	})
 }
 
-func TestFlockUnlockReportsTheLossOfAnInheritingProcess(t *testing.T) {
+// The unlock of another process succeeds, as any unlock does on ext4. The writer's descriptor has the error.
+func TestFlockUnlockLeavesTheLossOfAnInheritingProcessToItsDescriptor(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if unlockFlockAfterLoss(t, writerProcessID, writerProcessID-1) == nil {
-			violation = fmt.Errorf("the unlock succeeded after lost writes of owner %d", holderProcess)
-		}
-		knownbug.ExpectFailure(t, violation)
+		locked, log := loseWrites(t, memvolume.Format(t, 8), writerProcessID, holderProcess)
+		request := descriptionLock
+		request.PID = writerProcessID - 1
+		require.NoError(t, locked.Lock(t.Context(), request, false))
+		require.NoError(t, locked.Unlock(descriptionLock))
+		require.ErrorIs(t, log.Sync(t.Context()), memdisk.ErrInjected)
 	})
 }
 

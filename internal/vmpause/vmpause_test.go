@@ -12,11 +12,11 @@ import (
 type fakeMachine struct {
 	*detector
 	bootTime, hostTime time.Duration
-	ratePercent        time.Duration
+	ratePercent        int64
 	readCount          int
 }
 
-func newFakeMachine(resolution, readDuration time.Duration, ratePercent time.Duration) *fakeMachine {
+func newFakeMachine(resolution, readDuration time.Duration, ratePercent int64) *fakeMachine {
 	m := &fakeMachine{bootTime: time.Hour, hostTime: 1800000000*time.Second + 123*time.Millisecond, ratePercent: ratePercent}
 	read := func() (time.Duration, error) {
 		m.readCount++
@@ -28,7 +28,7 @@ func newFakeMachine(resolution, readDuration time.Duration, ratePercent time.Dur
 }
 
 func (m *fakeMachine) advance(duration time.Duration) {
-	m.bootTime, m.hostTime = m.bootTime+duration, m.hostTime+duration*m.ratePercent/100
+	m.bootTime, m.hostTime = m.bootTime+duration, m.hostTime+time.Duration(int64(duration)*m.ratePercent/100)
 }
 
 // run asks for the resume time after each interval, and returns the last answer.
@@ -42,7 +42,7 @@ func (m *fakeMachine) run(duration, interval time.Duration) (resumedAt time.Dura
 
 func TestOnlyAPauseOrAForwardStepIsReported(t *testing.T) {
 	for resolution, pause := range map[time.Duration]time.Duration{time.Second: 1200 * time.Millisecond, time.Millisecond: 5 * time.Millisecond} {
-		for _, ratePercent := range []time.Duration{96, 100, 104} {
+		for _, ratePercent := range []int64{96, 100, 104} {
 			m := newFakeMachine(resolution, 2*time.Microsecond, ratePercent)
 			require.Zero(t, m.run(time.Hour, sampleInterval), "rate of %d%%", ratePercent)
 			m.hostTime -= time.Hour

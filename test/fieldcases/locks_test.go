@@ -49,7 +49,7 @@ func TestLocksOfDeadHolders(t *testing.T) {
 	cluster.Fsck()
 }
 
-func TestHolderOfLostLockGetsErrors(t *testing.T) {
+func TestHolderOfLostLockIsKilled(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	holders, contenders := openLockers(t, cluster.GetMount(0)), openLockers(t, cluster.GetMount(1))
@@ -60,11 +60,13 @@ func TestHolderOfLostLockGetsErrors(t *testing.T) {
 	for index, kind := range testfs.LockKinds {
 		contenders[index].Require(kind.WaitExclusive)
 	}
+	for _, holder := range holders {
+		holder.Start(testfs.Call{Operation: testfs.Write, Data: []byte("unprotected")})
+	}
 	cluster.GetNode(0).Resume()
 	testfs.WaitForService(t, cluster.GetMount(0))
 	for index, kind := range testfs.LockKinds {
-		holders[index].RequireErrno(unix.EIO, testfs.Call{Operation: testfs.Write, Data: []byte("unprotected")})
-		holders[index].RequireErrno(unix.EIO, testfs.Call{Operation: testfs.Read})
+		holders[index].RequireKilled()
 		testfs.RequireContent(t, cluster.GetMount(1, kind.Name), "")
 	}
 }

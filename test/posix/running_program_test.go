@@ -84,3 +84,67 @@ func TestRunningProgramRefusesWritersOnOtherNodes(t *testing.T) {
 		require.NoError(t, testfs.TryOpen(cluster.GetMount(1, "sleep"), unix.O_WRONLY))
 	})
 }
+
+func TestProgramWithoutExecuteBitsRefusesWritersOnOtherNodes(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("until its exit", func(t *testing.T, a, b string) {
+		copySleepProgram(t, a)
+		stop := startSleepProgram(t, a+"/sleep")
+		require.NoError(t, errors.Join(os.Chmod(b+"/sleep", 0o644), os.Chmod(a+"/sleep", 0o600)))
+		require.ErrorIs(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY), unix.ETXTBSY)
+		require.ErrorIs(t, unix.Truncate(b+"/sleep", 0), unix.ETXTBSY)
+		stop()
+		require.NoError(t, testfs.TryOpen(b+"/sleep", unix.O_WRONLY))
+	})
+}
+
+func TestRunningProgramOutlivesAFenceUnlessItIsChanged(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	// The padding extends each program beyond the extents in its inode.
+	testfs.RunScript(t, cluster.GetMount(1), `for name in touched replaced start end; do { cat "$BASH"; head -c 5M /dev/zero; } >$name; chmod +x $name; done`)
+	shells := map[string]*testfs.Interpreter{}
+	for _, name := range []string{"touched", "replaced", "start", "end"} {
+		shells[name] = testfs.StartShell(t, cluster.GetMount(0, name))
+		require.Equal(t, "running", shells[name].Execute("exec \"$1\" -s\necho running"))
+	}
+	cluster.GetNode(0).Pause()
+	testfs.RunScript(t, cluster.GetMount(1), `until printf x | dd of=start bs=1 seek=9 conv=notrunc status=none 2>/dev/null; do sleep 0.1; done
+		printf x | dd of=end bs=1 seek=5M conv=notrunc status=none; touch -h touched; cp replaced new; mv new replaced`)
+	cluster.GetNode(0).Resume()
+	testfs.WaitForService(t, cluster.GetMount(0))
+	for name, expected := range map[string]string{"touched": "running", "replaced": "running", "start": "", "end": ""} {
+		require.Equal(t, expected, shells[name].Execute("echo running"), name)
+	}
+	require.ErrorIs(t, testfs.TryOpen(cluster.GetMount(1, "touched"), unix.O_WRONLY), unix.ETXTBSY)
+	harness.WaitUntil(t, "a new run of the changed program", func() bool { return exec.Command(cluster.GetMount(0, "end"), "-c", ":").Run() == nil })
+}
+
+// The writer's fsync ends the entry for which execve checks.
+func TestProgramThatAnEarlierWriterChangesLoadsNoNewPage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.RunScript(t, cluster.GetMount(1), `cat "$BASH" >shell; chmod +x shell`)
+	writer, shell := testfs.OpenInProcess(t, cluster.GetMount(1, "shell"), unix.O_WRONLY), testfs.StartShell(t, cluster.GetMount(0, "shell"))
+	writer.Require(testfs.Call{Operation: testfs.Fsync})
+	require.Equal(t, "running", shell.Execute("exec \"$1\" -s\necho running"))
+	writer.Require(testfs.Call{Operation: testfs.Write, Data: []byte("\x7fELF\x02\x01\x01\x00\x00x")})
+	writer.Require(testfs.Call{Operation: testfs.Close})
+	require.ErrorIs(t, exec.Command(cluster.GetMount(0, "shell"), "-c", ":").Run(), unix.ETXTBSY)
+	require.Empty(t, shell.Execute("echo running"))
+	require.Contains(t, cluster.GetNode(0).ReadLog(), "has changed a running program")
+}
+
+// The node publishes those stores only after the exit of their process.
+func TestProgramRunsRightAfterStoresThatFollowItsClose(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	testfs.NewSuite(t, 2).Run("on either node", func(t *testing.T, a, b string) {
+		testfs.RunScript(t, a, fmt.Sprintf(`for index in {1..10}; do for directory in . "$1"; do
+			name=shell$RANDOM$index
+			perl -e '$size = -s $ARGV[1]; sysopen(F, $ARGV[0], 66, 0755) and truncate(F, $size) and open(S, "<", $ARGV[1]) or die $!;
+				$address = syscall(%d, 0, $size, 3, 1, fileno(F), 0); close(F); syscall(%d, fileno(S), $address, $size) == $size or die $!' $name "$BASH"
+			"$directory/$name" -c 'sleep 0.05; printf %%q "$(help)"' >/dev/null
+		done; done`, unix.SYS_MMAP, unix.SYS_READ), b)
+	})
+}

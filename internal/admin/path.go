@@ -28,7 +28,7 @@ func GetVolumePath(argument string) (string, error) {
 	if !filepath.IsAbs(absolute) {
 		absolute = filepath.Join(directory, absolute)
 	}
-	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse."+transport.NodeSubtype, "fuse."+transport.SnapshotSubtype))
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse."+transport.NodeSubtype, "fuseblk."+transport.NodeSubtype, "fuse."+transport.SnapshotSubtype))
 	if err != nil {
 		return "", fmt.Errorf("read the mount table: %w", err)
 	}
@@ -37,7 +37,7 @@ func GetVolumePath(argument string) (string, error) {
 	for _, mount := range slices.Backward(mounts) {
 		if rest, isInside := strings.CutPrefix(absolute+"/", mount.Mountpoint+"/"); !isInside {
 			continue
-		} else if mount.FSType == "fuse."+transport.NodeSubtype {
+		} else if mount.FSType != "fuse."+transport.SnapshotSubtype {
 			return path.Join(mount.Root, rest), nil
 		}
 		return "", fmt.Errorf("path %q is in the snapshot at %q, but this command describes only current files", argument, mount.Mountpoint)

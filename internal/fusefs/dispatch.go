@@ -171,6 +171,8 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 		e.content = entries.Bytes()
 	case transport.OpReleaseDirectory:
 		o.ReleaseDir(getArguments[fuse.ReleaseIn](e))
+	case transport.OpSyncFS:
+		return toStatus(o.fs.SyncAll(interruption(cancel)))
 	case transport.OpDestroy:
 	default:
 		return fuse.ENOSYS

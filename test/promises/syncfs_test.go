@@ -1,25 +1,54 @@
 package promises
 
 import (
-	"fmt"
+	"os"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/knownbug"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// The kernel sends FUSE_SYNCFS only for virtiofs and fuseblk mounts. The age of the buffer can publish it before the stat.
+func skipWithoutSyncRequests(t *testing.T) {
+	if err := transport.CheckSyncSupport(); err != nil {
+		t.Skipf("the kernel sends no FUSE_SYNCFS: %v", err)
+	}
+}
+
 func TestSyncfsPublishesOpenFiles(t *testing.T) {
 	t.Parallel()
+	skipWithoutSyncRequests(t)
 	_, a, b := startClusterWithTarget(t)
 	startBufferedWriter(t, a+"/file")
+	require.Zero(t, testfs.GetStat(t, b+"/file").Size, "the write must be buffered")
 	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))
-	var violation error
-	if size := testfs.GetStat(t, b+"/file").Size; size != int64(len("buffered")) {
-		violation = fmt.Errorf("another node has size %d after syncfs, expected %d", size, len("buffered"))
-	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	testfs.RequireContent(t, b+"/file", "buffered")
+}
+
+// Any program can call syncfs, so it shows nothing about the end of an output.
+func TestSyncfsSavesAnOutputButLeavesItUnfinished(t *testing.T) {
+	t.Parallel()
+	skipWithoutSyncRequests(t)
+	cluster, a, b := startClusterWithTarget(t)
+	startBufferedWriter(t, a+"/file")
+	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))
+	cluster.GetNode(0).Kill()
+	require.ErrorIs(t, os.Rename(b+"/file", b+"/target"), unix.EIO)
+	content := make([]byte, len("buffered"))
+	_, err := testfs.OpenFile(t, b+"/file", unix.O_RDONLY).ReadAt(content, 0)
+	require.NoError(t, err)
+	require.Equal(t, "buffered", string(content))
+}
+
+// mount(8) skips an entry of fstab only if the mount table has its source.
+func TestMountTableNamesTheDisk(t *testing.T) {
+	t.Parallel()
+	cluster, a, _ := startClusterWithTarget(t)
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(a))
+	require.NoError(t, err)
+	require.Len(t, mounts, 1)
+	require.Equal(t, cluster.GetState().Disk, mounts[0].Source)
 }

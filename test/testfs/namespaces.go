@@ -20,7 +20,7 @@ const mountProcScript = `ports=/proc/sys/net/ipv4/ip_local_port_range
 // once the script has printed a line. The script must exit at the end of its input.
 func StartInNamespaces(t *testing.T, script string, arguments ...string) (pid int) {
 	// The new namespace's copies of other tests' mounts would keep their FUSE connections open.
-	const prologue = mountProcScript + "umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs 2>/dev/null\n"
+	const prologue = mountProcScript + "umount --all --lazy --no-canonicalize --internal-only --types fuse.leasefs,fuseblk.leasefs 2>/dev/null\n"
 	unshareFlags := []string{"--pid", "--fork", "--mount"}
 	if output, err := exec.Command("unshare", append(unshareFlags, "--mount-proc", "true")...).CombinedOutput(); err != nil {
 		t.Skipf("cannot create a PID namespace: %v: %s", err, output)

@@ -48,7 +48,9 @@ func (a Attachment) openReference(isCloned bool) (int, error) {
 }
 
 // Detach detaches the mount, even a busy one, if it is still at its mount point. connection is its /dev/fuse descriptor.
-func (a Attachment) Detach(connection int) error {
+func (a Attachment) Detach(connection int) error { return a.detach(connection, unix.MNT_DETACH) }
+
+func (a Attachment) detach(connection, flags int) error {
 	root, err := unix.Open(a.mountPoint, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return nil
@@ -65,7 +67,7 @@ func (a Attachment) Detach(connection int) error {
 		slog.Info("the mount point no longer has this process's mount", "mount", a.mountPoint)
 		return nil
 	}
-	return unix.Unmount(fmt.Sprint("/proc/self/fd/", root), unix.MNT_DETACH)
+	return unix.Unmount(fmt.Sprint("/proc/self/fd/", root), flags)
 }
 
 func hasEnded(connection int) bool {

@@ -59,7 +59,7 @@ type Device struct {
 // Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
 // about memoryLimit bytes at most.
 func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Device, error) {
-	descriptor, err := MountDescriptor(NodeSubtype, source, mountPoint, options)
+	descriptor, err := mountConnection(NodeSubtype, source, mountPoint, options, true)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,12 @@ func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Dev
 
 // Unmount detaches the mount, and must precede Close. Files that are still open keep working until then.
 func (d *Device) Unmount() (err error) {
-	d.descriptor.Use(func(number uintptr) { err = d.attachment.Detach(int(number)) })
+	flags := unix.MNT_DETACH
+	if d.closing.Lock(); d.source == nil || d.isStopped() {
+		flags |= unix.MNT_FORCE // Nobody would answer the DESTROY of a fuseblk mount.
+	}
+	d.closing.Unlock()
+	d.descriptor.Use(func(number uintptr) { err = d.attachment.detach(int(number), flags) })
 	return err
 }
 

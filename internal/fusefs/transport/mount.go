@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/mountpoint"
 )
 
-// The FUSE subtypes of mounts. The mount table shows them after "fuse.".
+// The FUSE subtypes of mounts. The mount table shows them after "fuse." or "fuseblk.".
 const (
 	NodeSubtype     = "leasefs"
 	SnapshotSubtype = "leasefs-snapshot"
@@ -70,6 +71,10 @@ func GetMountAttributes(options []string) int {
 
 // MountDescriptor returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
 func MountDescriptor(subtype, source, mountPoint string, options []string) (int, error) {
+	return mountConnection(subtype, source, mountPoint, options, false)
+}
+
+func mountConnection(subtype, source, mountPoint string, options []string, needsSyncRequests bool) (int, error) {
 	if err := CheckMountOptions(options); err != nil {
 		return 0, err
 	}
@@ -88,9 +93,18 @@ func MountDescriptor(subtype, source, mountPoint string, options []string) (int,
 	if err != nil {
 		return 0, fmt.Errorf("open /dev/fuse: %w", err)
 	}
-	superblockOptions = append(superblockOptions, "source="+source[:min(len(source), maxSourceLength)], fmt.Sprintf("fd=%d", descriptor),
+	source = source[:min(len(source), maxSourceLength)]
+	superblockOptions = append(superblockOptions, "source="+source, fmt.Sprintf("fd=%d", descriptor),
 		fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", fmt.Sprintf("group_id=%d", os.Getegid()))
-	detached, err := createDetachedMount("fuse", superblockOptions, GetMountAttributes(options))
+	var detached int
+	if needsSyncRequests {
+		if detached, err = createBlockMount(source, superblockOptions, GetMountAttributes(options)); err != nil {
+			slog.Warn("sync and syncfs will return before the writes to open files are saved; use fsync", "error", err)
+		}
+	}
+	if !needsSyncRequests || err != nil {
+		detached, err = createDetachedMount("fuse", superblockOptions, GetMountAttributes(options))
+	}
 	if err == nil {
 		err = errors.Join(attachMount(detached, mountPoint), unix.Close(detached))
 	}

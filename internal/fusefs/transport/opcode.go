@@ -40,5 +40,6 @@ const (
 	OpFallocate        = 43
 	OpRename2          = 45
 	OpLseek            = 46
+	OpSyncFS           = 50
 	OpTemporaryFile    = 51
 )

@@ -1,0 +1,31 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+)
+
+// SyncAll implements syncfs(2): it saves the writes that have returned on this node, and makes them visible on all nodes. It finishes
+// no handle, because any program can call it at any time.
+func (fs *FileSystem) SyncAll(ctx context.Context) error {
+	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
+	hasUnsavedWrites := func(n *inode) bool {
+		record := n.record.Load()
+		return n.hasUnpublishedWrites() || n.kernel.notifier.isDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
+	}
+	err := s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
+		n := fs.table.acquire(listed.number)
+		defer fs.table.release(n)
+		n.completeness.NoteSave()
+		if err := n.waitForPublication(ctx, func() error { return s.syncInBackground(ctx, n, keepLock) }); err != nil {
+			return err
+		}
+		return cmp.Or(s.storeCompleteness(ctx, n, keepLock), s.notifySubscribers(ctx, n))
+	})
+	if err == nil && fs.CountLostBuffers() != lossCount { // Another call's publication has failed.
+		return errLostWrites
+	}
+	return err
+}

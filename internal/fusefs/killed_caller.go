@@ -63,8 +63,8 @@ func (s *Server) watchForKill(unique uint64) {
 // pending then, so the kernel sends no INTERRUPT.
 func (s *Server) abandonKilledFlushes(ctx context.Context) {
 	for wait.Sleep(ctx, killPollInterval) == nil {
-		if s.operations.fs.CheckHealth() != nil {
-			for _, unique := range s.device.ListRequests(transport.OpFlush) {
+		if flushes := s.device.ListRequests(transport.OpFlush); len(flushes) > 0 && s.isBlocked() {
+			for _, unique := range flushes {
 				if thread, _, _ := s.device.FindCaller(unique); s.proc.IsExitingBySignal(thread) {
 					s.abandonIfKilled(unique)
 				}
@@ -73,10 +73,15 @@ func (s *Server) abandonKilledFlushes(ctx context.Context) {
 	}
 }
 
-// abandonIfKilled abandons the request with the id unique if the node has no quorum, and mayAbandon.
+// isBlocked reports whether a handler may wait without a bound: for a quorum, or for the publication of retained writes.
+func (s *Server) isBlocked() bool {
+	return s.operations.fs.CheckHealth() != nil || s.operations.fs.HasRetainedWrites()
+}
+
+// abandonIfKilled abandons the request with the id unique if isBlocked and mayAbandon.
 func (s *Server) abandonIfKilled(unique uint64) (isCallerWaiting bool) {
 	thread, opcode, isRunning := s.device.FindCaller(unique)
-	if !isRunning || s.operations.fs.CheckHealth() == nil {
+	if !isRunning || !s.isBlocked() {
 		return isRunning
 	}
 	if opcode == transport.OpFlush { // Other calls can run under a temporary signal mask.

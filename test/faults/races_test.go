@@ -17,6 +17,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/faults/proxy"
+	"github.com/leasefs/leasefs/test/testfs"
 )
 
 // These tests reproduce, without a random search, violations that this suite has found.
@@ -93,18 +94,24 @@ func TestChangeAfterFailedPublication(t *testing.T) {
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
 	a, b := c.nodes[0], c.nodes[1]
-	_, err := c.setHook(a, hook.DiskWriteError, "")
+	clearHook, err := c.setHook(a, hook.DiskWriteError, "")
 	require.NoError(t, err)
 
 	truncated := c.openWithBufferedData(a, "truncated")
 	defer truncated.Close()
 	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO)
-	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO, "the lost write stays on the descriptor")
 	require.NoError(t, checkContent(b.getPath("truncated"), nil))
 
-	defer c.openWithBufferedData(a, "temporary").Close()
+	temporary := c.openWithBufferedData(a, "temporary")
+	defer temporary.Close()
 	require.ErrorIs(t, unix.Rename(a.getPath("temporary"), a.getPath("final")), unix.EIO)
 	require.NoFileExists(t, b.getPath("final"))
+
+	clearHook()
+	require.NoError(t, errors.Join(truncated.Sync(), temporary.Sync()))
+	for _, name := range []string{"truncated", "temporary"} {
+		require.EqualValues(t, markerLength, testfs.GetStat(t, b.getPath(name)).Size, "size of %q", name)
+	}
 }
 
 // Callers repeat a call after EINTR, so it must have had no effect. Each call gets a signal while

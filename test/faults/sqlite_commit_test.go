@@ -6,10 +6,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/faults/proxy"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -112,10 +114,16 @@ func TestSQLiteCommitSurvivesAFailedWriteOfItsIndex(t *testing.T) {
 		return
 	}
 	s := startSQLiteTransaction(t, insertRow)
+	cleared := make(chan struct{})
 	isCommitted := s.commitWithFault("-wal", func() error {
-		_, err := s.setHook(s.nodes[0], hook.DiskWriteError, "")
+		clearHook, err := s.setHook(s.nodes[0], hook.DiskWriteError, "")
+		if err == nil {
+			time.AfterFunc(chunkio.RetryTimeout+2*time.Second, func() { clearHook(); close(cleared) })
+		}
 		return err
 	})
+	require.True(t, isCommitted)
+	<-cleared
 	s.requireRow(isCommitted)
 }
 

@@ -1,0 +1,57 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/testfs"
+)
+
+// The kernel discards the result of the close at an exit, so only a wait keeps the next step of a job from running.
+func TestExitWaitsForTheDiskUnlessItsJobIsKilled(t *testing.T) {
+	t.Parallel()
+	hookDirectory := t.TempDir()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Env: []string{"LEASEFS_HOOK_DIR=" + hookDirectory}})
+	exiting, removed := cluster.GetMount(0, "exiting"), cluster.GetMount(0, "removed")
+	killedPaths := []string{cluster.GetMount(0, "killed in close"), cluster.GetMount(0, "killed outside a call")}
+	jobs := startOutputJobs(t, map[string]string{
+		exiting: "os._exit(0)", removed: "os.close(descriptor)", killedPaths[0]: "os.close(descriptor)", killedPaths[1]: "time.sleep(100)",
+	})
+	hookPath := filepath.Join(testfs.MakeDirectory(t, fmt.Sprint(hookDirectory, "/", cluster.GetNode(0).PID)), string(hook.DiskWriteError))
+	testfs.WriteFile(t, hookPath, "")
+	defer os.Remove(hookPath)
+	hasReadHook, err := harness.WaitForHooks(hookDirectory, &cluster.GetNode(0).Process, testfs.Timeout)
+	require.NoError(t, err)
+	require.True(t, hasReadHook)
+	for _, job := range jobs {
+		require.NoError(t, job.input.Close())
+	}
+	harness.WaitUntil(t, "the node retains writes", func() bool { return strings.Contains(cluster.GetNode(0).ReadLog(), "keeping them and retrying") })
+
+	start := time.Now()
+	for _, path := range killedPaths {
+		require.NoError(t, jobs[path].Process.Kill())
+	}
+	for _, path := range killedPaths {
+		require.ErrorContains(t, jobs[path].Wait(), "killed")
+	}
+	require.Less(t, time.Since(start), 10*time.Second)
+	require.False(t, jobs[removed].hasExited())
+	require.NoError(t, os.Remove(removed))
+	require.ErrorContains(t, jobs[removed].Wait(), "exit status 1")
+	require.False(t, jobs[exiting].hasExited())
+
+	require.NoError(t, errors.Join(os.Remove(hookPath), jobs[exiting].Wait()))
+	testfs.RequireContent(t, cluster.GetMount(1, "exiting"), "data")
+	require.NoError(t, os.Rename(cluster.GetMount(1, "killed in close"), cluster.GetMount(1, "renamed")))
+	testfs.RequireContent(t, cluster.GetMount(1, "renamed"), "data")
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -62,4 +63,26 @@ func ReadWithRetry(ctx, lifetime context.Context, device Disk, chunks []meta.Chu
 		return Read(device, chunks)
 	}
 	return contents, err
+}
+
+// NoteResult follows a request that a write depends on.
+func (w *Writer) NoteResult(err error) {
+	if errors.Is(err, ErrDiskUnavailable) {
+		w.isUnavailable.Store(true)
+	}
+}
+
+// CheckDisk does nothing unless a request has failed with ErrDiskUnavailable. It then writes one reserved block. So during an outage,
+// an attempt to publish takes neither blocks nor RetryTimeout, for which it would hold the mutex of its file.
+func (w *Writer) CheckDisk() error {
+	if !w.isUnavailable.Load() {
+		return nil
+	}
+	err := w.tryWriteSegments(membership.WriteProbeOffset/disk.BlockSize, [][]byte{make([]byte, disk.BlockSize)})
+	if err == nil {
+		w.isUnavailable.Store(false)
+	} else if !isPermanent(err) {
+		return fmt.Errorf("%w: %w", ErrDiskUnavailable, err)
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,6 +48,8 @@ type group struct {
 type Writer struct {
 	incarnation *membership.Incarnation
 	allocator   *alloc.Allocator
+	// isUnavailable is set once a request has failed throughout RetryTimeout, until CheckDisk succeeds.
+	isUnavailable atomic.Bool
 
 	mutex     sync.Mutex
 	isWriting bool
@@ -66,6 +69,9 @@ func (w *Writer) Write(ctx context.Context, contents [][]byte) ([]meta.Chunk, er
 
 // WriteReserved is Write that first uses the blocks of reservation, which may be nil.
 func (w *Writer) WriteReserved(ctx context.Context, reservation *alloc.Reservation, contents [][]byte) ([]meta.Chunk, error) {
+	if err := w.CheckDisk(); err != nil {
+		return nil, err
+	}
 	chunks := make([]meta.Chunk, 0, len(contents))
 	pieces := make([]piece, 0, len(contents))
 	byteCount, start := 0, w.incarnation.Now()
@@ -159,8 +165,13 @@ func (w *Writer) writePieces(pieces []piece) error {
 
 // writeSegments repeats a failed write with the same blocks and data, so a late completion of an earlier attempt changes nothing.
 func (w *Writer) writeSegments(block uint64, segments [][]byte) error {
+	if err := w.CheckDisk(); err != nil {
+		return err
+	}
 	lifetime := w.incarnation.Lifetime
-	return retryRequest(lifetime, lifetime, func() error { return w.tryWriteSegments(block, segments) })
+	err := retryRequest(lifetime, lifetime, func() error { return w.tryWriteSegments(block, segments) })
+	w.NoteResult(err)
+	return err
 }
 
 func (w *Writer) tryWriteSegments(block uint64, segments [][]byte) error {

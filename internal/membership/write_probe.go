@@ -12,8 +12,8 @@ import (
 
 const (
 	writeProbeInterval = time.Second
-	// writeProbeOffset is that of a reserved block, whose content nobody reads.
-	writeProbeOffset = 2 * disk.BlockSize
+	// WriteProbeOffset is that of a reserved block, whose content nobody reads.
+	WriteProbeOffset = 2 * disk.BlockSize
 )
 
 // startWriteProbes ends the incarnation once it has lost its disk access, also if it writes no file. A name can be off
@@ -26,7 +26,7 @@ func (i *Incarnation) startWriteProbes() {
 	}
 	block := make([]byte, disk.BlockSize)
 	i.Repeat("probe disk access", writeProbeInterval, func(context.Context) error {
-		err := i.Writer.Write(writeProbeOffset, [][]byte{block})
+		err := i.Writer.Write(WriteProbeOffset, [][]byte{block})
 		if errors.Is(err, fence.ErrFenced) {
 			slog.Error("this node has lost its disk access; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
 			i.end()

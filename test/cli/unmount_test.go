@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -49,14 +51,26 @@ func TestForcedUnmountMarksFileWithDirtyPages(t *testing.T) {
 	}
 }
 
+// startUnmount returns once mount has left the mount table. The unmount of a fuseblk mount then still waits for its node.
+func startUnmount(t *testing.T, mount string, flags int) (result <-chan error) {
+	done := make(chan error, 1)
+	go func() { done <- unix.Unmount(mount, flags) }()
+	harness.WaitUntil(t, "the mount is detached", func() bool {
+		mounts, err := mountpoint.ListUnder(mount)
+		return (err == nil && len(mounts) == 0) || len(done) > 0
+	})
+	return done
+}
+
 // unmountBeforeRelease has the kernel queue the RELEASE of a synced mapping for a paused node, and unmounts before it resumes.
 func unmountBeforeRelease(t *testing.T, cluster *harness.Cluster, mount string, node *harness.Process) (isMarked bool) {
 	writer := startMappedWriter(t, mount)
 	require.Empty(t, writer.Execute(fmt.Sprintf(`syscall(%d, $address, 1 << 20, %d) == 0 or print $!`, unix.SYS_MSYNC, unix.MS_SYNC)))
 	node.Pause()
 	require.Empty(t, writer.Execute(fmt.Sprintf(`syscall(%d, $address, 1 << 20) == 0 or print $!`, unix.SYS_MUNMAP)))
-	require.NoError(t, unix.Unmount(mount, 0))
+	unmounted := startUnmount(t, mount, 0)
 	node.Resume()
+	require.NoError(t, <-unmounted)
 	node.WaitForExit()
 	return strings.Contains(cluster.Run("lost-writes").RequireSuccess(t), `"/file"`)
 }
@@ -118,10 +132,11 @@ func TestMountWaitsForMetricsAddressOfUnmountedNode(t *testing.T) {
 	addressFlag := "--metrics-listen=" + harness.AllocateAddress(t)
 	previous := startMount(t, cluster, mount, addressFlag)
 	previous.Pause()
-	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
+	unmounted := startUnmount(t, mount, unix.MNT_DETACH)
 	next := harness.StartProcess(t, nil, "mount", mount, "--dir", cluster.Directory, addressFlag)
 	waitForLogText(t, next, "in use")
 	previous.Resume()
+	require.NoError(t, <-unmounted)
 	require.NotContains(t, next.ReadLog(), "address already in use")
 	waitForLogText(t, next, "msg=serving")
 }
@@ -130,7 +145,7 @@ func TestMountWaitsForMetricsAddressOfUnmountedNode(t *testing.T) {
 func TestUnmountOfUnclonableMountMarksNoFile(t *testing.T) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	knownbug.ExpectViolationInAttempts(t, "E41", "is marked", 5, func(t *testing.T) error {
+	attempt := func(t *testing.T) error {
 		cluster, mount := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
 		node := startMount(t, cluster, mount)
 		require.NoError(t, unix.Mount("", mount, "", unix.MS_UNBINDABLE, ""))
@@ -139,7 +154,14 @@ func TestUnmountOfUnclonableMountMarksNoFile(t *testing.T) {
 			violation = errors.New("a file that was synced and unmapped before the unmount is marked")
 		}
 		return violation
-	})
+	}
+	if transport.CheckSyncSupport() != nil {
+		knownbug.ExpectViolationInAttempts(t, "E41", "is marked", 5, attempt)
+		return
+	}
+	for range 5 { // The unmount of a fuseblk mount queues a DESTROY behind the RELEASE.
+		require.NoError(t, attempt(t))
+	}
 }
 
 func TestCleanStopMarksNoFileWithDirtyPages(t *testing.T) {

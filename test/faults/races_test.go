@@ -99,11 +99,12 @@ func TestChangeAfterFailedPublication(t *testing.T) {
 
 	truncated := c.openWithBufferedData(a, "truncated")
 	defer truncated.Close()
-	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO)
-	require.NoError(t, checkContent(b.getPath("truncated"), nil))
-
 	temporary := c.openWithBufferedData(a, "temporary")
 	defer temporary.Close()
+	defer clearHook() // Each close waits for the disk.
+	require.ErrorIs(t, truncated.Truncate(markerLength/2), unix.EIO)
+	require.Zero(t, testfs.GetStat(t, b.getPath("truncated")).Size) // The exec of a child would close the descriptors, and wait.
+
 	require.ErrorIs(t, unix.Rename(a.getPath("temporary"), a.getPath("final")), unix.EIO)
 	require.NoFileExists(t, b.getPath("final"))
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
@@ -54,4 +55,29 @@ func TestExitWaitsForTheDiskUnlessItsJobIsKilled(t *testing.T) {
 	testfs.RequireContent(t, cluster.GetMount(1, "exiting"), "data")
 	require.NoError(t, os.Rename(cluster.GetMount(1, "killed in close"), cluster.GetMount(1, "renamed")))
 	testfs.RequireContent(t, cluster.GetMount(1, "renamed"), "data")
+}
+
+func TestStoresAreRetainedOnAFullVolume(t *testing.T) {
+	t.Parallel()
+	cluster, a, b := startClusterWithTarget(t)
+	content := make([]byte, 64*testfs.KiB)
+	testfs.WriteFile(t, a+"/mapped", content)
+	for index, size := 0, 16*testfs.MiB; size >= 4096; index++ {
+		if err := os.WriteFile(fmt.Sprint(a, "/filler", index), make([]byte, size), 0o644); err != nil {
+			require.ErrorIs(t, err, unix.ENOSPC)
+			size /= 64
+		}
+	}
+	writer := testfs.OpenInProcess(t, a+"/mapped", unix.O_RDWR)
+	writer.Require(testfs.Call{Operation: testfs.Store, Data: []byte("buffered")}) // A write would get ENOSPC itself.
+	writer.RequireErrno(unix.ENOSPC, closeCall)
+	renamed := make(chan error, 1)
+	go func() { renamed <- unix.Rename(b+"/mapped", b+"/target") }()
+	time.Sleep(2 * time.Second)
+	require.Empty(t, renamed, "the rename must wait for the stores")
+	require.NoError(t, os.Truncate(a+"/filler0", 0))
+	require.NoError(t, <-renamed)
+	copy(content, "buffered")
+	testfs.RequireContent(t, b+"/target", content)
+	require.NotContains(t, listLossCauses(t, cluster), "/target")
 }

@@ -42,9 +42,13 @@ func (r *request) claimChunks(candidates []*dirtyChunk) {
 func (b *Buffer) runRequest(r *request) {
 	s := b.storage
 	if len(r.patched) > 0 {
+		if r.err = s.Writer.CheckDisk(); r.err != nil {
+			return
+		}
 		var contents [][]byte
 		contents, r.err = s.readPatched(s.Lifetime, b.number, r.patched)
 		r.contents = append(r.contents, contents...)
+		s.Writer.NoteResult(r.err)
 	}
 	if len(r.contents) > 0 && r.err == nil {
 		r.chunks, r.err = s.Writer.WriteReserved(s.Lifetime, &b.Reservation, r.contents)

@@ -25,7 +25,8 @@ func runOnIsolatedThread(ctx context.Context, task func() error) (exit func(), e
 	select {
 	case idleIsolatedThreads <- t:
 	default:
-		runOnDisposableThread(func() { runIsolatedTasks(t) })
+		idleThreads := idleIsolatedThreads
+		runOnDisposableThread(func() { runIsolatedTasks(t, idleThreads) })
 	}
 	select {
 	case err = <-t.done:
@@ -46,7 +47,7 @@ type isolatedTask struct {
 
 var idleIsolatedThreads = make(chan isolatedTask)
 
-func runIsolatedTasks(t isolatedTask) {
+func runIsolatedTasks(t isolatedTask, nextTasks <-chan isolatedTask) {
 	for err := detachDescriptors(); ; err = nil {
 		if err == nil {
 			err = t.run()
@@ -57,7 +58,7 @@ func runIsolatedTasks(t isolatedTask) {
 			return
 		}
 		select {
-		case t = <-idleIsolatedThreads:
+		case t = <-nextTasks:
 		case <-time.After(isolatedThreadTimeout):
 			return
 		}

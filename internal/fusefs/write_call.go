@@ -80,7 +80,13 @@ func (s *Server) admitSplitWrite(ctx context.Context, write writeCall, r transfe
 	length = max(min(write.length, s.proc.ReadFileSizeLimit(ctx, r.thread)-r.offset), uint64(r.length))
 	buffers := sliceBuffers(write.memory.listBuffers(), uint64(r.length), length)
 	defer s.device.SuspendMemoryLimit()()
-	exit, err := runOnIsolatedThread(ctx, func() error { return s.proc.FaultInBuffers(r.thread, buffers) })
+	exit, err := runOnIsolatedThread(ctx, func() error {
+		// A copy costs the caller memory, and a stalled overwrite gives up the lock after a moment.
+		if err := s.proc.FaultInBuffers(r.thread, buffers); err != nil || write.placement != atEnd {
+			return err
+		}
+		return s.proc.ReplaceZeroPages(r.thread, buffers)
+	})
 	exit()
 	return length, err
 }

@@ -17,6 +17,10 @@ ended the call without a request, so a synchronous write returned before other k
 | Let every synchronous piece wait for the subscribers | Their refresh can need the lock. 0.5.0 ended that deadlock with timeouts (W3) |
 | **Read one byte of each remaining page before the first piece takes the lock** | Chosen. An unreadable page gives `EFAULT` without an effect |
 
+Reading was not enough: L11's test still tore an append after 20 s. A read of an untouched anonymous page maps the shared zero page, which the kernel's lockless pin does not accept,
+so the kernel still needed the mmap lock. For an append, the node now finds those pages in `pagemap` and takes a write fault on each, with a `process_vm_writev` whose source is null and so copies nothing.
+That makes the untouched part of such a buffer resident in the caller. An untouched mapping that is read-only keeps the zero page, and counts as evicted below.
+
 The reads run on an isolated thread, because the buffer can be a mapping of this mount. `RLIMIT_FSIZE` also ends a call without a request, which the plan had missed, so the length takes it into account.
 With every length known, the handling of unknown ones went: three timeouts, and the guess that a rename holds the kernel's lock.
 

@@ -14,7 +14,7 @@ import (
 )
 
 // Both calls have equal arguments, and the second is shorter than the rest of the first.
-func TestSynchronousWriteAfterAShortWriteWaitsForSubscribers(t *testing.T) {
+func TestSynchronousWriteAfterAFailedWriteWaitsForSubscribers(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
@@ -27,11 +27,10 @@ func TestSynchronousWriteAfterAShortWriteWaitsForSubscribers(t *testing.T) {
 	var pinner runtime.Pinner
 	pinner.Pin(&vector[0])
 	defer pinner.Unpin()
-	requireWriteOfOneBuffer := func(unreadableBytes uint64) {
+	write := func(unreadableBytes uint64) (int, error) {
 		vector[1].Len = unreadableBytes
 		length, _, errno := unix.Syscall6(unix.SYS_WRITEV, writer.Fd(), uintptr(unsafe.Pointer(&vector[0])), uintptr(len(vector)), 0, 0, 0)
-		require.Zero(t, errno)
-		require.EqualValues(t, mib, length)
+		return convertCompletion(int64(length), errno)
 	}
 	requireKernelSize(t, reader, 0)
 
@@ -40,7 +39,9 @@ func TestSynchronousWriteAfterAShortWriteWaitsForSubscribers(t *testing.T) {
 	resumed := make(chan struct{})
 	time.AfterFunc(time.Second, func() { node.Resume(); close(resumed) })
 	defer func() { <-resumed }()
-	requireWriteOfOneBuffer(3 * mib)
-	requireWriteOfOneBuffer(0)
-	requireKernelSize(t, reader, 2*mib)
+	require.ErrorIs(t, ignoreLength(write(3*mib)), unix.EFAULT)
+	length, err := write(0)
+	require.NoError(t, err)
+	require.Equal(t, mib, length)
+	requireKernelSize(t, reader, mib)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -132,11 +131,7 @@ func (r *round) listRecords() []string {
 // It then removes the files and the records of the round.
 func (r *round) requireCleanEnd(auditor *node) {
 	for _, violation := range r.finish(auditor) {
-		if violation.IsKnownBug {
-			knownbug.ExpectIntermittentFailure(r.t, fmt.Errorf("%s: %v", r.name, violation))
-		} else {
-			r.t.Errorf("%s: %v", r.name, violation)
-		}
+		r.t.Errorf("%s: %v", r.name, violation)
 	}
 	require.NoError(r.t, r.checkDiskTrace())
 	if r.t.Failed() {

@@ -23,8 +23,6 @@ type Violation struct {
 	Message string
 	// Evidence is the few operations that show the violation.
 	Evidence []operation
-	// IsKnownBug marks the exact symptom of a known issue of the README.
-	IsKnownBug bool
 }
 
 func (v Violation) String() string {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/leasefs/leasefs/test/history"
@@ -84,9 +83,6 @@ func checkErrors(operations []operation, options Options) []Violation {
 		if reason == "" && o.Error == "ESTALE" && !mayFollowRemoval(o, operations) {
 			reason = "although no call removed a file"
 		}
-		if reason != "" && isSendfileBlockedByAppend(o, operations) {
-			reason = besideOwnAppend
-		}
 		if reason != "" && !mayReportMark(o, faults) && !isReadOfIncompleteOutput(o, operations, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
@@ -97,23 +93,9 @@ func checkErrors(operations []operation, options Options) []Violation {
 		evidence := failures[message]
 		violations = append(violations, Violation{
 			Message: fmt.Sprintf("%s (count %d)", message, len(evidence)), Evidence: evidence[:min(len(evidence), evidenceLimit)],
-			IsKnownBug: strings.HasSuffix(message, besideOwnAppend),
 		})
 	}
 	return violations
-}
-
-const besideOwnAppend = "in a sendfile beside an append of its node"
-
-// isSendfileBlockedByAppend reports whether failure is a page fill that the node ended because the invalidation
-// after a local append waited for that page.
-func isSendfileBlockedByAppend(failure operation, operations []operation) bool {
-	const fillTimeout = 500 * time.Millisecond
-	return failure.Workload == history.Mixed && failure.Name == "sendfile" && failure.Error == interrupted &&
-		failure.Return-failure.Call >= int64(fillTimeout) && slices.ContainsFunc(operations, func(o operation) bool {
-		return o.Action == history.Write && o.Object == getFileName(failure) && o.Node == failure.Node &&
-			o.Call <= failure.Return && failure.Call <= o.Return
-	})
 }
 
 // mayFollowRemoval reports whether a name of the object of failure may have been removed while failure used its file.

@@ -63,7 +63,7 @@ func parseOptions(arguments []string) options {
 	flags.BoolVar(&o.recordsCosts, "record", false, "update "+costsPath+" with the tests that pass")
 	flags.IntVar(&o.repeatCount, "count", 1, "number of runs of each test, all of which must pass")
 	flags.Float64Var(&o.budgetCores, "cores", budgetShare*float64(runtime.NumCPU()), "limit of the running tests' expected CPU use")
-	flags.DurationVar(&o.timeout, "timeout", 15*time.Minute, "timeout of each top-level test")
+	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "timeout of each top-level test")
 	flags.StringVar(&o.logDirectory, "logs", "", "`directory` for the output of each test (default bin/test-logs in the module)")
 	if index := slices.Index(arguments, "-args"); index >= 0 {
 		arguments, o.testArguments = arguments[:index], arguments[index+1:]

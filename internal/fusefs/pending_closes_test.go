@@ -38,6 +38,9 @@ func (d markerDiscarder) Inspect(r transport.Request) (needsAnswer bool) {
 }
 
 func TestWaitForWritebackReturnsWhenTheConnectionEnds(t *testing.T) {
+	if unix.Geteuid() != 0 {
+		t.Skip("a mount needs root")
+	}
 	mountPoint := t.TempDir()
 	device, err := transport.Mount("test", mountPoint, nil, 1<<20)
 	require.NoError(t, err)

@@ -104,3 +104,20 @@ func TestNodeWithoutPtraceCapabilityRefusesOtherUsers(t *testing.T) {
 	require.Equal(t, "file\ncontent", output)
 	require.Contains(t, cluster.GetNode(0).ReadLog(), "CAP_SYS_PTRACE")
 }
+
+// Root of a user namespace can read no kernel stack, and mount neither a block device nor fusectl.
+func TestClusterRunsInAUserNamespace(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	testfs.SkipWithoutPrograms(t, "unshare")
+	if output, err := exec.Command("unshare", "--user", "--map-root-user", "true").CombinedOutput(); err != nil {
+		t.Skipf("cannot create a user namespace: %v: %s", err, output)
+	}
+	const script = `cd "$1"; trap '"$0" down --dir "$1"' EXIT; "$0" up --detach --dir . --nodes 2 --replicas 1 >/dev/null
+		cp /bin/echo mnt/0; mnt/1/echo executed
+		dd if=/dev/zero of=mnt/0/f bs=3M count=1 oflag=append conv=notrunc status=none; truncate -s +1 mnt/0/f; wc -c < mnt/1/f`
+	outputPath := t.TempDir() + "/output"
+	testfs.StartInNamespaces(t, `unshare --user --map-root-user --mount sh -ec "$0" "$1" "$2" > "$3"; echo; cat`,
+		script, harness.GetBinary(t), harness.CreateDirectory(t), outputPath)
+	testfs.RequireContent(t, outputPath, fmt.Sprintf("executed\n%d\n", 3*mib+1))
+}

@@ -54,6 +54,10 @@ type Watchdog struct {
 // Start returns once the child runs. The mount must still exist, because the kernel reuses its device number afterwards.
 func Start(device *transport.Device, state *mountstate.State) (*Watchdog, error) {
 	abortFile, err := device.OpenAbortFile()
+	if errors.Is(err, syscall.EPERM) { // The child's exit also ends the connection, unless a thread of the node is left.
+		slog.Warn("a user namespace cannot abort FUSE connections; if this node is killed, its mount may need umount -f")
+		abortFile, err = os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -102,6 +103,21 @@ func (s *Server) holdConnectionThroughCaller(thread uint32, inode uint64) {
 	case <-finished:
 	case <-time.After(callerSearchTimeout):
 	}
+}
+
+// getRootPath returns the mount point, or a path to the hold's reference if the mount has left that. The reference can be
+// closed at any time, so the caller must check what it opens.
+func (s *Server) getRootPath() string {
+	if readKernelCopy(s.mountPoint).device == s.device.Number {
+		return s.mountPoint
+	}
+	h := &s.connectionHold
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.hasReference {
+		return s.mountPoint
+	}
+	return s.proc.GetDescriptorPath(uint32(os.Getpid()), h.reference)
 }
 
 // trySetReference takes ownership of reference if the hold is active and has none.

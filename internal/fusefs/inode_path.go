@@ -29,6 +29,10 @@ func (s *Server) isPathOf(path string, inode uint64) bool {
 func (s *Server) findInodePath(ctx context.Context, thread uint32, inode uint64) (path string, release func()) {
 	if path, release = s.reopenPath(s.findDescriptorPath(thread, inode), inode); path != "" {
 		return path, release
+	} else if root := s.getRootPath(); root != s.mountPoint { // A reference through a caller is one to its file.
+		if path, release = s.reopenPath(root, inode); path != "" {
+			return path, release
+		}
 	}
 	if !s.operations.isDeniedHandles.Load() {
 		path, release = s.openOnIsolatedThread(ctx, inode, func() (int, error) { return s.openByNodeID(thread, inode) })
@@ -144,14 +148,14 @@ func (s *Server) openByNodeID(thread uint32, node uint64) (descriptor int, err e
 	return unix.OpenByHandleAt(root, unix.NewFileHandle(fuseHandleType, handle), unix.O_PATH)
 }
 
-// findDirectoryPath returns the path of any directory of this file system, or "". After a lazy unmount, only a program has one.
+// findDirectoryPath returns the path of any directory of this file system, or "". After a lazy unmount, a program may have one.
 func (s *Server) findDirectoryPath(thread uint32) string {
 	isDirectory := func(path string) bool {
 		current := readKernelCopy(path)
 		return current.device == s.device.Number && current.mode&unix.S_IFMT == unix.S_IFDIR
 	}
-	if isDirectory(s.mountPoint) {
-		return s.mountPoint
+	if root := s.getRootPath(); isDirectory(root) {
+		return root
 	}
 	paths := s.proc.ListStartingPaths(thread, s.device.Number)
 	if index := slices.IndexFunc(paths, isDirectory); index >= 0 {

@@ -247,19 +247,23 @@ func TestFollowReportsKeysAfterAWatchFailure(t *testing.T) {
 
 func TestStoreThatFillsDuringARetry(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstAttempt  memstore.Delivery
-		expectedError error
+		firstAttempt memstore.Delivery
+		waitsForRoom bool
 	}{
-		"the first attempt has committed": {memstore.Delivery{DropsReply: true}, nil},
-		"the first attempt is in flight":  {memstore.Delivery{RequestDelay: time.Minute}, kv.ErrFenced},
+		"the first attempt has committed": {memstore.Delivery{DropsReply: true}, false},
+		"the first attempt is in flight":  {memstore.Delivery{RequestDelay: time.Minute}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := startCommitter(t, planDeliveries(test.firstAttempt))
 				time.AfterFunc(100*time.Millisecond, func() { f.store.SetFull(true) })
+				const fullDuration = 2 * time.Minute
+				start := time.Now()
+				defer time.AfterFunc(fullDuration, func() { f.store.SetFull(false) }).Stop()
 				_, err := f.Commit(newPut("key", "value"))
-				require.ErrorIs(t, err, test.expectedError)
-				require.Equal(t, err != nil, f.isFenced.Load())
+				require.NoError(t, err)
+				require.Equal(t, test.waitsForRoom, time.Since(start) >= fullDuration)
+				require.False(t, f.isFenced.Load())
 			})
 		})
 	}

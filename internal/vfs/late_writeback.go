@@ -19,17 +19,6 @@ func (s *session) waitForInvalidatedPages(ctx context.Context, n *inode, pages *
 	return err
 }
 
-// rejectLateWriteback requires mutex, and follows the drop of all pages if their writeback may be incomplete. WritePages accepts only
-// pages that are filled after the call, until the kernel has sent the others.
-func (s *session) rejectLateWriteback(n *inode, pages *kernelPages) {
-	n.refilledPages = nil
-	n.stalePagePasses.Add(1)
-	go func() {
-		defer n.stalePagePasses.Add(-1)
-		s.fs.drainWriteback(s.fs.lifetime, n.number, pages)
-	}()
-}
-
 // drainWriteback returns once the writeback of pages, which may be nil, has arrived. It waits for the kernel's lock of the
 // file, under which a call suspends that queue, so no request may wait for it.
 func (fs *FileSystem) drainWriteback(ctx context.Context, inode uint64, pages *kernelPages) {

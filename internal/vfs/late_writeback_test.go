@@ -2,7 +2,7 @@ package vfs_test
 
 import (
 	"context"
-	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
@@ -45,7 +45,9 @@ func TestLatePageIsRejectedUnderTheNextLock(t *testing.T) {
 		_, err := mapped.ReadPages(ctx, 0, latePage)
 		require.NoError(t, err)
 
+		// The probes fail until the node ends its incarnation.
 		require.NoError(t, writer.Write(ctx, 0, []byte("remote"), vfs.WriteOptions{IsSynchronous: true}))
+		mapped = openFile(t, local, inode, writable)
 		_, err = mapped.ReadPages(ctx, 4096, otherPage)
 		require.NoError(t, err)
 		require.NoError(t, mapped.WritePages(ctx, 4096, otherPage))
@@ -58,11 +60,20 @@ func TestLatePageIsRejectedUnderTheNextLock(t *testing.T) {
 	})
 }
 
+// unprobedKernel refuses each probe of its writeback until isReachable is set.
+type unprobedKernel struct {
+	cachelessKernel
+	isReachable *atomic.Bool
+}
+
+func (k unprobedKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool {
+	return k.isReachable.Load()
+}
+
 func TestStoresSurviveAFailedWaitForTheirWriteback(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 4), t.Context()
-		local, remote := startNodeWithKernel(t, v, nil, suspendedKernel{resumed: ctx.Done()}), startNode(t, v, nil)
+		v, ctx, kernel := memvolume.Format(t, 4), t.Context(), unprobedKernel{isReachable: new(atomic.Bool)}
+		local, remote := startNodeWithKernel(t, v, nil, kernel), startNode(t, v, nil)
 		writer, inode := createFile(t, remote, "file")
 		require.NoError(t, writer.Write(ctx, 0, make([]byte, 2*4096), vfs.WriteOptions{IsSynchronous: true}))
 		mapped, page := openFile(t, local, inode, writable), make([]byte, 4096)
@@ -70,13 +81,17 @@ func TestStoresSurviveAFailedWaitForTheirWriteback(t *testing.T) {
 		require.NoError(t, err)
 		page[0] = 's'
 
-		require.NoError(t, writer.Write(ctx, 4096, []byte("other page"), vfs.WriteOptions{IsSynchronous: true}))
-		if err := mapped.WritePages(ctx, 0, page); err != nil {
-			require.ErrorContains(t, err, "a lock that has been lost")
-			violation = fmt.Errorf("writeback of a page that no other node has changed: %w", err)
-		}
+		written := make(chan error, 1)
+		go func() {
+			written <- writer.Write(ctx, 4096, []byte("other page"), vfs.WriteOptions{IsSynchronous: true})
+		}()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, mapped.WritePages(ctx, 0, page))
+		require.Empty(t, written)
+		kernel.isReachable.Store(true)
+		require.NoError(t, <-written)
+		require.Equal(t, byte('s'), readFileContent(t, remote, inode)[0])
 	})
-	knownbug.ExpectFailure(t, violation)
 }
 
 // dropPagesBesideBlockedWriteback drops a dirty page for a recall or an unlock, while the kernel has no request slot for its
@@ -120,11 +135,14 @@ func TestStoresSurviveATimeoutOfTheWritebackProbe(t *testing.T) {
 }
 
 // The fills that hold the request slots can be waiting for a node that waits for this recall.
-func TestDeadlockedWritebackEndsWithoutAFence(t *testing.T) {
+func TestOnlyTheDeadlineOfARecallEndsTheWaitForWriteback(t *testing.T) {
 	t.Parallel()
-	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 100*time.Second)
+	hasEnded, err := dropPagesBesideBlockedWriteback(t, true, 200*time.Second)
 	require.True(t, hasEnded)
-	require.ErrorContains(t, err, "a lock that has been lost")
+	require.ErrorIs(t, err, kv.ErrFenced)
+	hasEnded, err = dropPagesBesideBlockedWriteback(t, false, time.Hour)
+	require.False(t, hasEnded)
+	require.NoError(t, err)
 }
 
 // queuingKernel invalidates pages at once, and has their writeback in its queue until delivered is closed.

@@ -111,11 +111,11 @@ func (s *session) waitForSuspendedWriteback(ctx context.Context, n *inode) error
 	return s.fs.config.Kernel.WaitForWriteback(ctx, n.number)
 }
 
-// maxRefusedProbes limits the repetition of a drop whose probes cannot see the kernel's queue, while one truncation follows another.
+// maxRefusedProbes is the number of probes that cannot see the kernel's queue, after which the incarnation ends.
 const maxRefusedProbes = 30
 
-// maxProbeTimeouts limits the repetition of a drop whose probes time out without a truncation, as while fills hold all of the
-// kernel's request slots. The last probe ends after about 90 s, so only a deadlock between two such nodes should reach it.
+// maxProbeTimeouts is the number of probes that time out without a truncation, as while fills hold all of the kernel's request slots,
+// after which a recall's deadline runs. The last ends after about 90 s, so only a deadlock between two such nodes should reach it.
 const maxProbeTimeouts = 6
 
 var errWritebackSuspended = errors.New("the writeback of the dropped pages is suspended")
@@ -130,10 +130,6 @@ type dropRetry struct {
 	timeoutCount int
 	// nextProbeAt is 0 unless the latest probe is one of those. The delay doubles, because a probe's threads stay blocked.
 	nextProbeAt time.Duration
-}
-
-func (r *dropRetry) isDue() bool {
-	return (r.truncationAnswered != nil && r.refusedProbeCount < maxRefusedProbes) || (r.nextProbeAt != 0 && r.timeoutCount < maxProbeTimeouts)
 }
 
 // waitForNextAttempt returns after suspendedWritebackTimeout, or earlier at the reply to the truncation.

@@ -164,7 +164,7 @@ func TestUnlockReportsTheLossOfAWriteThatOverlappedAFlush(t *testing.T) {
 			writeResult <- err
 		}()
 		synctest.Wait()
-		require.NoError(t, log.Flush(t.Context(), holderProcess))
+		require.NoError(t, log.FlushDuplicate(t.Context(), holderProcess))
 		require.Empty(t, writeResult)
 		require.NoError(t, <-writeResult)
 		isFailing.Store(true)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -178,10 +179,16 @@ func TestFullVolume(t *testing.T) {
 func TestFullStore(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, Store: "etcd", Env: []string{"LEASEFS_ETCD_QUOTA=1MiB"}})
-	names := writeUntilFull(t, cluster.GetMount(0), strings.Repeat("n", 240), []byte("content"), 100000)
-	require.NotEmpty(t, names)
-	require.Contains(t, cluster.GetNode(0).ReadLog(), "quota")
-	require.Equal(t, "content", readFile(t, cluster.GetMount(1, names[0])))
+	// The job ends at the first open that fails. A close waits for the store instead, so the job can also resume after the remedy.
+	const script = `for ((i = 0; ; i++)); do grep -q "size quota" "$2" && exit; printf content > "$1$i" || exit; echo "${1##*/}$i" >> "$3"; done`
+	firstName, listPath := strings.Repeat("n", 240)+"0", filepath.Join(t.TempDir(), "names")
+	job := exec.CommandContext(t.Context(), "bash", "-c", script, "job", cluster.GetMount(0, strings.TrimSuffix(firstName, "0")), cluster.GetNode(0).Log, listPath)
+	var jobErrors strings.Builder
+	job.Stderr, job.Env = &jobErrors, append(os.Environ(), "LC_ALL=C")
+	require.NoError(t, job.Start())
+	harness.WaitUntil(t, "the store is full", func() bool { return strings.Contains(cluster.GetNode(0).ReadLog(), "size quota") })
+	require.Equal(t, "content", readFile(t, cluster.GetMount(1, firstName)))
+	require.ErrorIs(t, os.Mkdir(cluster.GetMount(1, "directory"), 0o755), syscall.ENOSPC)
 
 	// The operator's remedy: raise the quota and disarm the alarm.
 	cluster.GetReplica(0).Terminate()
@@ -192,7 +199,10 @@ func TestFullStore(t *testing.T) {
 	require.NoError(t, err)
 	cluster.Up()
 	harness.WaitUntil(t, "a successful write", func() bool { return os.WriteFile(cluster.GetMount(0, "after"), nil, 0o644) == nil })
-	for _, name := range names {
+	if job.Wait() != nil {
+		require.Contains(t, jobErrors.String(), "No space left on device")
+	}
+	for name := range strings.FieldsSeq(readFile(t, listPath)) {
 		require.Equal(t, "content", readFile(t, cluster.GetMount(1, name)))
 	}
 	cluster.Fsck("--checksums")

@@ -2,11 +2,11 @@ package promises
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -48,9 +48,7 @@ func fillEtcd(t *testing.T, cluster *harness.Cluster) {
 	for index := 0; err == nil; index++ {
 		err = os.Symlink(strings.Repeat("x", 4000), cluster.GetMount(0, fmt.Sprint(index)))
 	}
-	if !errors.Is(err, unix.ENOSPC) {
-		t.Skipf("a stall of etcd has ended the node's lease: %v", err)
-	}
+	require.ErrorIs(t, err, unix.ENOSPC)
 }
 
 // stopAndListLosses stops the node at the quota, and returns listLossCauses before and after the restore of a snapshot of that state.
@@ -69,25 +67,21 @@ func stopAndListLosses(t *testing.T, cluster *harness.Cluster) (liveCauses, rest
 	return liveCauses, listLossCauses(t, cluster)
 }
 
-func TestCleanStopAtTheQuotaOfEtcdMarksNoClosedFile(t *testing.T) {
+func TestCloseWaitsAtTheQuotaOfEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := startSmallEtcd(t)
-	shell := testfs.StartShell(t, cluster.GetMount(0, "redirected"))
-	shellOutput := shell.Execute(`exec 3> "$1"; env printf complete >&3`)
-	writer := testfs.OpenInProcess(t, cluster.GetMount(0, "empty"), unix.O_CREAT|unix.O_WRONLY)
+	empty := testfs.OpenInProcess(t, cluster.GetMount(0, "empty"), unix.O_CREAT|unix.O_WRONLY)
+	written := startBufferedWriter(t, cluster.GetMount(0, "written"))
 	fillEtcd(t, cluster)
-	closeErrno := writer.Run(closeCall).Errno
-	if shellOutput += shell.Execute("exec 3>&-"); shellOutput != "" || closeErrno == unix.EIO {
-		t.Skipf("a stall of etcd has ended the node's lease: errno %d from close, shell output %q", closeErrno, shellOutput)
+	for _, writer := range []*testfs.Process{empty, written} {
+		writer.Start(closeCall)
+		writer.RequireBlocked(time.Second)
 	}
-	liveCauses, restoredCauses := stopAndListLosses(t, cluster)
-	if closeErrno != 0 { // The close succeeds if the lock has become idle before the quota.
-		require.Equal(t, unix.ENOSPC, closeErrno)
-		delete(liveCauses, "/empty")
-		delete(restoredCauses, "/empty")
-	}
-	require.Empty(t, liveCauses)
-	require.Empty(t, restoredCauses)
+	raiseEtcdQuota(t, cluster)
+	require.Zero(t, empty.WaitResult().Errno)
+	require.Zero(t, written.WaitResult().Errno)
+	testfs.RequireContent(t, cluster.GetMount(0, "written"), "buffered")
+	require.Empty(t, listLossCauses(t, cluster))
 }
 
 // The fsync keeps the exclusive lock, whose release needs a put.
@@ -97,14 +91,12 @@ func TestRestoreMarksNoSyncedFileThatWasClosedAtTheQuotaOfEtcd(t *testing.T) {
 	writer := startBufferedWriter(t, cluster.GetMount(0, "synced"))
 	writer.Require(fsyncCall)
 	fillEtcd(t, cluster)
-	if errno := writer.Run(closeCall).Errno; errno != 0 {
-		t.Skipf("a stall of etcd has ended the node's lease: errno %d from close", errno)
-	}
+	writer.Require(closeCall)
 	liveCauses, restoredCauses := stopAndListLosses(t, cluster)
 	require.Empty(t, liveCauses)
 	var violation error
 	if len(restoredCauses) > 0 {
 		violation = fmt.Errorf("lost-writes lists a closed file after the restore: %v", restoredCauses)
 	}
-	knownbug.ExpectIntermittentFailure(t, violation)
+	knownbug.ExpectViolation(t, "E40", "lists a closed file", violation)
 }

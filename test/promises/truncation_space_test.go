@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +14,9 @@ func TestTruncationDiscardsDirtyPagesOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	const mappedBytes, freeBytes = 8 * testfs.MiB, 2 * testfs.MiB
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1, DiskSize: 128 * testfs.MiB})
-	testfs.WriteFile(t, cluster.GetMount(1, "f"), "")
+	testfs.WriteFile(t, cluster.GetMount(1, "f"), make([]byte, mappedBytes)) // Holes would have a reservation.
+	harness.WaitUntil(t, "df counts the file", func() bool { return testfs.GetFreeBytes(t, cluster.GetMount(0)) <= 120*testfs.MiB })
 	file := testfs.OpenFile(t, cluster.GetMount(0, "f"), unix.O_RDWR)
-	require.NoError(t, errors.Join(file.Truncate(mappedBytes), file.Sync()))
 	mapping := testfs.MapFile(t, file, mappedBytes, unix.MAP_SHARED)
 	require.NoError(t, testfs.CopyInKernel(make([]byte, mappedBytes), mapping))
 	testfs.WriteFile(t, cluster.GetMount(1, "filler"), make([]byte, testfs.GetFreeBytes(t, cluster.GetMount(0))-freeBytes))

@@ -1,15 +1,14 @@
 package promises
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -31,19 +30,16 @@ func TestLockOfANodeThatDiedWithoutAPeerIsNotReported(t *testing.T) {
 func TestStallOfEtcdAtItsQuotaKeepsTheLease(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 7 * time.Second
-	knownbug.ExpectViolationInAttempts(t, "E38", "has lost its lease", 3, func(t *testing.T) error {
-		cluster := startSmallEtcd(t)
-		holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDWR|unix.O_CREAT)
-		holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
-		fillEtcd(t, cluster)
-		cluster.GetReplica(0).Pause()
-		time.Sleep(stallDuration)
-		cluster.GetReplica(0).Resume()
-		time.Sleep(validityTimeout)
-		var violation error
-		if strings.Contains(cluster.GetNode(0).ReadLog(), "after the loss of an advisory lock") {
-			violation = fmt.Errorf("the node has lost its lease in a stall of %v", stallDuration)
-		}
-		return violation
-	})
+	cluster := startSmallEtcd(t)
+	holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDWR|unix.O_CREAT)
+	holder.Require(testfs.Call{Operation: testfs.Flock, Flags: unix.LOCK_EX})
+	fillEtcd(t, cluster)
+	cluster.GetReplica(0).Pause()
+	time.Sleep(stallDuration)
+	cluster.GetReplica(0).Resume()
+	time.Sleep(validityTimeout)
+	raiseEtcdQuota(t, cluster)
+	holder.Require(newWriteCall([]byte("locked")))
+	holder.Require(fsyncCall)
+	require.Equal(t, 1, strings.Count(cluster.GetNode(0).ReadLog(), "joined the volume"))
 }

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -9,29 +10,33 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-func skipWithoutSyncRequests(t *testing.T) {
-	if err := transport.CheckSyncSupport(); err != nil {
-		t.Skipf("the kernel sends no FUSE_SYNCFS: %v", err)
-	}
-}
-
 func TestSyncfsPublishesOpenFiles(t *testing.T) {
 	t.Parallel()
-	skipWithoutSyncRequests(t)
 	_, a, b := startClusterWithTarget(t)
 	startBufferedWriter(t, a+"/file")
 	require.Zero(t, testfs.GetStat(t, b+"/file").Size, "the write must be buffered")
 	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))
-	testfs.RequireContent(t, b+"/file", "buffered")
+	if transport.CheckSyncSupport() == nil {
+		testfs.RequireContent(t, b+"/file", "buffered")
+		return
+	}
+	var violation error
+	if testfs.GetStat(t, b+"/file").Size == 0 {
+		violation = errors.New("another node has size 0 after syncfs")
+	}
+	knownbug.ExpectViolation(t, "L21", "size 0", violation)
 }
 
 // Any program can call syncfs, so it shows nothing about the end of an output.
 func TestSyncfsSavesAnOutputButLeavesItUnfinished(t *testing.T) {
 	t.Parallel()
-	skipWithoutSyncRequests(t)
+	if err := transport.CheckSyncSupport(); err != nil {
+		t.Skipf("the kernel sends no FUSE_SYNCFS: %v", err)
+	}
 	cluster, a, b := startClusterWithTarget(t)
 	startBufferedWriter(t, a+"/file")
 	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))

@@ -231,7 +231,7 @@ func TestFlockUnlockLeavesTheLossOfAnInheritingProcessToItsDescriptor(t *testing
 }
 
 // readDuringSplitWrite starts a flock unlock between the two pieces of an append, and returns what another node reads before the second.
-func readDuringSplitWrite(t *testing.T) string {
+func readDuringSplitWrite(t *testing.T, stallDuration time.Duration) string {
 	v := memvolume.Format(t, 8)
 	local, remote := startNode(t, v, nil), startNode(t, v, nil)
 	locked, _ := createFile(t, local, "lock")
@@ -241,7 +241,7 @@ func readDuringSplitWrite(t *testing.T) string {
 	require.NoError(t, log.Write(t.Context(), 0, []byte("a"), options))
 	unlockResult := make(chan error, 1)
 	go func() { unlockResult <- locked.Unlock(descriptionLock) }()
-	time.Sleep(time.Second)
+	time.Sleep(stallDuration)
 	content := readFileContent(t, remote, logInode)
 	require.NoError(t, log.Write(t.Context(), 1, []byte("b"), options))
 	require.NoError(t, <-unlockResult)
@@ -251,7 +251,13 @@ func readDuringSplitWrite(t *testing.T) string {
 
 func TestUnlockPublishesNoPartOfARunningWrite(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { require.Empty(t, readDuringSplitWrite(t)) })
+	synctest.Test(t, func(t *testing.T) { require.Empty(t, readDuringSplitWrite(t, time.Second)) })
+}
+
+// As on ext4, a prefix of a running write can be readable.
+func TestUnlockPublishesThePrefixOfAWriteThatStalls(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { require.Equal(t, "a", readDuringSplitWrite(t, 21*time.Second)) })
 }
 
 func TestFlockUnlockDoesNotWaitForTheReaderOfAnUnrelatedFile(t *testing.T) {

@@ -66,7 +66,7 @@ func TestDirtyPagesAreVisible(t *testing.T) {
 			}
 			require.NoError(t, testfs.UnmapFile(mapping))
 			before := testfs.GetStat(t, b+name)
-			testfs.RequireContent(t, b+name, expected)
+			testfs.RequireDescriptorContent(t, testfs.OpenFile(t, b+name, unix.O_RDONLY|unix.O_NOATIME), expected)
 			require.Equal(t, before, testfs.GetStat(t, b+name))
 		}
 	})

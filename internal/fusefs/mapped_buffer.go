@@ -32,18 +32,18 @@ const (
 	maxMappedParts = 4096
 )
 
-type mappingList struct {
-	mappings  []procinfo.Mapping
+// emptyList is the time at which a thread had no shared mapping of the mounts in the registry.
+type emptyList struct {
 	fillCount uint64
 	expiresAt time.Duration
 }
 
-// callerMappings has each thread's shared mappings of the mounts in the registry. A new mapping starts without pages, so a list is
-// complete until the next page fill.
+// callerMappings has the threads without such a mapping. A new mapping starts without pages, so they need no list until the next
+// page fill. Any other list can change without a request, by mremap(2).
 type callerMappings struct {
 	// mutex is a leaf.
 	mutex    sync.Mutex
-	byThread recentMap[uint32, mappingList]
+	byThread recentMap[uint32, emptyList]
 }
 
 // listCallerMappings costs two loads while no mount of the machine has writable pages.
@@ -53,15 +53,17 @@ func (s *Server) listCallerMappings(thread uint32) []procinfo.Mapping {
 		return nil
 	}
 	c.mutex.Lock()
-	list, now := c.byThread.get(thread), wait.GetMonotonicTime()
-	if c.mutex.Unlock(); list.fillCount == fillCount && now < list.expiresAt {
-		return list.mappings
+	empty, now := c.byThread.get(thread), wait.GetMonotonicTime()
+	if c.mutex.Unlock(); empty.fillCount == fillCount && now < empty.expiresAt {
+		return nil
 	}
-	list = mappingList{s.proc.ListSharedMappings(thread, s.registry.HasWritablePages), fillCount, now + mappingListLifetime}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.byThread.set(thread, list)
-	return list.mappings
+	mappings := s.proc.ListSharedMappings(thread, s.registry.HasWritablePages)
+	if len(mappings) == 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.byThread.set(thread, emptyList{fillCount, now + mappingListLifetime})
+	}
+	return mappings
 }
 
 // mappedPart says that the bytes from start to end of a reply belong at address, in a shared mapping.

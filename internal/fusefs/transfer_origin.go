@@ -17,9 +17,6 @@ import (
 // errUnidentifiedTransfer is the errno on which libuv repeats an io_uring operation as a system call.
 const errUnidentifiedTransfer = syscall.EOPNOTSUPP
 
-// capabilityXattr is what the kernel reads before a truncation that a caller has asked for.
-const capabilityXattr = "security.capability"
-
 type byteRange struct{ start, end uint64 }
 
 // transferRequest is a READ or WRITE of a program.

@@ -2,20 +2,16 @@ package fusefs
 
 import (
 	"context"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/kernelcall"
 )
 
 // From the start of a call that sets a file's size until its thread has run after the reply, some kernels replace the
 // size in the reply to a GETATTR with their own copy.
-
-// returnRunTime is far more CPU time than a thread needs to return from its call after the reply.
-const returnRunTime = 20 * time.Millisecond
 
 // blockStats marks the size of a file as unstable until the call of header has returned. The result must be called
 // before the call's reply.
@@ -24,24 +20,14 @@ func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uin
 	barrier := s.sizeBarriers.Add(node, thread, func() {})
 	return func() {
 		barrier.HasSucceeded.Store(true)
-		barrier.RemoveWhen(s.WatchSystemCall(ctx, thread))
-		barrier.RemoveWhen(func() bool { return s.hasReleasedInodeLock(thread, node&^nodeid.MovedBit) })
+		inspect := s.proc.WatchCall(ctx, thread, requestFunctions[header.Opcode])
+		barrier.RemoveWhen(func() bool { return inspect() == kernelcall.Finished })
+		barrier.RemoveWhen(func() bool { return s.tryTakeInodeLock(context.Background(), thread, node&^nodeid.MovedBit) })
 	}
-}
-
-// hasReleasedInodeLock waits for the kernel's lock of a file. If this process
-// cannot reach the file, it reports whether thread has run on or cannot be watched.
-func (s *Server) hasReleasedInodeLock(thread uint32, inode uint64) bool {
-	ctx := context.Background()
-	if s.tryTakeInodeLock(ctx, thread, inode) {
-		return true
-	}
-	_, state := s.proc.PollCall(ctx, thread, returnRunTime)
-	return state != procinfo.BlockedInCall
 }
 
 // waitForStableSize precedes the reply to a GETATTR of thread. It returns once the kernel will report a size from after
-// the request. It does not rely on hasReleasedInodeLock, because thread may hold that lock.
+// the request. It does not rely on the probe of the kernel's lock, which thread may hold.
 func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node uint64) error {
 	s, inode := o.server, node&^nodeid.MovedBit
 	for s.sizeBarriers.HasBarrier(node) {

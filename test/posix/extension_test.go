@@ -83,24 +83,24 @@ func TestExtensionZeroesStoresBeyondTheOldEnd(t *testing.T) {
 	}
 }
 
-// The recalls write the page back, and the refreshes update the kernel's size, at any point of the extension.
-func TestExtensionBesideRemoteCallsZeroesStoresBeyondTheOldEnd(t *testing.T) {
-	const roundCount = 150
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	for round := range roundCount {
-		name := fmt.Sprint(round)
-		file, mapping := mapShortFile(t, cluster.GetMount(0, name))
-		remote := testfs.OpenFile(t, cluster.GetMount(1, name), unix.O_RDONLY)
-		require.NoError(t, testfs.CopyInKernel(mapping[sizeBeforeExtension-1:], []byte("kept up to the old end")))
-		testfs.RunConcurrently(t, 2, func(index int) error {
-			if index == 0 {
-				return remote.Chmod(0o600)
-			}
-			time.Sleep(time.Duration(round%30) * 100 * time.Microsecond)
+// Before Linux 6.16, a recall copies the page before the kernel can zero it.
+func TestExtensionBesideARecallZeroesStoresBeyondTheOldEnd(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	file, mapping := mapShortFile(t, cluster.GetMount(0, "f"))
+	testfs.OpenFile(t, cluster.GetMount(2, "f"), unix.O_RDONLY)
+	remote := testfs.OpenFile(t, cluster.GetMount(1, "f"), unix.O_WRONLY)
+	require.NoError(t, testfs.CopyInKernel(mapping[sizeBeforeExtension-1:], []byte("kept up to the old end")))
+	cluster.GetNode(2).Pause() // The extension waits for this reader.
+	testfs.RunConcurrently(t, 2, func(index int) error {
+		if index == 0 {
 			return errors.Join(file.Truncate(sizeAfterExtension), testfs.CopyInKernel(mapping[tailOffset:], []byte("s")))
-		})
-		expected := make([]byte, sizeAfterExtension)
-		expected[sizeBeforeExtension-1], expected[tailOffset] = 'k', 's'
-		testfs.RequireContent(t, remote.Name(), expected)
-	}
+		}
+		defer cluster.GetNode(2).Resume()
+		time.Sleep(300 * time.Millisecond)
+		_, err := remote.Stat()
+		return err
+	})
+	expected := make([]byte, sizeAfterExtension)
+	expected[sizeBeforeExtension-1], expected[tailOffset] = 'k', 's'
+	testfs.RequireContent(t, remote.Name(), expected)
 }

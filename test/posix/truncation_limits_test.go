@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,4 +133,110 @@ func TestTruncationOfAnExecutableByPathDuringAnOutageKeepsMappedStores(t *testin
 	content, err := truncateDuringOutage(t, 0o755, func(file *os.File) error { return os.Truncate(file.Name(), 2) })
 	require.NoError(t, err)
 	require.Equal(t, "xa", content)
+}
+
+func TestTruncatingOpenBesideADirtyPageRemovesBufferedAppends(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	files := openSharedAppenders(t, cluster.GetMount(0), cluster.GetMount(1))
+	mapping := testfs.MapFile(t, files[0], 1, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(ignoreLength(files[1].WriteString("old")), testfs.CopyInKernel(mapping, []byte("x"))))
+	descriptor, err := unix.Open(files[0].Name(), unix.O_WRONLY|unix.O_TRUNC, 0) // Package os would repeat the call after EINTR.
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(ignoreLength(unix.Write(descriptor, []byte("new"))), unix.Close(descriptor), files[1].Sync()))
+	testfs.RequireContent(t, files[1].Name(), "new")
+}
+
+func TestStoppedTruncationFailsIfItsNodeDies(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "f"), make([]byte, 2*pageBytes))
+	testfs.OpenFile(t, cluster.GetMount(2, "f"), unix.O_RDONLY)
+	writer := testfs.OpenFile(t, cluster.GetMount(1, "f"), unix.O_WRONLY)
+	file := testfs.OpenFile(t, cluster.GetMount(0, "f"), unix.O_RDWR)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, pageBytes, unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(err, testfs.CopyInKernel(mapping, []byte("stored"))))
+	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
+	cluster.GetNode(2).Pause()
+	defer cluster.GetNode(2).Resume()
+	results := make(chan error, 1)
+	go func() { results <- unix.Ftruncate(int(file.Fd()), pageBytes) }()
+	time.Sleep(300 * time.Millisecond)
+	require.Eventually(t, func() bool { // Each stat recalls the page.
+		info, err := writer.Stat()
+		return err == nil && info.Size() == pageBytes
+	}, testfs.Timeout, time.Millisecond)
+	time.Sleep(300 * time.Millisecond)
+	require.Empty(t, results)
+	cluster.GetNode(0).Kill()
+	require.ErrorIs(t, <-results, unix.EIO)
+}
+
+// Two nodes resize a file in turn, and the other one then stores to its last byte. Both also hold the kernel's lock of it in other calls.
+func TestStoresAfterRemoteResizesAreKept(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("beside local calls", func(t *testing.T, a, b string) {
+		const headerBytes, roundCount = 64, 60
+		expected := make([]byte, headerBytes)
+		testfs.WriteFile(t, a+"/f", expected)
+		var files [2]*os.File
+		var mappings [2][]byte
+		var steps []func() error
+		for node, directory := range []string{a, b} {
+			file, link := testfs.OpenFile(t, directory+"/f", unix.O_RDWR), fmt.Sprint(directory, "/link", node)
+			files[node], mappings[node] = file, testfs.MapFile(t, file, 4*pageBytes, unix.MAP_SHARED)
+			steps = append(steps,
+				func() error { return testfs.CopyInKernel(mappings[node], []byte{0}) },
+				func() error { return ignoreLength(file.WriteAt([]byte{0}, 1)) },
+				func() error { return errors.Join(file.Chmod(0o600), os.Link(file.Name(), link), os.Remove(link)) },
+				func() error { return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 2, 1) })
+		}
+		runBesideLoad(t, func() error {
+			return repeatCall(roundCount, func(round int) error {
+				resizer, size := round%2, len(expected)+100
+				if round%3 == 0 {
+					if err := unix.Ftruncate(int(files[resizer].Fd()), int64(size+pageBytes)); err != nil {
+						return err
+					}
+				}
+				expected = slices.Concat(expected, make([]byte, 99), []byte("s"))
+				return errors.Join(unix.Ftruncate(int(files[resizer].Fd()), int64(size)), testfs.CopyInKernel(mappings[1-resizer][size-1:], []byte("s")))
+			})
+		}, steps...)
+		testfs.RequireContent(t, a+"/f", expected)
+	})
+}
+
+// A thread extends a mapped file, and then computes. The next holder of the kernel's lock is a write that waits for its buffer.
+func TestExtensionByAComputingThreadDoesNotDelayARemoteWrite(t *testing.T) {
+	target, source := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1}), harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	testfs.WriteFile(t, source.GetMount(0, "f"), "s")
+	buffer := testfs.MapFile(t, testfs.OpenFile(t, source.GetMount(0, "f"), unix.O_RDONLY), 1, unix.MAP_PRIVATE)
+	file, mapping := mapShortFile(t, target.GetMount(0, "f"))
+	remote := testfs.OpenFile(t, target.GetMount(1, "f"), unix.O_WRONLY)
+	require.NoError(t, testfs.CopyInKernel(mapping, []byte("m")))
+	source.GetNode(0).Pause()
+	var isExtended, isWritten atomic.Bool
+	var writeDuration time.Duration
+	testfs.RunConcurrently(t, 3, func(index int) (err error) {
+		if index == 0 {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			err = unix.Ftruncate(int(file.Fd()), sizeAfterExtension)
+			for isExtended.Store(true); !isWritten.Load(); {
+			}
+			return err
+		}
+		for !isExtended.Load() {
+			runtime.Gosched()
+		}
+		if index == 1 {
+			return ignoreLength(file.WriteAt(buffer, 2*pageBytes))
+		}
+		defer source.GetNode(0).Resume()
+		defer isWritten.Store(true)
+		time.Sleep(100 * time.Millisecond)
+		start := time.Now()
+		_, err = remote.WriteAt([]byte("w"), tailOffset)
+		writeDuration = time.Since(start)
+		return err
+	})
+	require.Less(t, writeDuration, 4*time.Second)
 }

@@ -31,3 +31,5 @@ A splice can still return padding. None of these cases saves it.
   whose offset predates a truncation.
 - `filemap_splice_read` reads the size after it has taken a page. If the thread is preempted in between, an append can drop the page and raise the size.
   This comes from reading Linux 6.12.124. `TestMixedPageCacheLoad` would record it, and never has.
+
+[A later decision](../decisions/pinned-and-spliced-pages.md) has what remains today.

@@ -20,3 +20,5 @@
 | Wait for 1.5 s instead of 100 ms | Up to half of the truncations of `TestRequestsDoNotWaitForTheirOwnKernelLocks` were still blocked. In 101 of 109 stack samples, the subscriber waited for its kernel's lock of the file |
 | Fail with `EIO` after the timeout | Not built: by that count, `ftruncate` would fail in plain use, although it has taken effect |
 | Drop the pages at the kernel's earlier read of the file's capabilities, and delay fills until the reply | Built and undone. Under the third cycle's load, `FIONREAD` had the old size after 0 of 246 truncations instead of 60 of 102. But it [lost the data of reads](new-truncation-drops-pinned-pages.md), [deadlocked two nodes](new-suspended-fills-deadlock-two-nodes.md) and [failed on a full volume](new-truncation-fails-on-a-full-volume.md), which is worse. It also missed a truncation right after a `fallocate`, for which the kernel omits that read |
+
+[The present design](../decisions/mapped-resize.md) closes what is listed as open here.

@@ -12,3 +12,5 @@
 
 The node cannot find the buffer of io_uring or of a hidden caller, and gets no request for a read from another mount or file system. Every `mmap` of the file invalidates
 without a request, so no server can prevent the loss. `TestReadFromAnotherMountIntoAMapping` shows it.
+
+[A later decision](../decisions/pinned-and-spliced-pages.md) has what remains today.

@@ -27,3 +27,5 @@
 | The appender writes at the old size later | Not built: it would replace a later, synced write to that range. Skipping the bytes that are not zero still replaces written zeros |
 | A writable fill first drains all appenders | Not built: their publication needs the lock for which that fill queues, and they can register again meanwhile |
 | The acknowledgement carries the buffered bytes, and the extension commits them | Not built, but the most promising. It needs a new key that the appender's own publication deletes, and a size limit on the dirty page |
+
+[The present design](../decisions/mapped-resize.md) closes what is listed as open here.

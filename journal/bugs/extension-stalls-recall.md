@@ -15,3 +15,5 @@
 |---|---|
 | End the wait after `fillStallTimeout` if a `rename` or `unlink` probably holds the kernel's lock | In a trial, 0 of 325 rounds of the second case stalled. But each such release leaves a size limit, under which a store of zero is lost |
 | Accept the kernel's new size as the evidence (not tried) | A refresh or a fill can raise that size while the truncation has yet to zero from the old one |
+
+[The present design](../decisions/mapped-resize.md) closes what is listed as open here.

@@ -13,3 +13,5 @@
 |---|---|
 | Always raise the size before the reply | The kernel no longer zeroed the stores beyond the old end, in 16 of 16 cases. With a concurrent shrink, 1 of 1,643 rounds still lost a write. A shrink's size limit can stop the raise and then end before the zeroing, as `TestZeroingAfterALimitedRaiseKeepsARemoteWrite` shows. That round itself was not traced |
 | Let fills raise the size | 188 of 278 rounds lost a write. The kernel has read its old size before it waits for the fill |
+
+[The present design](../decisions/mapped-resize.md) closes what is listed as open here.

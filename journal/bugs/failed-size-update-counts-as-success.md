@@ -10,3 +10,5 @@
   An error for a missing path would fail each `stat` of a resized file through a detached mount. The fence needs an update in every `stat` that follows another node's resize, even without a local writer. Neither was implemented.
   `TestStatWithoutAPathReturnsNoOldSize` and `TestStatBeforeAFenceReturnsNoOldSize` simulate both cases, and are expected to fail.
 - **Tests:** `TestStoreErrorFailsTheUpdateOfTheKernelSize`, `TestFailedUpdateOfTheKernelSizeIsRepeated`, `TestStatFailsIfItsFileIsReclaimedDuringTheSizeUpdate`. In 20 s of `stat`, truncations, appends, `chmod` and renames on three nodes, none of 13,515 rounds failed.
+
+[A later decision](../decisions/pinned-and-spliced-pages.md) has what remains today.

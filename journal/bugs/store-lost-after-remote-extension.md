@@ -17,3 +17,5 @@
 | Raise the kernel's size at the timeout (not built) | A later fill waits without a timeout while that size is above the reply's, which would deadlock with such a write |
 
 An independent test of the fix lost 2 of 66,124 stores with it, and 8 of 67,777 without it. Six of those 8 were in one page, so a lower rate is not proven.
+
+[The present design](../decisions/mapped-resize.md) closes what is listed as open here.

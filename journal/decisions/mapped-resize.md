@@ -59,3 +59,20 @@ this node's refresh, which ends the limit and drops the page. So the store is on
 The node omits them from the writeback of that page until its next fill. That is safe only if the page is dropped before the call returns. The kernel does so if the reply changes its size, so
 the node raises no size meanwhile. If it cannot guarantee that, the old size becomes a size limit, which the call removes before it returns.
 Zeroing them with `FUSE_NOTIFY_STORE` was rejected on paper: it needs the page's lock, which a recall holds until the reply, and it misses a queued copy before Linux 6.16.
+
+## Results
+
+Three nodes on four cores of Linux 7.3 took turns in each of these, one run each, and all results were right.
+
+| Program | Work | Seconds |
+|---|---|---|
+| SQLite with `mmap_size` and `auto_vacuum`, in WAL mode and with a truncated journal | 300 inserts, and 60 updates that shrink the file | 19.7 and 11.0 |
+| LMDB with a writable map | 180 increments, each after a change of the map's size | 3.8 |
+| `numpy.memmap` | 180 extensions, each with a store to the new element | 2.2 |
+
+On Linux 6.12, 0.5.0 fails `TestExtensionBesideARecallZeroesStoresBeyondTheOldEnd`. Three attempts to show that fault on 7.3 failed, two of them beside another node's `chmod`.
+
+`TestTruncationsBesideSharedAppendsAndStores` had been left out of the runs on 6.12, before [the probe of the queue](../bugs/new-late-writeback-beside-a-close.md) was added.
+It passed there in 6 of 6 runs before this design, and in 23 of 23 with it, so its old failure was not reproduced.
+
+**A wrong first version** read the user time from `/proc/TID/stat`, which sums the whole process. A starved `chmod` then counted as finished, and a `stat` returned an old size in one run of CI.

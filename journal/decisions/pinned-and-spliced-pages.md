@@ -48,3 +48,6 @@ Linux 7.3 returns its own size from a `stat` whose thread runs after a truncatio
 read of `security.capability`, whose error the kernel ignores. Each `stat` that follows another node's resize now makes the update itself, or fails.
 After a lazy unmount the node reaches the file through the caller's working directory, descriptors or mount table. Without any of them the `stat` gets `ESTALE`.
 The earlier objection was the [cost on a busy log](../bugs/stat-returns-old-size-as-truncation-starts.md), where the updates ran one at a time. They now exclude writes, and so each other, only if there is a local writer or a first attempt has failed.
+
+**That still costs time.** Eight processes called `stat` on a log to which two other nodes appended with `fsync`. The median was 4.2, 4.0 and 4.6 ms, against 1.0, 1.1 and 0.9 ms with 0.5.0,
+in alternating runs on four cores of a loaded machine. A file whose size the node has not seen change pays nothing.

@@ -26,3 +26,6 @@ Each error in the counts makes the data look newer, as it did before. An explici
 
 A node without writable pages tests one flag. Otherwise each count opens the file through the mount, and takes time in proportion to its cached pages.
 The counts are therefore limited to 5% of the time, after a burst of 100 ms. A process that has a mapping is exempt when it creates a file or writes at offset 0.
+
+A process with a dirty mapped page took 4.6, 4.7 and 5.1 ms to create and write a small file, and 2.6, 2.6 and 3.2 ms without one. With 0.5.0 both took 1.9 to 2.5 ms.
+Those are three alternating runs of 500 files, on four cores of a loaded machine.

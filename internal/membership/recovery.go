@@ -52,7 +52,7 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 	if err := config.Client.RevokeLease(ctx, member.JoinLease); err != nil {
 		return err
 	}
-	if err := recordTombstone(ctx, config.Client, member, fence.InspectLiveness(config.Fence, member.FenceIdentity)); err != nil {
+	if err := recordTombstone(ctx, config.Client, member, meta.TombstoneOfFence, fence.InspectLiveness(config.Fence, member.FenceIdentity)); err != nil {
 		return err
 	}
 	log.Info("fenced a member")
@@ -90,16 +90,16 @@ func updateMember(ctx context.Context, client *kv.Client, id uint64, edit func(*
 
 // recordTombstone revokes the locks of an incarnation that is fenced or closed, and can no longer answer from a cache.
 // It also revokes the areas, pins and read horizon, unless liveness calls for their retention.
-func recordTombstone(ctx context.Context, client *kv.Client, member meta.Member, liveness fence.Liveness) error {
+func recordTombstone(ctx context.Context, client *kv.Client, member meta.Member, tombstone meta.Tombstone, liveness fence.Liveness) error {
 	hook.Trace(hook.FenceRecording, member.Incarnation)
 	for {
-		if err := tryRecordTombstone(ctx, client, member, liveness); !errors.Is(err, kv.ErrConflict) {
+		if err := tryRecordTombstone(ctx, client, member, tombstone, liveness); !errors.Is(err, kv.ErrConflict) {
 			return err
 		}
 	}
 }
 
-func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Member, liveness fence.Liveness) error {
+func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Member, tombstone meta.Tombstone, liveness fence.Liveness) error {
 	id := member.Incarnation
 	var operation kv.Operation
 	if isMember, err := planFinalSpill(ctx, client, &operation, id); !isMember {
@@ -109,7 +109,7 @@ func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Memb
 	operation.Delete(meta.ClassAlive.Key(id))
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
-	operation.Put(meta.ClassTombstone.Key(id), nil)
+	operation.Put(meta.ClassTombstone.Key(id), []byte(tombstone))
 	if liveness.MayWrite && member.FenceIdentity.HasInitiators() {
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())
 	}

@@ -155,7 +155,8 @@ func (i *Incarnation) close(ctx context.Context, liveness fence.Liveness) error 
 	i.tasks.Wait()
 	err := i.Writer.Close()
 	if err == nil {
-		err = recordTombstone(ctx, i.Client, meta.Member{Incarnation: i.ID, NodeName: i.NodeName, FenceIdentity: i.Writer.Identity()}, liveness)
+		member := meta.Member{Incarnation: i.ID, NodeName: i.NodeName, FenceIdentity: i.Writer.Identity()}
+		err = recordTombstone(ctx, i.Client, member, meta.TombstoneOfLeave, liveness)
 	}
 	if err == nil { // A fencer may have recorded the tombstone.
 		_, err = ReleaseRetentions(ctx, i.Client, func(retention meta.Retention) bool {

@@ -21,7 +21,7 @@ const (
 	ClassMember      Class = "M" // incarnation: Member. Its deletion records the fence.
 	ClassHorizon     Class = "H" // incarnation: the revision of its read horizon.
 	ClassSequence    Class = "X" // incarnation, lane byte, marker byte: a batch sequence number, and an InlineLog.
-	ClassTombstone   Class = "D" // incarnation: empty, until its leftover keys are swept.
+	ClassTombstone   Class = "D" // incarnation: Tombstone, until its leftover keys are swept.
 
 	ClassPendingFence Class = "C" // incarnation, lease: its fence identity, while a fence that other nodes wait for runs.
 	ClassFencedHost   Class = "E" // incarnation: Member, from its fence until its host joins again.

@@ -41,6 +41,10 @@ The [first analysis](../bugs/k6-undetected-rollback.md) found no fix in the stor
 If no voter has a valid stamp, the leader commits `store/copied` before any replica serves. That covers file-level copies, and block-level rollbacks within a boot. A mount compares that key's revision with the members'
 last commits. The cost is one read at a mount, and a `recover` after moving all replicas of a cluster whose nodes had crashed. A rejoin does not check, because its client has seen the revisions.
 
+The first version had two ways around the refusal. `leasefs fence` removed the dead members, after which the copy looked like one without members, and `bench populate` joined
+without the check. The test showed both. Refusing the fence was rejected, because `recover` can need `fence --force` first. A tombstone now tells a fence from a leave, and a fence
+after the copy keeps the refusal until the generation advances.
+
 **Proof for the rest.** If all replicas are rolled back at the block level and reboot, or the store is etcd, they have the bytes of a power loss at the time of the image. Between two generations a `mkdir` changes nothing
 on the disk. So no program can tell the two apart, and a power loss must be survived. Restoring a majority is outside the fault model. A stamp after each commit would add a synchronous disk write to the main job,
 and bring no file back; the first analysis has that prototype. Likewise, a survivor vouches only for the commits that it has seen.

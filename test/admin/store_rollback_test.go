@@ -60,6 +60,10 @@ func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
 	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
 
 	cluster.Run("up", "--detach").RequireFailure(t, "have started from copies", "leasefs recover")
+	cluster.Run("bench", "populate", "--files=1").RequireFailure(t, "have started from copies")
+	// The fence removes the last member, which must not pass for a clean stop.
+	cluster.Run("fence", node.Name).RequireSuccess(t)
+	cluster.Run("up", "--detach").RequireFailure(t, "have started from copies", "leasefs recover")
 	cluster.Run("recover", "--checksums").RequireSuccess(t)
 	cluster.Up()
 	require.NoFileExists(t, cluster.GetMount(0, "confirmed"), "the copy is not older than the file")

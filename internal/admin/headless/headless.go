@@ -45,6 +45,8 @@ func (n *Node) start(ctx context.Context, device *disk.Device, fenceConfig fence
 	record, err := volume.Load(ctx, n.client, device)
 	if err != nil {
 		return err
+	} else if err := membership.CheckCopiedStore(ctx, n.client); err != nil {
+		return err
 	}
 	if n.method, err = fence.New(fenceConfig, device, record.UUID); err != nil {
 		return err

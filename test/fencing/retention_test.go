@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/admin"
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -69,6 +70,24 @@ func TestRestartOrOperatorReleasesTheSpaceOfACrashedNode(t *testing.T) {
 	for _, name := range []string{"first", "unfenced", "second", "third"} {
 		requireContent(t, survivor.mount+"/"+name, name)
 	}
+}
+
+func TestSnapshotRestoreKeepsTheAreasOfAFencedNode(t *testing.T) {
+	t.Parallel()
+	volume := createNBDSite(t).createVolume("volume", 1)
+	survivor := volume.startNode("b")
+	testfs.WriteFile(t, survivor.mount+"/kept", "kept")
+	volume.run("snapshot", "create", "before").RequireSuccess(t)
+	before := volume.crashWhileWriting(volume.startNode("a"), "discarded")
+	survivor.Terminate()
+	volume.run(append([]string{"snapshot", "restore", "before", "--checksums", "--node-name", "admin"}, volume.listFenceFlags()...)...).RequireSuccess(t)
+
+	survivor = volume.startNode("b")
+	requireContent(t, survivor.mount+"/kept", "kept")
+	require.NoFileExists(t, survivor.mount+"/discarded")
+	harness.WaitUntil(t, "the retained space is counted again", func() bool { return volume.readStatus().RetainedBytes > 0 })
+	// The area has gained the block of the discarded file. The restore has ended the pins and the horizon.
+	require.Equal(t, []admin.Retainer{{NodeName: "a", Incarnation: before.Incarnation, AreaBytes: before.AreaBytes + disk.BlockSize}}, volume.readStatus().Retainers)
 }
 
 func TestOpenFilesWithoutANameSurviveAPauseButNotACrash(t *testing.T) {

@@ -2,6 +2,7 @@ package chunkio
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,7 +11,21 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/test/knownbug"
 )
+
+// A record that ends in its own CRC32C adds nothing to the CRC32C of its chunk, at any offset.
+func TestRestoredVolumeDetectsAReusedBlockWithAnUnalignedSelfCheckedRecord(t *testing.T) {
+	buildChunk := func(content string) []byte {
+		return binary.LittleEndian.AppendUint32([]byte("header"+content), disk.Checksum([]byte(content)))
+	}
+	chunk := meta.Chunk{Checksum: disk.Checksum(buildChunk("this file"))}
+	var violation error
+	if verifyChunk(RestrictReads(nil, meta.Volume{MayHaveReusedBlocks: true}), chunk, buildChunk("next file")) == nil {
+		violation = errors.New("the bytes of another file were accepted")
+	}
+	knownbug.ExpectViolation(t, "L36", "another file", violation)
+}
 
 func TestRestoredVolumeRefusesOnlyOldChunksWithSelfCheckedPages(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})

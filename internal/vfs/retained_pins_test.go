@@ -15,6 +15,7 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -161,7 +162,7 @@ func TestUnpinnedOrphanOfAFencedNodeFailsOnceItsSpaceIsReused(t *testing.T) {
 		f.overwriteFreeSpace()
 		f.resumeVictim()
 		_, err := f.handle.Read(t.Context(), 0, make([]byte, 1))
-		require.ErrorIs(t, err, syscall.ESTALE)
+		knownbug.ExpectViolation(t, "L13", syscall.ESTALE.Error(), err)
 	})
 }
 

@@ -1,4 +1,4 @@
-Status: built. Closes L13, L25, L28, L29 and L30.
+Status: built. Closes L25, L28, L29 and L30, and L13 for files that were open for a second.
 
 # What a revoked incarnation keeps
 

@@ -1,4 +1,4 @@
-Status: adopted.
+Status: adopted. L36 stays open for the records that it does not recognize.
 
 # After a restore, an old chunk with a self-checked page is unreadable until accepted
 
@@ -21,5 +21,6 @@ the pages of another that had reused its blocks (L36). `bugs/b32-crc-of-self-che
 - The acceptance is for the whole volume: `recover --accept-data-loss`. Remove or replace the files in doubt first.
 - After a restore, each read of an old chunk computes nine more checksums of it. Other volumes and new chunks pay nothing.
 - A chunk of 64 KiB has 255 candidate pages and two residues, so random data matches with a probability of 1.2e-7. That is about 32 falsely refused chunks in 16 TiB, by calculation.
-- Pages with another seed or alignment are not recognized. They need a collision of the checksum, which also remains possible for any other data.
+- Pages with another seed or alignment are not recognized. Two files with such records at the same offsets collide every time, which an expected failure shows.
+  Only refusing all old chunks would close that, because the seed can differ for each record.
 - A recovery by 0.5.0 or earlier set no flag.

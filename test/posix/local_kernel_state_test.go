@@ -27,7 +27,7 @@ func checkRefusal(t *testing.T, expected unix.Errno, err error) (violation error
 	return nil
 }
 
-// The kernel decides locks and leases without a request, and the store has no record of a writable descriptor.
+// The kernel decides locks and leases without a request.
 func TestExclusionAcrossNodes(t *testing.T) {
 	t.Parallel()
 	suite := testfs.NewSuite(t, 2)
@@ -38,7 +38,7 @@ func TestExclusionAcrossNodes(t *testing.T) {
 				return unix.Flock(int(testfs.OpenFile(t, directory+"/lock", unix.O_RDONLY|unix.O_NONBLOCK).Fd()), unix.LOCK_EX|unix.LOCK_NB)
 			}
 			require.NoError(t, tryLock(a))
-			knownbug.ExpectFailure(t, checkRefusal(t, unix.EAGAIN, tryLock(b)))
+			knownbug.ExpectViolation(t, "W1", "the call succeeded", checkRefusal(t, unix.EAGAIN, tryLock(b)))
 		})
 	}
 
@@ -49,19 +49,13 @@ func TestExclusionAcrossNodes(t *testing.T) {
 			t.Skip("this kernel grants no leases")
 		}
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, checkRefusal(t, unix.EAGAIN, testfs.TryOpen(b+"/file", unix.O_WRONLY|unix.O_NONBLOCK)))
+		knownbug.ExpectViolation(t, "W1", "the call succeeded", checkRefusal(t, unix.EAGAIN, testfs.TryOpen(b+"/file", unix.O_WRONLY|unix.O_NONBLOCK)))
 	})
 
 	suite.Run("execve of a file that is open for writing", func(t *testing.T, a, b string) {
 		copySleepProgram(t, b)
 		testfs.OpenFile(t, b+"/sleep", unix.O_WRONLY)
-		var violation error
-		if output := testfs.RunScript(t, a, `LC_ALL=C env ./sleep 0 2>&1 || true`); output == "" {
-			violation = errors.New("the program ran, expected ETXTBSY")
-		} else {
-			require.Contains(t, output, "Text file busy")
-		}
-		knownbug.ExpectFailure(t, violation)
+		require.Contains(t, testfs.RunScript(t, a, `LC_ALL=C env ./sleep 0 2>&1 || true`), "Text file busy")
 	})
 }
 

@@ -23,10 +23,6 @@ var (
 	truncating = vfs.OpenOptions{IsWritable: true, IsWriteOnly: true, Truncates: true}
 )
 
-func writeAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
-	require.NoError(t, handle.Write(t.Context(), 0, []byte("x"), vfs.WriteOptions{Owner: owner}))
-}
-
 func flushAsOwner(t *testing.T, handle *vfs.Handle, owner uint64) {
 	require.NoError(t, handle.Flush(t.Context(), owner))
 }

@@ -45,10 +45,11 @@ func TestOnlyLockConflictsWaitForDeadNode(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, dead.kill())
 	conflict := startScript(t.Context(), survivors[0], "flock shared/written true")
+	logReader := startScript(t.Context(), survivors[1], `! cat shared/log`)
 
 	runUnrelatedWork := func() {
 		for _, n := range survivors {
-			require.NoError(t, startScript(t.Context(), n, `cd shared; ls -l; cat closed read written log; stat -f .
+			require.NoError(t, startScript(t.Context(), n, `cd shared; ls -l; cat closed read written; stat log; stat -f .
 				head -c 3000000 /dev/urandom > new; cat new > /dev/null; echo more >> new; truncate -s 10 new; chmod 600 new; flock new true
 				mkdir a b; mv new a; ln a/new link; ln -s link symlink; mv a b; rm -r b link symlink`).wait())
 		}
@@ -58,8 +59,10 @@ func TestOnlyLockConflictsWaitForDeadNode(t *testing.T) {
 	runUnrelatedWork()
 
 	require.False(t, conflict.hasReturned(time.Millisecond), "the dead node's advisory lock passed on before its fence")
+	require.False(t, logReader.hasReturned(time.Millisecond), "the dead node's unfinished output was read before its fence")
 	unblockFence()
 	require.NoError(t, conflict.wait())
+	require.NoError(t, logReader.wait())
 	testfs.RequireContent(t, survivors[1].getPath("shared", "closed"), "closed\n")
 	c.runFsck()
 }

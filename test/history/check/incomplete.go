@@ -53,5 +53,7 @@ func isRewriteCutOff(truncation, read operation, operations, faults []operation)
 			end = min(end, o.Return)
 		}
 	}
-	return slices.ContainsFunc(faults, func(fault operation) bool { return fault.Call <= end && MayFailCalls(fault, truncation.Node, truncation.Call) })
+	return slices.ContainsFunc(faults, func(fault operation) bool {
+		return fault.Call <= end && MayFailCalls(fault, truncation.Node, truncation.Call)
+	})
 }

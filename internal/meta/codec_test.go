@@ -170,9 +170,9 @@ func TestDecodersRejectInvalidGeometry(t *testing.T) {
 	_, err := meta.DecodeExtentBlock(buildPair(make(meta.ExtentBlock, meta.ChunksPerExtentBlock+1).Encode()))
 	require.ErrorIs(t, err, meta.ErrCorrupt)
 	for expected, volume := range map[string]meta.Volume{
-		"later version": {FormatVersion: meta.FormatVersion + 1, AreaBlocks: 64, AreaCount: 1},
-		"0 areas":       {FormatVersion: 1, AreaBlocks: 64},
-		"100 blocks":    {FormatVersion: 1, AreaBlocks: 100, AreaCount: 1},
+		"supports only versions": {FormatVersion: meta.FormatVersion + 1, AreaBlocks: 64, AreaCount: 1},
+		"0 areas":                {FormatVersion: 1, AreaBlocks: 64},
+		"100 blocks":             {FormatVersion: 1, AreaBlocks: 100, AreaCount: 1},
 	} {
 		_, err := meta.DecodeVolume(buildPair(volume.Encode()))
 		require.ErrorContains(t, err, expected)

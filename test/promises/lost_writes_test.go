@@ -82,8 +82,6 @@ func startClusterWithTarget(t *testing.T) (cluster *harness.Cluster, a, b string
 	return cluster, cluster.GetMount(0), cluster.GetMount(1)
 }
 
-const sqliteLockOffset, sqliteLockBytes = 1 << 30, 512
-
 func TestLostWritesOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	cluster, a, b := startClusterWithTarget(t)
@@ -142,10 +140,6 @@ func TestLostWritesAfterAFence(t *testing.T) {
 	testfs.RequireContent(t, a+"/source", "buffered")
 	require.Empty(t, listLossCauses(t, cluster))
 	cluster.Fsck()
-}
-
-func setWriteLock(t *testing.T, file *os.File, start, length int64) {
-	require.NoError(t, unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}))
 }
 
 // startClusterWithFencedWriters returns two mounts on which each name has lost the write of a descriptor with its flags.

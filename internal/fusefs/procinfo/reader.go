@@ -24,6 +24,7 @@ type Reader struct {
 	// readRanges returns the number of bytes that it has copied from ranges to buffer.
 	readRanges func(thread uint32, ranges []unix.RemoteIovec, buffer []byte) int
 	callFiles  [callFileSetCount]callFileSet
+	scans      sharedScans
 }
 
 // Host reads /proc.

@@ -19,31 +19,43 @@ type WritableDescriptor struct {
 
 // FindWritableDescriptors returns the descriptors of thread for inode, on any file system. A thread that has exited has none.
 // It may run for the FLUSH of an execve(2): unlike the links in fd/, fdinfo/ does not take the lock that the caller then holds.
-func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) (found []WritableDescriptor, _ error) {
+func (r *Reader) FindWritableDescriptors(thread uint32, inode uint64) ([]WritableDescriptor, error) {
+	found := descriptorsByInode{inode: nil}
+	err := r.addWritableDescriptors(thread, found)
+	return found[inode], err
+}
+
+type descriptorsByInode map[uint64][]WritableDescriptor
+
+// addWritableDescriptors adds those of the inodes that are keys of found.
+func (r *Reader) addWritableDescriptors(thread uint32, found descriptorsByInode) error {
 	directory, err := os.Open(r.getThreadPath(thread, "fdinfo"))
 	if err != nil {
-		return nil, ignoreExit(err)
+		return ignoreExit(err)
 	}
 	defer directory.Close()
 	names, err := directory.Readdirnames(0)
 	if err != nil {
-		return nil, ignoreExit(err)
+		return ignoreExit(err)
 	}
-	inodeLine := fmt.Appendf(nil, "\nino:\t%d\n", inode)
 	var buffer [128]byte // It holds the first four lines: pos, flags, mnt_id and ino.
 	for _, name := range names {
 		content, err := readStart(int(directory.Fd()), name, buffer[:])
 		if ignoreExit(err) != nil {
-			return nil, err
-		} else if !bytes.Contains(content, inodeLine) {
+			return err
+		}
+		_, inodeText, _ := bytes.Cut(content, []byte("\nino:\t"))
+		inodeText, _, _ = bytes.Cut(inodeText, []byte("\n"))
+		inode, err := strconv.ParseUint(string(inodeText), 10, 64)
+		if _, isRequested := found[inode]; err != nil || !isRequested {
 			continue
 		}
 		flags, _ := parseField(string(content), "flags", "%o")
 		if mountID, _ := parseField(string(content), "mnt_id", "%d"); flags&unix.O_ACCMODE != unix.O_RDONLY {
-			found = append(found, WritableDescriptor{mountID, flags&unix.O_CLOEXEC != 0})
+			found[inode] = append(found[inode], WritableDescriptor{mountID, flags&unix.O_CLOEXEC != 0})
 		}
 	}
-	return found, nil
+	return nil
 }
 
 func readStart(directory int, name string, buffer []byte) ([]byte, error) {

@@ -35,11 +35,27 @@ func (c *client) readTree() {
 		if c.readXattr(attributes.Inode); attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 			return
 		}
-		if f := c.openInode(attributes.Inode, vfs.OpenOptions{}); f != nil {
-			c.readAllData(f)
-			c.closeFile(f)
+		if c.tryReadFile(attributes.Inode) {
+			return
+		}
+		// The published bytes of an incomplete file must match the model too.
+		err := c.current.fs.RemoveXattr(context.Background(), attributes.Inode, meta.LostWritesXattr, nil)
+		c.requireNoError(err, fmt.Sprintf("accept of the unreadable file %x", attributes.Inode))
+		if !c.tryReadFile(attributes.Inode) {
+			c.failf("file %x is unreadable after its accept", attributes.Inode)
 		}
 	})
+}
+
+// tryReadFile reports whether the open and all reads have succeeded.
+func (c *client) tryReadFile(inode uint64) bool {
+	f := c.openInode(inode, vfs.OpenOptions{})
+	if f == nil {
+		return false
+	}
+	defer c.closeFile(f)
+	c.readAllData(f)
+	return !f.hasFailed
 }
 
 // readAllData has a limit, because a sparse file with uncompacted appends reports all of itself as data.

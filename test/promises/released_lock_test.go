@@ -3,9 +3,11 @@ package promises
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
@@ -50,4 +52,27 @@ func TestCrashKillsOnlyProcessesThatHeldALock(t *testing.T) {
 			assert.Equal(t, "created", shells[index].Execute(`mkdir "$1.new" && echo created`), c.name)
 		}
 	}
+}
+
+// The history checker cannot tell a waiter from a holder whose grant was on its way, so it accepts the death of either.
+func TestWaiterForALostLockIsNotKilled(t *testing.T) {
+	runWithEachLoss(t, func(t *testing.T, cluster *harness.Cluster, loseLocks func()) {
+		holder := testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_CREAT|unix.O_RDONLY)
+		holder.Require(flockCall)
+		testfs.OpenInProcess(t, cluster.GetMount(1, "remote"), unix.O_CREAT|unix.O_RDONLY).Require(flockCall)
+		var waiters []*testfs.Process
+		for _, name := range []string{"lock", "remote"} {
+			waiter := testfs.OpenInProcess(t, cluster.GetMount(0, name), unix.O_RDONLY)
+			waiter.Start(flockCall)
+			waiter.RequireBlocked(200 * time.Millisecond)
+			waiters = append(waiters, waiter)
+		}
+		loseLocks()
+		holder.RequireKilled()
+		for index, waiter := range waiters {
+			require.NotZero(t, waiter.WaitResult().Errno, "the flock of waiter %d", index)
+			waiter.Require(testfs.Call{Operation: testfs.Mkdir, Path: cluster.GetMount(0, fmt.Sprint(index))})
+		}
+		require.Equal(t, []string{fmt.Sprint(holder.GetPID())}, listKilledProcesses(cluster))
+	})
 }

@@ -39,6 +39,8 @@ type areaSearch struct {
 	reclaimedUntil time.Duration
 	// shortageRevision is the revision at which that wait ended.
 	shortageRevision int64
+	// mayCompactUntil is the boot time until which a compaction of shared appends may compete for blocks.
+	mayCompactUntil time.Duration
 	// ownerWait outlasts a claim. On a full volume, each failed write frees a little space that the next one claims, so
 	// a wait that started again after each claim would multiply by the number of writers.
 	ownerWait stageProgress

@@ -21,6 +21,8 @@ const (
 	maxContendedWaits = 64
 	// contentionDelayStep is the growth of the longest delay with each idle wait. It outlasts the release of an area.
 	contentionDelayStep = 2 * time.Second
+	// compactionLifetime is how long after the last shared append a compaction that has lost its race may still own areas.
+	compactionLifetime = 30 * time.Second
 )
 
 // blockCensus is the use of the volume's blocks at the last merge, and the work that frees more.
@@ -49,7 +51,7 @@ func (a *Allocator) claimBesideOtherWriters(ctx context.Context, blockCount uint
 		} else if idleCount++; census != previous {
 			idleCount = 0
 		}
-		hasContention := (census.keepsBlocks || previous.appendCount > 0) && a.hasRoom(census, blockCount)
+		hasContention := (census.keepsBlocks || a.incarnation.Now() < a.search.mayCompactUntil) && a.hasRoom(census, blockCount)
 		if !hasContention || idleCount > maxIdleWaits || waitCount == maxContendedWaits {
 			return errNoCandidate
 		}
@@ -77,7 +79,7 @@ func (a *Allocator) retireUnreservedAreas() {
 	a.retireDueAreas()
 }
 
-// readCensus reads the log first, so that a concurrent merge overstates the free blocks, which costs only another wait.
+// readCensus requires claiming. It reads the log first, so that a concurrent merge overstates the free blocks, which costs only another wait.
 func (a *Allocator) readCensus(ctx context.Context) (census blockCensus, err error) {
 	for pair, err := range a.incarnation.Client.Scan(ctx, kv.Prefix(meta.ClassFreeLog.Key())) {
 		if err != nil {
@@ -93,6 +95,9 @@ func (a *Allocator) readCensus(ctx context.Context) (census blockCensus, err err
 		return blockCensus{}, err
 	}
 	census.appendCount, census.keepsBlocks = snapshot.Results[0].Count, snapshot.Results[1].GetFirst().Exists()
+	if census.appendCount > 0 {
+		a.search.mayCompactUntil = a.incarnation.Now() + compactionLifetime
+	}
 	census.Usage, err = ReadUsage(ctx, a.incarnation.Client)
 	return census, err
 }

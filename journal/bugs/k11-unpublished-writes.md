@@ -7,3 +7,4 @@
 - **Test.** `TestCleanStopOutlastsAnOutageOfTheStore`.
 - **Still open.** No call can report the lost stores: FUSE sends no request for a store to a filled page, and `munmap` returns no writeback error. Failing the fill instead would
   break reads of a full volume. The file is marked. `TestKnownBugFailedStoresAfterLastCloseReachNoCaller` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/reserved-holes.md) replaces what is open above.

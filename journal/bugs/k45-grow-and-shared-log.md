@@ -13,3 +13,4 @@
   It costs two more reads of the store for each ENOSPC, and such a write can wait as long as the compaction.
 - **Open.** The cause of the remaining failure, an overwrite of the log itself, was not found. Two compactions that each own a part of the free blocks would explain it.
   `TestWritesUseFreeSpaceBesideACompaction` and `TestSharedLogIsOverwrittenRightAfterAnotherAllocation` are expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/contended-blocks.md) replaces what is open above.

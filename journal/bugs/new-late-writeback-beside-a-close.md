@@ -15,3 +15,4 @@
   `TestStoresSurviveAFailedWaitForTheirWriteback` simulates the failed wait, and is expected to fail. To accept the page could undo another node's synced write.
 - **Tried for such files:** the probe of the kernel's lock, which needs no permission, with a timeout of 0.9 s, followed by the wait for queued writeback. The experiment used it for all files on Linux 6.12.
   `TestMixedPageCacheLoad` had not ended when its one run was stopped after 8 minutes, whereas it and two other tests took 147 s with the direct read. The stall was not analyzed; it fits the rejection above. The change was dropped.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

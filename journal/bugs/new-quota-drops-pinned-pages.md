@@ -14,3 +14,4 @@
   A node that cannot open its mount point logs a warning, and counts the stores only after the kernel's own writeback.
 - **Open.** A clean page of a hole stays writable without a request, so stores to holes that were loaded earlier pass a limit, as in 0.4.0. On a full volume their writeback fails, which `msync` reports.
   Only a drop or the refusal of loads could bound them. `TestByteLimitBoundsStoresToLoadedHoles` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/reserved-holes.md) replaces what is open above.

@@ -5,3 +5,4 @@
 - **Cause:** the mark of lost writes fails `fsync`, `rename` and `link`, but no lock request or read.
 - **Not fixed:** no fix was tried, because a database's recovery needs both calls.
 - **Test:** `TestNextHolderLearnsOfAFailedPublication`, an expected failure.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

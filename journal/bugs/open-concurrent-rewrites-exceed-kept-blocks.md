@@ -5,3 +5,4 @@
 - **Cause.** The rewrite credit covers at least one write on each node, and four of them exceed the 2 MiB that the volume keeps.
 - **No fix was tried.** Refusing a write beyond the node's share would fail writes that fit while the other nodes are idle. A fix needs a lock that lets one node at a time exceed its share.
 - **Test.** `TestConcurrentRewritesBeyondTheKeptBlocksAreKept` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/contended-blocks.md) replaces what is open above.

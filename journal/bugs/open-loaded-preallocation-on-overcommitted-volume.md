@@ -7,3 +7,4 @@
   Refusing the restore would make the operator delete snapshots, among them the one that undoes it, where 0.4.0 restored. Dropping the reservations would turn the pages
   into loaded holes, whose stores are discarded in the same way. Neither was built.
 - **Test.** `TestStoresToLoadedPagesAreKeptOnAnOvercommittedVolume` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/reserved-holes.md) replaces what is open above.

@@ -7,3 +7,4 @@
   lost stores, and no error tells it so. Its further stores would be published through another connection's intact handle, which would also remove the index's mark.
   The signal is the only report that reaches a program in the middle of its stores. A fix has to keep the stores from being lost, by reserving a second copy of each writable page at its fill.
 - **Test.** `TestMappingIsReadableAfterAWritebackOnAFullVolume` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

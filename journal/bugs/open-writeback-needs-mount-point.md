@@ -6,3 +6,4 @@
 - **Fix.** None was built. A descriptor that the node keeps would make `umount` fail. Refusing fills would give SIGBUS to owners within their limits. An open through the caller's
   descriptor in `/proc` would cover the programs that keep one, but sends an OPEN and a FLUSH for the mapped file while its fills are paused.
 - **Test.** `TestByteLimitBoundsMappedStoresBeneathAnotherMount` is expected to fail.
+- **Since 0.6.0:** [this decision](../decisions/reserved-holes.md) replaces what is open above.

@@ -6,3 +6,4 @@
 - **Fix:** the first copy is discarded as soon as the node has the lock, so the wait for space finds its blocks. It is not discarded earlier, because the gate can open again.
 - **Still open:** another writer can take those blocks first, and the compaction that precedes the lock reserves none.
 - **Tests:** `TestSharedAppendIsKeptWhenItsGateClosesOnAFullVolume`. Expected to fail: `TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter`.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

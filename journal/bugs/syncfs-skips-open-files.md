@@ -9,3 +9,4 @@
   and it would make every `sync` on the machine wait while the node has no quorum.
 - **Not tried:** a `fuseblk` mount needs root and a block device that the kernel opens exclusively. Publishing before the reply to each `write` costs a commit for each.
 - **Test:** `TestSyncfsPublishesOpenFiles`, an expected failure.
+- **Since 0.6.0:** [this decision](../decisions/syncfs.md) replaces what is open above.

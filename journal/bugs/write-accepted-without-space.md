@@ -11,3 +11,4 @@
 - **Still open.** The writeback of a mapping reserves nothing. Neither does the second copy of shared appends whose gate closes during their disk write, nor the compaction that must then precede them.
   A full key store also still fails the publication.
 - **Tests.** `internal/vfs/write_space_test.go`. Expected to fail: `TestAcceptedWriteIsKeptWhenTheStoreIsFull` and `TestSharedAppendIsKeptWhenItsGateClosesBesideAnotherWriter`.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

@@ -8,3 +8,4 @@
 - **Cost:** such a recall or unlock can take about 90 s, of which up to 32 s can follow the writeback. A deadlock of a node that is not root in its lookup of the file lasts that long too, instead of 5 s.
 - **Still open:** after the sixth timeout the late pages are rejected, with `EIO` and a mark. The fills in the slots can be waiting for a node that waits for this recall, so an unbounded wait could deadlock.
 - **Tests:** `TestStoresSurviveATimeoutOfTheWritebackProbe` fails without the fix, and so does `TestWritebackBehindWaitingPrefetchesKeepsItsStores` on Linux 6.12. `TestDeadlockedWritebackEndsWithoutAFence` covers the limit.
+- **Since 0.6.0:** [this decision](../decisions/retained-writes.md) replaces what is open above.

@@ -113,7 +113,7 @@ func (o *operations) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 	}
 	if change.Size != nil {
 		defer o.server.blockStats(interruption(cancel), &in.InHeader, in.NodeId)()
-		control := o.newCallControl(&in.InHeader)
+		control := o.newCallControl(interruption(cancel), &in.InHeader)
 		change.Control, change.IsRestarted = control, control.takeRestart(interruption(cancel))
 	}
 	if in.Valid&fuse.FATTR_FH != 0 {

@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// maxBlockingRunTime is far more CPU time than a thread needs to block again after an interrupt.
+	maxBlockingRunTime = 20 * time.Millisecond
 	signalPollInterval = 100 * time.Millisecond
 	// restartLifetime ends the record of a restart whose request does not arrive. A later request is restarted again.
 	restartLifetime = 5 * time.Second
@@ -62,13 +64,16 @@ type callControl struct {
 	proc   *procinfo.Reader
 	thread uint32
 	inode  uint64
+	// isRequestPending reports false once the kernel may have ended the request without its handler's reply.
+	isRequestPending func() bool
 	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
 	outcomes chan []<-chan error
 	restarts bool
 }
 
-func (o *operations) newCallControl(header *fuse.InHeader) *callControl {
-	return &callControl{fs: o.fs, proc: o.server.proc, thread: header.Pid, inode: header.NodeId}
+func (o *operations) newCallControl(ctx context.Context, header *fuse.InHeader) *callControl {
+	isPending := func() bool { return ctx.Err() == nil && !o.server.device.HasEnded() }
+	return &callControl{fs: o.fs, proc: o.server.proc, thread: header.Pid, inode: header.NodeId, isRequestPending: isPending}
 }
 
 // takeRestart reports whether the request repeats one whose TryRestartAfter has seen a successful outcome.
@@ -94,19 +99,32 @@ func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 		return true
 	}
 	// The result of these two calls is not that of the request.
-	call, isKnown := c.proc.ReadCall(context.Background(), c.thread)
+	call, isKnown := c.readCall()
 	if !isKnown || call.Number == unix.SYS_IO_URING_ENTER || call.Number == unix.SYS_IO_SUBMIT {
 		return false
 	}
 	c.outcomes, c.restarts = make(chan []<-chan error, 1), restarts
 	c.outcomes <- []<-chan error{outcome}
-	err := calltrace.Stop(calltrace.Call{Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit},
+	isWaiting := func() bool {
+		current, isKnown := c.readCall()
+		return isKnown && current == call
+	}
+	err := calltrace.Stop(calltrace.Call{Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit, IsWaiting: isWaiting},
 		func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
 	if err != nil {
 		slog.Debug("cannot stop a caller", "inode", c.inode, "error", err)
 		c.outcomes = nil
 	}
 	return err == nil
+}
+
+// readCall returns the call that waits for the request. A thread that keeps running has left it.
+func (c *callControl) readCall() (call procinfo.Call, isKnown bool) {
+	if !c.isRequestPending() {
+		return procinfo.Call{}, false
+	}
+	call, state := c.proc.PollCall(context.Background(), c.thread, maxBlockingRunTime)
+	return call, state == procinfo.BlockedInCall && c.isRequestPending()
 }
 
 func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) calltrace.Action {

@@ -66,6 +66,6 @@ func (o *operations) restartSplice(ctx context.Context, header *fuse.InHeader) {
 	if o.server.proc.IsReadingPage(ctx, header.Pid) {
 		outcome := make(chan error, 1)
 		outcome <- nil
-		o.newCallControl(header).TryRestartAfter(outcome) // A traced caller gets EINTR.
+		o.newCallControl(ctx, header).TryRestartAfter(outcome) // A traced caller gets EINTR.
 	}
 }

@@ -76,3 +76,6 @@ On Linux 6.12, 0.5.0 fails `TestExtensionBesideARecallZeroesStoresBeyondTheOldEn
 It passed there in 6 of 6 runs before this design, and in 23 of 23 with it, so its old failure was not reproduced.
 
 **A wrong first version** read the user time from `/proc/TID/stat`, which sums the whole process. A starved `chmod` then counted as finished, and a `stat` returned an old size in one run of CI.
+
+**A second fault** came from an independent test. `umount -f` aborts a request without its handler's reply, so the node stopped the thread's next call, and `nanosleep` returned `EIO`.
+The node now confirms after the interrupt that the connection is alive and the thread is in the same call. Otherwise it detaches without a change.

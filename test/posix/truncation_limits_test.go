@@ -170,6 +170,36 @@ func TestStoppedTruncationFailsIfItsNodeDies(t *testing.T) {
 	require.ErrorIs(t, <-results, unix.EIO)
 }
 
+// The handler outlasts the abort, and a recall then blocks it.
+func TestAbortedTruncationLeavesTheNextCallAlone(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	testfs.WriteFile(t, cluster.GetMount(0, "f"), make([]byte, 2*pageBytes))
+	testfs.OpenFile(t, cluster.GetMount(2, "f"), unix.O_RDONLY)
+	writer, file := testfs.OpenFile(t, cluster.GetMount(1, "f"), unix.O_WRONLY), testfs.OpenFile(t, cluster.GetMount(0, "f"), unix.O_RDWR)
+	require.NoError(t, testfs.CopyInKernel(testfs.MapFile(t, file, pageBytes, unix.MAP_SHARED), []byte("stored")))
+	cluster.GetNode(2).Pause()
+	defer cluster.GetNode(2).Resume()
+	testfs.RunConcurrently(t, 2, func(index int) error {
+		if index == 1 {
+			time.Sleep(700 * time.Millisecond)
+			_ = unix.Unmount(cluster.GetMount(0), unix.MNT_FORCE) // It aborts the connection of a busy mount.
+			time.Sleep(100 * time.Millisecond)
+			go writer.Stat() //nolint:errcheck // It can wait for the end of node 0.
+			return nil
+		}
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		if err := unix.Ftruncate(int(file.Fd()), pageBytes); !errors.Is(err, unix.ECONNABORTED) {
+			return fmt.Errorf("the truncation was not aborted: %w", err)
+		}
+		start := time.Now()
+		if err := unix.Nanosleep(&unix.Timespec{Sec: 1}, nil); !errors.Is(err, unix.EINTR) && (err != nil || time.Since(start) > 3*time.Second) {
+			return fmt.Errorf("nanosleep took %v: %w", time.Since(start), err)
+		}
+		return nil
+	})
+}
+
 // Two nodes resize a file in turn, and the other one then stores to its last byte. Both also hold the kernel's lock of it in other calls.
 func TestStoresAfterRemoteResizesAreKept(t *testing.T) {
 	testfs.NewSuite(t, 2).RunWithTimeout("beside local calls", func(t *testing.T, a, b string) {

@@ -33,20 +33,27 @@ const (
 	Fail
 )
 
-var errExited = errors.New("the thread has exited")
+var (
+	errExited   = errors.New("the thread has exited")
+	errReturned = errors.New("the call has returned")
+)
 
 // Call is a system call that waits for a reply from this process.
 type Call struct {
 	Thread        uint32
 	FirstArgument uint64
 	Is32Bit       bool
+	// IsWaiting reports whether the thread has not left the call. An abort of the connection ends it without a reply.
+	IsWaiting func() bool
 }
 
 // Stop returns nil if the thread will stop as it leaves call. decide then runs in the background, with a context that ends
-// if the thread is killed. Stop fails if another process traces the thread.
+// if the thread is killed. Stop fails, and changes no register, if another process traces the thread or the call has returned.
 func Stop(call Call, decide func(context.Context) Action) error {
 	if call.Is32Bit && !supports32BitCalls {
 		return fmt.Errorf("thread %d runs a 32-bit program", call.Thread)
+	} else if !call.IsWaiting() {
+		return errReturned
 	}
 	attached := make(chan error)
 	go func() {
@@ -57,23 +64,31 @@ func Stop(call Call, decide func(context.Context) Action) error {
 			attached <- fmt.Errorf("trace thread %d: %w", thread, err)
 			return
 		}
-		attached <- unix.PtraceInterrupt(thread)
+		err := unix.PtraceInterrupt(thread)
+		if err == nil && !call.IsWaiting() { // Otherwise the next stop is at the end of this call.
+			err = errReturned
+		}
+		if attached <- err; err == nil {
+			err = runStop(call, decide)
+		}
 		// Only SIGKILL can make a request to a stopped tracee fail. Its parent sees the exit after the tracer has.
-		for err := runStop(call, decide); err != nil && !errors.Is(err, errExited); {
-			if err = waitForThread(thread, 0); err == nil {
-				err = unix.PtraceDetach(thread)
+		for err != nil && !errors.Is(err, errExited) {
+			var signal unix.Signal
+			if signal, err = waitForThread(thread, 0); err == nil {
+				err = runPtrace(unix.PTRACE_DETACH, thread, uintptr(signal))
 			}
 		}
 	}()
 	return <-attached
 }
 
-// runStop relies on get_signal, which reports the trap of PTRACE_INTERRUPT before it dequeues a signal. So the detach has no
-// signal to pass on.
+// runStop relies on get_signal, which reports the trap of PTRACE_INTERRUPT before it dequeues a signal.
 func runStop(call Call, decide func(context.Context) Action) error {
 	thread := int(call.Thread)
-	if err := waitForThread(thread, 0); err != nil {
+	if signal, err := waitForThread(thread, 0); err != nil {
 		return err
+	} else if signal != 0 { // The call has ended before the interrupt.
+		return runPtrace(unix.PTRACE_DETACH, thread, uintptr(signal))
 	}
 	result, err := readResult(thread)
 	if err != nil {
@@ -107,23 +122,26 @@ func waitForAction(thread int, decide func(context.Context) Action) (Action, err
 		case action := <-actions:
 			return action, nil
 		case <-time.After(exitPollInterval):
-			if err := waitForThread(thread, unix.WNOHANG); err != nil {
+			if _, err := waitForThread(thread, unix.WNOHANG); err != nil {
 				return Fail, err
 			}
 		}
 	}
 }
 
-// waitForThread returns nil after a stop of thread, or at once with WNOHANG, and errExited if it is no longer a tracee.
-func waitForThread(thread, flags int) error {
+// waitForThread returns after a stop of thread, or at once with WNOHANG, and with errExited if it is no longer a tracee.
+// dequeued is the signal whose delivery the stop has delayed, or 0.
+func waitForThread(thread, flags int) (dequeued unix.Signal, _ error) {
 	for {
 		var status unix.WaitStatus
 		switch id, err := unix.Wait4(thread, &status, flags|unix.WALL, nil); {
 		case errors.Is(err, unix.EINTR):
 		case err != nil || (id == thread && !status.Stopped()):
-			return errExited
+			return 0, errExited
+		case id != thread || status>>16 == unix.PTRACE_EVENT_STOP:
+			return 0, nil
 		default:
-			return nil
+			return status.StopSignal(), nil
 		}
 	}
 }

@@ -39,6 +39,7 @@ type caller struct {
 
 func startCaller(t *testing.T) caller {
 	c := caller{command: exec.Command(os.Args[0]), results: make(chan string, 1)}
+	c.call.IsWaiting = func() bool { return true }
 	c.command.Env = append(os.Environ(), callerVariable+"=1", "GODEBUG=asyncpreemptoff=1")
 	input, err := c.command.StdinPipe()
 	require.NoError(t, err)
@@ -95,4 +96,14 @@ func TestKilledCallerEndsItsStop(t *testing.T) {
 	require.NoError(t, c.command.Process.Kill())
 	<-ctx.Done()
 	require.Empty(t, <-c.results)
+}
+
+func TestCallThatReturnsDuringTheAttachKeepsItsResult(t *testing.T) {
+	c, checkCount := startCaller(t), 0
+	c.call.IsWaiting = func() bool {
+		checkCount++
+		return checkCount == 1
+	}
+	require.ErrorContains(t, calltrace.Stop(c.call, nil), "has returned")
+	require.Equal(t, fmt.Sprint(-1, " ", unix.EINTR), <-c.results)
 }

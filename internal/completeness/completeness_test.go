@@ -160,6 +160,8 @@ func TestMarkAfterACrash(t *testing.T) {
 		"synced, closed, not released":    {create, []step{write, sync, closeLast, tick, tick}, meta.Finished, 0},
 		"written after a sync":            {create, []step{write, sync, write}, meta.Update, 0},
 		"written after a reader's sync":   {create, []step{write, syncReader, write, publish}, meta.Output, 1},
+		"synced by a reader":              {create, []step{write, syncReader}, meta.Output, 1},
+		"new file synced by a reader":     {createNew, []step{write, syncReader}, meta.Finished, 0},
 		"written synchronously":           {create, []step{writeSynchronously}, meta.Finished, 0},
 		"opened for appending":            {appendTo, nil, meta.Output, initialSize},
 		"appended under a lock":           {appendTo, []step{lock, write, unlock}, meta.Output, initialSize},

@@ -128,7 +128,8 @@ func (f *File) save() {
 	}
 }
 
-// NoteSync precedes the publication of an fsync through w, which covers the writes of all handles.
+// NoteSync precedes the publication of an fsync through w, which saves the writes of all handles. It does not finish the output
+// of another handle, whose program may go on.
 func (f *File) NoteSync(w *Writer) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -136,7 +137,9 @@ func (f *File) NoteSync(w *Writer) {
 		f.save()
 	}
 	for _, other := range f.writers {
-		other.finish()
+		if other == w || max(other.kind, other.closedKind) < meta.Output {
+			other.finish()
+		}
 	}
 	if w.isActive {
 		w.writeKind = meta.Update

@@ -31,7 +31,7 @@ func TestParentWritesToAnOutputThatItSharesWithAFormerHolder(t *testing.T) {
 	testfs.SkipWithoutPrograms(t, "flock")
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	parent := testfs.StartShell(t, cluster.GetMount(0))
-	require.Empty(t, parent.Execute(`cd "$1"; exec 6>log; echo first >&6; sync log
+	require.Empty(t, parent.Execute(`cd "$1"; exec 6>log; echo first >&6; dd conv=fsync status=none </dev/null >&6
 		coproc flock lock bash -c 'echo; read; echo child >&6; read'; read <&${COPROC[0]}; child=$COPROC_PID`))
 	pauseLockHolder(t, cluster, "lock")
 	require.Empty(t, parent.Execute(`printf '\n' >&${COPROC[1]}`))

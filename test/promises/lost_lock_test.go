@@ -132,8 +132,8 @@ func TestHolderOfALostLockChangesNothing(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
 	holder, bystander, fifo := testfs.StartShell(t, cluster.GetMount(0)), testfs.StartShell(t, cluster.GetMount(0)), t.TempDir()+"/fifo"
 	require.NoError(t, unix.Mkfifo(fifo, 0o600))
-	require.Empty(t, holder.Execute(`cd "$1"; echo saved >data; mkdir directory; exec 7<>`+fifo+` 8>>data 9>lock; sync data; flock 9`))
-	require.Empty(t, bystander.Execute(`cd "$1"; exec 8>>log; sync log`))
+	require.Empty(t, holder.Execute(`cd "$1"; echo saved >data; mkdir directory; exec 7<>`+fifo+` 8>>data 9>lock; dd conv=fsync status=none </dev/null >&8; flock 9`))
+	require.Empty(t, bystander.Execute(`cd "$1"; exec 8>>log; dd conv=fsync status=none </dev/null >&8`))
 	changes := []string{
 		"echo lost >&8", "echo lost >data", "echo lost >new", "truncate -s 0 data", "fallocate -p -l 4096 data", "chmod 0 data", "rm data",
 		"mv data new", "ln data new", "ln -s data new", "mkfifo new", "mkdir new", "rmdir directory", "cp /etc/passwd data",

@@ -42,7 +42,7 @@ func TestCleanStopMarksOnlyOpenUnsyncedOutputs(t *testing.T) {
 
 	cluster.GetNode(0).Terminate()
 	expected := map[string]string{"/unsynced": "writer-died", "/recalled": "writer-died", "/redirected": "writer-died", "/parent": "writer-died"}
-	for _, name := range []string{"/log", "/updated", "/closed-by-writer", "/empty-log"} {
+	for _, name := range []string{"/log", "/updated", "/closed-by-writer", "/empty-log", "/synced-by-path"} {
 		expected[name] = "writer-died"
 	}
 	require.Equal(t, expected, listLossCauses(t, cluster))

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,12 +25,13 @@ func TestNoConsumerReadsTheOutputOfAKilledNode(t *testing.T) {
 	const spawnChild = `perl -e 'open(F, ">", shift) or die; syswrite(F, shift); pipe(R, W);
 		if (!fork) { open(STDOUT, ">&F"); exec "cat" } close(W); <R>; close(F)' "$0" "$1"`
 	savedByJob := map[string]string{
-		`pause > "$0"`:                             "",
-		`{ env printf header; pause; } > "$0"`:     "header",
-		`printf header > "$0"; pause >> "$0"`:      "header",
-		`exec 3> "$0"; printf header >&3; pause`:   "header",
-		`set -- ""; ` + spawnChild + `; pause`:     "",
-		`set -- header; ` + spawnChild + `; pause`: "header",
+		`pause > "$0"`:                                "",
+		`{ env printf header; pause; } > "$0"`:        "header",
+		`printf header > "$0"; pause >> "$0"`:         "header",
+		`exec 3> "$0"; printf header >&3; pause`:      "header",
+		`{ printf header; sync "$0"; pause; } > "$0"`: "header",
+		`set -- ""; ` + spawnChild + `; pause`:        "",
+		`set -- header; ` + spawnChild + `; pause`:    "header",
 	}
 	savedByName := map[string]string{}
 	for script, saved := range savedByJob {
@@ -59,6 +61,29 @@ func TestNoConsumerReadsTheOutputOfAKilledNode(t *testing.T) {
 	}
 	testfs.RequireContent(t, cluster.GetMount(1, "closed"), "complete")
 	require.Empty(t, listLossCauses(t, cluster))
+}
+
+// In each case the node has no entry for the file when it is killed. A job that drops the error of its next write then publishes it.
+func TestFinishedDescriptorOfAKilledNodeMarksItsFile(t *testing.T) {
+	t.Parallel()
+	testfs.SkipWithoutPrograms(t, "perl")
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	jobs := [][2]string{
+		{"synced", `{ printf header | dd conv=fsync status=none; pause; } > "$0"`},
+		{"unwritten", `: > "$0"; pause 1<> "$0"`},
+		{"forked", `perl -e 'open(F, ">", shift); pipe(R, W); if (!fork) { close(W); <R>; print STDERR "."; <STDIN>; exit } close(F); close(W); wait' "$0" 2>&4`},
+	}
+	for _, job := range jobs {
+		runUntilPause(t, job[1], cluster.GetMount(0, job[0]))
+	}
+	cluster.GetNode(0).Kill()
+	var violation error
+	for _, job := range jobs { // A maintenance pass can have protected the last one.
+		if unix.Rename(cluster.GetMount(1, job[0]), cluster.GetMount(1, "published")) == nil {
+			violation = errors.Join(violation, fmt.Errorf("the rename of the open file %q succeeded", job[0]))
+		}
+	}
+	knownbug.ExpectViolation(t, "L14", "the rename of the open file", violation)
 }
 
 // tar does not open an empty file. rsync reads exactly the size, and ignores the result of its close.

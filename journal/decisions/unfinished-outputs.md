@@ -1,0 +1,76 @@
+Status: built. An output is incomplete until its writer commits otherwise. Parts of L14 and L16 remain, and so does E21.
+
+# Unfinished outputs
+
+## Problem
+
+In 0.5.0 a mark depended on the exclusive lock, or on a write by the failing node. After a daemon's crash, `PROGRAM > tmp && mv tmp out`
+published an unmarked partial file in 20 of 20 jobs. After a pause, `PROGRAM > out && touch done` created its marker over an empty file that
+read without an error. Each trigger had its own patch, in 29 files.
+
+## Rule
+
+The inode lists each incarnation with an unfinished handle. Only an `fsync`, a synchronous write or the last close removes the entry, so the entry
+of a revoked incarnation is the mark. Package `completeness` has the state machine. With it, neither job above hands on a partial file: 0 of 20, and 0 of 10.
+
+| Commits, measured on the prototype | 0.5.0 | With entries |
+|---|---|---|
+| Create, write, close | 3.15 | 2.15 |
+| The same with a rename | 4.14 | 3.13 |
+| `PROGRAM > new` | 5.26 | 2.21 |
+
+A test of the final code counts 3 store requests for create, write, close and rename, where 0.5.0 had 4.
+
+## What fails
+
+| Option | Result |
+|---|---|
+| Only `rename` and `link`, as in 0.5.0 | A marker file still hands on the output |
+| The prototype: every read of a new output, and the last read of a continued one | `rsync` copied a continued output, also its unsaved bytes |
+| **A saved size** | Chosen. Reads fail beyond it and at the end of the file, and so does the reader's `close`, which `cp` and `tar` check |
+| `O_RDWR\|O_EXCL` as an output, as in the prototype | Rejected on paper: PostgreSQL creates tables so, and its recovery reads them. The kind "new file" fails only read-only descriptors |
+| Every append as an output | The prototype's random fault run failed a shared log on all nodes. A log becomes shared when an appender sees another node's entry. A mark is never lowered for that: the other entry may be a dead node's |
+
+PostgreSQL 15 restarted on another node without an accept, with all committed rows, once after a `SIGKILL` and once after a 12 s pause of its node. So did LMDB.
+An environment with `MDB_NOSYNC` that had never been synced opened for writing, but gave `EIO` to a read-only open.
+
+## Which close is the last
+
+FLUSH does not say, and RELEASE follows the return of `close`.
+
+| Option | Result |
+|---|---|
+| Finish at RELEASE | A crash after `close` has returned would fail reads of a saved file, and it costs a third commit |
+| The prototype: the links in the opener's `/proc/TID/fd` | It misses a child whose parent has closed first. Those links can also block during an `execve`, whose FLUSH waits for the node |
+| **`fdinfo` of the closer and the known holders, and of its descendants and parent if any thread was created since the open** | Chosen. `BenchmarkLastClose`, one run on a busy machine: 39 µs for a file, and 679 µs with 200 more descriptors |
+| Also count a child's descriptors with `O_CLOEXEC` | Rejected on paper. Every concurrent fork and exec has them, so a closed file would stay unfinished after its `close` |
+
+A write-only or mapped handle that has no RELEASE two maintenance passes after its presumed last close becomes unfinished again.
+
+## Bugs on the way
+
+- Those passes first counted from the start of the close. A close that waited 1 s, as at a full store, then kept its entry.
+- A close compared its handle with the remembered record, which lacks an entry until the reply to its commit. The entry stayed, and
+  `TestRandomFaults` found an acknowledged file that was unreadable.
+- A close after a refused write succeeded and marked the file. It now fails, so that no successful close leaves unreadable bytes.
+- An `fsync` through another descriptor finished an output, so one `sync FILE` removed its protection. It now only saves.
+
+## The same on ext4
+
+The control was run before this work, on ext4 images under Linux 7.3.
+
+| Former row | Calls | ext4 |
+|---|---|---|
+| L20 | A user writes through `O_RDWR` until the reserve refuses, closes and renames | `ENOSPC`; the close and the rename succeed |
+| W10 | A writeback fails; `fsync` through the writer's descriptor, then through a new one | `ENOSPC`; success |
+
+## What remains
+
+- **L14.** A finished handle has no entry, and a dead node cannot add one. An entry after its own `fsync` would fail the readers of every synced, open file after a crash.
+  One at each writable open would cost databases and lock files two commits and a recall. In each case the program's next `write` returns an error.
+- **L16.** `rsync` reads exactly the size, which is how any reader of the saved bytes looks. `tar` does not open an empty file.
+  `stat` could report one byte more, which would stop both once the writer is fenced. That was not built. Before the fence `tar` would still see size 0, unless each `stat`
+  waited for a probe. The kernel's size also places appends and ends mappings, and it would be one that the file never had. So this part is not proven impossible.
+- **E21.** The node cannot tell a page that `sendfile` has loaded from a writable one.
+
+`File.EndIncarnation` is the only place that fails unfinished handles at a fence, so a later incarnation could take them back there.

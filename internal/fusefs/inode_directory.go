@@ -45,6 +45,8 @@ func (o *operations) tryLookUpByNumber(ctx context.Context, header *fuse.InHeade
 		return true, nil
 	} else if header.NodeId != nodeid.InodeDirectory {
 		return false, nil
+	} else if o.tryOfferRemovedVictim(header.Pid, out) {
+		return true, nil
 	}
 	if out.NodeId, err = strconv.ParseUint(name, 10, 64); err != nil || !dcache.IsOwnThread(header.Pid) {
 		return true, unix.ENOENT

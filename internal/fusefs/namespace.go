@@ -51,6 +51,7 @@ func (o *operations) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	o.rememberLookup(interruption(cancel), header, entry, nil, false)
 	if err == nil && pending != nil && pending.CanRemove(interruption(cancel), vfs.Name(entry), attributes.Inode) {
 		out.NodeId, out.Attr = o.server.directories.AddPrivateNode(attributes.Inode), o.convertAttributes(&attributes)
+		pending.PrivateNode.Store(out.NodeId)
 		return fuse.OK
 	} else if err == nil {
 		o.keepRenamedNode(interruption(cancel), header.Pid, dentry, attributes.Inode, startTime)

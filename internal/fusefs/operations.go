@@ -32,8 +32,9 @@ type operations struct {
 	files    handleTable[openFile]
 	listings handleTable[vfs.Listing]
 	retries  retry.Table
-	// dentryMoves is keyed by thread.
+	// dentryMoves and removedVictims are keyed by thread.
 	dentryMoves    sparse.Map[uint32, *dentryMove]
+	removedVictims sparse.Map[uint32, *removedVictim]
 	runningChanges runningChanges
 	parentLinks    parentLinks
 	cachedACLs     cachedACLs

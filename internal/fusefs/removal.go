@@ -45,6 +45,9 @@ func (o *operations) runRemoval(cancel <-chan struct{}, header *fuse.InHeader, r
 				options.Victim = o.server.directories.FindInode(nodeid.Entry{Parent: r.targetNode, Name: r.target.Name})
 			}
 		default:
+			if node := pending.PrivateNode.Load(); node != 0 {
+				defer o.reportRemovedVictim(o.getInode(node), node)
+			}
 			if victim, refusal := pending.GetRefusal(c); refusal != nil {
 				// The victim has its usual node id. If it has moved since, the call takes place at the dry run.
 				options.Victim = victim

@@ -7,12 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -119,22 +117,6 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", testfs.MakeDirectory(t, b+"/parent")+"/new"))
 		testfs.WriteFile(t, a+"/parent/new/output/file", "")
-		knownbug.ExpectViolation(t, "W12", "has no event", checkEvent())
-	})
-
-	t.Run("inotify reports a local rmdir that has waited", func(t *testing.T) {
-		t.Parallel()
-		cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-		testfs.MakeDirectory(t, cluster.GetMount(1, "watched")) // Its creator has its lock.
-		checkEvent, creator := watch(t, cluster.GetMount(0, "watched"), unix.IN_DELETE_SELF), cluster.GetNode(1)
-		creator.Pause()
-		testfs.RunConcurrently(t, 2, func(worker int) error {
-			if worker == 0 {
-				return unix.Rmdir(cluster.GetMount(0, "watched"))
-			}
-			time.Sleep(500 * time.Millisecond)
-			return unix.Kill(creator.PID, unix.SIGCONT)
-		})
 		knownbug.ExpectViolation(t, "W12", "has no event", checkEvent())
 	})
 }

@@ -53,6 +53,9 @@ const (
 // Pending is a change that was answered with ESTALE. The kernel's retry can fail before it repeats
 // the request, so a later call of the thread may be taken for the retry. That must be harmless.
 type Pending struct {
+	// PrivateNode is the last node id that the thread's lookups have given to a directory for which CanRemove was true.
+	PrivateNode atomic.Uint64
+
 	opcode uint32
 	scope  vfs.Scope
 	remove func(context.Context, vfs.Scope, vfs.RemovalOptions) error

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// reservationProbeDelay is how long an append keeps its reservation without a piece before the node probes the kernel's lock.
 	reservationProbeDelay = 250 * time.Millisecond
 )
+
+var errCutAppend = errors.New("another node has changed the file during a stalled append")
 
 // AppendCall describes the system call that a write belongs to, which may arrive in several pieces.
 type AppendCall struct {
@@ -172,7 +175,11 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	if err := h.getFailure(); err != nil {
 		return err
 	} else if previous != nil && previous.isInterrupted(n, options.IsAppend) {
-		return syscall.EINTR
+		if !options.IsAppend {
+			return syscall.EINTR
+		}
+		h.fail(errCutAppend) // After the short count, the program would append the rest of its record behind the other node's data.
+		return errCutAppend
 	} else if options.MayBeAppend && n.isOffsetAmbiguous(offset) {
 		return ErrAmbiguousOffset
 	}

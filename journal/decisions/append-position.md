@@ -20,4 +20,4 @@ So no FUSE server can correct the position of a running append. It can only give
 | Refresh every appended file of the node | One store read for each job's log at each lock of SQLite |
 | **At an exclusive grant, refresh the locked file and those that the holder or an ancestor has opened** | Chosen. It covers `flock FILE COMMAND` and an inherited `>> log` |
 
-Without a lock, the position through `O_WRONLY` still omits other nodes' appends, also ones that were synced. docs/consistency.md says so.
+Without a lock, the position through `O_WRONLY` still omits other nodes' appends, also ones that were synced. That is listed as W16. Its synced case is closable by the first option; appends at the same time are not.

@@ -62,7 +62,9 @@ updates a local copy. io_uring then continues a short read *or write* at its fir
 - After a failed asynchronous write, the kernel truncates the file to its own old size. Nothing tells that from `IORING_OP_FTRUNCATE`, so both are refused.
 
 This is not a proof against every program. If a running entry is overwritten *and* another entry has the same offset and length, the node takes the second for it.
-The data still goes where the kernel sent it, unless a refresh also changes the kernel's size during the request; but a long write can then interleave with another node's.
+The data still goes where the kernel sent it, unless a refresh also changes the kernel's size during the request; but a long write can then interleave with another node's, or, where the kernel does not advance offsets, have its rest misplaced.
+The requests and the memory are then those of a program that has submitted the second entry, so no FUSE server can tell the two apart. Only the refusal of all io_uring writes of 256 bytes or more
+would close it, which breaks fio. It stays listed as L9.
 
 fio 3.33 verified its data with io_uring and libaio at 4 KiB to 4 MiB, with `O_DIRECT`, batches, registered files and buffers, and SQPOLL. The tests of short transfers and offset -1 also passed on Linux 6.12.
 

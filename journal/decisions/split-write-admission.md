@@ -27,7 +27,7 @@ With every length known, the handling of unknown ones went: three timeouts, and 
 ## What remains
 
 A page can be evicted or unmapped after its admission. The tests of signals and of a killed node now evict one on purpose. After an eviction that stalls for 20 s, other nodes can
-see or change the file, and the call then returns a short count. After an unmapping, a synchronous call has published its pieces, but other kernels get the size only with the next `fsync` or `close`, or in the background.
+see or change the file, and the call then returns a short count. stdio would append the rest behind the other node's data without an error, so a cut append now fails its descriptor and marks the file. After an unmapping, a synchronous call has published its pieces, but other kernels get the size only with the next `fsync` or `close`, or in the background. That stays listed as W4.
 
 ## Controls on ext4
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -45,4 +46,21 @@ func TestPositionAfterAnAppendUnderALock(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPositionAfterAnAppendWithoutALock(t *testing.T) {
+	t.Parallel()
+	testfs.NewSuite(t, 2).Run("after another node's close", func(t *testing.T, a, b string) {
+		log := testfs.OpenFile(t, a+"/log", unix.O_CREAT|unix.O_WRONLY|unix.O_APPEND)
+		testfs.Append(t, b+"/log", "remote")
+		require.NoError(t, ignoreLength(log.WriteString("local")))
+		position, err := log.Seek(0, io.SeekCurrent)
+		require.NoError(t, errors.Join(err, log.Sync()))
+		testfs.RequireContent(t, b+"/log", "remotelocal")
+		var violation error
+		if position != int64(len("remotelocal")) {
+			violation = fmt.Errorf("the position is %d", position)
+		}
+		knownbug.ExpectViolation(t, "W16", "the position is 5", violation)
+	})
 }

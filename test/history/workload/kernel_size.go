@@ -21,7 +21,7 @@ func (c *client) recordKernelSize(path string) {
 	c.recordTransfer(request, func(result *operation) (err error) {
 		if file != nil {
 			return file.run(lockCall{Step: stepReadKernelSize}, result)
-		} else if file, err = c.openLockedFile(path, unix.O_RDONLY, result.Call); err != nil {
+		} else if file, err = c.openLockedFile(path, unix.O_RDONLY, result); err != nil {
 			return err
 		}
 		c.lockedFiles[path] = file

@@ -54,8 +54,10 @@ type lockCall struct {
 	IsBlocking bool
 	Operation  operation
 
-	Errno   unix.Errno
-	Message string
+	// KilledAt is the CLOCK_MONOTONIC of the supervisor's message that starts a generation.
+	KilledAt int64
+	Errno    unix.Errno
+	Message  string
 }
 
 func (call *lockCall) execute() (err error) {
@@ -83,6 +85,8 @@ type lockProcess struct {
 	socket     *os.File
 	supervisor *exec.Cmd
 	generation int
+	// killedAt is the last lockCall.KilledAt.
+	killedAt int64
 }
 
 // lockedFile is a descriptor of a lockProcess.
@@ -136,7 +140,7 @@ func (p *lockProcess) run(call *lockCall) error {
 	case err != nil:
 		return err
 	case reply.Generation != p.generation:
-		p.generation = reply.Generation
+		p.generation, p.killedAt = reply.Generation, reply.KilledAt
 		return errHolderKilled
 	}
 	if *call = reply; reply.Errno != 0 {
@@ -147,13 +151,18 @@ func (p *lockProcess) run(call *lockCall) error {
 	return nil
 }
 
-// openLockedFile opens path, which is relative to the root of c.
-func (c *client) openLockedFile(path string, flags int, openedAt int64) (*lockedFile, error) {
+// openLockedFile opens path, which is relative to the root of c, as a part of result. A worker that has closed its files just before
+// its signal can be dead for long before this call finds it, so the time of its death becomes the start of result.
+func (c *client) openLockedFile(path string, flags int, result *operation) (*lockedFile, error) {
 	call := lockCall{Step: stepOpen, Generation: c.locks.generation, Path: fmt.Sprintf("/proc/%d/fd/%d/%s", os.Getpid(), c.root, path), Flags: flags}
+	calledAt, _ := history.ReadMonotonicClock()
 	if err := c.locks.run(&call); err != nil {
+		if errors.Is(err, errHolderKilled) && c.locks.killedAt < calledAt {
+			result.OpenedAt = result.Call - (calledAt - c.locks.killedAt)
+		}
 		return nil, err
 	}
-	return &lockedFile{process: &c.locks, generation: call.Generation, fd: call.Descriptor, openedAt: openedAt}, nil
+	return &lockedFile{process: &c.locks, generation: call.Generation, fd: call.Descriptor, openedAt: result.Call}, nil
 }
 
 // run makes call on the file. result is its argument, and gets its outcome.
@@ -220,6 +229,7 @@ func superviseWorkers(socket *os.File) error {
 		if worker.ProcessState == nil || worker.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
 			return err
 		}
-		_ = sendMessage(socket, &lockCall{Generation: generation + 1}) // If the recorder has closed socket, the next worker exits.
+		now, _ := history.ReadMonotonicClock()
+		_ = sendMessage(socket, &lockCall{Generation: generation + 1, KilledAt: now}) // If the recorder has closed socket, the next worker exits.
 	}
 }

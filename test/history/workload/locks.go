@@ -95,7 +95,7 @@ func (c *client) runSection(group string, kind int, action history.Action, isBlo
 	lockType := map[history.Action]int16{history.LockShared: unix.F_RDLCK, history.LockExclusive: unix.F_WRLCK}[action]
 	var file *lockedFile
 	locked := c.record(request, func(result *operation) (err error) {
-		if file, err = c.openLockedFile(request.Object, unix.O_RDWR, result.Call); err != nil {
+		if file, err = c.openLockedFile(request.Object, unix.O_RDWR, result); err != nil {
 			return err
 		}
 		if err = file.run(lockCall{Step: stepLock, Kind: kind, LockType: lockType, IsBlocking: isBlocking}, result); isBlocking {

@@ -52,16 +52,12 @@ func retryRequest(ctx, lifetime context.Context, request func() error) error {
 	return err
 }
 
-// ReadWithRetry is Read that outlasts disk errors for RetryTimeout, unless ctx or lifetime ends. If the disk then returns its
-// first block but not chunks, those are damaged, and the error is not ErrDiskUnavailable.
+// ReadWithRetry is Read that outlasts disk errors for RetryTimeout, unless ctx or lifetime ends.
 func ReadWithRetry(ctx, lifetime context.Context, device Disk, chunks []meta.Chunk) (contents Contents, err error) {
 	err = retryRequest(ctx, lifetime, func() (err error) {
 		contents, err = Read(device, chunks)
 		return err
 	})
-	if errors.Is(err, ErrDiskUnavailable) && device.ReadAt(disk.AllocateAligned(disk.BlockSize), 0) == nil {
-		return Read(device, chunks)
-	}
 	return contents, err
 }
 

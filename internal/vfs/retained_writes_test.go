@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
+	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -21,8 +22,7 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
-// damagingFence makes each failed disk write final, like the publication of a write to a chunk with a wrong checksum.
-// That is the only way in which a member loses buffered writes.
+// damagingFence makes each failed disk write final, like a publication that meets a corrupt record. A member then loses its buffer.
 type damagingFence struct{ fence.Method }
 
 type damagingWriter struct{ fence.Writer }
@@ -46,7 +46,9 @@ const outageDuration = 25 * time.Second
 type outage struct {
 	volume        *memvolume.Volume
 	isDiskFailing atomic.Bool
-	isStoreOutage bool
+	// isDataUnreadable fails only the reads of data blocks, as a failed stripe can.
+	isDataUnreadable atomic.Bool
+	isStoreOutage    bool
 	// local has the outage, and remote has its own disk access.
 	local, remote *vfs.FileSystem
 }
@@ -55,7 +57,7 @@ type outage struct {
 type failingReader struct{ outage *outage }
 
 func (r failingReader) ReadAt(buffer []byte, offset int64) error {
-	if r.outage.isDiskFailing.Load() {
+	if r.outage.isDiskFailing.Load() || (r.outage.isDataUnreadable.Load() && offset >= meta.FirstDataBlock*disk.BlockSize) {
 		return memdisk.ErrInjected
 	}
 	return r.outage.volume.Disk.ReadAt(buffer, offset)
@@ -313,4 +315,59 @@ func TestReadAndAppendOutlastBriefDiskErrors(t *testing.T) {
 		require.NoError(t, handle.Flush(ctx, 0))
 		require.Equal(t, "header12", readFileContent(t, o.remote, number))
 	})
+}
+
+// patchUnderLock buffers a write to each of two stored chunks of a file, under its advisory lock.
+func (o *outage) patchUnderLock(t *testing.T) (holder *vfs.Handle, number uint64) {
+	creator, number := createFile(t, o.remote, "log")
+	require.NoError(t, creator.Write(t.Context(), 0, make([]byte, meta.ChunkSize+5), vfs.WriteOptions{}))
+	require.NoError(t, creator.Flush(t.Context(), 0))
+	holder = openFile(t, o.local, number, writable)
+	require.NoError(t, holder.Lock(t.Context(), processLock, false))
+	for _, offset := range []uint64{1, meta.ChunkSize + 10} {
+		require.NoError(t, holder.Write(t.Context(), offset, []byte("1"), vfs.WriteOptions{Owner: holderProcess}))
+	}
+	return holder, number
+}
+
+func readByteAt(t *testing.T, handle *vfs.Handle, offset uint64) (string, error) {
+	content := make([]byte, 1)
+	length, err := handle.Read(t.Context(), offset, content)
+	return string(content[:length]), err
+}
+
+func TestWriteToAnUnreadableChunkIsRetained(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o := newOutage(t, false)
+		holder, number := o.patchUnderLock(t)
+		o.isDataUnreadable.Store(true)
+		time.AfterFunc(outageDuration, func() { o.isDataUnreadable.Store(false) })
+		require.NoError(t, holder.Unlock(processLock))
+		require.False(t, o.isDataUnreadable.Load())
+		require.Equal(t, "\x001", readFileContent(t, o.remote, number)[:2])
+	})
+}
+
+func TestNextHolderReadsNoOldDataAfterAWriteToADamagedChunk(t *testing.T) {
+	t.Parallel()
+	offsets := []uint64{1, meta.ChunkSize + 10}
+	for damagedIndex := range offsets {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOutage(t, false)
+			holder, number := o.patchUnderLock(t)
+			block := readRecord(t, o.volume, number).FirstExtentBlock[damagedIndex].Runs[0].Block
+			require.NoError(t, o.volume.Disk.WriteAt(testfs.GenerateBytes(1, disk.BlockSize), int64(block*disk.BlockSize)))
+			require.ErrorIs(t, holder.Unlock(processLock), chunkio.ErrChecksum)
+
+			next := openFile(t, o.remote, number, writable)
+			require.NoError(t, next.Lock(t.Context(), processLock, false))
+			_, err := readByteAt(t, next, offsets[damagedIndex])
+			require.ErrorIs(t, err, chunkio.ErrChecksum)
+			intact, err := readByteAt(t, next, offsets[1-damagedIndex])
+			require.NoError(t, err)
+			require.Equal(t, "1", intact)
+			require.ErrorIs(t, renameLog(t, o.remote), vfs.ErrIncompleteFile)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package writeback
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -53,6 +54,18 @@ func (b *Buffer) loadChunk(ctx context.Context, chunk *dirtyChunk) error {
 		b.setPatch(chunk, 0, nil)
 	}
 	return err
+}
+
+// DropDamagedPatches follows a WriteOut that has failed with chunkio.ErrChecksum, and reports whether it has dropped a patch. The
+// chunk of such a patch keeps its blocks, so a read of the lost bytes fails instead of returning older ones.
+func (b *Buffer) DropDamagedPatches(ctx context.Context) (hasDropped bool) {
+	for _, chunk := range b.chunks {
+		if chunk.hasWaitingPatch() && errors.Is(b.loadChunk(ctx, chunk), chunkio.ErrChecksum) {
+			b.setPatch(chunk, 0, nil)
+			hasDropped = true
+		}
+	}
+	return hasDropped
 }
 
 // readPatched returns the stored content of each chunk with its patch applied, in a buffer from chunkio.GetBuffer.

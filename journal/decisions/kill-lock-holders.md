@@ -50,10 +50,15 @@ a limit, under the kernel's lock of the directory, and so blocked bystanders. It
   its directory. `TestOrphanedSessionLeaderOutlivesAKilledHolder` runs the same on a local directory and on a mount.
 - W14: on an image whose data writes failed, `flock`, a write of 8 MiB to another file, its failed writeback, and `LOCK_UN`. The unlock returned 0, even in the writer's own process.
 
+## Histories
+
+The workloads take their locks in worker processes, so that the recorder survives. The first version dated a worker's death by the call that found it. A worker
+that had closed its files just before its signal was found 36 s later, and the checker rejected a correct kill. That call now starts at the time of the death.
+
 ## What remains
 
 - A child that has closed the descriptor, and was forked within the moment before its parent's signal, is such an orphan.
-- A process that keeps the lock only through an inherited mapping is missed if its requester has exited and the file has a second description on that mount.
+- L6: a process that keeps the lock only through an inherited mapping is missed if its requester has exited and the file has a second description on that mount.
   A mapping cannot be duplicated, and a read of it sends no request if the file is empty.
 - If the node dies with its watchdog, nothing can be proven. The next node refuses each process that has a locked file open or mapped, as 0.5.0 did.
-- Through another mount, a holder acts until it is killed. After `umount -l` that includes stores to mappings on the new mount, and a change that was admitted there while the old node was valid.
+- L7: through another mount, a holder acts until it is killed. After `umount -l` that includes stores to mappings on the new mount, and a change that was admitted there while the old node was valid.

@@ -20,6 +20,12 @@ var errCopiedStore = fmt.Errorf("%w: all replicas have started from copies that 
 // that members make between two generations. A member that survives the copy has seen their revisions, and its client
 // refuses an older one. So the store is refused if it had members, and none of them has committed since the copy.
 func CheckCopiedStore(ctx context.Context, client *kv.Client) error {
+	state, _, err := meta.ReadVolumeState(ctx, client)
+	if err != nil {
+		return err
+	} else if err := state.CheckRecovered(); err != nil { // A restore also looks like a copy, and is the more exact cause.
+		return err
+	}
 	copyRevision, err := client.ReadCopyRevision(ctx)
 	for ; err == nil && copyRevision != 0; err = wait.Sleep(ctx, HeartbeatInterval) {
 		snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key()), kv.List(meta.ClassHorizon.Key()),

@@ -49,6 +49,8 @@ type Config struct {
 
 	// addStripeLabels is nil without SetDiskBytes.
 	addStripeLabels func(context.Context, *kv.Client, fence.Writer) error
+	// NoteIncarnation, unless it is nil, receives each id before it can become a member, even if its Join then fails.
+	NoteIncarnation func(id uint64)
 }
 
 // Incarnation is one membership of a node, from its join until it is fenced or leaves.

@@ -90,6 +90,9 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if err != nil {
 		return nil, err
 	}
+	if config.NoteIncarnation != nil {
+		config.NoteIncarnation(id)
+	}
 	incarnation := &Incarnation{Config: config, ID: id, volume: volume, leases: leaseSet{isLong: needsLongLease(config.Client, peers)}}
 	if incarnation.Writer, err = attachToDisk(ctx, config, id); err != nil {
 		return nil, fmt.Errorf("attach to the disk: %w", err)

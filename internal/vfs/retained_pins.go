@@ -10,17 +10,27 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-// retainedPins lists this process's revoked incarnations whose pins still protect its open files. mutex is a leaf.
+// retainedPins lists this process's incarnations whose pins are not released yet. Those of failed joins are included,
+// because their fence also retains a horizon. mutex is a leaf.
 type retainedPins struct {
 	mutex        sync.Mutex
 	incarnations []uint64
 }
 
-// takeOver makes next pin every open file in the background, and then release the pins of lost and of earlier sessions.
-func (r *retainedPins) takeOver(lost, next *session) {
+func (r *retainedPins) addIncarnation(id uint64) {
 	r.mutex.Lock()
-	r.incarnations = append(r.incarnations, lost.ID)
-	r.mutex.Unlock()
+	defer r.mutex.Unlock()
+	r.incarnations = append(r.incarnations, id)
+}
+
+func (r *retainedPins) listBefore(s *session) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.incarnations), func(id uint64) bool { return id >= s.ID })
+}
+
+// takeOver makes next pin every open file in the background, and then release the pins of earlier incarnations.
+func (r *retainedPins) takeOver(next *session) {
 	isDone := false
 	next.Repeat("pin open files again", maintenanceInterval, func(ctx context.Context) error {
 		if isDone {
@@ -35,19 +45,24 @@ func (r *retainedPins) takeOver(lost, next *session) {
 		if err == nil {
 			err = r.releaseBefore(ctx, next)
 		}
-		isDone = err == nil
+		isDone = err == nil && len(r.listBefore(next)) == 0
 		return err
 	})
 }
 
-// releaseBefore releases the pins of the incarnations that preceded that of s.
+// releaseBefore releases the pins of the incarnations that preceded that of s, except those whose fence is still to come.
 func (r *retainedPins) releaseBefore(ctx context.Context, s *session) error {
-	r.mutex.Lock()
-	earlier := slices.DeleteFunc(slices.Clone(r.incarnations), func(id uint64) bool { return id >= s.ID })
-	r.mutex.Unlock()
+	earlier := r.listBefore(s)
 	if len(earlier) == 0 {
 		return nil
 	}
+	members, err := membership.ListMembers(ctx, s.Client)
+	if err != nil {
+		return err
+	}
+	earlier = slices.DeleteFunc(earlier, func(id uint64) bool {
+		return slices.ContainsFunc(members, func(member membership.Member) bool { return member.Incarnation == id })
+	})
 	isEarlier := func(id uint64) bool { return slices.Contains(earlier, id) }
 	if err := membership.ReleasePins(ctx, s.Client, isEarlier); err != nil {
 		return err

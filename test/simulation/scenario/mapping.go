@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -19,11 +21,18 @@ const (
 	maxInvalidationsPerRecall = 100
 )
 
+// errBeyondEnd is the SIGBUS of a fill that starts beyond the end of the file. The model checks it as a read without data.
+const errBeyondEnd = syscall.ENXIO
+
 func (c *client) drawPageOffset() uint64 { return c.drawOffset() / pageSize * pageSize }
 
 func (c *client) loadFromMapping(f *openFile) {
 	c.readRange(f, c.drawPageOffset(), pageSize, func(ctx context.Context, offset uint64, destination []byte) (int, error) {
-		return f.kernel.loadPage(ctx, f, offset, destination)
+		byteCount, err := f.kernel.loadPage(ctx, f, offset, destination)
+		if errors.Is(err, errBeyondEnd) {
+			return 0, nil
+		}
+		return byteCount, err
 	})
 }
 
@@ -34,8 +43,19 @@ func (c *client) storeToMapping(f *openFile) {
 	}
 	write := c.newWrite(model.WritePages, c.drawPageOffset(), pageSize)
 	page := &dirtyPage{pageKey: pageKey{f.inode, write.Offset}, file: f, data: model.GetData(write.Source, pageSize)}
-	result := c.invokeOnFile(f, write, func(ctx context.Context) error { return f.kernel.storePage(ctx, page) })
-	if f.hasFailed = result == failed; result == interrupted {
+	isBeyondEnd := false
+	result := c.invokeOnFile(f, write, func(ctx context.Context) error {
+		err := f.kernel.storePage(ctx, page)
+		if isBeyondEnd = errors.Is(err, errBeyondEnd); isBeyondEnd {
+			write.Kind, write.Source = model.Read, 0
+			return nil
+		}
+		return err
+	})
+	if f.hasFailed = result == failed; isBeyondEnd && result == succeeded {
+		c.recordFileOperation(f, write, result)
+	}
+	if isBeyondEnd || result == interrupted {
 		return
 	}
 	storedAt, isReportedAsHole := write.Return, false

@@ -1,7 +1,7 @@
 # Data path
 
 Most trials ran at a load average of 60 to 140 on 32 cores, one run each, so only large ratios and counts mean
-anything. Current figures are in [performance-data.md](../docs/performance-data.md).
+anything. Current figures are in [measurements-0.4.md](measurements-0.4.md#single-programs).
 
 ## Many streams on one node
 

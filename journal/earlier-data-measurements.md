@@ -3,7 +3,7 @@
 Figures are from a VM with 8 AMD EPYC cores, 32 GiB of memory, Linux 7.3 and one virtio disk with ext4, unless stated
 otherwise. It ran the nodes, three replicas of the bundled store, the disk file and the load generator. Its host is shared,
 and speeds drift by up to 1.5x within minutes, so references ran alternately with leasefs. A range is the lowest and highest
-of three runs. [benchmarks.md](../docs/benchmarks.md) describes the workloads. Only [Many waiters](#many-waiters) was measured on 0.4.0; the
+of three runs. [performance.md](../docs/performance.md#workloads) describes the workloads. Only [Many waiters](#many-waiters) was measured on 0.4.0; the
 other figures predate its event loop and lock queues.
 
 MooseFS 3.0 has one master, whose changelog is neither synced nor replicated. It keeps its default kernel caches, which

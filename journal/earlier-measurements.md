@@ -4,7 +4,7 @@ These runs predate 0.4.0. The linked pages have their methods and hardware.
 
 ## Key store
 
-See [Key store](../docs/store.md#performance).
+See [Key store](measurements-0.4.md#key-store).
 
 Beside etcd 3.7.4 on an empty store, alternately, three runs each, with version 0.1.0 and `--nice 0`:
 
@@ -114,7 +114,7 @@ leasefs bench publish --dir D --warmup 5s --retention 3s --duration 5s --rate RA
 leasefs bench publish --dir D --warmup 5s --retention 3s --duration 5s --workers 16  # saturation
 ```
 
-[Benchmarks](../docs/benchmarks.md) describes the workload. The machines are Firecracker VMs with 32 AMD EPYC cores, Linux 6.18 or 7.3
+[Benchmarks](../docs/performance.md#workloads) describes the workload. The machines are Firecracker VMs with 32 AMD EPYC cores, Linux 6.18 or 7.3
 and one virtio disk with ext4. One machine runs all nodes, three replicas, the disk file and the load generator. Its
 host has other tenants. *Steal* is the CPU time that the host withheld, from `/proc/stat`, in cores averaged over a run.
 Runs of a few seconds miss the store's compactions, which [a long run](#40-million-files) includes.
@@ -226,7 +226,7 @@ One of the 48 nodes failed at 5,000 files/s with `--duration 12s --per-mount`.
 A new sparse volume of 16 TiB held 40 million files from `bench populate --files 40000000 --data-interval 100`, and its store ran with
 `--max-txn-rate 20000`. One file in 100 has 1 KiB of data, and the rest are empty. Each version ran once, on its own machine:
 5,000 files/s with `--warmup 10s --retention 10s --duration 300s`, then saturation for 10 s. The
-[runbook](../docs/runbook.md#durations) has the times of `fsck` and `status`.
+[runbook](measurements-0.4.md#fsck) has the times of `fsck` and `status`.
 
 | Figure | 0.3.0, with 1 to 2 cores of steal | 0.2.0 |
 |---|---|---|

@@ -64,7 +64,7 @@ A transfer takes several round trips in sequence, so at 15 ms it misses the targ
 On 48 machines at 10,500 files/s, the write p99 rose for 4 s after SIGTERM of the leader, and 0.15 lookups for each file missed their prefetch instead of 0.03. The leader
 refuses read leases for 56 ms before it hands over. Nodes took that for a store without leases and stopped prefetching for 1 s, which halves a busy directory's rate.
 The pause is now a quarter of the time that the refusals have lasted. At 14,000 files/s the p99 was then 222 and 170 ms in the transfer's second, against 60 to 75 in the
-others. [Scaling](../docs/scaling.md#failures) has all runs.
+others. [Scaling](measurements-0.4.md#failures) has all runs.
 
 ## A replica that did not exit
 

@@ -2,7 +2,7 @@
 
 48 mounts, one file, 32 shared cores. Other work kept the load average between 40 and 160 during most of these
 trials, and rates varied by a factor of two between runs. Counts per operation from the nodes' metrics were
-stable, so the decisions rest on them. Current figures are in [performance-data.md](../docs/performance-data.md).
+stable, so the decisions rest on them. Current figures are in [measurements-0.4.md](measurements-0.4.md#single-programs).
 
 ## Shared append against passing the lock
 

@@ -1,6 +1,6 @@
 # The limits on 48 and 128 machines
 
-**Problem.** 0.3.0 published about 6,000 files/s on 48 machines, against a goal of 15,000. [Scaling](../docs/scaling.md) has the cluster and the current figures.
+**Problem.** 0.3.0 published about 6,000 files/s on 48 machines, against a goal of 15,000. [Scaling](measurements-0.4.md#scaling) has the cluster and the current figures.
 
 ## The disk
 

@@ -2,7 +2,7 @@
 
 The fault suite runs on one host, with the file fence, one clock and proxies. The question was what changes with real
 partitions, a networked disk and the agent fence, and where throughput stops. Current figures are in
-[Scaling](../docs/scaling.md).
+[Scaling](measurements-0.4.md#scaling).
 
 ## The promises, listed again
 
@@ -323,7 +323,7 @@ these counts, the code and measured costs, in the order in which they are reache
 | Limit | Cost | Reached at |
 |---|---|---|
 | 1. The leader's request rate | About 45 µs of CPU for each request with a native network stack, and 70 to 90 µs in setup A | About 4,000 files/s for each core that serves requests. Beyond that, batches grow and latency with them: in setup C a file takes one request |
-| 2. The store's apply | [Up to 6 cores](store-parallel-apply.md) on each replica, and more replicas do not help. On one core a file takes 33 µs in setup B and 50 µs in C. Several cores give [the store's own benchmark](../docs/store.md#performance) 1.3 to 1.6 times the rate | **About 30,000 to 45,000 files/s at this speed per core**; not measured on separate machines. Only several volumes, each with its own store, go further |
+| 2. The store's apply | [Up to 6 cores](store-parallel-apply.md) on each replica, and more replicas do not help. On one core a file takes 33 µs in setup B and 50 µs in C. Several cores give [the store's own benchmark](measurements-0.4.md#key-store) 1.3 to 1.6 times the rate | **About 30,000 to 45,000 files/s at this speed per core**; not measured on separate machines. Only several volumes, each with its own store, go further |
 | 3. The store's cache | 400 million files take about 50 GB on each replica, against a default cache of 768 MiB. A write to an uncached key reads the disk inside the apply loop | At 100 µs for each read, 10,000 such keys/s. Deleting old files is the worst case. Refilling a replica takes over 2 minutes |
 | 4. The log merger | One node merges all space logs, 48 areas for each read and commit in sequence, and rewrites a 4 KiB bitmap for each area | At 5 ms for each step, about 10,000 areas/s and 40 MB/s of Raft log. New files touch few areas. Deletes scattered over a full 16 TiB volume (131,072 areas) touch one each, so a pass grows to about 14 s, and freed space returns that late |
 | 5. Heartbeats and horizons | An idle node makes 5.2 reads, 2 writes and 2.5 lease renewals a second. All nodes together count the members about 12 times a second, and list the horizons at most 200 times | 4,900 requests/s: 1.2 cores of the leader, measured with 500 idle mounts. The cost is linear in the node count |

@@ -116,7 +116,7 @@ before these changes. So half of 0.3.0's time is out of reach for `tar`, `rsync`
 
 ### Beside 0.3.0
 
-The runs of [the manual](../docs/performance-data.md) alternated with 0.3.0. Each run of the new build ended with the hot files on 48 mounts, and its host was busier.
+The runs of [the manual](measurements-0.4.md#single-programs) alternated with 0.3.0. Each run of the new build ended with the hot files on 48 mounts, and its host was busier.
 
 | ms | 0.3.0 | 1858b0e | Ratio |
 |---|---|---|---|

@@ -41,7 +41,7 @@ expect each request to wait for a time slice instead. I did not measure that.
 
 ## Beside 0.3.0
 
-These ran in rotation with the figures of [the manual](../docs/performance.md). On one machine the main number did not change: the new path
+These ran in rotation with the figures of [the manual](measurements-0.4.md). On one machine the main number did not change: the new path
 gained about what the coherence fixes had cost.
 
 | Figure | 0.3.0 | Steal | cb2ad3b | Steal |
@@ -150,7 +150,7 @@ whose nodes would displace the replicas, passes `--nice=0`.
 
 ### Beside 0.3.0, again
 
-fd4ad95 in rotation with 0.3.0 and the floor, in the runs of [the manual](../docs/performance.md). The host disturbed only the first cluster, with 1 to 6 cores of steal; all other runs had at most 0.8.
+fd4ad95 in rotation with 0.3.0 and the floor, in the runs of [the manual](measurements-0.4.md). The host disturbed only the first cluster, with 1 to 6 cores of steal; all other runs had at most 0.8.
 
 | Figure | 0.3.0 | fd4ad95 |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The workloads of `bench`
 
-This completes [Benchmarks](../../docs/benchmarks.md), as of commit e4d441f.
+This completes [Benchmarks](../../docs/performance.md#workloads), as of commit e4d441f.
 
 ## publish
 
@@ -90,3 +90,17 @@ Content is a window into a seeded 9 MiB random pool, chosen per file and per 1 M
 offsets. Writing generates nothing and verifying is one comparison; a block of the wrong file passes
 with probability 2^-23. Windows overlap, so do not use this tool to measure content-defined
 deduplication.
+
+## All workloads
+
+| Workload | Load |
+|---|---|
+| `append` | All mounts append records to one log, optionally with tailers or rotation |
+| `overwrite`, `flock` | Each mount overwrites and fsyncs its own slot of one file, or updates the file under a lock |
+| `rewrite` | One mount replaces a file that the others read |
+| `lock-waiters`, `lock-signals` | 3,000 threads wait for one flock, or 12 contend while one gets signals |
+| `recreate`, `renames` | Hundreds of threads create and unlink one name, or move a few |
+| `cold-read`, `stream` | Large files are written, then read on a node that has not seen them, by all mounts or one thread |
+| `reread`, `random` | Repeated reads of one file, or random 4 KiB reads and overwrites |
+| `untar`, `metadata` | One thread makes the calls of `tar`, or of `find`, `ls -l`, `du`, `chmod -R`, `mv` and `rm -rf` |
+| `disk` | The raw-disk reference: O_DIRECT in a local directory |

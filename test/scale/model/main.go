@@ -1,7 +1,8 @@
 // Command model estimates the latency and throughput of "leasefs bench publish" from those of the store and the disk.
 //
 // It simulates one node. Its only queues are the kernel's directory locks, the workers and the node's event loop, so the
-// latencies of a read and a commit must be those under the load in question. docs/scaling.md compares it with real runs.
+// latencies of a read and a commit must be those under the load in question. journal/measurements-0.4.md
+// compares it with real runs.
 package main
 
 import (

@@ -21,3 +21,7 @@ So no FUSE server can correct the position of a running append. It can only give
 | **At an exclusive grant, refresh the locked file and those that the holder or an ancestor has opened** | Chosen. It covers `flock FILE COMMAND` and an inherited `>> log` |
 
 Without a lock, the position through `O_WRONLY` still omits other nodes' appends, also ones that were synced. That is listed as W16. Its synced case is closable by the first option; appends at the same time are not.
+
+For appends at the same time no server can be right: the kernel fixes the position before its request, and in shared append mode the record has no offset until a later commit.
+For the synced case, a subscription would make each `fsync` of a log on 48 nodes cost 47 acknowledgement commits, so the store's 20,000 transactions a second would allow about 400 of them, by calculation.
+`lseek` with `SEEK_CUR` sends no request, so the node cannot limit that to the programs that read the position.

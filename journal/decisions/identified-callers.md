@@ -78,3 +78,9 @@ Microseconds for each call at depth 1, one node, three alternating runs of 2 s o
 | Now | 39; 72; 85 | 215; 164; 207 | 8,403; 5,102; 5,714 | 560; 615; 608 | 237; 230; 232 |
 
 Each `open` and WRITE reads `/proc/TID/syscall`, and the first WRITE of a handle reads the stack. The main job was not timed.
+
+## Why W11 stays
+
+Between a close's commit and the subscribers' acknowledgements, a third kernel has the old size. Promise 2 starts only when that close returns. A rename on another node could wait too, but
+the record does not show whether its writer has finished notifying. So every rename or link away from the writer's node would notify all readers, after its commit and under the kernel's
+directory locks, and would wait for the fence of any dead reader. Storing the end of the notification instead costs each such close a second commit. Neither was built. This is a cost, not an impossibility.

@@ -37,3 +37,10 @@ A 128 MiB image on Linux 7.3.
 |---|---|---|
 | L19 | An `O_SYNC` append of 128 MiB to a file system with less space | It returned 37,748,736, those bytes stayed, and `close` and `rename` succeeded. leasefs refuses an append whole if it cannot reserve it, and marks a file whose call is cut |
 | W15 | `fstat` and `pread` during one append of 64 MiB | 31 partial sizes were readable, in each of three runs |
+
+## Why W4 stays
+
+`fuse_direct_io` ends the call without a request if it cannot pin the next piece, and a server cannot keep a program from unmapping memory. So any piece can be the last, and only a wait for the
+subscribers before each reply would be complete. A subscriber's refresh can need the file's lock, which must be kept for the call to stay whole; no order of replies satisfies both. What is left needs
+a program that unmaps or truncates a buffer while its own call reads it. The data is saved, `read` and `stat` are current, and the `fsync` and `close` that promise 2 names still wait.
+Not tried: stopping the caller with ptrace at the end of each such call, which fails for a traced program.

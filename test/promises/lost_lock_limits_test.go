@@ -40,7 +40,7 @@ func TestHeirOfAMappedLockBesideAReaderChangesNothing(t *testing.T) {
 
 func TestHolderOfALockOfAPausedOverlappingNodeCannotStoreToAMapping(t *testing.T) {
 	t.Parallel()
-	cluster, mount, previous, holder := startHolderOfOverlappingNode(t)
+	cluster, mount, previous, holder := startHolderOfOverlappingNode(t, false)
 	testfs.WriteFile(t, cluster.GetMount(0, "data"), "saved")
 	holder.Require(testfs.Call{Operation: testfs.Open, Path: mount + "/data", Flags: unix.O_RDWR})
 	holder.Require(testfs.Call{Operation: testfs.Store, Data: []byte("first")})

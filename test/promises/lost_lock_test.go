@@ -279,19 +279,26 @@ func TestHolderOnAReadOnlyMountIsSpared(t *testing.T) {
 }
 
 // startHolderOfOverlappingNode returns a process that has locked the file "lock" through the lazily unmounted node previous, and
-// another node that serves its mount point.
-func startHolderOfOverlappingNode(t *testing.T) (cluster *harness.Cluster, mount string, previous *harness.Process, holder *testfs.Process) {
+// another node that serves its mount point. With locksAfterChange, the lock follows the process's first change through that node.
+func startHolderOfOverlappingNode(t *testing.T, locksAfterChange bool) (cluster *harness.Cluster, mount string, previous *harness.Process, holder *testfs.Process) {
 	cluster, mount = harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1}), harness.CreateDirectory(t)
 	previous, holder = startOverlappingNode(t, cluster, mount), testfs.OpenInProcess(t, mount+"/lock", unix.O_CREAT|unix.O_RDONLY)
-	holder.Require(flockCall)
+	if !locksAfterChange {
+		holder.Require(flockCall)
+	}
 	require.NoError(t, unix.Unmount(mount, unix.MNT_DETACH))
 	startOverlappingNode(t, cluster, mount)
+	if locksAfterChange {
+		holder.Require(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/early"})
+		require.NoError(t, os.Remove(mount+"/early"))
+		holder.Require(flockCall)
+	}
 	return cluster, mount, previous, holder
 }
 
 func TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles(t *testing.T) {
 	t.Parallel()
-	cluster, mount, previous, holder := startHolderOfOverlappingNode(t)
+	cluster, mount, previous, holder := startHolderOfOverlappingNode(t, false)
 	holder.Require(testfs.Call{Operation: testfs.Mkdir, Path: mount + "/first"})
 
 	unrelatedUser := testfs.OpenInProcess(t, mount, unix.O_RDONLY)
@@ -311,14 +318,14 @@ func TestHolderOfAValidLockOfAnOverlappingNodeCanChangeFiles(t *testing.T) {
 
 func TestHolderOfALockOfAKilledOverlappingNodeChangesNothing(t *testing.T) {
 	t.Parallel()
-	_, _, previous, holder := startHolderOfOverlappingNode(t)
+	_, _, previous, holder := startHolderOfOverlappingNode(t, true)
 	previous.Kill()
 	holder.RequireKilled()
 }
 
 func TestHolderOfALockOfAFencedOverlappingNodeChangesNothing(t *testing.T) {
 	t.Parallel()
-	cluster, mount, previous, holder := startHolderOfOverlappingNode(t)
+	cluster, mount, previous, holder := startHolderOfOverlappingNode(t, true)
 	previous.Pause()
 	testfs.OpenInProcess(t, cluster.GetMount(0, "lock"), unix.O_RDONLY).Require(flockCall)
 	require.NoError(t, unix.Mknod(mount+"/unrelated", unix.S_IFREG|0o644, 0), "a process without the lock")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/history"
+	"github.com/leasefs/leasefs/test/history/check"
 )
 
 // snapshotCreation takes a snapshot, whose content addSnapshotAudits adds to the history.
@@ -50,9 +51,12 @@ func (r *round) addSnapshotAudits(operations []history.Operation) []history.Oper
 		reads, err := history.MergeRecords([]string{recordPath}, 0)
 		require.NoError(r.t, err)
 		for _, read := range reads {
-			require.False(r.t, read.HasFailed(), "in snapshot %s: %v", creation.Name, read)
 			read.Node, read.IsAudit, read.Call, read.Return = len(r.nodes), false, creation.Call, creation.Return
-			operations = append(operations, read)
+			if read.HasFailed() { // No fault excuses it, so it does not enter the history.
+				require.True(r.t, check.IsReadOfIncompleteOutput(read, operations, nil), "in snapshot %s: %v", creation.Name, read)
+			} else {
+				operations = append(operations, read)
+			}
 		}
 	}
 	slices.SortStableFunc(operations, func(a, b history.Operation) int { return cmp.Compare(a.Call, b.Call) })

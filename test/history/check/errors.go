@@ -83,7 +83,7 @@ func checkErrors(operations []operation, options Options) []Violation {
 		if reason == "" && o.Error == "ESTALE" && !mayFollowRemoval(o, operations) {
 			reason = "although no call removed a file"
 		}
-		if reason != "" && !mayReportMark(o, faults) && !isReadOfIncompleteOutput(o, operations, faults) && !losses.takeReportedLoss(o) {
+		if reason != "" && !mayReportMark(o, faults) && !IsReadOfIncompleteOutput(o, operations, faults) && !losses.takeReportedLoss(o) {
 			message := fmt.Sprintf("%s %s failed with %q %s", o.Workload, o.Action, o.Error, reason)
 			failures[message] = append(failures[message], o)
 		}

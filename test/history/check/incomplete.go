@@ -7,9 +7,9 @@ import (
 	"github.com/leasefs/leasefs/test/history"
 )
 
-// isReadOfIncompleteOutput reports whether failure has read a file whose writer's node had a fault before a close or fsync had
+// IsReadOfIncompleteOutput reports whether failure has read a file whose writer's node had a fault before a close or fsync had
 // acknowledged that output. In the audit of a file that is accepted first, only history.CheckReadable may fail.
-func isReadOfIncompleteOutput(failure operation, operations, faults []operation) bool {
+func IsReadOfIncompleteOutput(failure operation, operations, faults []operation) bool {
 	isImmutable := failure.Workload == history.Durable || failure.Workload == history.Archives
 	actions := []history.Action{history.CheckReadable}
 	if isImmutable || !failure.IsAudit {

@@ -34,6 +34,6 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 	} {
 		operations := assignTimes(testCase.operations)
 		faults := selectOperations(operations, fault.Action)
-		require.Equal(t, testCase.isAllowed, isReadOfIncompleteOutput(operations[len(operations)-1], operations, faults), name)
+		require.Equal(t, testCase.isAllowed, IsReadOfIncompleteOutput(operations[len(operations)-1], operations, faults), name)
 	}
 }

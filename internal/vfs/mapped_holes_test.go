@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -109,27 +110,47 @@ func TestHolesWithoutAReservationAreDroppedBeforeTheyBecomeWritable(t *testing.T
 	})
 }
 
-// A store to a stored chunk needs blocks for a copy, which no fill can reserve without failing readers of a full volume.
+// retainStoreOnAFullVolume stores "new" over the "old" of a file. That needs blocks for a copy of its chunk, which no fill can reserve
+// without failing the readers of a full volume.
+func retainStoreOnAFullVolume(t *testing.T, local, remote *vfs.FileSystem) (number uint64) {
+	ctx := t.Context()
+	mapped, number := createFile(t, local, "log")
+	require.NoError(t, mapped.Write(ctx, 0, []byte("old"), synchronousWrite))
+	fillAllSpace(t, remote)
+	require.NoError(t, mapped.Lock(ctx, processLock, false))
+	bufferUnreservedData(t, mapped, []byte("new"))
+	require.ErrorIs(t, mapped.Sync(ctx), syscall.ENOSPC)
+	require.ErrorIs(t, mapped.Unlock(processLock), syscall.ENOSPC)
+	require.ErrorIs(t, mapped.Flush(ctx, holderProcess), syscall.ENOSPC)
+	mapped.Close()
+	return number
+}
+
 func TestStoresToStoredChunksAreRetainedOnAFullVolume(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		v, ctx := memvolume.Format(t, 8), t.Context()
+		v := memvolume.Format(t, 8)
 		local, remote := startNode(t, v, nil), startNode(t, v, nil)
-		mapped, number := createFile(t, local, "mapped")
-		require.NoError(t, mapped.Write(ctx, 0, []byte("old"), synchronousWrite))
-		fillAllSpace(t, remote)
-		require.NoError(t, mapped.Lock(ctx, processLock, false))
-		bufferUnreservedData(t, mapped, []byte("new"))
-		require.ErrorIs(t, mapped.Sync(ctx), syscall.ENOSPC)
-		require.NoError(t, mapped.Unlock(processLock))
-		require.ErrorIs(t, mapped.Flush(ctx, holderProcess), syscall.ENOSPC)
-		mapped.Close()
-
+		number := retainStoreOnAFullVolume(t, local, remote)
+		time.Sleep(2 * time.Minute)
+		const deletionDelay = 15 * time.Second
 		start := time.Now()
-		time.AfterFunc(2*time.Minute, func() { _ = local.Remove(ctx, meta.RootInode, fillerName, false) })
+		time.AfterFunc(deletionDelay, func() { _ = local.Remove(t.Context(), meta.RootInode, fillerName, false) })
 		require.Equal(t, "new", readFileContent(t, remote, number))
-		require.Greater(t, time.Since(start), 2*time.Minute)
+		require.Greater(t, time.Since(start), deletionDelay)
 		require.Zero(t, local.CountLostBuffers())
 		checkVolume(t, v)
+	})
+}
+
+func TestRecallOfStoresWithoutBlocksEndsAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := memvolume.Format(t, 8)
+		local, remote := startNode(t, v, nil), startNode(t, v, nil)
+		retainStoreOnAFullVolume(t, local, remote)
+		ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second) // The drop of the pages extends the deadline once.
+		defer cancel()
+		require.ErrorIs(t, remote.Rename(ctx, meta.RootInode, "log", meta.RootInode, "final", vfs.RenameReplace), vfs.ErrIncompleteFile)
 	})
 }

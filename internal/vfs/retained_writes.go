@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
@@ -39,6 +41,36 @@ func (n *inode) mayRetain(err error) bool {
 	return retention.Classify(err) != retention.None && (!n.isUnlinked() || n.open.countHandles() > 0)
 }
 
+// prepareBuffer is writeback.Buffer.Prepare for a publication. A buffer that has lacked blocks does not wait for their reclamation
+// again, because that wait holds the mutex and extends the deadline of a recall.
+func (n *inode) prepareBuffer(s *session, operation *kv.Operation) (map[uint64]meta.ExtentBlock, error) {
+	b := n.buffer
+	if !n.isModifying && n.retention.GetCause() == retention.NoBlocks && !b.TryReserveRemainder(s.Lifetime) {
+		return nil, syscall.ENOSPC
+	}
+	extentBlocks, err := b.Prepare(s.Lifetime, operation, nil)
+	if errors.Is(err, chunkio.ErrChecksum) && !n.isModifying && b.DropDamagedPatches(s.Lifetime) {
+		s.reportLostWrites(n, err)
+		return b.Prepare(s.Lifetime, operation, nil)
+	}
+	return extentBlocks, err
+}
+
+// waitForDeletedBlocks precedes a call that would report the lack of blocks for a retained buffer.
+func (n *inode) waitForDeletedBlocks(ctx context.Context, s *session) error {
+	if n.retention.GetCause() != retention.NoBlocks {
+		return nil
+	} else if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	var blockCount uint64
+	if n.buffer != nil {
+		blockCount = n.buffer.CountUnallocatedBlocks()
+	}
+	n.mutex.Unlock()
+	return s.waitForPublicationSpace(ctx, blockCount)
+}
+
 // isAwaitedByReaders reports whether every access by another node waits for the retained data, because it recalls the lock.
 // Only blocks are worth that exception: a program that waited for them could never delete a file.
 func (n *inode) isAwaitedByReaders(cause retention.Cause) bool {
@@ -50,10 +82,18 @@ func (n *inode) waitForPublication(ctx context.Context, attempt func() error) er
 	return retention.Retry(ctx, func(cause retention.Cause) bool { return !n.isUnlinked() && !n.isAwaitedByReaders(cause) }, attempt)
 }
 
-// ignoreRetention converts the result of waitForPublication for an unlock, which has to order the data but not to save it.
+// ignoreRetention converts the result of a publication for a call that does not have to save the data.
 func ignoreRetention(err error) error {
 	if retention.GetCause(err) != retention.None {
 		return nil
+	}
+	return err
+}
+
+// getUnlockError converts the result of waitForPublication. A fence can still lose data that lacks blocks, so an unlock reports that.
+func (n *inode) getUnlockError(err error) error {
+	if n.isUnlinked() {
+		return ignoreRetention(err)
 	}
 	return err
 }

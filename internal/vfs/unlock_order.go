@@ -61,7 +61,7 @@ func (s *session) publishForUnlock(h *Handle) error {
 	err := n.waitForPublication(s.Lifetime, func() error {
 		return cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID))
 	})
-	err = cmp.Or(ignoreRetention(err), s.notifySubscribers(s.Lifetime, n))
+	err = cmp.Or(n.getUnlockError(err), s.notifySubscribers(s.Lifetime, n))
 	n.storeLoss(s.Lifetime, s)
 	return cmp.Or(h.getFailure(), err)
 }

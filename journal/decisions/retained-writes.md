@@ -21,9 +21,10 @@ file's last chunk. That write alone was lost, from the middle of a file without 
 `close`, `fsync`, `write`, unlocks and a clean stop wait. A call that can fail without an effect does so. An `unlink` edits the published record and rebases the buffer, so a
 file that is still open loses nothing. A truncation to size 0 publishes an empty buffer in place of the retained one, and puts that back if the commit fails.
 
-A recall's deadline runs during disk errors, which may be those of one node. It is extended while blocks are missing, because a fence would give nobody more space.
+The deadline of a recall ends the incarnation. At first it was extended while blocks were missing, because a fence gives nobody more space. One of 12,000 simulation seeds then hung:
+on a volume that stayed full, every remote access to one mapped file waited for ever, as a remote `rm` would. The price is a fence of a whole node for the stores to one file.
 
-Without blocks, a `close` of a mapped file returns `ENOSPC` instead of waiting, and an unlock succeeds. A program that waited could never delete a file.
+Without blocks, a `close` or unlock of a mapped file returns `ENOSPC` instead of waiting. A program that waited could never delete a file.
 That is safe because `WriterHasPages` makes every remote access recall the lock, and so wait for the data.
 
 ## What went wrong

@@ -35,6 +35,18 @@ func (b *Buffer) NoteReservedWrite(offset uint64, length int) {
 	}
 }
 
+// TryReserveRemainder reports whether Reservation covers the publication, after a claim of free areas that waits for no reclamation.
+func (b *Buffer) TryReserveRemainder(ctx context.Context) bool {
+	var blockCount uint64
+	for _, chunk := range b.chunks {
+		if chunk.needsAllocation() {
+			blockCount += chunk.countUnreservedBlocks(0) + chunk.reservedBlocks
+		}
+	}
+	isExtended, err := b.Reservation.ExtendFromFreeAreas(ctx, b.Reservation.CountMissingBlocks(blockCount))
+	return isExtended || err != nil // The publication reports that error.
+}
+
 // countUnreservedBlocks applies to a write that ends at byte writeEnd of the chunk.
 func (c *dirtyChunk) countUnreservedBlocks(writeEnd int) uint64 {
 	blockCount := meta.CountBlocks(max(writeEnd, len(c.data), int(c.stored.ValidLength), c.patch.offset+len(c.patch.data)))

@@ -149,6 +149,7 @@ func (c *dirtyChunk) needsAllocation() bool {
 
 // CountUnallocatedBlocks returns the blocks that a publication would have to allocate beyond Reservation.
 func (b *Buffer) CountUnallocatedBlocks() (blockCount uint64) {
+	b.finishEndedRequests()
 	for _, chunk := range b.chunks {
 		if chunk.needsAllocation() {
 			blockCount += chunk.countUnreservedBlocks(0)

@@ -68,6 +68,13 @@ func (b *Buffer) startRequest(candidates []*dirtyChunk) {
 	}()
 }
 
+// finishEndedRequests lets the chunks of failed background requests be written again.
+func (b *Buffer) finishEndedRequests() {
+	for len(b.requests) > 0 && wait.IsClosed(b.requests[0].done) {
+		b.finishOldestRequest()
+	}
+}
+
 func (b *Buffer) finishOldestRequest() {
 	r := b.requests[0]
 	b.requests = b.requests[1:]
@@ -105,6 +112,7 @@ func (b *Buffer) finishRequest(r *request) {
 
 // WriteOut returns nil once every chunk is on the disk. It repeats the requests that have failed before the call.
 func (b *Buffer) WriteOut() error {
+	b.finishEndedRequests()
 	b.writeErr = nil
 	// Patches grow to whole chunks, so requests of a limited size bound their memory.
 	var patched []*dirtyChunk

@@ -37,6 +37,7 @@ func (b *Buffer) NoteReservedWrite(offset uint64, length int) {
 
 // TryReserveRemainder reports whether Reservation covers the publication, after a claim of free areas that waits for no reclamation.
 func (b *Buffer) TryReserveRemainder(ctx context.Context) bool {
+	b.finishEndedRequests()
 	var blockCount uint64
 	for _, chunk := range b.chunks {
 		if chunk.needsAllocation() {

@@ -1,8 +1,3 @@
-// Package store is a server for the subset of the etcd v3 API that leasefs uses: ranges,
-// transactions, leases, watches, status and membership. It knows nothing about files.
-//
-// A write is acknowledged once a majority has synced it, and reads are linearizable. Only the latest
-// value of each key is kept. docs/store.md lists the differences from etcd.
 package store
 
 import (

@@ -2,7 +2,7 @@
 //
 // Both sides start with Preface, the client first. Each request then gets one response with the same call id, in
 // any order. A message above MaxPayloadBytes is split into fragments, between which other messages pass, and each
-// side sends one such message at a time. docs/store.md has the layout.
+// side sends one such message at a time. journal/details/store-protocol.md has the layout.
 //
 // Lock order: Client.mutex, then clientConnection.mutex. sender.fragmentMutex precedes the stream's mutex.
 package frame

@@ -47,7 +47,7 @@ func decodeDirectoryTime(pair kv.Pair) (meta.DirectoryTime, error) {
 	return version.DirectoryTime, err
 }
 
-// encodeEntry follows docs/format.md.
+// encodeEntry follows the package comment.
 func encodeEntry(entry meta.Entry) []byte {
 	value := append(meta.EncodeNumber(entry.Number), byte(entry.Type>>12))
 	if entry.Inode != nil {

@@ -1,6 +1,3 @@
-// Package meta defines how a volume is stored in the key store: its keys, the encoding of its
-// records, and the writes that keep related keys consistent. It does no I/O, except to load the
-// volume record. Decoders return ErrCorrupt for bad bytes and never panic.
 package meta
 
 import (

@@ -1,14 +1,3 @@
-// Package fence cuts a member of a volume off from the shared disk.
-//
-// When Method.Fence returns nil, no write of the victim is in flight and none can reach the disk
-// later, at whichever instruction the victim was paused. No clock is involved. A fence does not
-// stop reads.
-//
-// The caller must:
-//   - send every write of a member through the Writer of its incarnation;
-//   - store Writer.Identity where other nodes find it before the first write;
-//   - pass every member that is not recorded as fenced to CheckPeer before the first write;
-//   - close a fenced Writer before it attaches again.
 package fence
 
 import (

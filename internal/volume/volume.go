@@ -1,5 +1,3 @@
-// Package volume ties the record of a volume in the key store to its disk. It checks that a disk holds that
-// volume, with the stripes that it was written to, and labels stripes.
 package volume
 
 import (

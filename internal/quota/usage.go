@@ -1,11 +1,3 @@
-// Package quota counts the blocks and inodes of each user and group, and enforces limits on them.
-//
-// Each transaction that changes an inode's usage logs the difference inline. At every revision, the usage of the
-// inodes below the count cursor equals the counters plus the logged changes of those inodes. One node merges the
-// logs into the counters, and advances the cursor on a volume that has none yet. Records that do not decode are
-// skipped; fsck reports them.
-//
-// Lock order: credit.renewing, then either the locks that Publisher takes or Tracker.mutex.
 package quota
 
 import (

@@ -1,7 +1,3 @@
-// Package snapshot creates, reads and deletes the snapshots of a volume. It needs only the key store.
-//
-// A snapshot is a compressed copy of the records of all linked files at one revision, and a hold on the
-// blocks that they refer to. Data is never overwritten, so that preserves the files. The package has no locks.
 package snapshot
 
 import (

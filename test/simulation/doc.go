@@ -7,4 +7,8 @@
 // Nearly every seed replays exactly, given the same source code, Go version and CPU architecture. For that the
 // worker is compiled with an overlay that makes the Go runtime's choices depend on simulated time
 // alone, and that adds a pause point before every statement of the file system.
+//
+// Each error needs a fault that explains it. A mark of lost writes needs one that affected a writer of that file, unless the volume or
+// the store can be full. A seed whose history is too concurrent to decide is skipped, and more than three plus 0.2% of such seeds fail
+// the run. The default is 150 seeds for each core.
 package simulation

@@ -1,5 +1,3 @@
-// Command history records the calls of a workload on one mount per process, on one machine or on
-// many, and checks the merged records. docs/testing.md shows its use.
 package main
 
 import (

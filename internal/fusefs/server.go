@@ -1,20 +1,3 @@
-// Package fusefs serves a vfs.FileSystem to the Linux kernel, and controls what the kernel caches.
-//
-// Regular files use direct I/O, so every read and write reaches this process. The kernel caches only
-// locked directories, for a time that ends within the node's validity.
-// FUSE node ids are inode numbers, which are never reused, except as package nodeid describes.
-//
-// # Lock order
-//
-//  1. The kernel's locks of directories and files, which the caller of a request holds until after the reply.
-//  2. The caller's mmap lock, for which a read of its memory or maps file waits. Its holder can be waiting for a
-//     page fill, so such a read must precede all that follows.
-//  3. The admission of a change; see admitChange.
-//  4. The locks of vfs. It holds some of them during its calls of vfs.Kernel.
-//  5. connectionHold.mutex, under which the list of an inode's handles in vfs is read.
-//  6. Every other mutex of this package. Each is a leaf: no other lock is taken under it, and no request is awaited.
-//
-// Each subpackage states its own order. A system call on this process's own mount starts again at 1, so it runs on an isolated thread.
 package fusefs
 
 import (

@@ -1,8 +1,3 @@
-// Package kv is the file system's client for a key store with the etcd v3 API.
-//
-// Reads are linearizable and batched, and each begins after its call. A Committer batches guarded
-// operations and always learns whether each one took effect. Requests are retried across timeouts
-// and leader changes until their context ends, so without a quorum they block.
 package kv
 
 import (

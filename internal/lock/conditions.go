@@ -1,13 +1,3 @@
-// Package lock implements the store side of inode locks and of advisory locks.
-//
-// The exclusive lock of an inode is the Writer field of its record, and a shared lock is a key. A
-// change to an inode requires that no other incarnation holds either, and that nobody is waiting.
-// Whoever finds a conflict waits for a Ticket, which recalls the holders. A holder answers a recall
-// by releasing its lock; that never needs a ticket, so recalls cannot deadlock. Tickets on several
-// inodes are taken in order of inode number.
-//
-// Lock order: lockCall.granting, what Advisory.WrapGrant takes, activity.mutex, then AdvisoryTable.mutex or
-// Manager.mutex, then Manager.listenerMutex.
 package lock
 
 import (

@@ -1,9 +1,3 @@
-// Package membership joins a node to a volume as an incarnation, tells it how long its caches are
-// valid, and fences members whose lease has expired.
-//
-// A heartbeat that finds the alive key, and was sent at time t, proves that no other node records
-// this incarnation's fence before t + ValidityWindow, because a fencer waits that long after it
-// first sees the key missing. Lease expiry by itself frees nothing.
 package membership
 
 import (

@@ -272,7 +272,7 @@ These runs of 0.4.0 found no violation. Those with flags ran on a shared 32-core
 |---|---|---|---|
 | The long-run command with `-faults.duration 8m -faults.round 160s -faults.min-count 100 -faults.seed 852077` | 39656ed | 210 | 574,995 |
 | `-faults.duration 6m -faults.round 2m -faults.mounts 5 -faults.min-count 30 -faults.seed 611953`, on each store and with hidden callers | 01fbe5a | 299 | 274,408 |
-| The [recorder](../docs/testing.md#recording-on-separate-machines) for 262 s on 48 one-core machines, with 3 replicas and a disk server: power losses, 30 s pauses, one-way partitions, clock jumps, and old and empty replica disks | dbbdb6c | 16 | 582,959 |
+| The [recorder](../test/history/cmd/history/doc.go) for 262 s on 48 one-core machines, with 3 replicas and a disk server: power losses, 30 s pauses, one-way partitions, clock jumps, and old and empty replica disks | dbbdb6c | 16 | 582,959 |
 
 At 39656ed, the simulation passed `-first-seed 9200001 -seeds 3000`, with 3.1 million operations. The journal has [further runs](promise-check-0.4.md),
 also with quotas, snapshots and upgrades.

@@ -267,7 +267,7 @@ of a directory that the dead node has used waits for its fence. Network partitio
 ### Estimate for a LAN
 
 **These are not measurements.** `go run ./test/scale/model -rate RATE -read TIME -commit TIME -disk TIME -cpu TIME` simulates a node's directory locks, workers
-and event loop from mean times. Under load, the read includes an assumed wait of 2 ms for [pacing](../docs/store.md#pacing), and the commit is that of an unlink.
+and event loop from mean times. Under load, the read includes an assumed wait of 2 ms for [pacing](../internal/store/doc.go), and the commit is that of an unlink.
 
 | Load | Read, commit, disk and CPU, ms | Model: files/s; write p50 / p99, ms | Measured |
 |---|---|---|---|

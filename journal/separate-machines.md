@@ -250,7 +250,7 @@ directory whose children lock it held.
 
 ### Promises on separate machines
 
-The nodes ran the [history recorder](../docs/testing.md#recording-on-separate-machines) at `--rate 2`. Each round ended with an audit and
+The nodes ran the [history recorder](../test/history/cmd/history/doc.go) at `--rate 2`. Each round ended with an audit and
 `history check` against the recorded faults, so an error had to have a cause, and P5 was checked for each outage.
 
 | Faults, on commit 628a49d with 48 nodes | Operations |
@@ -285,7 +285,7 @@ error without a fault. `fsck --checksums` was clean and all space came back. Eac
 | 49 to 61 | 137 (154) | 577 (601) | 96 (124) | 78 (177) | 2.3 (4.6) |
 
 RSS is that of processes that were never killed. From the second period to the last it rises by 6% and 8%, and the directory by 5%; the test
-allows 15%. RSS rises in every period, so one hour does not show that it levels off. Nearly all of the directory is the store's [log](../docs/store.md#memory).
+allows 15%. RSS rises in every period, so one hour does not show that it levels off. Nearly all of the directory is the store's [log](../internal/store/doc.go).
 
 **Latency is not flat,** and the test does not check it. Only 3 of the 70 rounds had a p99 within 25 ms. It rises with steal time, but three
 rounds between minutes 47 and 52 had 99 to 177 ms with under 1% of it. A new volume on the same VM had 11 to 109 ms in ten rounds.

@@ -18,7 +18,7 @@
 //   - 4 to 31 | Reserved
 //   - 32 to 223 | Version 3. Member slots
 //   - 224 to 255 | Generation stamps
-//   - From 256 | area_count areas of area_blocks blocks. Area *n* starts at block 256 + *n* × area_blocks
+//   - From 256 | area_count areas of area_blocks blocks. Area n starts at block 256 + n × area_blocks
 //
 // Superblock bytes | Field (little-endian):
 //
@@ -36,7 +36,7 @@
 //
 // # Keys
 //
-// A key is lfs/<volume name>/, one class byte, and the components below. A number in a key is 8 bytes, big-endian. An *incarnation* is
+// A key is lfs/<volume name>/, one class byte, and the components below. A number in a key is 8 bytes, big-endian. An incarnation is
 // one membership of a node; ids start at 1 and are never reused. The root is inode 1. Any other inode number is the creating
 // incarnation × 2^36 plus a counter, and is below 2^62.
 //
@@ -186,7 +186,7 @@
 // Value of "t" | Written by | mtime and ctime:
 //
 //   - int ctime, int ctime − mtime | mkdir, utimensat, migrate, and every change in version 1 | As stored
-//   - Byte 0xff, then a *base* in 8 bytes, big-endian | A change of entries in version 2 | The base plus the later revision of "t" and
+//   - Byte 0xff, then a base in 8 bytes, big-endian | A change of entries in version 2 | The base plus the later revision of "t" and
 //     "u", in nanoseconds
 //
 // The base is the node's time minus the latest revision that it has seen. The transaction writes it if it exceeds the stored value in
@@ -199,7 +199,7 @@
 //
 // # Extent map
 //
-// A file is an array of 64 KiB chunks, in *extent blocks* of 64 chunks. An absent extent block or chunk is a hole. Each change to an
+// A file is an array of 64 KiB chunks, in extent blocks of 64 chunks. An absent extent block or chunk is a hole. Each change to an
 // extent block also rewrites the inode. chunks is a uint count, then for each chunk:
 //
 // Field | Type:
@@ -239,17 +239,17 @@
 //   - uint 2, uint inode | An orphan | "o"
 //   - uint 3, change | A change of usage | "y"
 //
-// A *spill* moves entries to those records in one transaction. It happens before the incarnation's horizon reaches them, before it
+// A spill moves entries to those records in one transaction. It happens before the incarnation's horizon reaches them, before it
 // releases their area, and at the latest with the deletion of its "M" key.
 //
 // # Snapshots
 //
 // A snapshot has a random id. It copies the "O", "a", "e", "f", "i", "k", "p", "t", "u", "v" and "w" keys of all linked inodes at one
-// revision, in key order, and entries without their copy of the inode. A *segment* is a Zstandard frame of about 48 KiB of them. Each
+// revision, in key order, and entries without their copy of the inode. A segment is a Zstandard frame of about 48 KiB of them. Each
 // is a uint length of the prefix shared with the previous key, the rest of the key and the value as strings, and an int revision,
 // which is 1 except for "a", "t" and "u".
 //
-// A *hold* is a Zstandard frame of the bitmap of the blocks that those records refer to in one area. Held blocks are not allocated,
+// A hold is a Zstandard frame of the bitmap of the blocks that those records refer to in one area. Held blocks are not allocated,
 // and usage pages count the union of an area's bitmap and holds. A hold that does not decode covers its whole area. The free bound
 // never lies between the creation of a "j" key and its change to 2. After that, a merge saves a bitmap as a hold before its first
 // change. A snapshot that is not complete and has no "j" key is being removed: first its holds, last its "J" key.
@@ -270,11 +270,11 @@
 // generation mod 32: the volume UUID, the generation and the value of "N" (8 bytes each, little-endian), and the CRC32C of those 32
 // bytes. A block with another UUID or a wrong checksum is ignored.
 //
-// After its first stamp, a node writes its *member slot*, block 32 + incarnation mod 192: the volume UUID; the incarnation, that
+// After its first stamp, a node writes its member slot, block 32 + incarnation mod 192: the volume UUID; the incarnation, that
 // generation and the length of its "M" value (8 bytes each); that value; and a CRC32C. A clean leave sets the generation to 0. A join
 // skips the ids whose slot a member has. The node then checks the stamps again, and writes no data before that.
 //
-// recover fences the members whose slot has a generation above "g". It writes the *recovery block*: the volume UUID, the length of a
+// recover fences the members whose slot has a generation above "g". It writes the recovery block: the volume UUID, the length of a
 // new random recovery_id (1 byte), that ID, and a CRC32C. It then writes the greater of "g" and the newest stamp, plus 2^32, to all 32
 // stamp blocks. It fails if the recovery block has changed meanwhile, and starts over if the slots show another member. Otherwise it
 // stores that value in "g", and the ID in "V". Only the copy of the store whose recovery wrote the block last can be mounted. Nodes of

@@ -25,10 +25,12 @@
 // refuses the directory of a restore that was killed during the extraction. An earlier kill or an error can leave the directory empty,
 // and a replica then starts as with any empty directory.
 //
+// A restore may leave some replicas empty, to be filled from the others.
+//
 // # Memory
 //
 // Unless the environment sets them, GOMAXPROCS is the number of cores, up to 6, plus 4, GOGC is 150, and GOMEMLIMIT is 2 GiB plus the
-// three sizes above. Each event loop of the frame protocol adds a processor.
+// sizes of --store-cache, --watch-history and --retained-log. Each event loop of the frame protocol adds a processor.
 //
 // The live heap holds the log since the last checkpoint (up to 368 MiB), the retained log, the watch history, the cached records and
 // 64 MiB of ballast. Resident memory follows 2.5 times the peak of that sum, up to GOMEMLIMIT, plus the cached disk blocks. The log

@@ -88,7 +88,7 @@ in any case. On a sparse disk file, a node with small writes fills holes with ze
 The transaction that publishes a chunk also logs the blocks that it uses and frees. The
 coordinator merges these logs into one bitmap for each area. Blocks that were never published are in no
 log, so a crash leaks nothing. Allocations of up to 1 MiB and unlinks of closed files of up to 4 MiB need no key: they are
-[entries in the lane's sequence key](../../docs/format.md#inline-log), and move to shared log records within a second. Frees that change
+[entries in the lane's sequence key](../../internal/meta/doc.go), and move to shared log records within a second. Frees that change
 thousands of bitmaps are merged only every 5 s.
 
 ## Membership
@@ -134,7 +134,7 @@ A commit that changes a size, mode, owner or ACL is first tried on the condition
 The next change of that file writes the keys for the same subscribers in its own commit.
 A subscriber raises its kernel's size with FUSE_NOTIFY_STORE, and applies other changes with a `stat` of its own.
 
-A node can stall before it has written the key. So the store's response to that commit [names the nodes](../../docs/store.md#read-leases) that have an unreleased read lease on the file,
+A node can stall before it has written the key. So the store's response to that commit [names the nodes](../../internal/store/doc.go) that have an unreleased read lease on the file,
 or all nodes after a change of leader. They are notified too, and awaited until they have lost their lease. The commits under a new file's first lock do not ask.
 
 ## Mapped pages

@@ -1,3 +1,5 @@
+Status: current, and extended by [kill-lock-holders](decisions/kill-lock-holders.md).
+
 # Advisory locks and SQLite
 
 ## Problem

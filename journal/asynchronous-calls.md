@@ -1,3 +1,5 @@
+Status: superseded by [identified-callers](decisions/identified-callers.md).
+
 # io_uring and io_submit
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # The baseline
 
 The tag `baseline` is commit 95651f5: the first in which the main job runs on real mounts and the

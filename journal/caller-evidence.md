@@ -1,3 +1,5 @@
+Status: current, except that its handling of hidden callers is superseded by [identified-callers](decisions/identified-callers.md).
+
 # What evidence from /proc may decide
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # The number of commits in flight
 
 ## Problem

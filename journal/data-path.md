@@ -1,3 +1,5 @@
+Status: current.
+
 # Data path
 
 Most trials ran at a load average of 60 to 140 on 32 cores, one run each, so only large ratios and counts mean

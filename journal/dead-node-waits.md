@@ -1,3 +1,5 @@
+Status: current.
+
 # Calls that wait for a dead node
 
 The goal is that work which needs none of a dead node's locks never waits for it. Each wait below was found by reading the code, and each

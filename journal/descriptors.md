@@ -1,3 +1,5 @@
+Status: current.
+
 # Many descriptors, and killed callers
 
 Single runs through a real mount, on a machine whose 32 cores other work kept saturated. 19,900 descriptors unless stated.

@@ -1,3 +1,5 @@
+Status: current.
+
 # Locking ahead of a directory scan
 
 ## Problem

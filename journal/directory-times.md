@@ -1,3 +1,5 @@
+Status: current.
+
 # Exact directory times
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: superseded by [Performance](../docs/performance.md); kept as a record of measurements.
+
 # Data measurements before 0.4.0
 
 Figures are from a VM with 8 AMD EPYC cores, 32 GiB of memory, Linux 7.3 and one virtio disk with ext4, unless stated

@@ -1,3 +1,5 @@
+Status: superseded by [Performance](../docs/performance.md); kept as a record of measurements.
+
 # Measurements of earlier versions
 
 These runs predate 0.4.0. The linked pages have their methods and hardware.

@@ -1,3 +1,5 @@
+Status: current.
+
 # One event loop for a node
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Failover of the store's leader
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Proving that a fence agent addresses the victim
 
 0.3.0 took `off`, followed by a `status` of off, for a fence. Both describe whatever the agent has addressed. The source of

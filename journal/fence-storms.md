@@ -1,3 +1,5 @@
+Status: current.
+
 # Fence storms
 
 ## Problem

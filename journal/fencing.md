@@ -1,3 +1,5 @@
+Status: current, except that the NBD secret and the release of a fenced node's space are superseded by [nbd-mutual-tls](decisions/nbd-mutual-tls.md) and [retention-after-a-fence](decisions/retention-after-a-fence.md).
+
 # Fencing
 
 The problem: a node can be paused between its last lease check and its `pwrite`, and a write can stay in

@@ -1,3 +1,5 @@
+Status: current, and extended by [one-process-for-each-test](decisions/one-process-for-each-test.md).
+
 # Tests that fail by chance
 
 ## Problem

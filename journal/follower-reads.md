@@ -1,3 +1,5 @@
+Status: removed after commit 4ac9af7, in favor of [pacing](pacing.md).
+
 # Follower reads
 
 ## Problem

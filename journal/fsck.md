@@ -1,3 +1,5 @@
+Status: current.
+
 # Checking, repairing and moving a volume
 
 ## Problem

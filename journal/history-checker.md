@@ -1,3 +1,5 @@
+Status: current.
+
 # The history checker and the fault suite
 
 ## Problem

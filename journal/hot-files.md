@@ -1,3 +1,5 @@
+Status: current.
+
 # Hot files
 
 48 mounts, one file, 32 shared cores. Other work kept the load average between 40 and 160 during most of these

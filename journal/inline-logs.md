@@ -1,3 +1,5 @@
+Status: current.
+
 # Key writes of a small file, and inline logs
 
 **Problem.** Every replica applies every key write and compare on one goroutine. The target was 7 writes for the life of a

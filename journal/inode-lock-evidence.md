@@ -1,3 +1,5 @@
+Status: current, and extended by [mapped-resize](decisions/mapped-resize.md).
+
 # The kernel's inode lock as evidence that a call has ended
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Records that do not decode
 
 ## Problem

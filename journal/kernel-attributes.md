@@ -1,3 +1,5 @@
+Status: current, except that its handling of hidden callers is superseded by [identified-callers](decisions/identified-callers.md).
+
 # What FUSE leaves out, and the kernel's copy of the attributes
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current, and extended by [directory-after-a-remote-move](decisions/directory-after-a-remote-move.md) and [pages-of-a-paused-or-dead-node](decisions/pages-of-a-paused-or-dead-node.md).
+
 # What the kernel may cache
 
 ## Problem

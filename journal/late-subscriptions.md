@@ -1,3 +1,5 @@
+Status: current.
+
 # A subscription that arrives late
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # The load generator
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current, except that nodes without root are superseded by [identified-callers](decisions/identified-callers.md).
+
 # The local cluster and the configuration
 
 ## Problem

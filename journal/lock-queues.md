@@ -1,3 +1,5 @@
+Status: current.
+
 # Lock queues
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Locks and the commit protocol
 
 ## Outcomes of a batch

@@ -1,3 +1,5 @@
+Status: current.
+
 # Lookup prefetch
 
 ## Problem

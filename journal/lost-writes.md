@@ -1,3 +1,5 @@
+Status: superseded by [unfinished-outputs](decisions/unfinished-outputs.md) and [retained-writes](decisions/retained-writes.md).
+
 # Lost writes belong to the file
 
 ## Problem

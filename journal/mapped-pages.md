@@ -1,3 +1,5 @@
+Status: current, and extended by [mapped-resize](decisions/mapped-resize.md) and [pinned-and-spliced-pages](decisions/pinned-and-spliced-pages.md).
+
 # Mapped pages
 
 All times are from a shared 32-core VM on Linux 7.3 at a load average of 50 to 180, so only large differences count.

@@ -1,3 +1,5 @@
+Status: current.
+
 # Reservations with multipath and cloned hosts
 
 The problem: in QEMU, the reservation fence of 0.3.0 reported success while the victim could still write.

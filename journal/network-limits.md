@@ -1,3 +1,5 @@
+Status: current, but its figures are superseded by [pacing](pacing.md).
+
 # The limits on 48 and 128 machines
 
 **Problem.** 0.3.0 published about 6,000 files/s on 48 machines, against a goal of 15,000. [Scaling](measurements-0.4.md#scaling) has the cluster and the current figures.

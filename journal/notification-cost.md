@@ -1,3 +1,5 @@
+Status: current.
+
 # What notifications cost a hot file
 
 ## Problem

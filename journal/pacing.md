@@ -1,3 +1,5 @@
+Status: current.
+
 # Pacing, task directories and 128 nodes
 
 **Problem.** [network-limits.md](network-limits.md) ended at 14,200 files/s in default directories, 23,400 in task directories before any `rmdir`, and 19,300 on 128 nodes.

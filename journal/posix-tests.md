@@ -1,3 +1,5 @@
+Status: current.
+
 # What the black-box suites found
 
 Every case was first run on ext4, so that a failure on leasefs meant a real difference. On the first mount,

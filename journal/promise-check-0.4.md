@@ -1,3 +1,5 @@
+Status: superseded by [Known issues](../docs/known-issues.md); kept as a record of that check.
+
 # Checking the promises of 0.4.0
 
 0.4.0 replaced the request path and the store protocol, and added quotas and snapshots. The question was whether its promises hold

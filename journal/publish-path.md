@@ -1,3 +1,5 @@
+Status: current.
+
 # The publish path: roofline, variants, and why 30,000 files/s is missed
 
 All runs here: 32 cores, 48 mounts, three replicas, a pre-written disk file, `bench publish` with 3 s of

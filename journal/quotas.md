@@ -1,3 +1,5 @@
+Status: current.
+
 # Usage counters and quotas
 
 **Problem.** One user could fill the volume, and only `du` showed who. Counters had to be exact after crashes, cost under 2% of

@@ -1,3 +1,5 @@
+Status: current.
+
 # Stalls of the read horizon
 
 ## Problem

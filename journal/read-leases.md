@@ -1,3 +1,5 @@
+Status: current.
+
 # Read leases in the store
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Replying from the caller's CPU
 
 ## Problem

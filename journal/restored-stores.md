@@ -1,3 +1,5 @@
+Status: current, and extended by [writers-beside-a-recovery](decisions/writers-beside-a-recovery.md).
+
 # Detecting a restored store, and the format gate
 
 ## Problem

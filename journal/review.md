@@ -1,3 +1,5 @@
+Status: superseded by [Known issues](../docs/known-issues.md) and [bugs/](bugs); kept as a record of that review.
+
 # Review against the sources, and robustness faults
 
 The code was read against etcd 3.7.4, etcd-io/raft 3.7.0, Pebble 2.1.7 and parts of Linux (`fs/fuse/dir.c`,

@@ -1,3 +1,5 @@
+Status: current, but its figures are superseded by [Performance](../docs/performance.md).
+
 # Separate machines and long runs
 
 The fault suite runs on one host, with the file fence, one clock and proxies. The question was what changes with real

@@ -1,3 +1,5 @@
+Status: current.
+
 # One program that makes one call at a time
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Deterministic simulation
 
 ## The problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Snapshots
 
 **Problem.** A backup of the store does not protect its blocks: after a restore, all 104 files that had since been deleted or replaced gave

@@ -1,3 +1,5 @@
+Status: current.
+
 # What was not flat in the soak
 
 **Problem.** Earlier soaks ended clean, but a replica's memory and directory rose in steps, and in one the median p99 went

@@ -1,3 +1,5 @@
+Status: current, and extended by [reserved-holes](decisions/reserved-holes.md) and [contended-blocks](decisions/contended-blocks.md).
+
 # Extent maps and space accounting
 
 None of the rejected options here was built. The figures are estimates made before the code.

@@ -1,3 +1,5 @@
+Status: current.
+
 # Stock kernels
 
 0.3.0 was tested on one build of Linux 7.3. On Debian's 6.1 a node mounted, but could not replace its dead mount after a crash.

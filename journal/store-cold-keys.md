@@ -1,3 +1,5 @@
+Status: current.
+
 # Cold keys
 
 **Problem.** A key outside the cache cost a Pebble read inside the serial apply loop, about 50 µs even from the page cache,

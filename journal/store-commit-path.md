@@ -1,3 +1,5 @@
+Status: current.
+
 # The path of a small commit
 
 **Problem.** Under `bench publish` the three replicas used about 1 ms of CPU for each file, and one client's

@@ -1,3 +1,5 @@
+Status: current.
+
 # Executing writes in the store
 
 **Problem.** A file waits for two commits in series. Under `bench publish` on 48 mounts, each spent 3 to 11 ms in the leader, although a synced write takes

@@ -1,3 +1,5 @@
+Status: removed after commit e4d441f, in favor of [store-execution](store-execution.md).
+
 # Applying on several cores
 
 Parallel apply was removed after commit e4d441f, the last that has it; [store-execution.md](store-execution.md) has the reason.

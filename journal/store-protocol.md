@@ -1,3 +1,5 @@
+Status: current.
+
 # The protocol between a node and the bundled store
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current, and extended by [replica-catch-up](decisions/replica-catch-up.md) and [rolled-back-replicas](decisions/rolled-back-replicas.md).
+
 # A replica with an empty or outdated disk
 
 **Problem.** Raft assumes that a replica remembers its votes and acknowledgements. Suppose that a write

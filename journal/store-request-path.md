@@ -1,3 +1,5 @@
+Status: current, but nodes send transactions by the [frame protocol](store-protocol.md).
+
 # The store's request path
 
 **Problem.** With 48 mounts the leader answers 25,000 to 60,000 small calls a second on a machine that

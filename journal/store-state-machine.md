@@ -1,3 +1,5 @@
+Status: current.
+
 # The store's state machine
 
 **Problem.** Every replica applies every write on one goroutine. A file costs about 14 key writes and

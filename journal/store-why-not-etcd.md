@@ -1,3 +1,5 @@
+Status: current.
+
 # Whether etcd's settings remove its compaction stall
 
 **Problem.** Earlier probes saw each etcd compaction starve writes for 5 s at 2 M keys and 72 s at

@@ -1,3 +1,5 @@
+Status: current.
+
 # Keeping the kernel's copy of an open file current
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # What a published file sends to the store
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Tuning the new request path
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: superseded by [Known issues](../docs/known-issues.md) and [identified-callers](decisions/identified-callers.md).
+
 # Why each call is outside the promises
 
 A row of "What the promises do not cover" in `docs/consistency.md` should stay only for one of two reasons:

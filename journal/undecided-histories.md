@@ -1,3 +1,5 @@
+Status: current.
+
 # Undecided histories in the simulation
 
 ## Problem

@@ -1,3 +1,5 @@
+Status: current.
+
 # Wake-ups, not instructions, set the price of a file
 
 ## Problem

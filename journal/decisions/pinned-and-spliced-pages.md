@@ -34,7 +34,7 @@ Linux 6.12.124 bypasses the page cache for the splice of a direct I/O file, and 
 | The same for a fault, after the reply to an append | The fill waits until the append is seen to invalidate its range, which precedes the rise of the size. A fault beyond the end of the file gets `SIGBUS` |
 | The same for a fault, beside a `fallocate` or truncation | The fill is answered, and a concurrent splice can return zeros. The other node's truncation has not returned yet, because it waits for this kernel's size |
 
-The last case is as on ext4. In a control run, `sendfile` put 2,000 bytes into a pipe, and after a truncation to 1,000 the reader got 1,000 zeros.
+The last case stays in W8. The call needs that page, and an error would be `SIGBUS`. ext4 shows it only with a pipe: in a control run, `sendfile` put 2,000 bytes into a pipe, and after a truncation to 1,000 the reader got 1,000 zeros.
 With a memfd as the destination, none of 236,033 racing calls did.
 
 **No FUSE server can close the last race.** `filemap_splice_read` takes a cached page, and then reads the size. If an append drops that page and raises the size

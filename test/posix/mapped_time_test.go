@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -57,5 +59,27 @@ func TestModificationTimeOfAStoreIsOrderedWithOtherFiles(t *testing.T) {
 			require.NoError(t, errors.Join(testfs.CopyInKernel(mapping, []byte("stored")), os.Chtimes(data.Name(), expected, expected)))
 		})
 		require.Equal(t, expected.UnixNano(), dataTime.UnixNano())
+	})
+}
+
+// The writes use up the time for checks of dirty pages.
+func TestModificationTimeOfAStoreUnderSustainedWrites(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	index := testfs.OpenFile(t, cluster.GetMount(0, "index"), unix.O_WRONLY|unix.O_CREAT)
+	knownbug.ExpectViolationInAttempts(t, "W19", "newer than its index", 10, func(t *testing.T) error {
+		testfs.WriteFile(t, cluster.GetMount(0, "data"), make([]byte, pageBytes))
+		data := testfs.OpenFile(t, cluster.GetMount(0, "data"), unix.O_RDWR)
+		require.NoError(t, useMapping(data, pageBytes, func(mapping []byte) error {
+			err := testfs.CopyInKernel(make([]byte, 1), mapping[:1])
+			for start := time.Now(); time.Since(start) < 500*time.Millisecond; {
+				testfs.WriteAt(t, index, 1, "i")
+			}
+			return errors.Join(err, testfs.CopyInKernel(mapping, []byte("stored")), ignoreLength(index.WriteAt([]byte("i"), 1)))
+		}))
+		require.NoError(t, data.Sync())
+		if dataTime, indexTime := testfs.GetDescriptorStat(t, data).Mtim, testfs.GetDescriptorStat(t, index).Mtim; dataTime.Nano() > indexTime.Nano() {
+			return errors.New("the data is newer than its index")
+		}
+		return nil
 	})
 }

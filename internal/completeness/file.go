@@ -110,7 +110,7 @@ func (f *File) NoteEmptying(w *Writer) {
 func (f *File) NoteSynchronousWrite(w *Writer) {
 	f.update(w, func() {
 		w.finish()
-		w.writeKind, w.hasWritten, w.isLastWriteRefused = meta.Update, true, false
+		w.writeKind, w.hasWritten = meta.Update, true
 	})
 }
 
@@ -160,16 +160,19 @@ func (f *File) NoteLockRequest(w *Writer) {
 		if w.writeKind == meta.NewFile {
 			w.kind, w.writeKind = min(w.kind, meta.Update), meta.Update
 		}
-		if !w.hasWritten && !w.access.IsAppend {
+		if !w.hasWritten {
 			w.finish()
 		}
 	})
 }
 
-// NoteUnlock precedes the publication of an advisory unlock, which ends a transaction of a database.
+// NoteUnlock precedes the publication of an advisory unlock, which saves the writes, and ends a transaction of a database.
 func (f *File) NoteUnlock() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if slices.ContainsFunc(f.writers, func(w *Writer) bool { return w.hasUnsavedWrite }) {
+		f.save()
+	}
 	for _, w := range f.writers {
 		if w.kind == meta.Update {
 			w.finish()
@@ -206,10 +209,10 @@ func (f *File) FinishClose(w *Writer) {
 }
 
 func (f *File) markRefusedWrite(w *Writer) (isMarked bool) {
-	if isMarked = w.isLastWriteRefused && w.access.getKind() == meta.Output && (w.access.Creates || w.access.Truncates); isMarked {
+	if isMarked = w.hasRefusedWrite && w.access.getKind() == meta.Output; isMarked {
 		f.addLoss(meta.ConfirmedLoss, meta.Update)
 	}
-	w.isLastWriteRefused = false
+	w.hasRefusedWrite = false
 	return isMarked
 }
 
@@ -258,9 +261,9 @@ func (f *File) remove(w *Writer) {
 	f.writers = slices.DeleteFunc(f.writers, func(other *Writer) bool { return other == w })
 }
 
-// NoteRefusedWrite follows the NoteWrite of a write that a reserve has refused, after which the handle stays usable. If a close by its
-// process follows, a new output is marked, because exit(3) drops the error of its last write.
-func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.isLastWriteRefused = true }) }
+// NoteRefusedWrite follows the NoteWrite of a write that a reserve has refused, after which the handle stays usable. The next close by a
+// writing process marks an output. Programs drop that error, and stdio's next buffer has the same offset as a repetition.
+func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.hasRefusedWrite = true }) }
 
 // NoteWriteDuringStop marks an output, a new file or an unfinished update to which a clean stop has refused a write, whatever follows.
 func (f *File) NoteWriteDuringStop(w *Writer) {

@@ -39,13 +39,13 @@ type Writer struct {
 	// isUsed means that a change, close, sync or lock request has followed the open.
 	isUsed                      bool
 	hasWritten, hasUnsavedWrite bool
-	isLastWriteRefused          bool
+	hasRefusedWrite             bool
 	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
 	hasSeenOtherWriter bool
 }
 
 func (w *Writer) noteWrite() {
-	w.isUsed, w.hasWritten, w.hasUnsavedWrite, w.isLastWriteRefused = true, true, true, false
+	w.isUsed, w.hasWritten, w.hasUnsavedWrite = true, true, true
 	w.kind, w.closedKind = max(w.kind, w.writeKind), meta.Finished
 }
 

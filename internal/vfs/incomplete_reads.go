@@ -37,8 +37,12 @@ func (h *Handle) checkOpenForReading(ctx context.Context, s *session) error {
 	} else if err := h.inode.probeWriters(ctx, s, meta.NewFile); err != nil {
 		return err
 	}
-	if limit, err := h.findReadLimit(s); limit == 0 && !h.options.IsWritable {
+	switch limit, err := h.findReadLimit(s); {
+	case err == nil || h.options.IsWritable:
+	case limit == 0:
 		return err
+	case h.inode.hasKernelPages(): // A copy would splice the pages that were filled before the revocation.
+		return s.runDetached(ctx, h.inode, func() error { return s.releaseLock(h.inode) })
 	}
 	return nil
 }

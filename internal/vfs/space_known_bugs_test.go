@@ -92,7 +92,7 @@ func createOutputBesideSpareFile(t *testing.T, fs *vfs.FileSystem) *vfs.Handle {
 func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 	t.Parallel()
 	const writerOwner, childOwner = 1, 2
-	for name, repeatsWrite := range map[string]bool{"dropped error": false, "repeated write": true} {
+	for name, writesAgain := range map[string]bool{"dropped error": false, "later write": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -101,15 +101,13 @@ func TestWriteThatTheReserveRefusesMarksAWriteOnlyOutput(t *testing.T) {
 				handle := createOutputBesideSpareFile(t, fs)
 				size := writeUntilRefused(t, handle, meta.ChunkSize, options, syscall.ENOSPC)
 				require.NoError(t, handle.FlushDuplicate(ctx, childOwner))
-				expectedError, expectedCloseError := vfs.ErrIncompleteFile, error(syscall.ENOSPC)
-				if repeatsWrite {
+				if writesAgain {
 					require.NoError(t, fs.Remove(ctx, meta.RootInode, "spare", false))
 					time.Sleep(10 * time.Second)
 					require.NoError(t, handle.Write(ctx, size, make([]byte, meta.ChunkSize), options))
-					expectedError, expectedCloseError = nil, nil
 				}
-				require.ErrorIs(t, handle.Flush(ctx, writerOwner), expectedCloseError)
-				require.ErrorIs(t, renameLog(t, other), expectedError)
+				require.ErrorIs(t, handle.Flush(ctx, writerOwner), syscall.ENOSPC)
+				require.ErrorIs(t, renameLog(t, other), vfs.ErrIncompleteFile)
 			})
 		})
 	}

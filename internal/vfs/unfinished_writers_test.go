@@ -257,6 +257,28 @@ func TestReaderThatPrecedesTheDeathOfTheWriterFailsAtTheEnd(t *testing.T) {
 	})
 }
 
+// pageDropCounter counts the calls of InvalidatePages.
+type pageDropCounter struct {
+	cachelessKernel
+	count *atomic.Int32
+}
+
+func (k pageDropCounter) InvalidatePages(_, _, _ uint64) { k.count.Add(1) }
+
+func TestOpenOfAnIncompleteOutputDropsItsCachedPages(t *testing.T) {
+	t.Parallel()
+	runWithOutputFixture(t, "", func(f *outputFixture) {
+		kernel := pageDropCounter{count: new(atomic.Int32)}
+		copier := startNodeWithKernel(f.t, f.volume, nil, kernel)
+		f.reopen(appendOnly)
+		_, err := openFile(f.t, copier, f.inode, vfs.OpenOptions{}).ReadPages(f.t.Context(), 0, make([]byte, 4096))
+		require.NoError(f.t, err)
+		f.isPartitioned.Store(true)
+		openFile(f.t, copier, f.inode, vfs.OpenOptions{})
+		require.NotZero(f.t, kernel.count.Load())
+	})
+}
+
 // Each case begins before the fence of the producer, whose lock has ended.
 func TestIncompleteOutputAfterALaterCall(t *testing.T) {
 	t.Parallel()

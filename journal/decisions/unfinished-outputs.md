@@ -54,6 +54,10 @@ A write-only or mapped handle that has no RELEASE two maintenance passes after i
   `TestRandomFaults` found an acknowledged file that was unreadable.
 - A close after a refused write succeeded and marked the file. It now fails, so that no successful close leaves unreadable bytes.
 - An `fsync` through another descriptor finished an output, so one `sync FILE` removed its protection. It now only saves.
+- Users always meet root's reserve before a full volume. Only a refused *last* write marked the file, so a job that ignored `ENOSPC` published a gap
+  once a later write fitted. Every refusal now marks an output. A repetition looks the same, which widens E26.
+- A copy spliced pages that were cached before the writer's revocation, so no request could fail. The open now drops them.
+- A lock file with `O_APPEND` was marked, and an unlock did not save the bytes that it had published.
 
 ## The same on ext4
 
@@ -64,8 +68,17 @@ The control was run before this work, on ext4 images under Linux 7.3.
 | L20 | A user writes through `O_RDWR` until the reserve refuses, closes and renames | `ENOSPC`; the close and the rename succeed |
 | W10 | A writeback fails; `fsync` through the writer's descriptor, then through a new one | `ENOSPC`; success |
 
+A later control showed that ext4 fails the first `fsync` through a new descriptor if the writer has not seen the error. After a fence leasefs does not:
+it treats that as a crash, because PostgreSQL's recovery needs that `fsync` (E27). So W10 is the same as on ext4 only after a crash or a reported loss.
+
+## Fault runs
+
+A matrix of 22 job idioms on 3 nodes ran twice under each of 18 faults of nodes, the store, the disk and space. No consumer accepted a partial file.
+Its jobs run as root, so it could not see the gap at the reserve.
+
 ## What remains
 
+- A log that nodes append to strictly in turn never becomes shared, so one failure there fails its readers until an accept.
 - **L14.** A finished handle has no entry, and a dead node cannot add one. An entry after its own `fsync` would fail the readers of every synced, open file after a crash.
   One at each writable open would cost databases and lock files two commits and a recall. In each case the program's next `write` returns an error.
 - **L16.** `rsync` reads exactly the size, which is how any reader of the saved bytes looks. `tar` does not open an empty file.

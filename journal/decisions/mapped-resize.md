@@ -73,7 +73,7 @@ Three nodes on four cores of Linux 7.3 took turns in each of these, one run each
 On Linux 6.12, 0.5.0 fails `TestExtensionBesideARecallZeroesStoresBeyondTheOldEnd`. Three attempts to show that fault on 7.3 failed, two of them beside another node's `chmod`.
 
 `TestTruncationsBesideSharedAppendsAndStores` had been left out of the runs on 6.12, before [the probe of the queue](../bugs/new-late-writeback-beside-a-close.md) was added.
-It passed there in 6 of 6 runs before this design, and in 23 of 23 with it, so its old failure was not reproduced.
+At f388a91 it failed there in its 17th run, with the rejected late page that the probe prevents. It passed 6 of 6 runs before this design, and 69 of 69 with it.
 
 **A wrong first version** read the user time from `/proc/TID/stat`, which sums the whole process. A starved `chmod` then counted as finished, and a `stat` returned an old size in one run of CI.
 

@@ -26,7 +26,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Retained writes](decisions/retained-writes.md)
 - [What a revoked incarnation keeps](decisions/retention-after-a-fence.md)
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)
-- [After a restore, an old chunk with a self-checked page is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
+- [After a restore, an old chunk is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
 - [Admit a split write whole](decisions/split-write-admission.md)
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)

@@ -123,10 +123,12 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Prepare a volume for mounting after its key store was restored from a backup",
 		Long: "Prepare a volume for mounting after its key store was restored from a backup.\n\n" +
 			"Stop every node first. The command fences the members that the backup records, skips the incarnation\n" +
-			"ids that were issued since, and runs fsck. With --checksums it names the files whose blocks were reused.",
+			"ids that were issued since, and runs fsck. With --checksums it names the files whose blocks were reused.\n\n" +
+			"The checksums of 0.4 or earlier cannot exclude such a reuse. Unless the disk proves that nothing was written since\n" +
+			"the backup, data that those releases wrote is named too, and fails reads until a run with --accept-data-loss.",
 		Args: cobra.NoArgs,
 	}
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "make the files readable whose checksums of 0.4 or earlier cannot show a reuse of their blocks")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "make the data of 0.4 or earlier readable, although its checksums cannot exclude a reuse of its blocks")
 	return runAsRecovery(command, func(ctx context.Context, config membership.Config, device *disk.Device, options fsck.Options) (fsck.Report, error) {
 		err := admin.RecoverVolume(ctx, config)
 		if err == nil && *acceptsDataLoss {

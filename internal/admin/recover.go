@@ -99,8 +99,13 @@ func commitRecovery(ctx context.Context, config membership.Config, offline *reco
 	generation, _ := meta.DecodeNumber(results[0].GetFirst().Value)
 	skippedCount := uint64(unstampedIncarnations)
 	if state.CheckRecovered() != nil || stamp.Generation > generation || offline.Volume.FormatVersion == 1 { // Version 1 has no stamps.
-		skippedCount, offline.Volume.MayHaveReusedBlocks = skippedIncarnations, true
+		skippedCount = skippedIncarnations
 	}
+	hasLostWrites, err := membership.MayHaveLostWrites(ctx, config.Client, stamp)
+	if err != nil {
+		return err
+	}
+	offline.Volume.MayHaveReusedBlocks = offline.Volume.MayHaveReusedBlocks || hasLostWrites
 	// The stamp covers the ids that were issued after an earlier recovery from the same backup.
 	lastID := max(offline.LastIncarnation, stamp.LastIncarnation)
 	if lastID >= meta.MaxIncarnation-skippedCount {

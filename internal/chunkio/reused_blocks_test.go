@@ -2,7 +2,6 @@ package chunkio
 
 import (
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 // A record that ends in its own CRC32C adds nothing to the CRC32C of its chunk, at any offset.
@@ -20,14 +18,11 @@ func TestRestoredVolumeDetectsAReusedBlockWithAnUnalignedSelfCheckedRecord(t *te
 		return binary.LittleEndian.AppendUint32([]byte("header"+content), disk.Checksum([]byte(content)))
 	}
 	chunk := meta.Chunk{Checksum: disk.Checksum(buildChunk("this file"))}
-	var violation error
-	if verifyChunk(RestrictReads(nil, meta.Volume{MayHaveReusedBlocks: true}), chunk, buildChunk("next file")) == nil {
-		violation = errors.New("the bytes of another file were accepted")
-	}
-	knownbug.ExpectViolation(t, "L36", "another file", violation)
+	require.True(t, chunk.MatchesChecksum(buildChunk("next file")), "the checksums do not collide")
+	require.ErrorIs(t, verifyChunk(RestrictReads(nil, meta.Volume{MayHaveReusedBlocks: true}), chunk, buildChunk("next file")), errUnverifiable)
 }
 
-func TestRestoredVolumeRefusesOnlyOldChunksWithSelfCheckedPages(t *testing.T) {
+func TestRestoredVolumeRefusesOnlyOldChunks(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	generateBytes := func(length int) []byte {
 		data := make([]byte, length)
@@ -39,19 +34,16 @@ func TestRestoredVolumeRefusesOnlyOldChunksWithSelfCheckedPages(t *testing.T) {
 		return binary.LittleEndian.AppendUint32(page, disk.Checksum(page)^mask)
 	}
 	restored := RestrictReads(nil, meta.Volume{MayHaveReusedBlocks: true})
-	for name, test := range map[string]struct {
-		data        []byte
-		expectedErr error
-	}{
-		"random data":                  {generateBytes(meta.ChunkSize), nil},
-		"zeros":                        {make([]byte, meta.ChunkSize), nil},
-		"a page between other content": {slices.Concat(generateBytes(8192), buildPage(8192, 0), make([]byte, 8192)), errUnverifiable},
-		"no final inversion":           {slices.Concat(buildPage(512, 0xffffffff), buildPage(512, 0xffffffff)), errUnverifiable},
-		"a whole file":                 {buildPage(33_333, 0), errUnverifiable},
+	for name, data := range map[string][]byte{
+		"random data":                  generateBytes(meta.ChunkSize),
+		"zeros":                        make([]byte, meta.ChunkSize),
+		"a page between other content": slices.Concat(generateBytes(8192), buildPage(8192, 0), make([]byte, 8192)),
+		"no final inversion":           slices.Concat(buildPage(512, 0xffffffff), buildPage(512, 0xffffffff)),
+		"a whole file":                 buildPage(33_333, 0),
 	} {
-		oldChunk, newChunk := meta.Chunk{Checksum: disk.Checksum(test.data)}, meta.Chunk{Checksum: ComputeChecksum(test.data)}
-		require.ErrorIs(t, verifyChunk(restored, oldChunk, test.data), test.expectedErr, name)
-		require.NoError(t, verifyChunk(restored, newChunk, test.data), name)
-		require.NoError(t, verifyChunk(RestrictReads(nil, meta.Volume{}), oldChunk, test.data), name)
+		oldChunk, newChunk := meta.Chunk{Checksum: disk.Checksum(data)}, meta.Chunk{Checksum: ComputeChecksum(data)}
+		require.ErrorIs(t, verifyChunk(restored, oldChunk, data), errUnverifiable, name)
+		require.NoError(t, verifyChunk(restored, newChunk, data), name)
+		require.NoError(t, verifyChunk(RestrictReads(nil, meta.Volume{}), oldChunk, data), name)
 	}
 }

@@ -20,7 +20,7 @@ import (
 
 // serveSnapshot serves a read-only mount of config.Snapshot until ctx ends or it is unmounted.
 func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device *disk.Device, record meta.Volume) error {
-	if err := membership.CheckNotRestored(ctx, client, device, record); errors.Is(err, meta.ErrStoreRestored) {
+	if errors.Is(membership.CheckNotRestored(ctx, client, device, record), meta.ErrStoreRestored) || errors.Is(membership.CheckCopiedStore(ctx, client), meta.ErrStoreRestored) {
 		record.MayHaveReusedBlocks = true // The recovery has not stored that yet.
 	}
 	reader, err := snapshot.OpenForSalvage(ctx, client, config.Snapshot)

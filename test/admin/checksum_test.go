@@ -46,15 +46,7 @@ func TestReusedBlockOfAnOlderReleaseIsDetectedForPagesThatEndInTheirCRC(t *testi
 	client, err := kv.Connect(t.Context(), kv.Config{Endpoints: cluster.GetState().Endpoints, Volume: localcluster.VolumeName})
 	require.NoError(t, err)
 	defer client.Close()
-	pair, err := client.ReadKey(t.Context(), meta.ClassInode.Key(number))
-	require.NoError(t, err)
-	record, err := meta.DecodeInode(pair)
-	require.NoError(t, err)
-	record.FirstExtentBlock[0].Checksum = disk.Checksum(page) // This is the record that 0.4.0 stores.
-	var operation kv.Operation
-	meta.PutInode(&operation, record)
-	_, err = client.Apply(t.Context(), &operation)
-	require.NoError(t, err)
+	storeOldChecksum(t, cluster, number, page)
 	cluster.Run("scrub").RequireSuccess(t)
 
 	// A recovery that has lost no commit keeps the file readable.
@@ -62,7 +54,7 @@ func TestReusedBlockOfAnOlderReleaseIsDetectedForPagesThatEndInTheirCRC(t *testi
 	cluster.Run("recover", "--checksums").RequireSuccess(t)
 
 	// The disk's generation is ahead of that of a backup, and later files have reused its blocks.
-	operation = kv.Operation{}
+	var operation kv.Operation
 	operation.Put(meta.ClassGeneration.Key(), meta.EncodeNumber(1))
 	_, err = client.Apply(t.Context(), &operation)
 	require.NoError(t, err)

@@ -65,6 +65,9 @@ func TestRollbackOfAllReplicasByLessThanAGenerationIsRefused(t *testing.T) {
 	cluster.Run("fence", node.Name).RequireSuccess(t)
 	cluster.Run("up", "--detach").RequireFailure(t, "have started from copies", "leasefs recover")
 	cluster.Run("recover", "--checksums").RequireSuccess(t)
+	volume, _, err := meta.ReadVolume(t.Context(), client)
+	require.NoError(t, err)
+	require.True(t, volume.MayHaveReusedBlocks, "a member of the copy has written after it")
 	cluster.Up()
 	require.NoFileExists(t, cluster.GetMount(0, "confirmed"), "the copy is not older than the file")
 }

@@ -123,15 +123,24 @@ func isAdmittedByHandler(r transport.Request) bool {
 // admitChange fails if the caller may rely on a lost lock. The admission must be ended in any case.
 func (o *operations) admitChange(ctx context.Context, header *fuse.InHeader) (admission vfs.Admission, err error) {
 	l := &o.server.lostLocks
-	if err = l.checkPredecessors(ctx, header.Pid); err == nil {
-		admission, err = o.fs.AdmitChange(ctx)
+	var isSearching bool
+	for { // checkCaller must precede the admission, which can wait for a search.
+		finishedCount := l.killer.CountFinishedSearches()
+		if err = l.checkCaller(ctx, header.Pid); err == nil {
+			admission, err = o.fs.AdmitChange(ctx)
+		}
+		if isSearching = l.searchCount.Load() > 0; err != nil || l.killer.CountFinishedSearches() == finishedCount {
+			break
+		}
+		admission.End()
+		admission = vfs.Admission{}
 	}
 	if header.Opcode == transport.OpWrite {
 		err = o.server.confirmWrite(ctx, &admission, header.Pid, err)
 	}
 	if l.killer.IsKilled(header.Pid) {
 		return admission, lockholder.ErrCallerKilled
-	} else if err == nil && (l.searchCount.Load() > 0 || l.killer.IsInitAHolder()) {
+	} else if err == nil && (isSearching || l.searchCount.Load() > 0 || l.killer.IsInitAHolder()) {
 		err = errHolderAlive
 	}
 	if err != nil && dcache.IsOwnThread(header.Pid) { // The node's own requests change no file, and expect the handler's answer.
@@ -159,8 +168,12 @@ func (s *Server) confirmWrite(ctx context.Context, admission *vfs.Admission, thr
 	return err
 }
 
-func (l *lostLocks) checkPredecessors(ctx context.Context, thread uint32) error {
-	err := l.predecessors.CheckCaller(ctx, thread)
+// checkCaller refuses a possible holder of a lost lock of this mount or an earlier one.
+func (l *lostLocks) checkCaller(ctx context.Context, thread uint32) error {
+	err := l.killer.CheckCaller(ctx, thread)
+	if err == nil {
+		err = l.predecessors.CheckCaller(ctx, thread)
+	}
 	if errors.Is(err, lockholder.ErrPossibleHolder) {
 		return errHolderAlive
 	}
@@ -178,5 +191,5 @@ func (s *Server) checkOpen(ctx context.Context, r transport.Request) error {
 	} else if header.Opcode != transport.OpOpen || transport.CastPrefix[fuse.OpenIn](r).Flags&syscall.O_ACCMODE == syscall.O_RDONLY {
 		return nil
 	}
-	return s.lostLocks.checkPredecessors(ctx, header.Pid)
+	return s.lostLocks.checkCaller(ctx, header.Pid)
 }

@@ -38,6 +38,16 @@ that verdict, because a fenced write marks its file, and a killed one need not h
 
 `vfs.listLostLocks` is the one place that decides which locks a fence has lost.
 
+## A holder without a proof
+
+An orphan that keeps a lock only through an inherited mapping cannot be told from a reader that maps the same inode. It is not killed, but refused.
+The kernel sends RELEASE when the last holder has exited, so a description that stays open after the search has a holder left. Until that RELEASE, a change or writable open by
+a process that maps the inode waits up to 6 s and then fails. The wait spares a bystander while killed holders exit. The check reads `/proc/PID/maps`, so it precedes the
+admission, and is repeated if a search has finished in between.
+
+The watchdog handles no RELEASE. It keeps the lock in the state file if it has found no holder and some process maps the inode, and the next node refuses as after a watchdog's death.
+Keeping it whenever the inode is mapped would refuse the bystander of `TestHolderOfALockThatOnlyAMappingKeepsIsKilled`.
+
 ## Overlapping nodes
 
 A paused node cannot kill. Its watchdog could, but it does not know whether the lease has ended: a stall of the whole store loses no lock.
@@ -58,7 +68,12 @@ that had closed its files just before its signal was found 36 s later, and the c
 ## What remains
 
 - A child that has closed the descriptor, and was forked within the moment before its parent's signal, is such an orphan.
-- L6: a process that keeps the lock only through an inherited mapping is missed if its requester has exited and the file has a second description on that mount.
-  A mapping cannot be duplicated, and a read of it sends no request if the file is empty.
+- L6: such a holder can still store to a shared mapping, which an expected failure shows. No request precedes a store, and a writeback names no process, so only a kill closes that.
+  After a crash or stop it is not even refused if another holder of the description was found. `kcmp` compares no mappings, and `/proc/PID/map_files` opens a new description.
+  A fault through the mapping would carry the handle, but is not built, and would not prove enough:
+  it sends no request if the file is empty, as lock files usually are.
 - If the node dies with its watchdog, nothing can be proven. The next node refuses each process that has a locked file open or mapped, as 0.5.0 did.
 - L7: through another mount, a holder acts until it is killed. After `umount -l` that includes stores to mappings on the new mount, and a change that was admitted there while the old node was valid.
+  Three ways to close it were reasoned, and none built. The new node cannot kill: the descriptor probe needs an answer from the paused node, and a lapse of validity is no proof of a loss.
+  It cannot refuse the writeback, because a page mixes the stores of all processes. Refusing writable opens while the old lock is valid would break a correct holder, and miss a lock taken after the `mmap`.
+  This is no proof of impossibility: the old watchdog could answer probes, if the new node told it that the old incarnation is revoked.

@@ -68,6 +68,10 @@ type Killer struct {
 	// killedThreads has the threads whose requests may still be on their way.
 	killedThreads map[uint32]bool
 	filesOfInit   []mountstate.File
+	// unreleasedFiles has the descriptions that have lost a lock, and were open at the last check.
+	unreleasedFiles     []mountstate.File
+	hasUnreleasedFiles  atomic.Bool
+	finishedSearchCount atomic.Uint64
 }
 
 // Attach prepares the Killer of the process node, or of its watchdog. Every request of connection must pass TryAnswer.
@@ -89,17 +93,25 @@ func (k *Killer) KillDescriptorHolders(files []mountstate.File) (remaining []mou
 // KillMappingHolders kills the holders that have closed their descriptors and keep a lock through a mapping. It can wait for any page
 // fault of those processes. It then removes the locks of files from the state, unless a holder was spared.
 func (k *Killer) KillMappingHolders(files, remaining []mountstate.File) error {
+	hasSparedHolder := map[uint64]bool{}
 	if len(remaining) > 0 {
 		s := k.newSearch(remaining)
-		if err := s.killHolders(s.findLockByMapping); err != nil {
+		err := s.killHolders(s.findLockByMapping)
+		for index := 0; index < len(remaining) && err == nil; index++ {
+			hasSparedHolder[remaining[index].Handle], err = s.hasUnprovenHolder(remaining[index])
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if !k.IsInitAHolder() && !k.isReadOnly() {
 		for _, file := range files {
-			k.state.GetEntry(file).SetLocks(nil)
+			if !hasSparedHolder[file.Handle] {
+				k.state.GetEntry(file).SetLocks(nil)
+			}
 		}
 	}
+	k.noteUnreleased(files)
 	return nil
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrPossibleHolder refuses a change by a process that cannot be told from the holder of a lost lock.
-var ErrPossibleHolder = errors.New("the caller has a file open whose advisory lock has ended with an earlier mount")
+var ErrPossibleHolder = errors.New("the caller has a file open or mapped whose advisory lock was lost")
 
 // Predecessors is the earlier mounts at one mount point, whose lock holders reach the current mount by the same paths.
 //

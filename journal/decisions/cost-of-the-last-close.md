@@ -17,6 +17,10 @@ have inherited the file. That is cheap for a shell or `tar`. The load generator 
 
 0.5.0 reached 4,500 in all six runs. The two changes were timed only together. In the profile afterwards, the children are gone and the descriptors take 38 to 41%.
 
+On a quieter host, f12d25a reached 0.60 of 0.5.0's median (docs/performance.md), so the gain of the two changes on saturation is within the noise between hosts. They do help the open loop.
+The other costs in those runs, as medians against 0.5.0: `ls -lR` 1.08, `grep -r` 1.18, 500 times `echo >> log` 1.30, 4 KiB writes 1.11, 4 KiB reads 1.25, 4 MiB writes 1.16, `rm -rf` 0.98,
+`bench overwrite` 0.85 of the rate and `bench flock` 1.04. They were not attributed to single changes. The one slow run of `bench append` followed the overloaded run at 4,500 files/s.
+
 ## Options
 
 | Option | Result |

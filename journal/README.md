@@ -117,6 +117,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [flaky-tests](flaky-tests.md): Tests that failed by chance
 - [soak](soak.md): What grew during the soak
 - [separate-machines](separate-machines.md): Faults and long runs on separate machines
+- [promise-check-0.6](promise-check-0.6.md): The independent check of 0.6.0's promises
 - [promise-check-0.4](promise-check-0.4.md): The independent check of 0.4.0's promises (superseded)
 - [review](review.md): A review against the sources of etcd, Pebble and Linux (superseded)
 - [load-generator](load-generator.md): The design of `bench`

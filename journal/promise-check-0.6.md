@@ -1,0 +1,78 @@
+Status: a record of the independent check of 0.6.0, up to 821d2db. Finds 2, 7 and 9 are open and not in the known issues.
+
+# Checking the promises of 0.6.0
+
+0.6.0 added unfinished outputs, the kill of lost lock holders, retained writes and areas, `syncfs` and atime. The question was whether
+the promises hold when these meet faults. The checker wrote none of the product's code. Its programs are not in the repository.
+All runs used Linux 7.3 and 2 to 4 nodes on four shared cores, at load averages of up to 400, so no latency here is a measurement.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1 to P5, advisory locks, errors only from faults | Fault matrix, histories | No lost or stale saved data |
+| No consumer accepts a partial output | Fault matrix, pipelines, Snakemake | Finds 1 to 3; L14 and L16 |
+| A finished file stays readable and can be renamed | Idle writers, pipelines | Finds 4 to 6, and 9 |
+| Holders of lost locks are killed, and nobody else | Idle writers, fault matrix, histories | No wrong kill; find 8 |
+| Databases recover by themselves | Databases | Held |
+| Accepted writes outlast disk errors; an open, unlinked file outlasts a fence | Fault matrix, NBD runs | Held |
+| `syncfs` publishes; reads update only atime | Runs without faults | Held |
+| A `stat` waits for a truncation on its node | Histories | Find 7 |
+
+## Fault matrix
+
+It records probes and 22 shell idioms, and injects each of 18 faults twice: kills, pauses, partitions and restarts of nodes and replicas,
+disk stalls and errors, and a full volume. One run has no fault. The changes for 0.6.0 were certificates for NBD, lock holders in child
+processes, and `EIO` as a permitted result for a file whose writer failed; three audits of the first pass had that result.
+
+| Commit | Jobs run as | Runs | Events | Partial files accepted |
+|---|---|---|---|---|
+| b0b4955, as a control | root | Killed node | 11,687 | 8 |
+| 42fda90 | root | 19 | 149,566 | 0, but no job met `ENOSPC` |
+| 8f32122 | A user | Full volume | 15,559 | **7** (find 1) |
+| 821d2db | A user | 19 | 102,758 | 0 |
+
+On 821d2db the first run with a full volume gave no verdict: the overload cost the filler's node its lease, and the filler's `rm` failed. The table has its repetition.
+The three reproductions (restarted daemon, pause, disk error) published 0 of 20, 0 of 10 and 0 of 15 partial files there.
+
+## Histories
+
+The independent history checker has 25 workloads. It now restarts killed clients and checks each kill, permits `EIO` from a read only
+after a writer of that file has failed, and accepts a failed page fault on a stopping node. Its self-test detected all 20 corruptions for seeds 1 and 5.
+
+| Commit | Seed | Variant | Faults | Calls | Reports and their causes |
+|---|---|---|---|---|---|
+| 6c0ea69 | 1 | Node faults | 17 | 218,447 | 33 `EIO` from unfinished outputs, before that rule; 1 `FIONREAD` on a stopped node (W2) |
+| 6c0ea69 | 2 | Overlapping faults, as in all below | 28 | 449,024 | 3 from the reference tree on ext4, which reuses inode numbers and keeps the ctime for an equal ACL. None since it moved to tmpfs |
+| 8f32122 | 3 | Signals | 29 | 309,135 | 15 `EINTR` and 1 short read after 3 s without a quorum; 1 `FIONREAD` on a dead node (W2) |
+| fbeaf22 | 4 | etcd | 21 | 193,009 | 2 failed page faults on a stopping node; 1 `EINTR` on a paused node, presumably from the client's `SIGSTOP` |
+| e626a85 | 5 | 5 replicas | 17 | 348,773 | **Find 7** |
+| 821d2db | 6 | | 20 | 120,131 | 3 successful renames of 33 to 35 s across four faults, under overload. That matches E33, but was not traced further |
+
+## Ordinary programs
+
+- **Pipelines.** Up to 68 ways to write a file stopped halfway for a kill, pause, clean stop, disk error or full volume, and 17 consumers read each result.
+  Another 450 jobs met a kill, stop or fence right after their start. Apart from the finds, partial data was accepted only by `rsync` and `tar` (L16), by programs that
+  ignore read errors, and from updates and shared logs, as documented. Any `sync -f` on the writer's node extends L16 to a plain `PROGRAM > out`.
+- **Snakemake with samtools** failed after each of four faults, and gave no wrong result. If a job had exited with 0, `--rerun-incomplete` fails again on its marked output.
+- **Databases.** SQLite (DELETE, TRUNCATE, WAL), LMDB under `flock`, `numpy.memmap` and locked counters ran on three nodes through 16 faults.
+  None of 11,164 acknowledged transactions was lost or repeated. During a disk error, SQLite twice reported a malformed image; the final integrity check passed.
+- **Idle writers.** 38 programs finished with a file or held a lock, and stayed alive across a kill, pause and stop. Exactly the holders were killed.
+- **Without faults,** 513 transfers between nodes by `gcc`, `execve`, `git`, `tar`, `rsync` and others gave no error or mark.
+
+## Finds
+
+| | Find | State |
+|---|---|---|
+| 1 | On a full volume, a user's `PROGRAM > tmp && mv tmp out` published an unmarked file with a gap. Users meet the reserve, whose refusal a later write forgot. The matrix had run only as root | Fixed in a2a4ffc, and confirmed |
+| 2 | The same for a new file with `O_RDWR`, as in `PROGRAM 1<> new` | **Open** |
+| 3 | `cp`, `cat` and `shutil.copyfile` copied an incomplete output without an error, from pages that an earlier mapping had cached, if they started before the fence | Fixed in a2a4ffc, and confirmed |
+| 4 | A lock file with `O_APPEND` was marked, so `flock FILE COMMAND` failed on all nodes | Fixed in a2a4ffc, and confirmed |
+| 5 | Bytes that an unlock had published were unreadable after a crash | Readable since a2a4ffc; the read at the end still fails |
+| 6 | `sync FILE` does not finish another descriptor's output on that node | The documentation was corrected |
+| 7 | During partitions of the leader, a `stat` returned the old size while a truncation on its node was running, 0.5 s after two other nodes had seen the new size. P2 holds, because that call had not returned. `waitForStableSize` can stop waiting after 50 ms | **Open**, and the cause is unconfirmed. It occurred once; 18 attempts with delayed replies or a paused reader did not repeat it |
+| 8 | `( flock 1; PROGRAM ) > out` leaves an empty, unmarked file if `PROGRAM` exits before it is killed | Listed in L14 |
+| 9 | A log that nodes append to in turn is never shared, so one node's fault fails the read at its end on all nodes until an accept | **Open.** It follows from the documented rule |
+
+## Not tested
+
+Separate machines, 48 mounts, other kernels, SCSI and NVMe reservations, power loss, paused virtual machines, a full store, upgrades, restores, containers and io_uring.
+P4 was checked through file contents, without a trace of the disk. Outputs at a quota's limit were not run. Each fault ran only a few times, so rare races can remain.

@@ -26,3 +26,9 @@ loaded without one are dropped at the next such `open`. A refused readahead cost
 - A program that only reads a sparse file through `O_RDWR` is charged for its holes until the node releases the lock, and can get `SIGBUS`.
 - `df` does not show the reserved blocks. After a crash, the charge stays until the file's next change.
 - A renewal of the credit runs in the background, and delays a fill by 20 ms. Waiting in the fill could deadlock with a recall of its locked pages.
+
+## Readahead near a limit
+
+The first version let a readahead renew the credit, and so take all that remained of a quota. Under CPU load a sequential reader then got `SIGBUS` before its limit of 4 MiB, in 46 of 100 runs
+of `TestByteLimitBoundsStoresToLoadedHoles`. The likely order, which was not traced, is that a later window was admitted after an earlier one had been refused. A readahead now uses only the current credit, which is at most half of the
+remainder, and a single page renews it: 0 of 150 runs failed.

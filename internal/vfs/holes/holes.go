@@ -53,7 +53,8 @@ type admission struct {
 type Fill struct {
 	Owner meta.Owner
 	Inode uint64
-	// MayWait lets the fill wait for the reclamation of freed blocks.
+	// MayWait lets the fill renew the quota's credit, and wait for the reclamation of freed blocks. A readahead may not: a credit
+	// is at most half of what remains, so pages that nobody has asked for do not take the last blocks from those before them.
 	MayWait bool
 
 	masks map[uint64]blockMask
@@ -155,6 +156,8 @@ func (a *admission) admit(resources Resources, fill *Fill) error {
 	case resources.Quotas.TryAdmit(added) && resources.Quotas.TryAdmit(preallocated):
 		a.refusal = nil
 		return nil
+	case !fill.MayWait:
+		return syscall.EDQUOT
 	case refusal != nil && blockCount >= a.refusedCount:
 		a.refusal = nil
 		return refusal

@@ -1,4 +1,4 @@
-Status: a record of the independent check of 0.6.0, up to 821d2db. Finds 2, 7 and 9 are open and not in the known issues.
+Status: a record of the independent check of 0.6.0, up to 821d2db. Find 7 is open as W20, and find 9 is open.
 
 # Checking the promises of 0.6.0
 
@@ -63,7 +63,7 @@ after a writer of that file has failed, and accepts a failed page fault on a sto
 | | Find | State |
 |---|---|---|
 | 1 | On a full volume, a user's `PROGRAM > tmp && mv tmp out` published an unmarked file with a gap. Users meet the reserve, whose refusal a later write forgot. The matrix had run only as root | Fixed in a2a4ffc, and confirmed |
-| 2 | The same for a new file with `O_RDWR`, as in `PROGRAM 1<> new` | **Open** |
+| 2 | The same for a new file with `O_RDWR`, as in `PROGRAM 1<> new` | Fixed after this check. Its reproduction was repeated by the author of the fix |
 | 3 | `cp`, `cat` and `shutil.copyfile` copied an incomplete output without an error, from pages that an earlier mapping had cached, if they started before the fence | Fixed in a2a4ffc, and confirmed |
 | 4 | A lock file with `O_APPEND` was marked, so `flock FILE COMMAND` failed on all nodes | Fixed in a2a4ffc, and confirmed |
 | 5 | Bytes that an unlock had published were unreadable after a crash | Readable since a2a4ffc; the read at the end still fails |

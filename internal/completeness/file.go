@@ -209,7 +209,7 @@ func (f *File) FinishClose(w *Writer) {
 }
 
 func (f *File) markRefusedWrite(w *Writer) (isMarked bool) {
-	if isMarked = w.hasRefusedWrite && w.access.getKind() == meta.Output; isMarked {
+	if isMarked = w.hasRefusedWrite && (w.access.getKind() == meta.Output || w.writeKind == meta.NewFile); isMarked {
 		f.addLoss(meta.ConfirmedLoss, meta.Update)
 	}
 	w.hasRefusedWrite = false

@@ -134,13 +134,14 @@ func TestWriteThatIsRepeatedAfterAFlushLeavesNoMark(t *testing.T) {
 	})
 }
 
-// As on ext4, the error of the write is the only report. The descriptor is also readable, as that of a database is.
+// As on ext4, the error of the write is the only report. The descriptor is readable and has a lock, as that of a database.
 func TestWriteThatTheReserveRefusesLeavesADatabaseUnmarked(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		fs := startNode(t, memvolume.Format(t, 100), nil)
 		time.Sleep(time.Second)
 		handle, _ := createUserFile(t, fs, "log")
+		require.NoError(t, handle.Lock(t.Context(), meta.AdvisoryLock{Owner: 1, IsExclusive: true}, false))
 		writeUntilRefused(t, handle, meta.ChunkSize, vfs.WriteOptions{}, syscall.ENOSPC)
 		require.NoError(t, handle.Flush(t.Context(), 0))
 		handle.Close()

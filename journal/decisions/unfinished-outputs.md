@@ -56,6 +56,7 @@ A write-only or mapped handle that has no RELEASE two maintenance passes after i
 - An `fsync` through another descriptor finished an output, so one `sync FILE` removed its protection. It now only saves.
 - Users always meet root's reserve before a full volume. Only a refused *last* write marked the file, so a job that ignored `ENOSPC` published a gap
   once a later write fitted. Every refusal now marks an output. A repetition looks the same, which widens E26.
+  A new file with `O_RDWR`, as from `mkstemp`, had the same gap, and is now marked too unless a lock or an `fsync` has shown it to be a database.
 - A copy spliced pages that were cached before the writer's revocation, so no request could fail. The open now drops them.
 - A lock file with `O_APPEND` was marked, and an unlock did not save the bytes that it had published.
 

@@ -77,3 +77,10 @@ that had closed its files just before its signal was found 36 s later, and the c
   Three ways to close it were reasoned, and none built. The new node cannot kill: the descriptor probe needs an answer from the paused node, and a lapse of validity is no proof of a loss.
   It cannot refuse the writeback, because a page mixes the stores of all processes. Refusing writable opens while the old lock is valid would break a correct holder, and miss a lock taken after the `mmap`.
   This is no proof of impossibility: the old watchdog could answer probes, if the new node told it that the old incarnation is revoked.
+
+## A holder that exits before its threads are listed
+
+The first version listed a victim's threads only after the signal. On a node without a valid lease, the victim's pending write is abandoned at once, so it could exit and be reaped before that list.
+The write then counted as that of a live caller, and failed a descriptor that the victim's parent shared: `TestParentWritesToAnOutputThatItSharesWithAFormerHolder` failed in 6 of 240 runs under load.
+The threads are now listed before the signal too.
+No run of 400 failed afterwards.

@@ -170,9 +170,11 @@ func (v *victim) hasExited() bool {
 	return readyCount > 0
 }
 
-// kill takes ownership of the pidfd of v. The threads are listed last, because a killed process starts no more.
+// kill takes ownership of the pidfd of v. The threads are listed before the signal, after which they can exit while their
+// requests still run, and again after it, because only a killed process starts no more.
 func (k *Killer) kill(v *victim) error {
 	name := procinfo.Host.ReadName(v.id)
+	earlierThreads, _ := procinfo.Host.ListThreads(v.id) // The second list reports an error.
 	err := unix.PidfdSendSignal(v.pidfd, unix.SIGKILL, nil, 0)
 	if errors.Is(err, unix.ESRCH) {
 		return unix.Close(v.pidfd)
@@ -181,6 +183,7 @@ func (k *Killer) kill(v *victim) error {
 	}
 	slog.Warn("killed a process after the loss of an advisory lock", "pid", v.id, "name", name, "holder_pid", v.holder, "inode", v.file.Inode)
 	threads, err := procinfo.Host.ListThreads(v.id)
+	threads = append(threads, earlierThreads...)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, thread := range threads {

@@ -37,3 +37,9 @@ Measured with QEMU 7.2 on a 32-core virtual machine at a load average of 60 to 2
 Each test of `posix`, `fieldcases` and `promises` ran in its own guest of 6.12.124 with `-icount`. 95 of 97 passed: 41 with the changes of
 [late-subscriptions.md](late-subscriptions.md#release-by-the-read-horizon), and the others at e4d441f. None failed an assertion.
 `TestCopyGoSourceTree` was stopped after 900 s of host time, and `TestModeChangesBesideOtherCalls` after 700 s. Whether they were slow or blocked was not determined.
+
+## A panic in the guest's slab allocator
+
+One guest of about a hundred, on Linux 6.12 under QEMU 7.2 with `icount`, panicked at a list check in `__put_partials`, called from an RCU callback. Its saved `EFLAGS` was `a2500466`, with reserved bits that
+no processor sets, which points at the emulator. The allocator branches on the flags of `cmpxchg16b`, so the guest's CPU no longer offers that instruction. This is a guess: the panic was not reproduced,
+and a kernel bug that the test triggers is not excluded.

@@ -30,7 +30,11 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		return fuse.OK
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 { // A stat has no handle, even through a descriptor.
-		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, o.files.get(in.Fh()))
+		file := o.files.get(in.Fh())
+		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, file)
+		if err == nil {
+			err = file.CheckSeekToEnd(interruption(cancel), attributes.Size)
+		}
 		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)
 	}
@@ -73,7 +77,10 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 			err = o.fs.ConfirmCachedNames(interruption(cancel))
 		}
 	}
-	isSizeLimited := false
+	isSizeLimited, hasUnreadableByte := false, false
+	if err == nil {
+		hasUnreadableByte, err = o.needsUnreadableByte(interruption(cancel), &in.InHeader, &attributes)
+	}
 	if err == nil && inode == in.NodeId {
 		isSizeLimited, err = o.prepareSizeReply(interruption(cancel), &in.InHeader, &attributes)
 	}
@@ -90,6 +97,8 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	isCurrent, err := o.followMove(interruption(cancel), &in.InHeader, &attributes)
 	if isCurrent && out.IsDir() && mayBeRename {
 		err = o.followAncestors(interruption(cancel), &in.InHeader)
+	} else if hasUnreadableByte && err == nil {
+		err = o.addUnreadableByte(interruption(cancel), &in.InHeader, &attributes, out)
 	}
 	return toStatus(err)
 }

@@ -2,8 +2,11 @@ package vfs
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
@@ -82,4 +85,71 @@ func (h *Handle) checkCloseAfterReads() error {
 	}
 	_, err := h.findReadLimit(h.fs.session.Load())
 	return err
+}
+
+// CheckEndOfRead follows a read, and returns ErrIncompleteFile if no byte is readable from end on.
+func (h *Handle) CheckEndOfRead(end uint64) error {
+	if limit, err := h.findReadLimit(h.fs.session.Load()); err != nil && end >= min(limit, h.inode.record.Load().Size) {
+		return err
+	}
+	return nil
+}
+
+// probeBeforeSizeReport precedes an answer with size, at which a reader may stop. If a byte below size is unsaved, that reader's open probes in time.
+func (n *inode) probeBeforeSizeReport(ctx context.Context, s *session, size uint64) error {
+	if size > n.record.Load().SavedSize {
+		return nil
+	}
+	return n.probeWriters(ctx, s, meta.NewFile)
+}
+
+// CheckSeekToEnd returns ErrIncompleteFile in place of the size of an incomplete output. A handle that only writes or that appends gets the size.
+func (h *Handle) CheckSeekToEnd(ctx context.Context, size uint64) error {
+	if h.options.IsWriteOnly || h.options.IsAppend || !h.inode.mayLimitReads() {
+		return nil
+	}
+	s := h.fs.session.Load()
+	if err := h.inode.probeBeforeSizeReport(ctx, s, size); err != nil {
+		return err
+	}
+	_, err := h.findReadLimit(s)
+	return err
+}
+
+// SizeUse tells which reads can follow a request for a file's attributes.
+type SizeUse int
+
+const (
+	// SizeNotForReading is a permission check, or a stat of a write-only descriptor.
+	SizeNotForReading SizeUse = iota
+	// SizeForReading is a stat of a path or of a read-only descriptor.
+	SizeForReading
+	// SizeForUpdating is a stat of a descriptor with O_RDWR.
+	SizeForUpdating
+)
+
+// HasUnreadableByte reports whether the caller of a stat with the result file must be told of one more byte, whose read fails. It calls
+// classify only for another node's unfinished output, and for an incomplete one.
+func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, classify func() SizeUse) (bool, error) {
+	if file.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return false, nil
+	}
+	s, n := fs.session.Load(), fs.table.acquire(file.Inode)
+	defer fs.table.release(n)
+	isLimited := func(isWritable bool) bool {
+		_, isLimited := completeness.GetReadLimit(n.getMarkedRecord(s), isWritable)
+		return isLimited
+	}
+	if !n.mayLimitReads() || (len(n.listOtherWriters(s, meta.NewFile)) == 0 && !isLimited(false)) {
+		return false, nil
+	}
+	use := classify()
+	if use == SizeNotForReading {
+		return false, nil
+	}
+	err := n.probeBeforeSizeReport(ctx, s, file.Size)
+	if errors.Is(err, kv.ErrStoreFull) { // Nothing can show that the writer is alive, and a removal needs the stat.
+		return true, nil
+	}
+	return err == nil && isLimited(use == SizeForUpdating), err
 }

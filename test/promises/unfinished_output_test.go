@@ -52,11 +52,8 @@ func TestNoConsumerReadsTheOutputOfAKilledNode(t *testing.T) {
 		} {
 			require.Error(t, exec.Command(consumer[0], consumer[1:]...).Run(), "%q", consumer)
 		}
-		if saved == "" { // TestReadersThatStopAtTheSizeFailOnAnIncompleteOutput has the other combinations.
-			require.Error(t, exec.Command("rsync", path, copies).Run())
-		} else {
-			require.Error(t, exec.Command("tar", "-cf", copies+"/archive", path).Run())
-		}
+		require.Error(t, exec.Command("rsync", path, copies).Run())
+		require.Error(t, exec.Command("tar", "-cf", copies+"/archive", path).Run())
 		requireIncompleteContent(t, path, saved, saved)
 	}
 	testfs.RequireContent(t, cluster.GetMount(1, "closed"), "complete")
@@ -84,23 +81,6 @@ func TestFinishedDescriptorOfAKilledNodeMarksItsFile(t *testing.T) {
 		}
 	}
 	knownbug.ExpectViolation(t, "L14", "the rename of the open file", violation)
-}
-
-// tar does not open an empty file. rsync reads exactly the size, and ignores the result of its close.
-func TestReadersThatStopAtTheSizeFailOnAnIncompleteOutput(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "rsync", "tar")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	runUntilPause(t, `exec 6> "$0/empty" 7> "$0/continued"; env printf saved >&7; pause`, cluster.GetMount(0))
-	cluster.GetNode(0).Terminate()
-	require.Len(t, listLossCauses(t, cluster), 2)
-	for _, consumer := range [][]string{{"tar", "-cf", t.TempDir() + "/archive", cluster.GetMount(1, "empty")}, {"rsync", cluster.GetMount(1, "continued"), t.TempDir()}} {
-		var violation error
-		if exec.Command(consumer[0], consumer[1:]...).Run() == nil {
-			violation = fmt.Errorf("%s has copied an incomplete output", consumer[0])
-		}
-		knownbug.ExpectViolation(t, "L16", "has copied an incomplete output", violation)
-	}
 }
 
 func TestRsyncFailsOnAnOutputWithUnsavedBytes(t *testing.T) {

@@ -60,7 +60,7 @@ func NewServer(ctx context.Context, reader *snapshot.Reader, device chunkio.Disk
 		EntryTimeout: new(cacheTimeout), AttrTimeout: new(cacheTimeout), NegativeTimeout: new(cacheTimeout),
 		NullPermissions: true, RootStableAttr: &fs.StableAttr{Ino: meta.RootInode},
 	}
-	return fuse.NewServer(fs.NewNodeFS(root, options), fmt.Sprint("/dev/fd/", descriptor), &options.MountOptions)
+	return fuse.NewServer(fillChecker{fs.NewNodeFS(root, options)}, fmt.Sprint("/dev/fd/", descriptor), &options.MountOptions)
 }
 
 // watchCaller returns a context for a request that ends with the mount, or soon after its caller is killed.
@@ -137,6 +137,9 @@ func (n *node) getAttributes() fuse.Attr {
 	attributes := fuse.Attr{
 		Ino: record.Number, Size: n.size, Blocks: blockCount * disk.BlockSize / 512, Blksize: meta.ChunkSize,
 		Mode: record.Mode, Nlink: record.Links, Owner: fuse.Owner{Uid: record.UID, Gid: record.GID}, Rdev: record.Device,
+	}
+	if _, isLimited := completeness.GetReadLimit(record, false); isLimited { // A reader that stops at the size must reach an unreadable byte.
+		attributes.Size, attributes.Blocks = n.size+1, max(attributes.Blocks, 1)
 	}
 	attributes.SetTimes(new(time.Unix(0, record.AccessTime)), new(time.Unix(0, record.ModifyTime)), new(time.Unix(0, record.ChangeTime)))
 	return attributes

@@ -18,6 +18,23 @@ import (
 
 var errIncompleteFile = errors.New("the file is incomplete, because its writer had failed before the snapshot")
 
+// incompleteFile is the handle of an incomplete output. Other files have the handle 0.
+type incompleteFile struct{}
+
+// Flush reports the file to a program that drops the error of a read, as tar does in its search for holes.
+func (*incompleteFile) Flush(context.Context) syscall.Errno { return syscall.EIO }
+
+// fillChecker fails a page fill that reaches the unreadable bytes of an incomplete output. The kernel would take a short one for the end of the file.
+type fillChecker struct{ fuse.RawFileSystem }
+
+func (c fillChecker) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	result, status := c.RawFileSystem.Read(cancel, in, buffer)
+	if status.Ok() && in.Fh != 0 && in.ReadFlags&fuse.READ_LOCKOWNER == 0 && result.Size() < int(in.Size) {
+		return nil, fuse.EIO
+	}
+	return result, status
+}
+
 // extent is a chunk at its offset in the file.
 type extent struct {
 	offset uint64
@@ -54,7 +71,7 @@ func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, sys
 	if limit, isLimited := completeness.GetReadLimit(n.record, false); isLimited && limit == 0 {
 		return nil, 0, n.reportError(errIncompleteFile)
 	} else if isLimited {
-		return nil, fuse.FOPEN_DIRECT_IO, 0 // The page cache would answer the read at the end of the file.
+		return &incompleteFile{}, fuse.FOPEN_DIRECT_IO, 0 // The page cache cannot hold a partial page before the end of the file.
 	}
 	return nil, fuse.FOPEN_KEEP_CACHE, 0
 }

@@ -1,0 +1,53 @@
+package fusefs
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A program that stops reading at the size must not take an incomplete output for a whole file. So a stat counts one more byte, which
+// no read returns. The kernel's own size stays the true one, because it positions appends and ends mappings. The calls that use it fail instead.
+
+// needsUnreadableByte reports whether the reply to a GETATTR without a handle, which has found file, needs addUnreadableByte.
+func (o *operations) needsUnreadableByte(ctx context.Context, header *fuse.InHeader, file *vfs.Attributes) (bool, error) {
+	return o.fs.HasUnreadableByte(ctx, file, func() vfs.SizeUse {
+		call, isKnown := o.server.proc.ReadCall(ctx, header.Pid)
+		if !isKnown { // A worker of io_uring makes no call.
+			return vfs.SizeForReading
+		} else if !call.IsStat() {
+			return vfs.SizeNotForReading
+		}
+		switch o.server.proc.ReadStatAccessMode(call) {
+		case unix.O_WRONLY:
+			return vfs.SizeNotForReading
+		case unix.O_RDWR:
+			return vfs.SizeForUpdating
+		}
+		return vfs.SizeForReading
+	})
+}
+
+// addUnreadableByte completes the reply out, whose attributes are those of file, and makes the kernel pass it on without applying it.
+func (o *operations) addUnreadableByte(ctx context.Context, header *fuse.InHeader, file *vfs.Attributes, out *fuse.AttrOut) error {
+	if header.NodeId == file.Inode {
+		path, release := o.server.findInodePath(ctx, header.Pid, file.Inode)
+		defer release()
+		if err := updateKernelCopy(ctx, path, o.server.describeKernelCopy(file)); err != nil {
+			return err
+		}
+	}
+	o.server.device.InvalidateInode(header.NodeId)
+	out.Size, out.Blocks = file.Size+1, max(out.Blocks, 1) // An archiver does not read a file without blocks.
+	return nil
+}
+
+// mayEndAtKernelSize reports whether the caller of a READ can learn of the end of the file without another request. copy_file_range and an
+// asynchronous direct read stop at the kernel's size, and an appender may seek to it.
+func (o *operations) mayEndAtKernelSize(ctx context.Context, in *fuse.ReadIn) bool {
+	call, _ := o.server.proc.ReadCall(ctx, in.Pid)
+	return in.Flags&unix.O_APPEND != 0 || call.Number == unix.SYS_COPY_FILE_RANGE || (in.Flags&unix.O_DIRECT != 0 && !call.IsRead())
+}

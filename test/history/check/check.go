@@ -64,14 +64,14 @@ var objectCheckers = map[history.Workload]func([]operation) *Violation{
 
 // CheckHistory returns the violations in operations, which must be in call order.
 func CheckHistory(operations []operation, options Options) []Violation {
-	objects := map[string][]operation{}
+	objects, faults := map[string][]operation{}, slices.DeleteFunc(slices.Clone(operations), func(o operation) bool { return o.Workload != history.Faults })
 	for _, o := range operations {
 		// Callers repeat an interrupted call, so a change of names must not have taken effect.
 		isRename := o.Workload == history.Publish && o.Action == history.Write
 		hadNoEffect := o.Error == interrupted && (o.Workload == history.Names || o.Workload == history.Tree || isRename) ||
 			o.Error == quotaExceeded && o.Workload != history.Durable // Its write includes a create.
 		if objectCheckers[o.Workload] != nil && o.Object != "" && !hadNoEffect {
-			objects[o.Object] = append(objects[o.Object], o)
+			objects[o.Object] = append(objects[o.Object], removeUnreadableByte(o, operations, faults))
 		}
 	}
 	names := slices.Sorted(maps.Keys(objects))

@@ -39,6 +39,19 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 	})
 }
 
+// removeUnreadableByte returns o with the true size, if it is a stat that may count the unreadable byte of an incomplete output.
+// Every true size is a multiple of history.WordSize.
+func removeUnreadableByte(o operation, operations, faults []operation) operation {
+	if o.Action != history.Stat || o.Size%history.WordSize != 1 || !slices.Contains([]string{"stat", "fstat", "SEEK_HOLE"}, o.Name) {
+		return o
+	}
+	read := o
+	if read.Action, read.Name, read.Error = history.Read, "", "EIO"; IsReadOfIncompleteOutput(read, operations, faults) {
+		o.Size--
+	}
+	return o
+}
+
 // isRewriteCutOff reports whether a fault of its node may have ended the rewrite that begins with truncation. A commit that has
 // returned before read, or a later truncation, rules that out.
 func isRewriteCutOff(truncation, read operation, operations, faults []operation) bool {

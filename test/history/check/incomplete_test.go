@@ -37,3 +37,11 @@ func TestOnlyAnUnacknowledgedOutputMayBeUnreadable(t *testing.T) {
 		require.Equal(t, testCase.isAllowed, IsReadOfIncompleteOutput(operations[len(operations)-1], operations, faults), name)
 	}
 }
+
+func TestOnlyAnUnacknowledgedOutputMayHaveAnUnreadableByte(t *testing.T) {
+	truncation := operation{Workload: history.Versions, Object: "group", Action: history.Truncate, Name: "O_TRUNC"}
+	stat := operation{Workload: history.Versions, Object: "group", Action: history.Stat, Name: "stat", Node: 1, Size: history.WordSize + 1}
+	operations := assignTimes([]operation{truncation, {Workload: history.Faults, Action: "kill_node"}, stat})
+	require.EqualValues(t, history.WordSize, removeUnreadableByte(operations[2], operations, operations[1:2]).Size)
+	require.Equal(t, stat.Size, removeUnreadableByte(operations[2], operations, nil).Size, "without a fault")
+}

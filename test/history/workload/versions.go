@@ -44,8 +44,15 @@ func newVersionsStep(c *client) func() {
 	}
 }
 
-// recordSize reads the size of a file by stat, fstat or lseek. Name tells which.
+// recordSize returns the result of recordReportedSize without the unreadable byte of an incomplete output, so that offsets stay aligned.
 func (c *client) recordSize(path string) operation {
+	result := c.recordReportedSize(path)
+	result.Size -= result.Size % history.WordSize
+	return result
+}
+
+// recordReportedSize reads the size of a file by stat, fstat or lseek. Name tells which.
+func (c *client) recordReportedSize(path string) operation {
 	request := operation{Object: path, Action: history.Stat}
 	switch c.random.IntN(3) {
 	case 0:

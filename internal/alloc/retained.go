@@ -54,19 +54,12 @@ func (m *merge) updateRetainedBlocks(ctx context.Context, ownerByArea map[uint64
 	return err
 }
 
-// ReadOrphanBound is ReadSafeRevision that also respects the retained horizons. isRetained means that one of them is the lowest.
-func ReadOrphanBound(ctx context.Context, client *kv.Client) (revision int64, memberCount int, isRetained bool, err error) {
+// ReadOrphanBound is ReadSafeRevision that also returns the pairs of meta.RetainedHorizon at the same revision.
+func ReadOrphanBound(ctx context.Context, client *kv.Client) (revision int64, memberCount int, retained []kv.Pair, err error) {
 	snapshot, err := client.Read(ctx, kv.List(meta.ClassHorizon.Key()), meta.RetainedHorizon.GetQuery())
 	if err != nil {
-		return 0, 0, false, err
+		return 0, 0, nil, err
 	}
 	published, err := decodeHorizons(snapshot.Results[0].Pairs, snapshot.Revision)
-	revision = published.getSafeRevision()
-	for _, pair := range snapshot.Results[1].Pairs {
-		// A record that does not decode retains every orphan until its release.
-		if retention, _ := meta.DecodeRetention(pair); retention.Horizon < revision {
-			revision, isRetained = retention.Horizon, true
-		}
-	}
-	return revision, len(published.byMember), isRetained, err
+	return published.getSafeRevision(), len(published.byMember), snapshot.Results[1].Pairs, err
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -38,8 +37,6 @@ type reclaimStage struct {
 	// getProgress ends a round by exceeding the revision at which that began.
 	getProgress func(*reclaimState) int64
 	roundLimit  int
-	// awaitsOrphans means that a retained horizon blocks the stage.
-	awaitsOrphans bool
 }
 
 // stageProgress is the state of a wait for one reclaimStage.
@@ -57,8 +54,7 @@ type reclaimState struct {
 	horizonPairs, ownerPairs []kv.Pair
 	owners                   []meta.AreaOwner
 	// retainsPins has the revoked incarnations whose pins stay.
-	retainsPins        map[uint64]bool
-	hasRetainedHorizon bool
+	retainsPins map[uint64]bool
 }
 
 // WaitForBlockedAllocations returns once the allocations that now wait for space have ended.
@@ -107,10 +103,10 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	defer a.isShort.Store(false)
 	defer a.isStalled.Store(false)
 	for _, stage := range []reclaimStage{
-		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds, true},
-		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds, true},
-		{a.hasClosedOrphan(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds, true},
-		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds, false},
+		{a.hasInlineOrphan, (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasLogRecord(meta.ClassOrphanLog), (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasClosedOrphan(writeStart + unpinTimeout), (*reclaimState).getSafeRevision, reclaimRounds},
+		{a.hasLogRecord(meta.ClassFreeLog), (*reclaimState).getSafeRevision, reclaimRounds},
 	} {
 		var progress stageProgress
 		err := a.claimDuringStage(ctx, blockCount, stage, &progress)
@@ -124,9 +120,9 @@ func (a *Allocator) claimReclaimed(ctx context.Context, blockCount uint64, write
 	if writeStart > a.search.ownerWait.lastPendingAt+OwnerWaitLifetime {
 		a.search.ownerWait = stageProgress{}
 	}
-	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds, false}, &a.search.ownerWait)
+	err := a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasOwner, (*reclaimState).getOwnerUpdate, releaseRounds}, &a.search.ownerWait)
 	if errors.Is(err, errNoCandidate) {
-		err = a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds, false}, &stageProgress{})
+		err = a.claimDuringStage(ctx, blockCount, reclaimStage{a.hasFinishedOwner, (*reclaimState).getSafeRevision, reclaimRounds}, &stageProgress{})
 	}
 	if errors.Is(err, errNoCandidate) {
 		err = a.claimMissing(ctx, blockCount)
@@ -152,11 +148,6 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 		} else if !isPending || p.roundCount >= stage.roundLimit {
 			return errNoCandidate
 		}
-		if stage.awaitsOrphans && state.hasRetainedHorizon {
-			if err := membership.ReleaseHorizons(ctx, a.incarnation.Client); err != nil {
-				return err
-			}
-		}
 		a.isStalled.Store(state.byMember[a.incarnation.ID] >= p.roundStart)
 		p.lastPendingAt = max(a.incarnation.Now(), 1)
 		if err := wait.Sleep(ctx, shortagePoll); err != nil {
@@ -171,13 +162,11 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 
 func (a *Allocator) readReclaimState(ctx context.Context) (*reclaimState, error) {
 	snapshot, err := a.incarnation.Client.Read(ctx, kv.List(meta.ClassHorizon.Key()), kv.List(meta.ClassAreaOwner.Key()),
-		meta.RetainedAreas.GetQuery(), meta.RetainedPins.GetQuery(), meta.RetainedHorizon.GetQuery())
+		meta.RetainedAreas.GetQuery(), meta.RetainedPins.GetQuery())
 	if err != nil {
 		return nil, err
 	}
-	state := &reclaimState{
-		horizonPairs: snapshot.Results[0].Pairs, retainsPins: meta.CollectRetainers(snapshot.Results[3].Pairs), hasRetainedHorizon: len(snapshot.Results[4].Pairs) > 0,
-	}
+	state := &reclaimState{horizonPairs: snapshot.Results[0].Pairs, retainsPins: meta.CollectRetainers(snapshot.Results[3].Pairs)}
 	retainedAreas := meta.FindRetainedAreas(snapshot.Results[1].Pairs, snapshot.Results[2].Pairs)
 	state.ownerPairs = slices.DeleteFunc(snapshot.Results[1].Pairs, func(pair kv.Pair) bool { return retainedAreas[meta.GetKeyNumber(pair.Key, 0)] != 0 })
 	for _, pair := range state.ownerPairs {

@@ -3,9 +3,7 @@ package membership
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
@@ -21,11 +19,7 @@ import (
 // Pins. They stay until the process has pinned its open files under a new incarnation, or cannot join again.
 //
 // Horizon. A file that was opened in the last second before a pause has no pin, and the store cannot tell which one
-// that is. So the last read horizon delays the reclamation of all orphans. It ends with the pins, after
-// RetainedHorizonTimeout, or when a node needs the space. Such a file then fails with ESTALE.
-
-// RetainedHorizonTimeout bounds the time for which a dead host delays the reclamation of deleted files.
-const RetainedHorizonTimeout = time.Hour
+// that is. So package reclaim pins each orphan that existed at the fence and had a name at the last read horizon. That ends with the pins.
 
 // planRetention adds to the tombstone of victim the records that liveness calls for.
 func planRetention(ctx context.Context, client *kv.Client, operation *kv.Operation, victim meta.Retention, liveness fence.Liveness) error {
@@ -70,29 +64,41 @@ func ReleaseRetentions(ctx context.Context, client *kv.Client, isSelected func(m
 	return releaseSelected(ctx, client, retentions, isSelected)
 }
 
-// releaseSelected deletes a record after its pins, so that a later call completes an interrupted one.
+// releaseSelected deletes the horizons first, because they add pins. It deletes any other record after its pins, so that a later call
+// completes an interrupted one.
 func releaseSelected(ctx context.Context, client *kv.Client, retentions []meta.Retention, isSelected func(meta.Retention) bool) ([]meta.Retention, error) {
 	selected := slices.DeleteFunc(slices.Clone(retentions), func(retention meta.Retention) bool { return !isSelected(retention) })
 	pinOwners := map[uint64]bool{}
+	var horizonKeys, otherKeys []string
 	for _, retention := range selected {
-		if retention.Kind == meta.RetainedPins {
+		if key := retention.Kind.GetKey(retention.Incarnation); retention.Kind == meta.RetainedHorizon {
+			horizonKeys = append(horizonKeys, key)
+		} else if otherKeys = append(otherKeys, key); retention.Kind == meta.RetainedPins {
 			pinOwners[retention.Incarnation] = true
 		}
 	}
 	apply := func(operation *kv.Operation) (int64, error) { return client.Apply(ctx, operation) }
-	if err := deleteOwnedKeys(ctx, client, apply, pinKeys, pinOwners); err != nil {
+	if err := deleteKeys(apply, horizonKeys); err != nil {
+		return nil, err
+	} else if err := deleteOwnedKeys(ctx, client, apply, pinKeys, pinOwners); err != nil {
+		return nil, err
+	} else if err := deleteKeys(apply, otherKeys); err != nil {
 		return nil, err
 	}
-	for batch := range slices.Chunk(selected, kv.MaxWidth) {
+	return selected, nil
+}
+
+func deleteKeys(apply func(*kv.Operation) (int64, error), keys []string) error {
+	for batch := range slices.Chunk(keys, kv.MaxWidth) {
 		var operation kv.Operation
-		for _, retention := range batch {
-			operation.Delete(retention.Kind.GetKey(retention.Incarnation))
+		for _, key := range batch {
+			operation.Delete(key)
 		}
 		if _, err := apply(&operation); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return selected, nil
+	return nil
 }
 
 // ReleasePins releases the pins and horizons of revoked incarnations whose process no longer relies on them.
@@ -100,16 +106,6 @@ func ReleasePins(ctx context.Context, client *kv.Client, isSelected func(incarna
 	_, err := ReleaseRetentions(ctx, client, func(retention meta.Retention) bool {
 		return retention.Kind != meta.RetainedAreas && isSelected(retention.Incarnation)
 	})
-	return err
-}
-
-// ReleaseHorizons lets the nodes reclaim every orphan that has no pin. It is for a caller that needs their space.
-func ReleaseHorizons(ctx context.Context, client *kv.Client) error {
-	released, err := ReleaseRetentions(ctx, client, func(retention meta.Retention) bool { return retention.Kind == meta.RetainedHorizon })
-	for _, retention := range released {
-		slog.Warn("reclaiming deleted files that a fenced node may have opened just before its fence",
-			"node", retention.NodeName, "incarnation", retention.Incarnation)
-	}
 	return err
 }
 
@@ -124,19 +120,7 @@ func (c Config) hasEnded(retention meta.Retention) bool {
 
 // releaseEnded is the coordinator's pass over the pairs of meta.ClassRetention.
 func (i *Incarnation) releaseEnded(ctx context.Context, pairs []kv.Pair) error {
-	previous := i.horizonDeadlines
-	i.horizonDeadlines = map[uint64]time.Duration{}
-	_, err := releaseSelected(ctx, i.Client, decodeRetentions(pairs), func(retention meta.Retention) bool {
-		if retention.Kind != meta.RetainedHorizon {
-			return i.hasEnded(retention)
-		}
-		deadline, isKnown := previous[retention.Incarnation]
-		if !isKnown {
-			deadline = i.Now() + RetainedHorizonTimeout
-		}
-		i.horizonDeadlines[retention.Incarnation] = deadline
-		return i.Now() >= deadline || i.hasEnded(retention)
-	})
+	_, err := releaseSelected(ctx, i.Client, decodeRetentions(pairs), i.hasEnded)
 	return err
 }
 

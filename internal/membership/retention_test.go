@@ -47,7 +47,7 @@ func requireRetentions(t *testing.T, v *memvolume.Volume, expected ...meta.Reten
 	require.Equal(t, expected, kinds)
 }
 
-func TestTimeReleasesOnlyTheRetainedHorizon(t *testing.T) {
+func TestTimeReleasesNoRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := memvolume.Format(t, 4)
 		survivor := v.Join(newRemoteConfig(v))
@@ -57,13 +57,11 @@ func TestTimeReleasesOnlyTheRetainedHorizon(t *testing.T) {
 			require.NoError(t, survivor.SweepTombstones(t.Context(), func(context.Context) error { return nil }))
 		}
 		sweepAfter(0)
-		sweepAfter(membership.RetainedHorizonTimeout - time.Second)
+		sweepAfter(2 * time.Hour)
 		requireRetentions(t, v, meta.RetainedAreas, meta.RetainedPins, meta.RetainedHorizon)
-		sweepAfter(time.Second)
-		requireRetentions(t, v, meta.RetainedAreas, meta.RetainedPins)
 
 		require.NoError(t, victim.CloseForRejoin(t.Context()))
-		requireRetentions(t, v, meta.RetainedPins)
+		requireRetentions(t, v, meta.RetainedPins, meta.RetainedHorizon)
 		require.Equal(t, 1, v.CountKeys(meta.ClassPin))
 		require.NoError(t, victim.Close(t.Context()))
 		requireRetentions(t, v)

@@ -37,8 +37,6 @@ func (w *reclamationWait) hasExpired() bool { return w.incarnation.Now() >= w.de
 func (w *reclamationWait) sleep(ctx context.Context) error {
 	if err := wait.Sleep(ctx, reclaimPoll); err != nil {
 		return err
-	} else if err := membership.ReleaseHorizons(ctx, w.incarnation.Client); err != nil {
-		return err
 	}
 	safeRevision, _, err := alloc.ReadSafeRevision(ctx, w.incarnation.Client)
 	now := w.incarnation.Now()

@@ -15,7 +15,6 @@ import (
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
@@ -153,16 +152,49 @@ func TestOpenOrphanSurvivesATombstoneOfItsOwnNode(t *testing.T) {
 	})
 }
 
-func TestUnpinnedOrphanOfAFencedNodeFailsOnceItsSpaceIsReused(t *testing.T) {
+func TestUnpinnedOrphanOfAFencedNodeSurvivesTimeAndAFullVolume(t *testing.T) {
+	t.Parallel()
+	for _, isInput := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isInput=%t", isInput), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := openOnVictim(t, isInput, 0)
+				if !isInput {
+					f.removeName(f.victim)
+				}
+				if f.fenceVictim(); isInput {
+					f.removeName(f.survivor)
+				}
+				f.overwriteFreeSpace()
+				time.Sleep(61 * time.Minute)
+				f.resumeVictim()
+				f.requireContent()
+				f.handle.Close()
+				requireOnlyFiles(t, f.volume, f.survivor, 0)
+			})
+		})
+	}
+}
+
+func TestFilesCreatedAfterAFenceAreReclaimedBesideRetainedOnes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := openOnVictim(t, true, 0)
 		f.fenceVictim()
 		f.removeName(f.survivor)
-		f.overwriteFreeSpace()
-		f.resumeVictim()
-		_, err := f.handle.Read(t.Context(), 0, make([]byte, 1))
-		knownbug.ExpectViolation(t, "L13", syscall.ESTALE.Error(), err)
+		for _, size := range []int{1, 2 * meta.ChunksPerExtentBlock * meta.ChunkSize} { // A logged and a keyed orphan.
+			handle, number := createFile(t, f.survivor, "later")
+			require.NoError(t, handle.Write(t.Context(), uint64(size), []byte{1}, vfs.WriteOptions{IsSynchronous: true}))
+			handle.Close()
+			require.NoError(t, f.survivor.Remove(t.Context(), meta.RootInode, "later", false))
+			time.Sleep(10 * time.Second)
+			pair, err := f.volume.Client.ReadKey(t.Context(), meta.ClassInode.Key(number))
+			require.NoError(t, err)
+			require.False(t, pair.Exists())
+		}
+		require.Equal(t, 1, f.volume.CountKeys(meta.ClassPin))
+		f.hasExited.Store(true)
+		requireOnlyFiles(t, f.volume, f.survivor, 0)
+		require.Zero(t, f.volume.CountKeys(meta.ClassPin))
 	})
 }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
-func (r *Reclaimer) reclaimOrRequeue(ctx context.Context, orphan keyedOrphan, safeRevision int64) error {
+func (r *Reclaimer) reclaimOrRequeue(ctx context.Context, orphan keyedOrphan, bound orphanBound) error {
 	for {
-		if isDone, err := r.commitReclaimStep(ctx, orphan.number, safeRevision); errors.Is(err, errPinned) {
+		if isDone, err := r.commitReclaimStep(ctx, orphan.number, bound); errors.Is(err, errPinned) {
 			r.addPinned(orphan.number)
 			return nil
 		} else if err != nil {
@@ -25,7 +25,7 @@ func (r *Reclaimer) reclaimOrRequeue(ctx context.Context, orphan keyedOrphan, sa
 }
 
 // commitReclaimStep returns errPinned or kv.ErrConflict if the orphan cannot be reclaimed yet.
-func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRevision int64) (isDone bool, err error) {
+func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, bound orphanBound) (isDone bool, err error) {
 	pins := kv.Prefix(meta.ClassPin.Key(number))
 	snapshot, err := r.incarnation.Client.Read(ctx, kv.Get(meta.ClassInode.Key(number)), kv.Get(meta.ClassOrphan.Key(number)),
 		kv.Query{Span: pins, Limit: 1}, kv.Get(meta.ClassAppendGate.Key(number)), kv.List(meta.ClassAppend.Key(number)))
@@ -39,10 +39,13 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, safeRe
 		return true, err
 	case record.Links > 0:
 		return false, r.finishTruncation(ctx, record)
-	case orphanKey.ModRevision > safeRevision:
+	case orphanKey.ModRevision > bound.safeRevision:
 		return false, kv.ErrConflict
 	case len(snapshot.Results[2].Pairs) > 0:
 		return false, errPinned
+	}
+	if retainer := bound.findRetainer(snapshot.Results[0].GetFirst().CreateRevision, orphanKey.ModRevision); retainer.Exists() && !record.IsReclaimed() {
+		return false, r.pinForRetainer(number, retainer)
 	}
 	appends, err := decodeAppends(snapshot.Results[4].Pairs)
 	if err != nil {

@@ -20,15 +20,19 @@ const (
 )
 
 // reclaimLogged deletes each orphan or gives it an orphan key. After an error, the others are queued again.
-func (r *Reclaimer) reclaimLogged(ctx context.Context, records []*meta.Inode) error {
+func (r *Reclaimer) reclaimLogged(ctx context.Context, records []*meta.Inode, bound orphanBound) error {
 	slices.SortFunc(records, func(x, y *meta.Inode) int { return cmp.Compare(x.Number, y.Number) })
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for batch := range slices.Chunk(records, orphansPerOperation) {
 		group.Go(func() error {
-			remaining, err := r.deleteUnchanged(ctx, batch)
+			unused, retained, err := r.splitRetained(ctx, batch, bound)
+			var remaining []uint64
+			if err == nil && len(unused) > 0 {
+				remaining, err = r.deleteUnchanged(ctx, unused)
+			}
 			if err == nil {
-				err = r.convertToKeyed(ctx, remaining)
+				err = r.convertToKeyed(ctx, append(remaining, retained...))
 			}
 			if err != nil {
 				r.addLogged(batch...)

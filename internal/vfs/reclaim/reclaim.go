@@ -1,7 +1,7 @@
 // Package reclaim frees the space of orphans: inodes without a link, and files whose truncation was interrupted.
 //
-// An orphan is deleted once every read horizon, including the retained ones, has passed its unlink and it has no pin. A node that has it open has
-// either a hold from before the unlink, or a pin. Until then the store lists the orphan, so that another incarnation
+// An orphan is deleted once every read horizon has passed its unlink and it has no pin. A node that has it open has either a hold from
+// before the unlink, or a pin; retained.go covers a fenced one. Until then the store lists the orphan, so that another incarnation
 // can adopt it. A logged orphan is in an inline log or an orphan log, and one write deletes it. Any other orphan
 // has an orphan key. A logged orphan gets one if it is pinned or has changed.
 //
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +30,6 @@ const (
 	// intervalPerMember spaces a node's passes, each of which lists all horizons, so that all nodes
 	// together make at most 100 a second.
 	intervalPerMember = 10 * time.Millisecond
-	// maxRetainedOrphans bounds the memory of the orphans that wait for the horizon of a revoked incarnation.
-	maxRetainedOrphans = 1 << 18
 )
 
 // keyedOrphan is an inode whose orphan key was written at revision or later.
@@ -52,6 +51,8 @@ type Reclaimer struct {
 	mayHaveLogs bool
 	// unscanned has the sorted numbers of the pinned orphans that the current scan of the pins has yet to reach.
 	unscanned []uint64
+	// lastRetainer is the incarnation that the latest warning of pinForRetainer names.
+	lastRetainer atomic.Uint64
 
 	mutex sync.Mutex
 	// logged has the version of each logged orphan that its unlink wrote.
@@ -143,23 +144,21 @@ func (r *Reclaimer) runPass(ctx context.Context) error {
 	if r.incarnation.Now() < r.nextPassAt || (!r.mayHaveLogs && r.countOrphans() == 0) {
 		return nil
 	}
-	safeRevision, memberCount, isRetained, err := alloc.ReadOrphanBound(ctx, r.incarnation.Client)
-	if err == nil && isRetained && r.countOrphans() > maxRetainedOrphans {
-		err = membership.ReleaseHorizons(ctx, r.incarnation.Client)
-	}
-	if err != nil {
+	var bound orphanBound
+	var err error
+	if bound.safeRevision, bound.memberCount, bound.retained, err = alloc.ReadOrphanBound(ctx, r.incarnation.Client); err != nil {
 		return err
 	}
-	r.nextPassAt = r.incarnation.Now() + time.Duration(memberCount)*intervalPerMember
-	logged, keyed := r.takeOrphans(safeRevision)
+	r.nextPassAt = r.incarnation.Now() + time.Duration(bound.memberCount)*intervalPerMember
+	logged, keyed := r.takeOrphans(bound.safeRevision)
 	r.mayHaveLogs = r.mayHaveLogs || len(logged) > 0
-	if err = r.reclaimLogged(ctx, logged); err == nil && r.mayHaveLogs {
-		err = r.deleteLogs(ctx, safeRevision)
+	if err = r.reclaimLogged(ctx, logged, bound); err == nil && r.mayHaveLogs {
+		err = r.deleteLogs(ctx, bound.safeRevision)
 	}
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for _, orphan := range keyed {
-		group.Go(func() error { return r.reclaimOrRequeue(ctx, orphan, safeRevision) })
+		group.Go(func() error { return r.reclaimOrRequeue(ctx, orphan, bound) })
 	}
 	return errors.Join(err, group.Wait())
 }

@@ -1,4 +1,4 @@
-Status: built. Closes L25, L28, L29 and L30, and L13 for files that were open for a second.
+Status: built. Closes L13, L25, L28, L29 and L30.
 
 # What a revoked incarnation keeps
 
@@ -19,7 +19,7 @@ The tombstone's transaction writes up to three `d` keys, and each release delete
 |---|---|
 | Areas and member slot | The process closing its writer. A successor that holds the host's claim in the same boot. `fence release` or `fence --force`. The file fence keeps none |
 | Pins | The process, once its next incarnation has pinned every open file. Its exit, which the file fence sees. A successor on its host, in any boot. `recover`. The two commands |
-| Last read horizon, for orphans only | The same, and: a write that waits for orphans' space or quota, 262,144 waiting orphans on one node, or one hour |
+| Last read horizon, for orphans only | The same. Until then the reclaimer pins, for that incarnation, each orphan that existed at the fence and had a name at that horizon |
 
 ## Why a missed fence damages no file
 
@@ -54,12 +54,17 @@ Two running copies of one process, from a memory image, share a boot ID and an i
 | Pins alone | Missed in the plan: a file gets its pin after 0.5 to 1 s, so a job that keeps opening files always has some without one |
 | A pin with each open | One more commit for each file that is read, on the main job. Not built |
 | Keep the horizon without a limit | It delays every deletion on the volume. At 15,000 unlinks a second, an hour is 54 million orphans |
+| Release the horizon after an hour, for space or quota, or at 262,144 waiting orphans | Built first. A file that was opened in the last second before the pause then gave `ESTALE`, even if it was synced |
+| Ask the store for the victim's read leases | On paper. They are in the leader's memory, so a change of leader needs the superset anyway |
+| Pin ranges of inode numbers ahead of the opens | On paper. A commit for each open in a cold range, and the ranges are still a superset |
+| **Pin every orphan that existed at the fence** | Chosen. The create revision of the inode's key decides, so the files of later jobs are reclaimed as usual, and at most what one snapshot holds is kept |
 
-**What remains of L13:** a file that was opened in the last second before the pause, and loses its last name, gives `ESTALE` once that horizon is released. It never gives other bytes: the
-rejoin drops every cache, and inode numbers are not reused. `TestUnpinnedOrphanOfAFencedNodeFailsOnceItsSpaceIsReused` checks that.
+An open that commits nothing leaves no trace in a replicated log. So for a file that is deleted after the fence, the run in which the victim has it open equals the
+run in which it has not. When space is short, one of the two must get an error. It is now the write, with `ENOSPC` or `EDQUOT` before any effect (E47), because `fence release` undoes
+that, and nothing undoes a reclamation. `TestUnpinnedOrphanOfAFencedNodeSurvivesTimeAndAFullVolume` fails with `ESTALE` if `findRetainer` finds nothing.
 
 ## Cost
 
 No request of a file operation changes. A join and a leave each read the `d` keys once, and the merge, the sweep and the reclaimer each add one range to a read. An area is at most 1/1,024 of a volume above 256 MiB, and 128 MiB at most;
 a node that has not written for 2 s has none. The free blocks of retained areas count as used in `statfs`, and against preallocations.
-A host that dies for good delays the reclamation of deleted files for an hour, unless the space is needed or an operator releases it.
+While a host is neither back nor released, each deleted file that is older than its fence keeps its space, and costs three more commits and 8 bytes of memory.

@@ -1,4 +1,4 @@
-Status: a record of the independent check of 0.6.0, up to 821d2db. Find 7 is open as W20, and find 9 is open.
+Status: a record of the independent check of 0.6.0, up to 821d2db. Find 9 is open.
 
 # Checking the promises of 0.6.0
 
@@ -68,7 +68,7 @@ after a writer of that file has failed, and accepts a failed page fault on a sto
 | 4 | A lock file with `O_APPEND` was marked, so `flock FILE COMMAND` failed on all nodes | Fixed in a2a4ffc, and confirmed |
 | 5 | Bytes that an unlock had published were unreadable after a crash | Readable since a2a4ffc; the read at the end still fails |
 | 6 | `sync FILE` does not finish another descriptor's output on that node | The documentation was corrected |
-| 7 | During partitions of the leader, a `stat` returned the old size while a truncation on its node was running, 0.5 s after two other nodes had seen the new size. P2 holds, because that call had not returned. `waitForStableSize` can stop waiting after 50 ms | **Open**, and the cause is unconfirmed. It occurred once; 18 attempts with delayed replies or a paused reader did not repeat it |
+| 7 | During partitions of the leader, a `stat` returned the old size while a truncation on its node was running, 0.5 s after two other nodes had seen the new size. P2 holds, because that call had not returned. | [Fixed](bugs/stat-during-an-overtaken-extension.md) after this check. 18 attempts with delayed replies or a paused reader had not repeated it |
 | 8 | `( flock 1; PROGRAM ) > out` leaves an empty, unmarked file if `PROGRAM` exits before it is killed | Listed in L14 |
 | 9 | A log that nodes append to in turn is never shared, so one node's fault fails the read at its end on all nodes until an accept | **Open.** It follows from the documented rule |
 

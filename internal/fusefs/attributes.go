@@ -90,7 +90,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 	if err := o.updateKernelAttributes(interruption(cancel), in.Pid, &attributes, isSizeLimited || inode != in.NodeId); err != nil {
 		return toStatus(err)
 	}
-	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId); err != nil {
+	if err := o.waitForStableSize(interruption(cancel), in.Pid, in.NodeId, &attributes); err != nil {
 		return toStatus(err)
 	}
 	out.Attr = o.convertAttributes(&attributes)

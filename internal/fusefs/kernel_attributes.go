@@ -152,7 +152,7 @@ func (o *operations) isRecentSize(ctx context.Context, file *vfs.Attributes, siz
 	} else if isSizeFromInterval(size, file.Size, present.Size, oldSize != nil && size != *oldSize) || !needsSize(present.Size) {
 		return true, nil
 	}
-	return false, o.waitForStableSize(ctx, 0, file.Inode)
+	return false, o.waitForStableSize(ctx, 0, file.Inode, &present)
 }
 
 // isSizeFromInterval reports whether the kernel's size dates from the time between the reads of firstSize and lastSize. A value

@@ -8,10 +8,11 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/kernelcall"
+	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// From the start of a call that sets a file's size until its thread has run after the reply, some kernels replace the
-// size in the reply to a GETATTR with their own copy.
+// From the start of a call that sets a file's size until its thread has run after the reply, some kernels lower the
+// size in the reply to a GETATTR to their own copy.
 
 // blockStats marks the size of a file as unstable until the call of header has returned. The result must be called
 // before the call's reply.
@@ -26,9 +27,9 @@ func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uin
 	}
 }
 
-// waitForStableSize precedes the reply to a GETATTR of thread. It returns once the kernel will report a size from after
-// the request. It does not rely on the probe of the kernel's lock, which thread may hold.
-func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node uint64) error {
+// waitForStableSize precedes the reply with file to a GETATTR of thread. It returns once the kernel will report a size from
+// after the request, and may replace file with newer attributes. It does not rely on the probe of the kernel's lock, which thread may hold.
+func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node uint64, file *vfs.Attributes) error {
 	s, inode := o.server, node&^nodeid.MovedBit
 	for s.sizeBarriers.HasBarrier(node) {
 		limited, cancel := context.WithTimeout(ctx, retry.StallTimeout)
@@ -36,22 +37,23 @@ func (o *operations) waitForStableSize(ctx context.Context, thread uint32, node 
 		if cancel(); err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if o.reportsCurrentSize(ctx, thread, inode) {
+		// The kernel can report this size and still lower that of file, so the result applies only to a reply with current.
+		if current, err := o.fs.GetAttributes(ctx, inode); err == nil && o.reportsSize(ctx, thread, &current) {
+			*file = current
 			break
 		}
 	}
 	return nil
 }
 
-// reportsCurrentSize reports whether a stat by this process returns the size that a file has now. The kernel does not apply
-// that size, because a size limit can forbid it until thread has released the kernel's lock.
-func (o *operations) reportsCurrentSize(ctx context.Context, thread uint32, inode uint64) bool {
-	path, release := o.server.findInodePath(ctx, thread, inode)
+// reportsSize reports whether a stat by this process returns the size of file, if that is its reply. The kernel applies neither that
+// reply nor the pending ones, because a size limit can forbid it until thread has released the kernel's lock.
+func (o *operations) reportsSize(ctx context.Context, thread uint32, file *vfs.Attributes) bool {
+	path, release := o.server.findInodePath(ctx, thread, file.Inode)
 	defer release()
-	current, err := o.fs.GetAttributes(ctx, inode)
-	if err != nil || path == "" {
+	if path == "" {
 		return false
 	}
-	reported, err := runOwnStat(ctx, path, &current)
-	return err == nil && reported.inode == inode && reported.size == current.Size
+	reported, err := runOwnStat(ctx, path, file)
+	return err == nil && reported.inode == file.Inode && reported.size == file.Size
 }

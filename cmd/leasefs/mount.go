@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
+	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/internal/node"
@@ -81,6 +83,9 @@ func newMountCommand() *cobra.Command {
 			config.MountOptions = append(config.MountOptions, "allow_other")
 		}
 		config.Store, config.Disk = target.getStoreConfig(), target.Disk
+		if config.StoreTLS, err = volume.tls.getAbsolutePaths(); err != nil {
+			return err
+		}
 		if config.Snapshot != "" {
 			*monitoringConfig = monitoring.Config{} // The configured address belongs to this machine's node.
 		}
@@ -88,6 +93,16 @@ func newMountCommand() *cobra.Command {
 		return runNode(handleDaemonSignals(command.Context()), config, *monitoringConfig)
 	}
 	return command
+}
+
+func (f *tlsFlags) getAbsolutePaths() (paths watchdog.TLSPaths, err error) {
+	paths = watchdog.TLSPaths{Authority: f.info.TrustedCAFile, Certificate: f.info.CertFile, Key: f.info.KeyFile}
+	for _, path := range []*string{&paths.Authority, &paths.Certificate, &paths.Key} {
+		if *path != "" && err == nil {
+			*path, err = filepath.Abs(*path)
+		}
+	}
+	return paths, err
 }
 
 func runNode(ctx context.Context, config node.Config, monitoringConfig monitoring.Config) error {

@@ -29,6 +29,7 @@ type node struct {
 	writer        completeness.Writer
 	record        meta.Inode
 	bufferedBytes uint64
+	exposure      completeness.Exposure
 }
 
 func openFile(access completeness.Access) *node {
@@ -37,12 +38,14 @@ func openFile(access completeness.Access) *node {
 		n.record.Size = initialSize
 	}
 	n.file.Open(&n.writer, access, false)
+	n.file.Observe(&n.writer, n)
 	return n.commitIfDue()
 }
 
 func (n *node) publish() {
 	n.record.Size, n.bufferedBytes = n.record.Size+n.bufferedBytes, 0
 	n.file.Confirm(n.file.Apply(&n.record, ownID, false))
+	n.file.FinishCommit(&n.record, ownID)
 }
 
 func (n *node) commitIfDue() *node {
@@ -56,6 +59,7 @@ func (n *node) write() {
 	n.file.NoteWrite(&n.writer)
 	if change := n.file.AdmitWrite(&n.record, ownID); change != nil {
 		change(&n.record)
+		n.file.FinishCommit(&n.record, ownID)
 	}
 	n.bufferedBytes++
 }
@@ -78,8 +82,24 @@ func (n *node) tick()        { n.file.Tick(); n.commitIfDue() }
 func (n *node) fill()        { n.file.NoteWritableFill(&n.writer); n.commitIfDue() }
 func (n *node) lock()        { n.file.NoteLockRequest(&n.writer); n.commitIfDue() }
 func (n *node) unlock()      { n.file.NoteUnlock(); n.commitIfDue() }
-func (n *node) stop()        { n.file.NoteWriteDuringStop(&n.writer); n.commitIfDue() }
 func (n *node) fail()        { n.file.Fail(&n.writer, meta.ConfirmedLoss); n.commitIfDue() }
+
+// SetExposure implements completeness.ExposureObserver.
+func (n *node) SetExposure(exposure completeness.Exposure) { n.exposure = exposure }
+
+func (n *node) stop() { n.file.NoteChangeDuringStop(&n.writer); n.commitIfDue() }
+
+func (n *node) writeAfterCrash() {
+	if n.exposure.IsExposed() {
+		completeness.MarkFailedCall(&n.record, n.exposure.Write, ownID)
+	}
+}
+
+func (n *node) closeAfterCrash() {
+	if n.exposure.Close > n.exposure.Committed {
+		completeness.MarkFailedCall(&n.record, n.exposure.Close, ownID)
+	}
+}
 
 func (n *node) close(isLast, isWriter bool) {
 	n.file.NoteClose(&n.writer, isLast, isWriter)
@@ -126,6 +146,7 @@ var (
 	closeLast, closeCopy, closeIdle, release, tick  step = (*node).closeLast, (*node).closeCopy, (*node).closeIdle, (*node).release, (*node).tick
 	fill, stop, fail, loseBuffer                    step = (*node).fill, (*node).stop, (*node).fail, (*node).loseBuffer
 	truncateOnOpen, empty, meetOtherWriter          step = (*node).truncateOnOpen, (*node).empty, (*node).meetOtherWriter
+	writeAfterCrash, closeAfterCrash                step = (*node).writeAfterCrash, (*node).closeAfterCrash
 )
 
 func TestMarkAfterACrash(t *testing.T) {
@@ -183,7 +204,14 @@ func TestMarkAfterACrash(t *testing.T) {
 		"refused write to a new file":     {createNew, []step{refuseWrite, write, closeLast}, meta.NewFile, 0},
 		"refused write to a new database": {createNew, []step{lock, refuseWrite, closeLast}, meta.Finished, 0},
 		"write refused by a stop":         {create, []step{write, sync, stop, closeLast}, meta.Update, 0},
-		"idle database at a stop":         {update, []step{write, sync, stop}, meta.Finished, 0},
+		"update refused by a stop":        {update, []step{write, sync, stop}, meta.Update, 0},
+		"output closed during a stop":     {create, []step{write, stop, closeLast}, meta.Output, 1},
+		"synced, written after a crash":   {create, []step{write, sync, writeAfterCrash}, meta.Update, 0},
+		"synced, closed after a crash":    {create, []step{write, sync, closeAfterCrash}, meta.Finished, 0},
+		"locked, written after a crash":   {create, []step{lock, writeAfterCrash}, meta.Output, 0},
+		"lock file closed after a crash":  {create, []step{lock, closeAfterCrash}, meta.Finished, 0},
+		"first write after a crash":       {update, []step{writeAfterCrash}, meta.Update, 0},
+		"inherited, closed after a crash": {create, []step{write, closeLast, closeAfterCrash}, meta.Output, 1},
 		"closed after a failure":          {create, []step{fail, closeLast}, meta.Output, 0},
 		"failure of a finished handle":    {create, []step{write, sync, fail}, meta.Finished, 0},
 		"closed after a loss":             {create, []step{write, closeCopy, write, publish, write, loseBuffer, closeLast}, meta.Output, 1},

@@ -28,6 +28,8 @@ type File struct {
 	mayHaveEntry atomic.Bool
 	// eventCount numbers the events in unstored.
 	eventCount uint64
+	// committedKind is Exposure.Committed.
+	committedKind meta.WriterKind
 }
 
 // Receipt has the events that a version of a record includes. Each is the number of its latest occurrence, or 0.
@@ -65,6 +67,7 @@ func (f *File) update(w *Writer, change func()) {
 	defer f.mutex.Unlock()
 	if w.isActive {
 		change()
+		f.reportExposure(w)
 	}
 }
 
@@ -145,6 +148,7 @@ func (f *File) NoteSync(w *Writer) {
 		w.writeKind = meta.Update
 		f.noteRecovery(w)
 	}
+	f.reportExposures()
 }
 
 // noteRecovery follows a save through w. A program that has read a meta.NewFile and saved it has recovered it.
@@ -178,6 +182,7 @@ func (f *File) NoteUnlock() {
 			w.finish()
 		}
 	}
+	f.reportExposures()
 }
 
 // DependsOnLastClose reports whether NoteClose uses its parameter isLast.
@@ -265,15 +270,6 @@ func (f *File) remove(w *Writer) {
 // writing process marks an output. Programs drop that error, and stdio's next buffer has the same offset as a repetition.
 func (f *File) NoteRefusedWrite(w *Writer) { f.update(w, func() { w.hasRefusedWrite = true }) }
 
-// NoteWriteDuringStop marks an output, a new file or an unfinished update to which a clean stop has refused a write, whatever follows.
-func (f *File) NoteWriteDuringStop(w *Writer) {
-	f.update(w, func() {
-		if w.access.getKind() > meta.Update || w.kind != meta.Finished {
-			f.addLoss(meta.PossibleLoss, meta.Update)
-		}
-	})
-}
-
 // Fail removes a handle whose later calls all fail. If it is unfinished, it never will be finished, so the file is marked with state.
 func (f *File) Fail(w *Writer, state meta.LossState) { f.update(w, func() { f.fail(w, state) }) }
 
@@ -339,6 +335,7 @@ func (f *File) EndIncarnation(isListed, keepsWriters bool) (failed []*Writer) {
 		}
 	}
 	f.mayHaveEntry.Store(false)
+	f.setCommittedKind(meta.Finished)
 	if f.unstored.save, f.unstored.recovery = 0, 0; isListed || f.unstored.totalLoss.kind == meta.Finished {
 		f.clearLoss()
 	}
@@ -413,6 +410,7 @@ func (f *File) Apply(record *meta.Inode, incarnation uint64, leavesWrites bool) 
 	}
 	record.IsSharedLog = record.IsSharedLog || sharesLog
 	setEntry(record, incarnation, kind)
+	f.setCommittedKind(min(f.committedKind, getRevocationMark(record, incarnation)))
 	if receipt.removesEntry = kind == meta.Finished; !receipt.removesEntry {
 		f.mayHaveEntry.Store(true)
 	}

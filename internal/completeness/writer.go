@@ -42,6 +42,9 @@ type Writer struct {
 	hasRefusedWrite             bool
 	// hasSeenOtherWriter means that another node had an unfinished handle at the open.
 	hasSeenOtherWriter bool
+	// observer, unless it is nil, has reportedExposure.
+	observer         ExposureObserver
+	reportedExposure Exposure
 }
 
 func (w *Writer) noteWrite() {

@@ -41,6 +41,9 @@ const (
 // Server answers the requests of a mount.
 type Server struct {
 	dcache.Cache
+	// Volume must be set before Mount.
+	Volume watchdog.Volume
+
 	proc           *procinfo.Reader
 	device         *transport.Device
 	mountPoint     string
@@ -96,7 +99,7 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
-	if err := s.startWatchdog(resolvedMountPoint); err != nil {
+	if err := s.startWatchdog(resolvedMountPoint, fs.GetIncarnation()); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, parentLinks: parentLinks{proc: s.proc}, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{Proc: s.proc, FileSystem: fs, Cache: &s.Cache}}

@@ -16,14 +16,16 @@ import (
 const validityPublicationInterval = 100 * time.Millisecond
 
 // startWatchdog precedes the first request.
-func (s *Server) startWatchdog(mountPoint string) (err error) {
+func (s *Server) startWatchdog(mountPoint string, incarnation uint64) (err error) {
 	if err := s.lostLocks.predecessors.Load(mountPoint, s.device.Number); err != nil {
 		return err
 	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {
 		return err
 	}
+	s.state.SetIncarnation(incarnation)
+	s.device.SetRequestLog(s.state.GetRequestLog())
 	s.lostLocks.killer.Attach(s.state, killerConnection{s}, os.Getpid())
-	if s.watchdog, err = watchdog.Start(s.device, s.state); err != nil {
+	if s.watchdog, err = watchdog.Start(s.device, s.state, s.Volume); err != nil {
 		return errors.Join(err, s.state.Remove())
 	}
 	return nil
@@ -32,6 +34,7 @@ func (s *Server) startWatchdog(mountPoint string) (err error) {
 // publishValidity tells the watchdog, and any later node at the mount point, until when no process relies on a lost lock.
 func (s *Server) publishValidity(ctx context.Context) {
 	wait.Repeat(ctx, validityPublicationInterval, func() {
+		s.state.SetIncarnation(s.operations.fs.GetIncarnation())
 		resumedAt, validUntil := vmpause.GetResumeTime(), s.operations.fs.GetValidUntil()
 		if validUntil <= resumedAt+membership.ValidityWindow {
 			validUntil = min(validUntil, resumedAt)

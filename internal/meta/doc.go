@@ -57,6 +57,8 @@
 //   - "G" | inode | Empty. Appends commit while it exists
 //   - "w" | inode, incarnation | Empty, while that incarnation may buffer appends, or has an unfinished descriptor of a shared log
 //     that the inode does not list. It counts as an unfinished writer of kind 1
+//   - "x" | inode, incarnation, kind | Version 4. Empty: a call has failed after the end of that incarnation. The coordinator, and
+//     each join before it serves, replaces the key with a loss of state 1 and that kind
 //   - "v" | inode, incarnation | Only version 3. Empty, while a writer had the file open without its lock. A recovery or restore turns
 //     it into a "w" key
 //   - "r" | - | Version 3. Empty. The first fallocate creates it, and one that leaves little free space rewrites it. With the

@@ -17,6 +17,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/fusefs"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/vfs"
@@ -33,7 +34,9 @@ const (
 
 // Config describes a mount.
 type Config struct {
-	Store      kv.Config
+	Store kv.Config
+	// StoreTLS names the files of Store.TLS, for the watchdog.
+	StoreTLS   watchdog.TLSPaths
 	Disk       string
 	MountPoint string
 	Fence      fence.Config
@@ -122,6 +125,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 
 	server := fusefs.NewServer()
+	server.Volume = watchdog.Volume{Endpoints: config.Store.Endpoints, Name: config.Store.Volume, UUID: record.UUID, TLS: config.StoreTLS}
 	fs, err := vfs.Start(joinContext, vfs.Config{
 		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
 	})

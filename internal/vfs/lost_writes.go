@@ -71,10 +71,6 @@ func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
 	}
 }
 
-// ReportWriteDuringStop follows an unsynchronized write that a clean stop has refused. It does not fail h, because that would discard the
-// writeback of its mapped pages.
-func (h *Handle) ReportWriteDuringStop() { h.inode.completeness.NoteWriteDuringStop(&h.writer) }
-
 // requireComplete fails if an edited record, which is about to get a new name, is marked.
 func (t *transaction) requireComplete(record *meta.Inode) error {
 	switch {

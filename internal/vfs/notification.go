@@ -212,6 +212,12 @@ func (o *notifier) noteChange(change inodeChange, revision int64, mayHaveSubscri
 // commitPublication is commitChanges for the next version of a file that is locked exclusively or being compacted.
 func (s *session) commitPublication(operation *kv.Operation, change inodeChange, next *meta.Inode) (revision int64, err error) {
 	n := change.inode
+	n.completeness.StartCommit(next, s.ID)
+	defer func() {
+		if err == nil {
+			n.completeness.FinishCommit(next, s.ID)
+		}
+	}()
 	if next.SharedAppend || n.getMode() != exclusive { // A compaction leaves the size that programs see unchanged.
 		return s.Committer.Commit(operation)
 	}

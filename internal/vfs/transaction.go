@@ -360,6 +360,7 @@ func (t *transaction) commit() error {
 		}
 		n.keepClosingLease(edit.leased)
 		n.completeness.Confirm(edit.receipt)
+		n.completeness.FinishCommit(record, s.ID)
 		n.lockGeneration.Add(1) // Leases offered for the previous version must not be confirmed.
 		s.fs.table.setName(n, nameKey{record.Parent, record.Name})
 		if record.Writer == s.ID {

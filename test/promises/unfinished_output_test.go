@@ -1,8 +1,6 @@
 package promises
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -58,29 +55,6 @@ func TestNoConsumerReadsTheOutputOfAKilledNode(t *testing.T) {
 	}
 	testfs.RequireContent(t, cluster.GetMount(1, "closed"), "complete")
 	require.Empty(t, listLossCauses(t, cluster))
-}
-
-// In each case the node has no entry for the file when it is killed. A job that drops the error of its next write then publishes it.
-func TestFinishedDescriptorOfAKilledNodeMarksItsFile(t *testing.T) {
-	t.Parallel()
-	testfs.SkipWithoutPrograms(t, "perl")
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
-	jobs := [][2]string{
-		{"synced", `{ printf header | dd conv=fsync status=none; pause; } > "$0"`},
-		{"unwritten", `: > "$0"; pause 1<> "$0"`},
-		{"forked", `perl -e 'open(F, ">", shift); pipe(R, W); if (!fork) { close(W); <R>; print STDERR "."; <STDIN>; exit } close(F); close(W); wait' "$0" 2>&4`},
-	}
-	for _, job := range jobs {
-		runUntilPause(t, job[1], cluster.GetMount(0, job[0]))
-	}
-	cluster.GetNode(0).Kill()
-	var violation error
-	for _, job := range jobs { // A maintenance pass can have protected the last one.
-		if unix.Rename(cluster.GetMount(1, job[0]), cluster.GetMount(1, "published")) == nil {
-			violation = errors.Join(violation, fmt.Errorf("the rename of the open file %q succeeded", job[0]))
-		}
-	}
-	knownbug.ExpectViolation(t, "L14", "the rename of the open file", violation)
 }
 
 func TestRsyncFailsOnAnOutputWithUnsavedBytes(t *testing.T) {

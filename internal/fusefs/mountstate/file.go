@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -16,6 +17,7 @@ type slot struct {
 	inode, serial         atomic.Uint64
 	lockedAt              atomic.Int64
 	isDescriptionTheOwner atomic.Bool
+	exposure              atomic.Uint32
 	// requesters ends at the first 0.
 	requesters [maxRequesterCount]atomic.Uint32
 }
@@ -29,6 +31,7 @@ type File struct {
 	// Requesters has the processes that have taken the locks. Each had its id at the boot time LockedAt.
 	Requesters []uint32
 	LockedAt   time.Duration
+	Exposure   completeness.Exposure
 
 	// serial distinguishes the files that have had Handle.
 	serial uint64
@@ -39,7 +42,7 @@ func (f File) IsLocked() bool { return f.IsDescriptionTheOwner || len(f.Requeste
 
 func (s *slot) read(handle uint64) File {
 	file := File{
-		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(),
+		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(), Exposure: s.getExposure(),
 		IsDescriptionTheOwner: s.isDescriptionTheOwner.Load(), LockedAt: time.Duration(s.lockedAt.Load()),
 	}
 	for index := 0; index < len(s.requesters) && s.requesters[index].Load() != 0; index++ {
@@ -114,6 +117,7 @@ func (e Entry) Remove() {
 	e.update(func(s *slot) {
 		s.inode.Store(0)
 		s.serial.Store(0)
+		s.exposure.Store(0)
 		s.isDescriptionTheOwner.Store(false)
 		s.requesters[0].Store(0)
 	})

@@ -1,8 +1,8 @@
 // Package mountstate keeps the facts about a mount that other processes need while its node is paused, and after its death:
-// the open files, their advisory locks, and the time until which the node's locks are valid.
+// the open files, their advisory locks and missing marks, the running requests, and the time until which the node's locks are valid.
 //
 // They are in a shared mapping of a file that outlives a process but not a boot, so an update makes no system call. Only the node
-// writes it. The node and its watchdog hold an exclusive flock on the file.
+// writes it, and after its end the watchdog. The node and its watchdog hold an exclusive flock on the file.
 //
 // State.mutex is a leaf.
 package mountstate
@@ -24,6 +24,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
 )
 
 const (
@@ -44,8 +46,10 @@ type layout struct {
 	device     atomic.Uint64
 	validUntil atomic.Int64
 	// slotCount is one more than the highest handle that has been in use.
-	slotCount atomic.Int64
-	_         [5]uint64
+	slotCount   atomic.Int64
+	incarnation atomic.Uint64
+	_           [4]uint64
+	requests    transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot
 }
@@ -194,7 +198,7 @@ func (s *State) Reserve() error {
 func (s *State) allocateSlots(count int64) error {
 	if count > maxHandleCount {
 		return fmt.Errorf("the mount has nearly %d open files", maxHandleCount)
-	} else if err := unix.Fallocate(int(s.file.Fd()), 0, 0, (1+count)*slotBytes); err != nil {
+	} else if err := unix.Fallocate(int(s.file.Fd()), 0, 0, int64(unsafe.Offsetof(s.shared.slots))+count*slotBytes); err != nil {
 		return fmt.Errorf("allocate memory for %d open files in %s: %w", count, directory, err)
 	}
 	s.reservedCount.Store(count)

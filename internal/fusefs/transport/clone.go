@@ -50,17 +50,16 @@ func NewClone(descriptor int) *Clone { return &Clone{descriptor} }
 // HasEnded reports whether no further request can arrive.
 func (c *Clone) HasEnded() bool { return hasEnded(c.descriptor) }
 
-// Serve writes the result of answer for each request, unless that is nil, until the connection ends.
-func (c *Clone) Serve(answer func(Request) (reply []byte)) {
+// Serve passes each request to handle, which must not retain it, until the connection ends.
+func (c *Clone) Serve(handle func(Request)) {
 	for buffer := make([]byte, chunkio.MessageBytes); ; {
 		length, err := unix.Read(c.descriptor, buffer)
 		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
 			continue
 		} else if err != nil {
 			return
-		} else if reply := answer(buffer[:length]); reply != nil {
-			_, _ = unix.Write(c.descriptor, reply) // An error means that the request no longer exists.
 		}
+		handle(buffer[:length])
 	}
 }
 

@@ -50,7 +50,7 @@ type Device struct {
 
 	// hasPollingWorker is set during pollOnWorker.
 	hasPollingWorker atomic.Bool
-	// reading guards the rest. Nobody waits for it, because the device is level-triggered.
+	// reading guards the rest. Only Close waits for it, because the device is level-triggered.
 	reading  sync.Mutex
 	buffer   []byte
 	detector serialDetector
@@ -87,9 +87,11 @@ func (d *Device) Unmount() (err error) {
 	return err
 }
 
-// Close ends Serve and fails every later call on the mount.
+// Close ends Serve, after which the device reads no request. Unless another process has the connection, every later call on the mount fails.
 func (d *Device) Close() error {
 	d.stop(nil)
+	d.reading.Lock()
+	defer d.reading.Unlock()
 	return d.descriptor.Close()
 }
 
@@ -140,7 +142,9 @@ func (d *Device) WaitForStop() error {
 // Serve passes requests to handler until the mount is removed or the device is closed.
 func (d *Device) Serve(handler Handler) (err error) {
 	d.workers.handler, d.buffer = handler, chunkio.GetBuffer(chunkio.MessageBytes)
-	d.workers.poll = d.pollOnWorker
+	if d.workers.poll = d.pollOnWorker; d.workers.log.shared == nil {
+		d.workers.log.shared = new(RequestLog)
+	}
 	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
 	d.closing.Lock()
 	if !d.isStopped() {
@@ -206,10 +210,10 @@ func (d *Device) readRequest(uint32) {
 	}
 	defer d.reading.Unlock()
 	readStart := wait.GetMonotonicTime()
-	length, errno := d.descriptor.Transfer(syscall.SYS_READ, d.buffer)
+	length, errno := d.readAndLog()
 	switch errno { //nolint:exhaustive // Any other error ends the connection.
 	case 0:
-	case syscall.EAGAIN, syscall.ENOENT:
+	case syscall.EAGAIN, syscall.ENOENT, syscall.EINTR:
 		return
 	case syscall.ENODEV, syscall.EBADF:
 		d.stop(nil)

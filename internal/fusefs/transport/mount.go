@@ -148,5 +148,9 @@ func attachMount(detached int, mountPoint string) error {
 	if err := unix.MoveMount(detached, "", unix.AT_FDCWD, mountPoint, flags); err != nil || !isReplacement {
 		return os.NewSyscallError("move_mount", err)
 	}
-	return mountpoint.Detach(mountPoint)
+	// An abort would fail the calls that the dead node's watchdog holds. EINVAL means that the mount has been removed meanwhile.
+	if err := unix.Unmount(mountPoint, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW); !errors.Is(err, unix.EINVAL) {
+		return os.NewSyscallError("umount", err)
+	}
+	return nil
 }

@@ -28,6 +28,7 @@ type worker struct {
 	opcode        uint32
 	unique        uint64
 	thread        uint32
+	logIndex      int
 	nextInBucket  *worker
 }
 
@@ -42,6 +43,7 @@ type workerPool struct {
 	idle  []*worker
 	// busy is a hash table by request id.
 	busy [busyBucketCount]*worker
+	log  logWriter
 }
 
 // getBucket requires the mutex. The kernel's request ids advance by 2.
@@ -69,6 +71,7 @@ func (p *workerPool) take(header *fuse.InHeader) (w *worker) {
 	}
 	bucket := p.getBucket(header.Unique)
 	w.opcode, w.unique, w.thread, w.nextInBucket, *bucket = header.Opcode, header.Unique, header.Pid, *bucket, w
+	w.logIndex = p.log.addLatest()
 	w.claim.state.Store(unclaimed)
 	return w
 }
@@ -101,6 +104,7 @@ func (p *workerPool) isNext(w *worker) bool {
 func (p *workerPool) release(w *worker) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.log.release(w.logIndex)
 	if *p.findLink(w.unique), w.nextInBucket = w.nextInBucket, nil; w.isInterrupted || len(p.idle) >= maxIdleWorkers {
 		return false
 	}

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
@@ -11,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
@@ -51,6 +51,9 @@ func init() {
 type child struct {
 	connection *transport.Clone
 	state      *mountstate.State
+	volume     Volume
+	// nodeClosed is closed once no thread of the node can read a request.
+	nodeClosed chan struct{}
 }
 
 func runChild(statePath string) error {
@@ -58,7 +61,10 @@ func runChild(statePath string) error {
 	if err != nil {
 		return err
 	}
-	c := child{transport.NewClone(connectionDescriptor), state}
+	c := child{connection: transport.NewClone(connectionDescriptor), state: state, nodeClosed: make(chan struct{})}
+	if err := json.NewDecoder(os.Stdin).Decode(&c.volume); err != nil {
+		return err
+	}
 	// A service manager sends these to all of a node's processes. SIGPIPE would follow a write to a log that has lost its reader.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM, syscall.SIGPIPE)
 	nodeLifetime, noteNodeEnd := signal.NotifyContext(context.Background(), nodeDeathSignal)
@@ -66,7 +72,8 @@ func runChild(statePath string) error {
 	nodeLifetime, noteEndOfInput := context.WithCancel(nodeLifetime)
 	go func() {
 		defer noteEndOfInput()
-		_, _ = io.Copy(io.Discard, os.Stdin) // The node writes nothing.
+		defer close(c.nodeClosed)
+		_, _ = io.Copy(io.Discard, os.Stdin) // The node writes nothing more.
 	}()
 	node := os.Getppid()
 	_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has ended.
@@ -99,17 +106,33 @@ func (c *child) takeOver(node int) error {
 	c.state.EndValidity()
 	killer := new(lockholder.Killer)
 	killer.Attach(c.state, c, node)
-	go c.connection.Serve(func(r transport.Request) []byte { return answerRequest(killer, r) })
+	refuser := &refuser{
+		state: c.state, killer: killer, marker: marker{volume: c.volume}, marks: map[handleMark]chan struct{}{},
+		holdersKilled: make(chan struct{}), takeoverEnded: make(chan struct{}),
+	}
+	go c.connection.Serve(func(r transport.Request) {
+		refuser.noteRelease(r)
+		refuser.answer(c.connection, r)
+	})
+	go refuser.answerLeftRequests(transport.NewClone(nodeConnectionDescriptor), c.nodeClosed)
+	noteKilledHolders := sync.OnceFunc(func() { close(refuser.holdersKilled) })
 	inodes := c.listInodes()
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		if err := killHolders(killer, c.state); err != nil && !errors.Is(err, lockholder.ErrConnectionEnded) {
+		if err := killHolders(killer, c.state, noteKilledHolders); err != nil && !errors.Is(err, lockholder.ErrConnectionEnded) {
 			slog.Error("cannot kill the holders of advisory locks", "error", err)
 		}
 	})
 	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }) })
 	tasks.Go(func() { c.raiseSizes(inodes) })
 	waitWithTimeout(tasks.Wait)
+	if noteKilledHolders(); refuser.isNeeded() && !c.HasEnded() {
+		close(refuser.takeoverEnded)
+		_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has exited.
+		for refuser.isNeeded() && !c.HasEnded() {
+			time.Sleep(validityPollInterval)
+		}
+	}
 	_, abortErr := unix.Write(abortDescriptor, []byte{'1'})
 	waitWithTimeout(func() {
 		tasks.Wait() // The abort has ended the requests for which an invalidation waited.
@@ -132,22 +155,14 @@ func waitWithTimeout(task func()) {
 	}
 }
 
-// answerRequest leaves STATFS to the abort, because the next node replaces the mount as soon as that call fails.
-func answerRequest(killer *lockholder.Killer, r transport.Request) (reply []byte) {
-	header := r.GetHeader()
-	if reply = killer.TryAnswer(r); reply != nil || header.Opcode == transport.OpStatFS {
-		return reply
-	}
-	return transport.EncodeStatus(header.Unique, fuse.Status(unix.ENOTCONN)) // The kernel rejects it for a FORGET.
-}
-
-func killHolders(killer *lockholder.Killer, state *mountstate.State) error {
+func killHolders(killer *lockholder.Killer, state *mountstate.State, noteKilledHolders func()) error {
+	defer noteKilledHolders()
 	files := state.ListLockedFiles()
 	if len(files) == 0 {
 		return nil
 	}
 	remaining, err := killer.KillDescriptorHolders(files)
-	if err != nil {
+	if noteKilledHolders(); err != nil {
 		return err
 	}
 	return killer.KillMappingHolders(files, remaining)

@@ -2,14 +2,18 @@
 //
 // The kernel serves cached pages without a request, so the child drops them when the node's locks are no longer valid. When the node
 // ends, the child takes over its connection and fails every request. It kills the holders of advisory locks, drops the pages, and
-// keeps calls from ending at the kernel's old file sizes. Then it aborts the connection.
+// keeps calls from ending at the kernel's old file sizes. Before it fails a write, truncation or close, it has the file marked
+// unless the store already implies that mark. It aborts the connection once no open file can need a mark.
 //
-// That abort also frees a killed node. An invalidation of pages waits uninterruptibly for requests that only the node answers. Such
-// a thread keeps all descriptors open, so the mount would hang, and the file fence would not see the disk closed.
+// The child shares the node's open file of /dev/fuse, so the requests that the node had read wait for it too. Its replies also free a killed
+// node: an invalidation of pages waits uninterruptibly for them. Such a thread keeps all descriptors open, so the file fence would not see the disk closed.
+//
+// Lock order: refuser.mutex, then that of mountstate. marker.mutex is a leaf.
 package watchdog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,19 +44,21 @@ const (
 	connectionDescriptor = 3 + iota
 	abortDescriptor
 	stateDescriptor
+	nodeConnectionDescriptor
 )
 
 // Watchdog keeps the child running.
 type Watchdog struct {
 	device    *transport.Device
 	state     *mountstate.State
+	volume    Volume
 	abortFile *os.File
 	stop      context.CancelFunc
 	running   sync.WaitGroup
 }
 
 // Start returns once the child runs. The mount must still exist, because the kernel reuses its device number afterwards.
-func Start(device *transport.Device, state *mountstate.State) (*Watchdog, error) {
+func Start(device *transport.Device, state *mountstate.State, volume Volume) (*Watchdog, error) {
 	abortFile, err := device.OpenAbortFile()
 	if errors.Is(err, syscall.EPERM) { // The child's exit also ends the connection, unless a thread of the node is left.
 		slog.Warn("a user namespace cannot abort FUSE connections; if this node is killed, its mount may need umount -f")
@@ -62,25 +68,25 @@ func Start(device *transport.Device, state *mountstate.State) (*Watchdog, error)
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	w, started := &Watchdog{device: device, state: state, abortFile: abortFile, stop: stop}, make(chan error, 1)
+	w, started := &Watchdog{device: device, state: state, volume: volume, abortFile: abortFile, stop: stop}, make(chan error, 1)
 	w.running.Go(func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer abortFile.Close()
-		command, err := w.startChild(ctx)
+		waitForChild, err := w.startChild(ctx)
 		if started <- err; err != nil {
 			return
 		}
 		for {
 			if err == nil {
-				err = command.Wait()
+				err = waitForChild()
 			}
 			if ctx.Err() != nil {
 				return
 			}
 			slog.Error("the watchdog is not running; starting it again", "error", err)
 			_ = wait.Sleep(ctx, restartDelay) // startChild fails if ctx has ended.
-			command, err = w.startChild(ctx)
+			waitForChild, err = w.startChild(ctx)
 		}
 	})
 	if err := <-started; err != nil {
@@ -90,33 +96,51 @@ func Start(device *transport.Device, state *mountstate.State) (*Watchdog, error)
 	return w, nil
 }
 
-// Finish has the child treat the node as ended, and waits for its exit. The node must read no more requests.
+// Finish has the child treat the node as ended, and waits until it has exited or only refuses requests. The node must read no more requests.
 func (w *Watchdog) Finish() {
 	w.stop()
 	w.running.Wait()
 }
 
-func (w *Watchdog) startChild(ctx context.Context) (*exec.Cmd, error) {
+func (w *Watchdog) startChild(ctx context.Context) (waitForChild func() error, _ error) {
 	connection, err := w.device.CloneConnection()
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
+	duplicate, err := w.device.DuplicateConnection()
+	if err != nil {
+		return nil, err
+	}
+	nodeConnection := os.NewFile(uintptr(duplicate), "/dev/fuse")
+	defer nodeConnection.Close()
 	_, logsJSON := slog.Default().Handler().(*slog.JSONHandler)
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.Args = []string{processName, w.state.GetFile().Name(), strconv.FormatBool(logsJSON)}
-	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile()}
+	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile(), nodeConnection}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: nodeDeathSignal}
-	command.Cancel = func() error { return command.Process.Signal(nodeDeathSignal) }
 	// The end of the input covers a death before the child has its signal handler.
-	_, inputErr := command.StdinPipe()
+	input, inputErr := command.StdinPipe()
+	command.Cancel = func() error { return input.Close() }
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
 		return nil, err
 	} else if err := command.Start(); err != nil {
 		return nil, err
-	} else if _, err := io.ReadFull(output, make([]byte, 1)); err != nil {
-		return nil, errors.Join(err, command.Wait())
+	} else if err := errors.Join(json.NewEncoder(input).Encode(w.volume), readReport(output)); err != nil {
+		return nil, errors.Join(err, input.Close(), command.Wait())
 	}
-	return command, nil
+	return func() error {
+		if readReport(output) != nil {
+			return command.Wait()
+		}
+		go func() { _ = command.Wait() }() // The child outlives the node.
+		return nil
+	}, nil
+}
+
+// readReport waits for the byte with which the child reports its start, and later that it stays after its takeover.
+func readReport(output io.Reader) error {
+	_, err := io.ReadFull(output, make([]byte, 1))
+	return err
 }

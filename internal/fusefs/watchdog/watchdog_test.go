@@ -28,7 +28,7 @@ func TestWatchdogSparesAMountThatReusesTheDeviceNumber(t *testing.T) {
 	removed, successor := mountDevice(t), mountDevice(t)
 	state, err := mountstate.Create(t.TempDir(), successor.Number)
 	require.NoError(t, err)
-	watchdog, err := Start(removed, state)
+	watchdog, err := Start(removed, state, Volume{})
 	require.NoError(t, err)
 	require.NoError(t, removed.Unmount())
 	removed.Number = successor.Number

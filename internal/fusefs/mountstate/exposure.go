@@ -1,0 +1,44 @@
+package mountstate
+
+import (
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// SetExposure implements completeness.ExposureObserver.
+func (e *Entry) SetExposure(exposure completeness.Exposure) {
+	e.update(func(s *slot) {
+		s.exposure.Store(uint32(exposure.Write) | uint32(exposure.Close)<<8 | uint32(exposure.Committed)<<16)
+	})
+}
+
+func (s *slot) getExposure() completeness.Exposure {
+	packed := s.exposure.Load()
+	return completeness.Exposure{Write: meta.WriterKind(packed), Close: meta.WriterKind(packed >> 8), Committed: meta.WriterKind(packed >> 16)}
+}
+
+// FindFile reports false if handle is free.
+func (s *State) FindFile(handle uint64) (file File, isOpen bool) {
+	if handle >= uint64(s.shared.slotCount.Load()) {
+		return File{}, false
+	}
+	file = s.shared.slots[handle].read(handle)
+	return file, file.Inode != 0
+}
+
+// ListExposedFiles returns the open files for which a failed call needs a mark that the store lacks.
+func (s *State) ListExposedFiles() []File {
+	return slices.DeleteFunc(s.ListFiles(), func(file File) bool { return !file.Exposure.IsExposed() })
+}
+
+// GetRequestLog returns the log for the node's device.
+func (s *State) GetRequestLog() *transport.RequestLog { return &s.shared.requests }
+
+// SetIncarnation publishes the id of one of the node's incarnations, which may lag behind its latest.
+func (s *State) SetIncarnation(id uint64) { s.shared.incarnation.Store(id) }
+
+// GetIncarnation returns the last argument of SetIncarnation.
+func (s *State) GetIncarnation() uint64 { return s.shared.incarnation.Load() }

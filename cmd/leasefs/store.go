@@ -69,10 +69,6 @@ func newStoreServeCommand() *cobra.Command {
 	addSizeFlag(flags, &cacheBytes, "store-cache", 768<<20, "memory for cached records (one third) and disk blocks (two thirds)")
 	addSizeFlag(flags, &historyBytes, "watch-history", 16<<20, "memory for past events")
 	addSizeFlag(flags, &retainedLogBytes, "retained-log", 64<<20, "log kept for a replica that is down; one that needs more gets a snapshot")
-	flags.String("apply-backlog", "", "no effect; a configuration of 0.3 may have it")
-	flags.Lookup("apply-backlog").Hidden = true
-	flags.Bool("follower-reads", false, "no effect; a configuration of 0.4 may have it")
-	flags.Lookup("follower-reads").Hidden = true
 	applyPriority := addPriorityFlag(command)
 	markFlagsRequired(command, "name", "data-dir", "initial-cluster")
 	tls, monitoringConfig := addTLSFlags(command), addMonitoringFlags(command)

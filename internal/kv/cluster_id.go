@@ -44,7 +44,7 @@ func (b *grpcBackend) selectOwnProbe(probes map[*grpc.ClientConn]probe) (best pr
 	}
 	own := maps.Clone(probes)
 	for connection, answer := range probes {
-		if err := checkClusterID(answer.getClusterID(), clusterID); err != nil {
+		if err := checkClusterID(answer.getClusterID(), clusterID); err != nil && answer.status != nil {
 			own[connection] = probe{connection: connection, err: fmt.Errorf("%s: %w", getTargetAddress(connection), err)}
 		}
 	}
@@ -61,9 +61,8 @@ func (b *grpcBackend) detectReplacement(probes map[*grpc.ClientConn]probe) {
 	}
 }
 
-// checkClusterID accepts an actual ID of 0, which the frame protocol of version 0.4.0 and earlier sends.
 func checkClusterID(actual, expected uint64) error {
-	if actual == 0 || actual == expected {
+	if actual == expected {
 		return nil
 	}
 	return status.Errorf(codes.Unavailable, "the endpoint belongs to cluster %x, expected cluster %x", actual, expected)

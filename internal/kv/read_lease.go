@@ -86,12 +86,11 @@ func (c *Client) appendLeaseHolder(request *txnEncoder) {
 	request.AppendInteger(wire.FieldLeaseDuration, int64(c.GetTiming().LeaseDuration))
 }
 
-// setLeases sets the Lease of each result. A replica of 0.3.0 sends no bitmap, and leases only the existing keys.
+// setLeases sets the Lease of each result.
 func (r *txnResponse) setLeases(queries []Query, mark readlease.Mark) {
 	for index := 0; r.leaseDuration > 0 && index < len(queries); index++ {
-		isLeased := index/8 < len(r.leasedQueries) && r.leasedQueries[index/8]>>(index%8)&1 != 0
-		if isLeased || (r.leasedQueries == "" && queries[index].LeaseScope != wire.LeaseNever && len(r.results[index].Pairs) > 0) {
-			r.results[index].Lease = ReadLease{r.leaseDuration, mark, isLeased}
+		if index/8 < len(r.leasedQueries) && r.leasedQueries[index/8]>>(index%8)&1 != 0 {
+			r.results[index].Lease = ReadLease{r.leaseDuration, mark, true}
 		}
 	}
 }
@@ -139,8 +138,8 @@ func (b *batch) appendHolderQueries(request *txnEncoder, holder *leaseHolder) {
 	request.AppendBytes(wire.FieldFormerHolders, wire.ViewAsString(queries))
 }
 
-// getFormerHolders interprets the response to a batch. A report is missing from etcd, which grants no leases, from a
-// replica of 0.3.0, and after a lost response.
+// getFormerHolders interprets the response to a batch. A report is missing from etcd, which grants no leases,
+// and after a lost response.
 func (h *leaseHolder) getFormerHolders(response *txnResponse) readlease.Groups {
 	if response.formerHolders != 0 {
 		h.hasSeenHistory.Store(true)

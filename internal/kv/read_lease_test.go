@@ -1,8 +1,6 @@
 package kv_test
 
 import (
-	"bytes"
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
-	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
 
@@ -111,26 +108,6 @@ func TestLeaseOnAnAbsentKeyDelaysItsCreation(t *testing.T) {
 		require.Equal(t, []string{"key"}, listLeasedKeys(t, f.observer, "key"))
 		require.Greater(t, measureCommit(t, f, newPut("key", "")), readlease.MinDuration)
 		require.Equal(t, []string{"key"}, listLeasedKeys(t, f.observer, "absent", "key", "also absent"), "only leases on absent keys are suspended")
-	})
-}
-
-// bitmaplessBackend answers like a replica of 0.3.0.
-type bitmaplessBackend struct{ kv.Backend }
-
-func (b bitmaplessBackend) Txn(ctx context.Context, request []byte, timeout time.Duration) ([]byte, error) {
-	response, err := b.Backend.Txn(ctx, request, timeout)
-	var bitmap wire.Encoder
-	bitmap.AppendBytes(wire.FieldLeasedQueries, "\x03")
-	return bytes.TrimSuffix(response, bitmap.Buffer), err
-}
-
-func TestGrantWithoutABitmapCoversOnlyExistingKeys(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := kv.NewClient(bitmaplessBackend{&memstore.Connection{Store: memstore.New()}}, "")
-		defer client.Close()
-		_, err := client.Apply(t.Context(), newPut("key", ""))
-		require.NoError(t, err)
-		require.Equal(t, []string{"key"}, listLeasedKeys(t, client, "absent", "key"))
 	})
 }
 

@@ -34,7 +34,7 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	return newClient(address, grpc.WithTransportCredentials(transport))
 }
 
-// dialPeerAddress is Dial for the peer address of a replica whose Hello has AcceptsRequests.
+// dialPeerAddress is Dial for the peer address of a replica.
 func dialPeerAddress(ownName, address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	// Package peer adds TLS.
 	return newClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {

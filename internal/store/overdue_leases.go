@@ -76,11 +76,11 @@ func (current *server) registerOverdueService(rpcServer *rpc.Server) {
 	}}}, nil)
 }
 
-// pollOverdueLeases ignores errors, such as that of an older leader without the method.
+// pollOverdueLeases ignores errors, because a missing report only delays an expiry.
 func (current *server) pollOverdueLeases(ctx context.Context) {
 	wait.Repeat(ctx, overduePollInterval, func() {
 		replicaStatus := current.replica.GetStatus()
-		if replicaStatus.Leader == replicaStatus.ID || replicaStatus.LeaderAddress == "" {
+		if replicaStatus.Leader == replicaStatus.ID || replicaStatus.LeaderPeerAddress == "" {
 			return
 		}
 		connection, err := current.leader.getConnection(replicaStatus, &current.config)

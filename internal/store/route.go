@@ -37,13 +37,7 @@ func (leader *leaderConnection) getConnection(replicaStatus *replica.Status, con
 		return leader.connection, nil
 	}
 	// A leader keeps its role while its peer address is reachable, whether or not its client address is.
-	var connection *grpc.ClientConn
-	var err error
-	if replicaStatus.LeaderPeerAddress != "" {
-		connection, err = dialPeerAddress(config.Name, replicaStatus.LeaderPeerAddress, config.DialTLS)
-	} else {
-		connection, err = Dial(replicaStatus.LeaderAddress, config.DialTLS)
-	}
+	connection, err := dialPeerAddress(config.Name, replicaStatus.LeaderPeerAddress, config.DialTLS)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +66,7 @@ func (current *server) routeRequest(ctx context.Context, serve func() error, for
 		case replicaStatus.Leader != 0 && replicaStatus.Leader == replicaStatus.ID:
 		case len(metadata.ValueFromIncomingContext(ctx, forwardedKey)) > 0:
 			return rpctypes.ErrGRPCNotLeader
-		case replicaStatus.LeaderAddress != "":
+		case replicaStatus.LeaderPeerAddress != "":
 			err = current.forwardRequest(ctx, replicaStatus, forward)
 		}
 		if !errors.Is(err, replica.ErrNotLeader) {

@@ -15,15 +15,7 @@ func TestRollingUpgradeAndOldBackup(t *testing.T) {
 		t.Skip("needs -previous-release")
 	}
 	t.Parallel()
-	t.Run("leader_reads", func(t *testing.T) { checkRollingUpgrade(t, stressEnvironment) })
-	// Only replicas of 0.4 act on this setting.
-	t.Run("follower_reads", func(t *testing.T) {
-		checkRollingUpgrade(t, append([]string{"LEASEFS_FOLLOWER_READS=true"}, stressEnvironment...))
-	})
-}
-
-func checkRollingUpgrade(t *testing.T, environment []string) {
-	cluster := newCluster(t, 3, environment...)
+	cluster := newCluster(t, 3, stressEnvironment...)
 	for _, replica := range cluster.replicas {
 		replica.program = *previousRelease
 	}

@@ -41,7 +41,6 @@ func NewClient(address string, tlsConfig *tls.Config) *Client {
 // Call sends request, which it does not keep, and returns the response. A failure that the server reports is a
 // gRPC status error, and comes with the response's Argument. Any other leaves the outcome unknown.
 func (c *Client) Call(ctx context.Context, request Message, timeout time.Duration) (Message, error) {
-	request.Argument |= acceptsSendInterval
 	deadline := wait.GetMonotonicTime() + timeout
 	for {
 		connection := c.connection.Load()

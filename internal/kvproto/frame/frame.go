@@ -32,8 +32,6 @@ const (
 
 	headerBytes = 13
 	flagHasMore = 1
-	// acceptsSendInterval is a bit of a request's argument, which servers of 0.4.0 ignore. Its clients reject a SendInterval.
-	acceptsSendInterval = 1 << 63
 )
 
 // Kind is the type of a message.

@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"io"
 	"testing"
 	"time"
 
@@ -55,17 +54,4 @@ func TestResponsesCarryTheSendInterval(t *testing.T) {
 			require.Equal(t, maxSendInterval, response.SendInterval)
 		}
 	})
-}
-
-// A client of 0.4.0 ends its connection at any flag but flagHasMore.
-func TestResponseToAnOlderClientHasNoUnknownFlag(t *testing.T) {
-	server := startServer(t, nil)
-	server.pacing.interval.Store(int64(maxSendInterval))
-	socket := server.dialSocket(t)
-	_, err := socket.Write(Message{Kind: KindTxn, Argument: echoInline}.AppendFrames(nil, 7))
-	require.NoError(t, err)
-	var header [headerBytes]byte
-	_, err = io.ReadFull(socket, header[:])
-	require.NoError(t, err)
-	require.Equal(t, []byte{0, 0, 7, byte(KindTxn), 0}, header[:5])
 }

@@ -49,8 +49,6 @@ type Call struct {
 	connection *serverConnection
 	id         uint8
 	isActive   atomic.Bool
-	// isPaced means that the request had acceptsSendInterval.
-	isPaced bool
 }
 
 type serverConnection struct {
@@ -124,8 +122,6 @@ func (c *serverConnection) startCall(callID uint8, request Message) error {
 	if call.isActive.Swap(true) {
 		return fmt.Errorf("call id %d is still in use", callID)
 	}
-	call.isPaced = request.Argument&acceptsSendInterval != 0
-	request.Argument &^= acceptsSendInterval
 	err := request.getError()
 	if length := len(request.Payload); length <= MaxPayloadBytes {
 		request.Payload = append(call.Request.Payload[:0], request.Payload...)
@@ -175,9 +171,7 @@ func (call *Call) Respond(response Message) {
 // queueResponse keeps a payload that exceeds one frame.
 func (call *Call) queueResponse(response Message) {
 	c := call.connection
-	if response.SendInterval = 0; call.isPaced {
-		response.SendInterval = c.server.Pacing.GetInterval()
-	}
+	response.SendInterval = c.server.Pacing.GetInterval()
 	if length := int64(len(response.Payload)); length > MaxPayloadBytes {
 		if c.waitingResponseBytes.Add(length)-length <= maxWaitingResponseBytes {
 			call.startFragments(response)

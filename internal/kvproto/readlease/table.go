@@ -134,7 +134,7 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 	}
 	var bitmap [maxLeasedQueries / 8]byte
 	var revision int64
-	duration, byteCount, isPartial := getDuration(request), 0, false
+	duration, byteCount := getDuration(request), 0
 	for index, pair := range wire.ListLeasableQueries(request, buffer[offset:]) {
 		exists := pair != ""
 		if exists {
@@ -146,11 +146,9 @@ func (table *Table) Grant(request *wire.Operation, mark Mark, buffer []byte, off
 		if index < maxLeasedQueries && table.tryAddLease(account{request.Holder, !exists}, request.Success[index].Key, mark, duration) {
 			bitmap[index/8] |= 1 << (index % 8)
 			byteCount = index/8 + 1
-		} else {
-			isPartial = true
 		}
 	}
-	if byteCount == 0 || (isPartial && request.LeaseDuration == 0) {
+	if byteCount == 0 {
 		return buffer
 	}
 	encoder := wire.Encoder{Buffer: buffer}

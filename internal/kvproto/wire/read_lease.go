@@ -8,11 +8,9 @@ const (
 	// FieldReadLease is the client's holder id in a TxnRequest, a LeaseScope in a RangeRequest or PutRequest, and
 	// the duration of the granted leases in a TxnResponse, in nanoseconds.
 	FieldReadLease = 15
-	// FieldLeaseDuration is the requested duration in a TxnRequest, in nanoseconds. Without it, either all
-	// existing keys are leased or none.
+	// FieldLeaseDuration is the requested duration in a TxnRequest, in nanoseconds.
 	FieldLeaseDuration = 12
-	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read with
-	// FieldLeaseDuration. Replicas of 0.3 and 0.4 do not send it.
+	// FieldLeasedQueries is a bitmap of the queries whose keys are leased, in the TxnResponse to a read.
 	FieldLeasedQueries = 12
 	// FieldFormerHolders has queries for the holders of unreleased leases in a TxnRequest that writes, and their groups
 	// in its TxnResponse.

@@ -5,11 +5,9 @@ import (
 	"encoding/binary"
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 var repetitivePayload = bytes.Repeat([]byte("key"), minCompressedBytes)
@@ -34,26 +32,11 @@ func TestLargeMessageIsCompressed(t *testing.T) {
 	receiver, _, err := Accept(t.Context(), socket, nil)
 	require.NoError(t, err)
 	receiver.Timeout = 0
-	for start, isCompressed := time.Now(), false; !isCompressed; isCompressed = len(receiver.input) < len(repetitivePayload)/10 {
-		require.Less(t, time.Since(start), time.Minute)
-		send()
-		message, err := receiver.ReadMessage()
-		require.NoError(t, err)
-		require.Equal(t, repetitivePayload, message.Context)
-	}
-}
-
-func TestReceiverThatIgnoresTheOfferGetsPlainMessages(t *testing.T) {
-	socket, send := startSender(t)
-	receiver := newConnection(t.Context(), socket)
-	receiver.Timeout = 0
-	require.NoError(t, receiver.ReadJSON(&Hello{}))
-	for range 10 {
-		send()
-		payload, err := receiver.readFrame()
-		require.NoError(t, err)
-		require.NoError(t, proto.Unmarshal(payload, &raftpb.Message{}))
-	}
+	send()
+	message, err := receiver.ReadMessage()
+	require.NoError(t, err)
+	require.Equal(t, repetitivePayload, message.Context)
+	require.Less(t, len(receiver.input), len(repetitivePayload)/10)
 }
 
 func TestDecompressionIsBounded(t *testing.T) {

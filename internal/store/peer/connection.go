@@ -15,7 +15,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,12 +48,8 @@ type Hello struct {
 	Purpose                          Purpose
 	ClusterID, From, To              uint64
 	Name, PeerAddress, ClientAddress string
-	// Epoch orders the data directories that member From has had. Version 0.4.0 and earlier send none.
+	// Epoch orders the data directories that member From has had.
 	Epoch uint64
-	// AcceptsRequests means that PeerAddress accepts PurposeRequests. Version 0.4.0 and earlier do not.
-	AcceptsRequests bool
-	// OffersCompression asks for an empty frame, after which messages may be compressed. A replica of 0.3.0 sends none.
-	OffersCompression bool
 }
 
 // Connection is a buffered connection between two replicas.
@@ -69,7 +64,7 @@ type Connection struct {
 	input        []byte
 	output       []byte
 
-	mayCompress                       atomic.Bool
+	isCompressing                     bool
 	inputCompressor, outputCompressor compressor
 }
 
@@ -128,6 +123,7 @@ func dialSocket(ctx context.Context, address string, tlsConfig *tls.Config, hell
 	}
 	connection := newConnection(ctx, socket)
 	hello.Version = protocolVersion
+	connection.isCompressing = hello.Purpose == PurposeLog
 	if err := connection.WriteJSON(hello); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
@@ -146,9 +142,6 @@ func Accept(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (*Conne
 	err := connection.ReadJSON(&hello)
 	if err == nil && hello.Version != protocolVersion {
 		err = fmt.Errorf("peer protocol version is %d, expected %d", hello.Version, protocolVersion)
-	}
-	if err == nil && hello.OffersCompression {
-		err = errors.Join(connection.writeFrame(nil), connection.Flush())
 	}
 	if err == nil && hello.Purpose == PurposeLog {
 		err = accepted.switchToBlocking()
@@ -218,7 +211,7 @@ func (connection *Connection) WriteMessage(message *raftpb.Message) (err error) 
 	if connection.output, err = (proto.MarshalOptions{}).MarshalAppend(connection.output[:0], message); err != nil {
 		return err
 	}
-	if connection.mayCompress.Load() {
+	if connection.isCompressing {
 		return connection.writeFrame(connection.outputCompressor.compressMessage(connection.output))
 	}
 	return connection.writeFrame(connection.output)

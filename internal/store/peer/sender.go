@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -51,7 +52,6 @@ type Sender struct {
 // That function calls reportLoss after messages may have been lost.
 func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello Hello, reportLoss func()) (*Sender, func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	hello.OffersCompression = hello.Purpose == PurposeLog
 	sender := &Sender{Address: address, Stop: cancel}
 	return sender, func() {
 		warnings := rate.Sometimes{Interval: warningInterval}
@@ -76,19 +76,15 @@ func NewSender(ctx context.Context, address string, tlsConfig *tls.Config, hello
 	}
 }
 
-// useConnection returns when the connection fails. The receiver writes only to accept compression.
+// useConnection returns when the connection fails. The receiver never writes.
 // Without a pending read, the first vote request to a restarted replica would be lost.
 func (sender *Sender) useConnection(connection *Connection) error {
 	connection.Timeout = 0
 	sender.setConnection(connection)
 	defer sender.setConnection(nil)
 	sender.Flush()
-	for {
-		if _, err := connection.readFrame(); err != nil {
-			return err
-		}
-		connection.mayCompress.Store(true)
-	}
+	_, err := connection.readFrame()
+	return cmp.Or(err, errors.New("the receiver has sent an unexpected frame"))
 }
 
 func (sender *Sender) setConnection(connection *Connection) {

@@ -129,14 +129,10 @@ func (replica *Replica) recordEpoch(hello peer.Hello) error {
 	return replica.identityFile.updateIdentity(map[uint64]uint64{hello.From: hello.Epoch}, func(*identity) {})
 }
 
-// checkEpoch fails if another data directory has replaced that of the sender of hello. Version 0.4.0 and earlier send
-// no epoch, so they can replace a later version only at the member's recorded address. The caller holds mutex.
+// checkEpoch fails if another data directory has replaced that of the sender of hello. The caller holds mutex.
 func (replica *Replica) checkEpoch(hello peer.Hello) error {
 	current := replica.identityFile.getEpoch(hello.From)
 	if hello.Epoch >= current {
-		return nil
-	}
-	if index := findMember(replica.members, hello.From); hello.Epoch == 0 && index >= 0 && replica.members[index].PeerAddress == hello.PeerAddress {
 		return nil
 	}
 	return fmt.Errorf("replica %q at %s has an outdated data directory of member %x: its epoch is %d, expected %d", hello.Name, hello.PeerAddress, hello.From, hello.Epoch, current)

@@ -19,7 +19,7 @@ const maxMessagesPerStep = 64
 func (replica *Replica) buildHello(purpose peer.Purpose, to uint64) peer.Hello {
 	return peer.Hello{
 		Purpose: purpose, ClusterID: replica.clusterID, From: replica.id, To: to, Epoch: replica.epoch, Name: replica.config.Name,
-		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress, AcceptsRequests: true,
+		PeerAddress: replica.config.getPeerAddress(), ClientAddress: replica.config.ClientAddress,
 	}
 }
 

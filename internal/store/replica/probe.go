@@ -17,7 +17,7 @@ type probeReply struct {
 	IsStamped, HasLease bool
 	// MatchIndex is the last entry that the replying leader counts as stored by the probing replica.
 	MatchIndex uint64
-	// Version 0.4.0 and earlier omit the remaining fields. MemberID is 0 if the data directory has no owner.
+	// MemberID is 0 if the data directory has no owner.
 	MemberID, Nonce uint64
 	Epochs          map[uint64]uint64
 }

@@ -167,15 +167,12 @@ func planRecovery(config Config, replies map[string]probeReply, formerPeers []st
 }
 
 // buildNewCluster is BuildInitialMembers with a cluster ID that no earlier bootstrap had, so that emptied replicas
-// cannot vote in their former cluster. Version 0.4.0 and earlier have no nonce, and use the ID of BuildInitialMembers.
+// cannot vote in their former cluster.
 func buildNewCluster(initialCluster map[string]string, replies map[string]probeReply) (clusterID uint64, members []state.Member) {
 	clusterID, members = BuildInitialMembers(initialCluster)
 	var nonces []uint64
 	for _, member := range members {
 		nonces = append(nonces, replies[member.PeerAddress].Nonce)
-	}
-	if slices.Contains(nonces, 0) {
-		return clusterID, members
 	}
 	return hashText(fmt.Sprint(clusterID, nonces)), members
 }

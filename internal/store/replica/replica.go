@@ -71,9 +71,7 @@ func (config Config) getPeerAddress() string { return config.InitialCluster[conf
 // Status is a replica's view of the cluster.
 type Status struct {
 	ClusterID, ID, Term, Leader uint64
-	// LeaderAddress is the client address of the leader, if known.
-	LeaderAddress string
-	// LeaderPeerAddress is set if the leader accepts requests there.
+	// LeaderPeerAddress is empty until the leader has connected.
 	LeaderPeerAddress string
 	// Serving means that this replica leads and has applied all entries of earlier terms.
 	Serving bool
@@ -327,11 +325,8 @@ func (replica *Replica) publishStatus() {
 	previous := replica.status.Load()
 	next := Status{
 		ClusterID: replica.clusterID, ID: replica.id, Term: replica.hardState.Term, Leader: replica.leader,
-		LeaderAddress: replica.hellos[replica.leader].ClientAddress, Recovery: replica.recovery, Changed: previous.Changed,
+		LeaderPeerAddress: replica.hellos[replica.leader].PeerAddress, Recovery: replica.recovery, Changed: previous.Changed,
 		Serving: replica.isLeader() && replica.applied.Term == replica.hardState.Term,
-	}
-	if hello := replica.hellos[replica.leader]; hello.AcceptsRequests {
-		next.LeaderPeerAddress = hello.PeerAddress
 	}
 	if next.Term != replica.successorTerm {
 		next.InheritingTerm = next.Term

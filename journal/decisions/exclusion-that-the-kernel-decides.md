@@ -18,6 +18,7 @@ The call has returned before a server can know of it, and no reply or flag of IN
 | Hold a conflicting lock on every directory, so that each `flock` fails | It breaks the locking of a directory within one node, which is correct today, and a blocking request would wait forever |
 | Mirror the locks from `/proc/locks` on other nodes | Both calls can succeed before any poll. The node only logs a lock that lasts 10 s |
 | Keep each open file open for writing, so that `check_conflicting_open` refuses leases | It needs the path before the OPEN is answered, and makes each `execve` fail with `ETXTBSY` |
+| Repeat each `open` of a file on every other node that has it open, so that leases break there | Not built. Each `open` of any file would need a commit and a wait for those nodes, which exceeds the store's 20,000 transactions a second at the main job's peak. A paused node would miss the later opens, and nothing tells it who holds a lease |
 | Exclude at OPENDIR | Any two listings would conflict |
 | An eBPF hook | Rejected for the whole product: it fails open without the BPF security module |
 

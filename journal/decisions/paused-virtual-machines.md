@@ -54,7 +54,7 @@ All of it is outside the assumption that the boot clock runs.
 
 - With only an RTC: a pause of under 1 s, which can outlast a read lease or a leader's lease, and a busy node's requests in the first 20 ms.
 - With neither clock, nothing in the machine differs from one that was not paused until a packet arrives, so no program can tell.
-- The kernel answers loads from mappings, and `fstat` of an inode with cached attributes, without a request. The watchdog drops the pages about 0.3 s after the resume.
+- The kernel answers loads from mappings without a request. The watchdog drops the pages about 0.3 s after the resume. Attributes have no timeout, and the use of a cached name starts with a request for its parent.
 - etcd has its own clocks.
 
 Tests: `TestPausedMachineAnswersNothingFromItsCaches` in a guest, and `TestOnlyAPauseOrAForwardStepIsReported`. No test has a deposed leader.

@@ -69,6 +69,8 @@ type callControl struct {
 	// outcomes is nil until the first stop, and then holds one list. That is complete before the reply, and so before the thread stops.
 	outcomes chan []<-chan error
 	restarts bool
+	// onStop, unless it is nil, runs once the thread has stopped.
+	onStop func()
 }
 
 func (o *operations) newCallControl(ctx context.Context, header *fuse.InHeader) *callControl {
@@ -92,6 +94,13 @@ func (c *callControl) TryRestartAfter(outcome <-chan error) bool { return c.tryS
 
 // TryReturnAfter implements kernelcall.Control.
 func (c *callControl) TryReturnAfter(outcome <-chan error) bool { return c.tryStop(outcome, false) }
+
+// tryReturnAfterTask is TryReturnAfter for a task that must not start before the end of the call.
+func (c *callControl) tryReturnAfterTask(task func() error) bool {
+	outcome := make(chan error, 1)
+	c.onStop = func() { outcome <- task() }
+	return c.TryReturnAfter(outcome)
+}
 
 func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 	if c.outcomes != nil {
@@ -128,6 +137,9 @@ func (c *callControl) readCall() (call procinfo.Call, isKnown bool) {
 }
 
 func (c *callControl) selectAction(ctx context.Context, call procinfo.Call) calltrace.Action {
+	if c.onStop != nil {
+		go c.onStop()
+	}
 	for _, outcome := range <-c.outcomes {
 		if err := c.waitForOutcome(ctx, outcome); c.restarts && errors.Is(err, errInterrupted) {
 			return calltrace.Return

@@ -89,6 +89,9 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 	if ringTransfers != nil { // Their progress must precede the next request.
 		options.Acknowledge = nil
 	}
+	if options.IsSynchronous && options.Call != (vfs.AppendCall{}) {
+		options.TryDelayReturn = o.newCallControl(ctx, &in.InHeader).tryReturnAfterTask
+	}
 	err = o.admitAndWrite(ctx, handle, in, data, options)
 	if !errors.Is(err, vfs.ErrAmbiguousOffset) {
 		return err
@@ -127,7 +130,7 @@ func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.
 	}
 	split := s.identifySplitWrite(ctx, in.Pid, origin.blockedCall)
 	s.splitWrites.add(in.NodeId, split)
-	options.Call.ID = split.computeID()
+	options.Call.ID, options.Call.IsSystemCall = split.computeID(), !origin.isRing && origin.call.IsWrite()
 	return write.ringTransfers, ctx.Err()
 }
 

@@ -77,7 +77,13 @@ func TestSynchronousPieceOutlastsARefreshThatNeedsItsLock(t *testing.T) {
 
 // appendInTwoPieces appends "piece" synchronously.
 func appendInTwoPieces(t *testing.T, handle *vfs.Handle, offset uint64) {
-	options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: uint64(len("piece"))}}
+	options := vfs.WriteOptions{IsAppend: true, IsSynchronous: true, Call: vfs.AppendCall{ID: 1, Length: uint64(len("piece")), IsSystemCall: true}}
+	finishCall := func() error { return nil }
+	options.TryDelayReturn = func(task func() error) bool {
+		finishCall = task
+		return true
+	}
 	require.NoError(t, handle.Write(t.Context(), offset, []byte("pi"), options))
 	require.NoError(t, handle.Write(t.Context(), offset+uint64(len("pi")), []byte("ece"), options))
+	require.NoError(t, finishCall())
 }

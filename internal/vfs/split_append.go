@@ -32,6 +32,8 @@ type AppendCall struct {
 	ID uint64
 	// Length is the sum of all pieces.
 	Length uint64
+	// IsSystemCall means that the write ends with its thread's return from the kernel. Only the first piece needs it.
+	IsSystemCall bool
 }
 
 // splitAppend is a write of which some pieces are still to come. It is immutable.
@@ -56,6 +58,8 @@ type splitAppend struct {
 	reservation *alloc.Reservation
 	// isProbed is shared by all pieces of a call with a reservation.
 	isProbed *atomic.Bool
+	// sizeWait is shared by all pieces of a synchronous call, and is otherwise nil.
+	sizeWait *pieceWait
 }
 
 // releaseReservation accepts a nil receiver.
@@ -193,6 +197,11 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
 			isSynchronous: options.IsSynchronous,
 		}
+		if previous != nil {
+			next.sizeWait = previous.sizeWait
+		} else if options.IsSynchronous {
+			next.sizeWait = &pieceWait{isSystemCall: options.Call.IsSystemCall}
+		}
 		if options.IsAppend {
 			if next.reservation, next.isProbed = new(s.allocator.NewReservation()), new(atomic.Bool); previous == nil {
 				options.laterBlockCount = countLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
@@ -219,14 +228,17 @@ func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	return a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
 }
 
-// syncWrite makes a synchronous write durable. Only the last piece waits for the subscribers, whose refresh can need the lock.
+// syncWrite makes a synchronous write durable, and gives all kernels its size.
 // A later piece does not report the loss of another writer, because the kernel would replace that error with a short count.
-func (s *session) syncWrite(h *Handle, isLaterPiece bool) error {
+func (s *session) syncWrite(h *Handle, options WriteOptions) error {
 	n := h.inode
-	if s.isAwaitingPiece(n) {
-		return cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure())
+	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) {
+		if err := cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure()); err != nil {
+			return err
+		}
+		return pending.waitForKernels(s, options.TryDelayReturn)
 	}
-	if isLaterPiece {
+	if options.isLaterPiece {
 		return h.syncOwnChanges(s.Lifetime)
 	}
 	return h.Sync(s.Lifetime)
@@ -243,7 +255,8 @@ func (fs *FileSystem) startFillWait() (finish func()) {
 }
 
 // lockInodeForRelease is lockInodeWithoutPages at an instant between two write calls. It does not wait for an overwrite that
-// makes no progress beside a stalled fill, which can be that of its buffer and wait for the recalling node's own split write.
+// makes no progress beside a stalled fill, which can be that of its buffer and wait for the recalling node's own split write, or
+// during a wait for subscribers.
 func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
@@ -257,7 +270,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 		} else if pending != previous {
 			previous, progressTime = pending, s.Now()
 		}
-		mayBeDeadlocked := !pending.isAppend && s.fs.stalledFillCount.Load() > 0 && s.Now() >= progressTime+fillStallTimeout
+		mayBeDeadlocked := !pending.isAppend && (s.fs.stalledFillCount.Load() > 0 || pending.sizeWait.isBlockingRelease()) && s.Now() >= progressTime+fillStallTimeout
 		if mayBeDeadlocked || s.Now() >= start+splitAppendTimeout {
 			released := *pending
 			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime

@@ -99,7 +99,8 @@ func (t *Table) RunChange(ctx context.Context, c Change, apply func(ctx context.
 	}
 	err := apply(vfs.WithStallPolicy(ctx, &vfs.StallPolicy{Timeout: StallTimeout, IsRetriable: isRetriable}), nil)
 	if isStalled := errors.Is(err, vfs.ErrStalled); isStalled || errors.Is(err, vfs.ErrRebound) || errors.Is(err, syscall.ESTALE) {
-		t.expectRetry(c, isStalled)
+		// The retry cannot stall, so only Reserve waits for the kernels of a file that gets a new name.
+		t.expectRetry(c, isStalled || (c.Scope.Target.Name != "" && c.Scope.Target != c.Scope.Source))
 		return syscall.ESTALE
 	}
 	return err

@@ -22,7 +22,7 @@ const (
 
 // FollowRecalls calls release for every recall or notification, at least once, until the incarnation
 // ends. release must not block, and must lead to the deletion of the recall key. While isDelayed
-// reports that other nodes delay the releases, the deadlines of the recalls are extended.
+// reports that other nodes delay the releases, and during the grace of a disk outage, the deadlines of the recalls are extended.
 func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() bool) {
 	incarnation := m.incarnation
 	go incarnation.Client.Follow(incarnation.Lifetime, meta.ClassRecall.Key(incarnation.ID), membership.HeartbeatInterval, func(pair kv.Pair) {
@@ -39,7 +39,7 @@ func (m *Manager) FollowRecalls(release func(recall kv.Pair), isDelayed func() b
 		return m.sweepWakeUps(ctx)
 	})
 	incarnation.Repeat("extend recalls", extensionInterval, func(ctx context.Context) error {
-		if !isDelayed() {
+		if !isDelayed() && !incarnation.IsInDiskOutageGrace() {
 			return nil
 		}
 		return extendRecalls(ctx, incarnation)
@@ -132,9 +132,12 @@ func (p *position) waitForHolders(ctx context.Context, holders []uint64) error {
 	return err
 }
 
-// evictUnlessExtended evicts holder unless it has extended its recall since the last call.
+// evictUnlessExtended evicts holder unless it has extended its recall since the last call. It evicts nobody while this
+// member cannot write either, or could not at the last call: the disk is then the cause, and the holder needs time after its return.
 func (p *position) evictUnlessExtended(ctx context.Context, holder uint64) error {
 	q := p.queue
+	hadDiskOutage := p.hasDiskOutage
+	p.hasDiskOutage = !q.incarnation.ProbeDisk(ctx)
 	recall, err := q.incarnation.Client.ReadKey(ctx, meta.ClassRecall.Key(holder, q.inode))
 	if err != nil {
 		return err
@@ -142,6 +145,9 @@ func (p *position) evictUnlessExtended(ctx context.Context, holder uint64) error
 	// Every waiter for a children lock writes the recall key, and its release needs no space.
 	if recall.ModRevision > p.recallRevision && !isConcurrent(q.inode) {
 		p.recallRevision = recall.ModRevision
+		return nil
+	}
+	if hadDiskOutage || p.hasDiskOutage {
 		return nil
 	}
 	return q.incarnation.Evict(ctx, holder)

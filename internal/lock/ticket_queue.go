@@ -43,6 +43,8 @@ type position struct {
 	// stalledFor is the time spent waiting for recalledHolders.
 	recalledHolders []uint64
 	stalledFor      time.Duration
+	// hasDiskOutage is set if this member could not write at the last deadline of a recall.
+	hasDiskOutage bool
 }
 
 // isConcurrent reports whether all waiters for lockNumber have tickets at once.

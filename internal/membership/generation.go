@@ -163,7 +163,7 @@ func (i *Incarnation) WriteData(offset int64, segments [][]byte) error {
 			return err
 		}
 	}
-	return i.Writer.Write(offset, segments)
+	return i.writeTracked(offset, segments)
 }
 
 // TryAdvanceGeneration is AdvanceGeneration after a join, which a disk that refuses writes must not prevent.

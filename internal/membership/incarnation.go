@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/disk/outage"
 	"github.com/leasefs/leasefs/internal/fence"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -55,6 +56,12 @@ type Incarnation struct {
 	Writer    fence.Writer
 	// Lifetime ends when the incarnation is known to be over.
 	Lifetime context.Context
+	// DiskOutage follows the writes of WriteData and of the probes, and the reads that their callers report.
+	DiskOutage outage.Tracker
+
+	// startedAt and endedAt are the boot times of the start and the end of Lifetime.
+	startedAt time.Duration
+	endedAt   atomic.Int64
 
 	volume     meta.Volume
 	end        context.CancelFunc
@@ -129,6 +136,8 @@ func (i *Incarnation) start() {
 	i.rank.Store(monitorCount)
 	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
+	i.startedAt = i.Now()
+	context.AfterFunc(i.Lifetime, func() { i.endedAt.Store(int64(i.Now())) })
 	i.Committer = kv.NewCommitter(i.Lifetime, i.Client, meta.ClassAlive.Key(i.ID), meta.ClassSequence.Key(i.ID), i.end)
 	i.Committer.CheckValue = i.volume.CheckRecord
 	i.startLogs()

@@ -24,9 +24,8 @@ func (i *Incarnation) startWriteProbes() {
 	if identity := i.Writer.Identity(); !identity.IsReusable() && !identity.HasInitiators() {
 		return
 	}
-	block := make([]byte, disk.BlockSize)
 	i.Repeat("probe disk access", writeProbeInterval, func(context.Context) error {
-		err := i.Writer.Write(WriteProbeOffset, [][]byte{block})
+		err := i.writeProbeBlock()
 		if errors.Is(err, fence.ErrFenced) {
 			slog.Error("this node has lost its disk access; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
 			i.end()

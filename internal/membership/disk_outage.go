@@ -1,0 +1,58 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/disk"
+	"github.com/leasefs/leasefs/internal/disk/outage"
+)
+
+const (
+	// DiskOutageGrace is how long a member whose disk requests stall or fail keeps the locks that other members need.
+	DiskOutageGrace = 2 * time.Minute
+	// diskProbeTimeout is how long ProbeDisk waits.
+	diskProbeTimeout = 2 * time.Second
+)
+
+// writeTracked is Writer.Write for DiskOutage.
+func (i *Incarnation) writeTracked(offset int64, segments [][]byte) error {
+	start := i.Now()
+	i.DiskOutage.BeginRequest(start)
+	err := i.Writer.Write(offset, segments)
+	i.DiskOutage.EndRequest(start, i.Now(), err != nil)
+	return err
+}
+
+func (i *Incarnation) writeProbeBlock() error {
+	return i.writeTracked(WriteProbeOffset, [][]byte{make([]byte, disk.BlockSize)})
+}
+
+// ProbeDisk reports whether this member can write to the disk now.
+func (i *Incarnation) ProbeDisk(ctx context.Context) (isWritable bool) {
+	ctx, cancel := context.WithTimeout(ctx, diskProbeTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- i.writeProbeBlock() }()
+	select {
+	case err := <-result:
+		return err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// IsInDiskOutageGrace reports whether this member's disk has an outage that has lasted less than DiskOutageGrace.
+func (i *Incarnation) IsInDiskOutageGrace() bool {
+	duration, isActive := i.DiskOutage.GetDuration(i.Now())
+	return isActive && duration < DiskOutageGrace
+}
+
+// CheckDiskHealth returns an error while this member's disk requests stall, or fail for as long.
+func (i *Incarnation) CheckDiskHealth() error {
+	if duration, _ := i.DiskOutage.GetDuration(i.Now()); duration >= outage.StallTimeout {
+		return fmt.Errorf("the node's disk requests have been stalled or failing for %s", duration.Round(time.Second))
+	}
+	return nil
+}

@@ -59,12 +59,12 @@ func (d *Device) reopenRemote() (*Device, error) {
 // IsRemote reports whether this process itself connects to the disk's NBD servers.
 func (d *Device) IsRemote() bool { return d.remote != nil }
 
-// CheckConnections returns an error if the connection to an NBD server is lost.
+// CheckConnections returns an error if the connection to an NBD server is lost, or if the server does not reply.
 func (d *Device) CheckConnections() error {
 	if !d.IsRemote() {
 		return nil
 	}
-	return d.remote.CheckConnections()
+	return d.remote.CheckHealth()
 }
 
 // Reconnect replaces lost connections to NBD servers, if they still serve all of volume. No write may be running.

@@ -26,6 +26,7 @@ func TestSecondConnectionDoesNotDisturbMount(t *testing.T) {
 	file := testfs.OpenFile(t, node.mount+"/file", os.O_CREATE|os.O_WRONLY)
 	testfs.WriteAt(t, file, 0, "buffered")
 	connection := startNBDSession(t, volume.servers[0].exportAddresses["a"], loadTLS(t, volume.certificatePath))
+	sendNBDOption(t, connection, nbdOptionExportName)
 	_, err := connection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF, "the server has admitted a second client")
 	require.NoError(t, file.Close())

@@ -1,6 +1,7 @@
 package nbdclient
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -25,74 +26,94 @@ const (
 )
 
 type request struct {
-	// unfilled is the part of a read's buffer that has not arrived.
-	unfilled []byte
-	result   chan error
+	command uint32
+	buffer  []byte
+	offset  int64
+	// startTick is connection.tickCount at the start.
+	startTick int
+	result    chan error
 }
 
 var requestPool = sync.Pool{New: func() any { return &request{result: make(chan error, 1)} }}
 
 func (r *request) waitForReply() error {
 	err := <-r.result
-	r.unfilled = nil
+	r.buffer = nil
 	requestPool.Put(r)
 	return err
 }
 
-// connection multiplexes requests to one server. The event loop receives the replies, so a request holds no thread.
-type connection struct {
-	address string
-	stream  *rawio.Stream
-	claim   io.Closer
-	export  exportInfo
-
-	mutex      sync.Mutex
-	pending    map[uint64]*request
-	lastCookie uint64
-	// receivingCookie identifies the request whose data comes next, or is 0 if a header does.
-	receivingCookie uint64
-	err             error
+func (r *request) queue(stream *rawio.Stream, cookie uint64) {
+	var header [requestHeaderBytes]byte
+	binary.BigEndian.PutUint32(header[0:], requestMagic)
+	binary.BigEndian.PutUint32(header[4:], r.command)
+	binary.BigEndian.PutUint64(header[8:], cookie)
+	binary.BigEndian.PutUint64(header[16:], uint64(r.offset))
+	binary.BigEndian.PutUint32(header[24:], uint32(len(r.buffer)))
+	if r.command == commandRead {
+		stream.Queue(header[:], nil)
+	} else {
+		stream.Queue(header[:], r.buffer)
+	}
 }
 
-func startConnection(session *tls.Conn, claim io.Closer, export exportInfo) (c *connection, err error) {
-	c = &connection{address: session.RemoteAddr().String(), claim: claim, export: export, pending: map[uint64]*request{}}
-	if c.stream, err = rawio.NewStream(session, inputBufferBytes); err != nil {
-		return nil, err
-	}
-	c.stream.Start(eventloop.Main, c)
-	return c, nil
+// connection multiplexes the requests of one session with one server, over one link at a time. The event loop receives
+// the replies, in any order, so a request holds no thread.
+type connection struct {
+	// address is resolved, so that every link reaches the same server.
+	address    string
+	exportName string
+	tlsConfig  *tls.Config
+	claim      io.Closer
+	export     exportInfo
+	// session belongs to resumeSession after the first link.
+	session SessionRequest
+	// lifetime ends when err is set.
+	lifetime context.Context
+	end      context.CancelFunc
+
+	mutex sync.Mutex
+	// link is nil while resumeSession runs.
+	link       *link
+	pending    map[uint64]*request
+	lastCookie uint64
+	// silentTicks counts the ticks without a link or with pending requests, since the last reply.
+	tickCount, silentTicks, replyTimeoutTicks int
+	err                                       error
+}
+
+// link is one TCP connection. connection.mutex guards the fields after stream.
+type link struct {
+	connection *connection
+	stream     *rawio.Stream
+
+	// receivingCookie identifies the request whose data comes next, or is 0 if a header does. unfilled is the rest of its buffer.
+	receivingCookie uint64
+	unfilled        []byte
+	silentTicks     int
+	isClosed        bool
 }
 
 func (c *connection) sendRequest(command uint32, buffer []byte, offset int64) *request {
 	r := requestPool.Get().(*request) //nolint:forcetypeassert // The pool has one type.
-	payload := buffer
-	if command == commandRead {
-		r.unfilled, payload = buffer, nil
-	}
-	cookie, err := c.registerRequest(r)
-	if err != nil {
+	r.command, r.buffer, r.offset = command, buffer, offset
+	if cookie, l, err := c.registerRequest(r); err != nil {
 		r.result <- err
-		return r
+	} else if l != nil { // Any later link gets the request from startLink.
+		r.queue(l.stream, cookie)
+		eventloop.ScheduleFlush(l.stream)
 	}
-	var header [requestHeaderBytes]byte
-	binary.BigEndian.PutUint32(header[0:], requestMagic)
-	binary.BigEndian.PutUint32(header[4:], command)
-	binary.BigEndian.PutUint64(header[8:], cookie)
-	binary.BigEndian.PutUint64(header[16:], uint64(offset))
-	binary.BigEndian.PutUint32(header[24:], uint32(len(buffer)))
-	c.stream.Queue(header[:], payload)
-	eventloop.ScheduleFlush(c.stream)
 	return r
 }
 
-func (c *connection) registerRequest(r *request) (cookie uint64, err error) {
+func (c *connection) registerRequest(r *request) (cookie uint64, l *link, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err == nil {
 		c.lastCookie++
-		c.pending[c.lastCookie] = r
+		c.pending[c.lastCookie], r.startTick = r, c.tickCount
 	}
-	return c.lastCookie, c.err
+	return c.lastCookie, c.link, c.err
 }
 
 func (c *connection) getError() error {
@@ -102,34 +123,38 @@ func (c *connection) getError() error {
 }
 
 // Receive implements rawio.Receiver.
-func (c *connection) Receive(input []byte) (consumed int, err error) {
+func (l *link) Receive(input []byte) (consumed int, err error) {
+	c := l.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.err == nil {
+	if c.link != l {
+		return 0, ErrConnectionLost
+	}
+	l.silentTicks, c.silentTicks, c.replyTimeoutTicks = 0, 0, minReplyTimeoutTicks
+	for {
 		var errno syscall.Errno
-		if c.receivingCookie == 0 {
+		if l.receivingCookie == 0 {
 			header := input[consumed:]
 			if len(header) < replyHeaderBytes {
-				break
+				return consumed, nil
 			}
-			errno, c.receivingCookie = syscall.Errno(binary.BigEndian.Uint32(header[4:])), binary.BigEndian.Uint64(header[8:])
-			if binary.BigEndian.Uint32(header) != replyMagic || c.pending[c.receivingCookie] == nil {
+			errno, l.receivingCookie = syscall.Errno(binary.BigEndian.Uint32(header[4:])), binary.BigEndian.Uint64(header[8:])
+			r := c.pending[l.receivingCookie]
+			if binary.BigEndian.Uint32(header) != replyMagic || r == nil {
 				return 0, fmt.Errorf("the reply header %x matches no request", header[:replyHeaderBytes])
 			}
-			consumed += replyHeaderBytes
-		}
-		r := c.pending[c.receivingCookie]
-		if errno == 0 {
-			length := copy(r.unfilled, input[consumed:])
-			if consumed, r.unfilled = consumed+length, r.unfilled[length:]; len(r.unfilled) > 0 {
-				break
+			if consumed += replyHeaderBytes; r.command == commandRead && errno == 0 {
+				l.unfilled = r.buffer
 			}
 		}
-		delete(c.pending, c.receivingCookie)
-		c.receivingCookie = 0
-		r.result <- c.convertErrno(errno)
+		length := copy(l.unfilled, input[consumed:])
+		if consumed, l.unfilled = consumed+length, l.unfilled[length:]; len(l.unfilled) > 0 {
+			return consumed, nil
+		}
+		c.pending[l.receivingCookie].result <- c.convertErrno(errno)
+		delete(c.pending, l.receivingCookie)
+		l.receivingCookie, l.unfilled = 0, nil
 	}
-	return consumed, c.err
 }
 
 // convertErrno relies on NBD's error numbers being those of Linux.
@@ -145,12 +170,31 @@ func (c *connection) convertErrno(errno syscall.Errno) error {
 }
 
 // HandleClose implements rawio.Receiver.
-func (c *connection) HandleClose(cause error) {
+func (l *link) HandleClose(cause error) {
+	c := l.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.err = fmt.Errorf("NBD server %s: %w: %s", c.address, ErrConnectionLost, cause.Error())
+	if l.isClosed = true; c.link == l {
+		c.link = nil
+		c.failExpiredReads()
+		go c.resumeSession(cause)
+	}
+}
+
+// close ends the session, and fails the pending requests. Only the first cause is reported.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	if c.err == nil {
+		c.err = fmt.Errorf("NBD server %s: %w: %s", c.address, ErrConnectionLost, cause.Error())
+	}
 	for _, r := range c.pending {
 		r.result <- c.err
 	}
 	clear(c.pending)
+	l := c.link
+	c.link = nil
+	c.mutex.Unlock()
+	if c.end(); l != nil {
+		l.stream.Close(cause)
+	}
 }

@@ -1,9 +1,17 @@
 // Package nbdclient reads and writes a disk that is striped over instances of "leasefs fence nbd-server".
 //
-// Only Reconnect replaces a lost connection. A server ends a node's previous connection before it serves the next
-// one, so a process that was replaced cannot write with the access of its successor.
+// A connection is a session, which outlives its TCP links. After the loss or the silence of a link, the client
+// resumes the session on a new one, and sends all unanswered requests again, however many there are. That is safe:
 //
-// Lock order: connection.mutex is a leaf.
+//   - A server admits a link only once no request of the export's previous link is running or can start.
+//   - A write returns only with its reply, or with the end of the session. So nobody overwrites or reuses its blocks
+//     while a copy of it can land.
+//   - A server resumes only the export's latest session, and not after its node was switched off. So a process that
+//     was fenced or replaced cannot write with the access of its successor.
+//
+// Only Reconnect replaces a session that has ended.
+//
+// Lock order: connection.mutex, then that of a rawio.Stream.
 package nbdclient
 
 import (
@@ -24,7 +32,7 @@ const StripeUnit = 256 << 10
 var (
 	// ErrWriteRejected means that a server has switched this node's writes off.
 	ErrWriteRejected = errors.New("the server rejects this node's writes")
-	// ErrConnectionLost means that a request has no reply. The server may still execute it.
+	// ErrConnectionLost means that a session has ended. The server may still execute its unanswered requests.
 	ErrConnectionLost = errors.New("the connection is lost")
 )
 
@@ -151,7 +159,7 @@ func (d *Disk) ReadAt(buffer []byte, offset int64) error {
 	return d.current.Load().transfer(commandRead, buffer, offset)
 }
 
-// WriteAt durably writes buffer at offset. It fails if any stripe is disconnected. After any error but
+// WriteAt durably writes buffer at offset. It fails if the session of any stripe has ended. After any error but
 // ErrConnectionLost, no part of it is in flight.
 func (d *Disk) WriteAt(buffer []byte, offset int64) error {
 	if err := d.CheckConnections(); err != nil {
@@ -182,10 +190,20 @@ func (s *stripeSet) transfer(command uint32, buffer []byte, offset int64) (err e
 	return err
 }
 
-// CheckConnections returns an error that wraps ErrConnectionLost if any stripe is disconnected.
+// CheckConnections returns an error that wraps ErrConnectionLost if the session of any stripe has ended.
 func (d *Disk) CheckConnections() error {
 	for _, stripe := range d.current.Load().stripes {
 		if err := stripe.getError(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckHealth is CheckConnections that also fails while a server does not reply.
+func (d *Disk) CheckHealth() error {
+	for _, stripe := range d.current.Load().stripes {
+		if err := stripe.checkHealth(); err != nil {
 			return err
 		}
 	}
@@ -198,7 +216,7 @@ func (d *Disk) Close() { d.current.Load().close() }
 func (s *stripeSet) close() {
 	for _, stripe := range s.stripes {
 		if stripe != nil {
-			stripe.stream.Close(net.ErrClosed)
+			stripe.close(net.ErrClosed)
 			_ = stripe.claim.Close() // It fails only if it is closed.
 		}
 	}

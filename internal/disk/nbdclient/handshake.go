@@ -1,6 +1,7 @@
 package nbdclient
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,6 +11,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/leasefs/leasefs/internal/rawio"
 )
@@ -31,7 +34,8 @@ type exportInfo struct {
 	description ExportDescription
 }
 
-func connect(address, exportName string, config *tls.Config) (c *connection, err error) {
+// connect starts a session.
+func connect(address, exportName string, config *tls.Config) (*connection, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
@@ -40,33 +44,46 @@ func connect(address, exportName string, config *tls.Config) (c *connection, err
 	if err != nil {
 		return nil, err
 	}
-	socket, err := net.DialTimeout("tcp", resolved.String(), handshakeTimeout)
-	if err != nil {
+	c := &connection{
+		address: resolved.String(), exportName: exportName, tlsConfig: config.Clone(), claim: claim, session: SessionRequest{ID: uuid.New()},
+		pending: map[uint64]*request{}, replyTimeoutTicks: minReplyTimeoutTicks,
+	}
+	c.tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // ResolveTCPAddr has parsed it.
+	var stream *rawio.Stream
+	if stream, c.export, err = c.dialExport(handshakeTimeout); err != nil {
 		return nil, errors.Join(err, claim.Close())
 	}
-	defer socket.Close() // A connection has its own descriptor.
-	config = config.Clone()
-	config.ServerName, _, _ = net.SplitHostPort(address)                                   // ResolveTCPAddr has parsed it.
-	if c, err = openExport(socket.(*net.TCPConn), exportName, config, claim); err != nil { //nolint:forcetypeassert // The network is TCP.
-		return nil, errors.Join(err, claim.Close())
+	c.lifetime, c.end = context.WithCancel(context.Background())
+	if !c.startLink(stream) {
+		go c.resumeSession(ErrConnectionLost)
 	}
+	go c.enforceDeadlines()
 	return c, nil
 }
 
-func openExport(socket *net.TCPConn, exportName string, config *tls.Config, claim io.Closer) (*connection, error) {
-	wrapped, err := rawio.WrapSocket(socket)
+// dialExport returns a stream of the session that is ready for requests.
+func (c *connection) dialExport(dialTimeout time.Duration) (stream *rawio.Stream, export exportInfo, err error) {
+	socket, err := net.DialTimeout("tcp", c.address, dialTimeout)
 	if err != nil {
-		return nil, err
+		return nil, export, err
 	}
-	session, err := startTLS(wrapped, config)
+	defer socket.Close()                                    // A stream has its own descriptor.
+	wrapped, err := rawio.WrapSocket(socket.(*net.TCPConn)) //nolint:forcetypeassert // The network is TCP.
 	if err != nil {
-		return nil, err
+		return nil, export, err
 	}
-	export, err := negotiateExport(session, exportName)
+	server, err := startTLS(wrapped, c.tlsConfig)
 	if err != nil {
-		return nil, err
+		return nil, export, err
 	}
-	return startConnection(session, claim, export)
+	if err := requestSession(server, c.session); err != nil {
+		return nil, export, err
+	}
+	if export, err = negotiateExport(server, c.exportName); err != nil {
+		return nil, export, err
+	}
+	stream, err = rawio.NewStream(server, inputBufferBytes)
+	return stream, export, err
 }
 
 // claimAddress binds an abstract socket name, so that a second process on this host, such as fsck, cannot
@@ -87,7 +104,7 @@ func sendOption(socket io.Writer, option uint32, data []byte) error {
 
 func negotiateExport(socket net.Conn, exportName string) (info exportInfo, err error) {
 	if info.description, err = requestDescription(socket, exportName); err != nil {
-		return info, fmt.Errorf("request the export's description, which the server withholds from an unknown certificate and while another process uses that export: %w", err)
+		return info, fmt.Errorf("request the export's description: %w", err)
 	}
 	if err := sendOption(socket, optionExportName, []byte(exportName)); err != nil {
 		return info, err

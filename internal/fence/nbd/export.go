@@ -39,7 +39,9 @@ type exportState struct {
 
 var (
 	errStaleGeneration = errors.New("the node was switched by another request")
-	errExportInUse     = errors.New("the node is switched on, and its previous connection is open")
+	errExportInUse     = errors.New("another process uses that export: its node is switched on, and its previous connection is open")
+	errSessionReplaced = errors.New("another connection has replaced the session, or the server has restarted")
+	errSessionFenced   = errors.New("the node was switched off")
 )
 
 // stripe is this server's part of the disk.
@@ -70,6 +72,9 @@ type export struct {
 	process *os.Process
 	// exited is closed when process has been reaped.
 	exited chan struct{}
+	// session is that of the last admitted connection, and admittedGeneration the generation of that time.
+	session            nbdclient.SessionRequest
+	admittedGeneration uint64
 }
 
 // newExport returns an export that rejects writes. It keeps its files in directory.
@@ -124,23 +129,32 @@ func (e *export) serveConnection(ctx context.Context, connection *net.TCPConn) e
 	if err != nil {
 		return err
 	}
-	r, err := newRelay(session, clientFlags)
+	request, firstOption, err := nbdclient.ReadSessionRequest(session)
+	if err != nil {
+		return err
+	}
+	r, err := newRelay(session, clientFlags, firstOption)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	if err := e.admitConnection(ctx, r); err != nil {
+	err = e.admitConnection(ctx, r, request)
+	// After any other error the client may try again.
+	if firstOption == nil && (err == nil || errors.Is(err, errExportInUse) || errors.Is(err, errSessionReplaced) || errors.Is(err, errSessionFenced)) {
+		err = errors.Join(err, nbdclient.AnswerSessionRequest(session, err))
+	}
+	if err != nil {
 		return err
 	}
 	return r.forward()
 }
 
-// admitConnection lets no connection take the disk from a node that is switched on.
-func (e *export) admitConnection(ctx context.Context, r *relay) error {
+// admitConnection lets no other session take the disk from a node that is switched on.
+func (e *export) admitConnection(ctx context.Context, r *relay, request nbdclient.SessionRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, disconnectTimeout)
 	defer cancel()
 	for {
-		if err := e.replaceConnection(r); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
+		if err := e.replaceConnection(r, request); !errors.Is(err, errExportInUse) || wait.Sleep(ctx, disconnectPollInterval) != nil {
 			return err
 		}
 	}
@@ -156,15 +170,31 @@ func (e *export) isInUse() bool {
 	}
 }
 
-// replaceConnection ends the previous connection first. It could still deliver delayed writes of a
-// dead client, which must not be accepted when its successor is switched on.
-func (e *export) replaceConnection(r *relay) error {
+// checkAdmission requires mutex. The client has abandoned each attempt before the last admitted one.
+func (e *export) checkAdmission(request nbdclient.SessionRequest) error {
+	switch {
+	case request.Attempt == 0 && e.isInUse():
+		return errExportInUse
+	case request.Attempt == 0:
+		return nil
+	case request.ID != e.session.ID || request.Attempt <= e.session.Attempt:
+		return errSessionReplaced
+	case !e.state.Writable && e.state.Generation != e.admittedGeneration:
+		return errSessionFenced
+	}
+	return nil
+}
+
+// replaceConnection ends the previous connection first, and waits for its running requests. It could still deliver
+// delayed writes, which must not land after those of the new connection.
+func (e *export) replaceConnection(r *relay, request nbdclient.SessionRequest) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isInUse() {
-		return errExportInUse
+	if err := e.checkAdmission(request); err != nil {
+		return err
 	}
 	e.killProcess()
+	e.session, e.admittedGeneration = request, e.state.Generation
 	if err := os.RemoveAll(e.controlPath); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -19,12 +20,14 @@ const relayBufferBytes = nbdclient.StripeUnit + 4096
 type relay struct {
 	client      *tls.Conn
 	clientFlags uint32
+	// firstOption is what the server has read from a client without a session.
+	firstOption []byte
 	// local and childEnd are a socket pair.
 	local    *net.UnixConn
 	childEnd *os.File
 }
 
-func newRelay(client *tls.Conn, clientFlags uint32) (*relay, error) {
+func newRelay(client *tls.Conn, clientFlags uint32, firstOption []byte) (*relay, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -35,7 +38,7 @@ func newRelay(client *tls.Conn, clientFlags uint32) (*relay, error) {
 	if err != nil {
 		return nil, errors.Join(err, childEnd.Close())
 	}
-	return &relay{client, clientFlags, local.(*net.UnixConn), childEnd}, nil //nolint:forcetypeassert // The domain is AF_UNIX.
+	return &relay{client, clientFlags, firstOption, local.(*net.UnixConn), childEnd}, nil //nolint:forcetypeassert // The domain is AF_UNIX.
 }
 
 // forward returns when the process that has childEnd, or the client, has ended. The caller must then close the client.
@@ -44,7 +47,7 @@ func (r *relay) forward() error {
 		return err
 	}
 	go func() {
-		_ = copyStream(r.local, r.client) // nbdkit exits at the end of its input, whatever the cause.
+		_ = copyStream(r.local, io.MultiReader(bytes.NewReader(r.firstOption), r.client)) // nbdkit exits at the end of its input, whatever the cause.
 		_ = r.local.CloseWrite()
 	}()
 	return copyStream(r.client, r.local)

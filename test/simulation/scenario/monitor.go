@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
@@ -87,7 +88,8 @@ func (s *simulation) checkDiskWrite(incarnation, firstBlock, blockCount uint64) 
 	if !s.isMember[incarnation] {
 		s.failf("P4: incarnation %d wrote block %d after its locks were revoked", incarnation, firstBlock)
 	}
-	if firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.MemberSlotsOffset && blockCount == 1 {
+	isProbe := firstBlock*disk.BlockSize == membership.WriteProbeOffset
+	if blockCount == 1 && (isProbe || firstBlock < meta.FirstDataBlock && firstBlock*disk.BlockSize >= meta.MemberSlotsOffset) {
 		return
 	}
 	for area := s.volume.GetArea(firstBlock); area <= s.volume.GetArea(firstBlock+blockCount-1); area++ {

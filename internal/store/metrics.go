@@ -2,10 +2,13 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/leasefs/leasefs/internal/store/catchup"
 )
 
 // activeServer is the server that the process's metrics and health check describe.
@@ -54,7 +57,7 @@ func RegisterGauges() {
 	})
 }
 
-// CheckHealth returns nil if this process's replica has recovered and knows a leader.
+// CheckHealth returns nil if this process's replica has recovered, knows a leader and has caught up with it.
 func CheckHealth() error {
 	current := activeServer.Load()
 	if current == nil {
@@ -65,6 +68,9 @@ func CheckHealth() error {
 	}
 	if current.replica.GetStatus().Leader == 0 {
 		return errors.New("the cluster has no leader")
+	}
+	if !current.replica.IsCaughtUp() {
+		return fmt.Errorf("the replica has not caught up to within %s of the leader", catchup.MaxLag)
 	}
 	return nil
 }

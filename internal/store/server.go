@@ -176,12 +176,8 @@ func serveReplica(ctx context.Context, config Config) error {
 	workers.Go(func() { current.expireLeases(ctx) })
 	workers.Go(func() { current.pollOverdueLeases(ctx) })
 	workers.Go(func() {
-		select {
-		case <-stopRequested:
-			current.transferLeadership(ctx)
-			cancel()
-		case <-ctx.Done():
-		}
+		current.handOverWhenNeeded(ctx, stopRequested)
+		cancel()
 	})
 	err = member.Run(peerListener, func(socket net.Conn) { rpcServer.StartConnection(ctx, socket) })
 	cancel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/store/peer"
 	"github.com/leasefs/leasefs/internal/store/raftlog"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // lazyApplyBytes of committed entries make a follower apply before its next tick.
@@ -135,9 +136,10 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// The context returns the send time. Index, otherwise unused, keeps Raft's commit index.
 		message.Context, message.Index = binary.LittleEndian.AppendUint64(nil, uint64(readBootTime())), message.Commit
+		message.LogTerm = new(replica.applied.Index) // See fitnessState.
 		fallthrough
 	case raftpb.MsgApp:
-		if replica.isDiskStalled() {
+		if replica.isDiskStalled() || replica.abandonedTerm == replica.hardState.Term {
 			return
 		}
 		if message.GetType() == raftpb.MsgApp {
@@ -145,6 +147,8 @@ func (replica *Replica) sendMessage(message *raftpb.Message) {
 		}
 		// No follower may apply an entry before the leader does. See ConfirmLeadership.
 		message.Commit = new(min(message.GetCommit(), replica.applied.Index))
+	case raftpb.MsgHeartbeatResp:
+		replica.reportFitness(message)
 	default:
 	}
 	replica.queueMessage(link, message)
@@ -163,6 +167,7 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 			break
 		}
 		replica.voteEmbargo = readBootTime() + voteEmbargoDuration
+		replica.lag.NoteProgress(replica.applied.Index, message.GetLogTerm(), wait.GetBootTime())
 		if message.GetIndex() > replica.lastEntry.Index {
 			replica.fail(ErrLogRegressed)
 			return
@@ -176,6 +181,7 @@ func (replica *Replica) stepPeerMessage(message *raftpb.Message) {
 		replica.receiveOutcomes(message)
 	case raftpb.MsgHeartbeatResp:
 		replica.recordHeartbeatResponse(message)
+		replica.recordFitness(message)
 		message.Context = nil
 	default:
 	}

@@ -147,6 +147,7 @@ type Replica struct {
 	recoveryState
 	electionState
 	diskStallState
+	fitnessState
 	transferState
 	leaseState
 	proposalState
@@ -286,6 +287,7 @@ func (replica *Replica) startRaft() error {
 		for ; replica.ctx.Err() == nil; <-ticker.C {
 			replica.driveRaft(func() {
 				replica.countStalledTick()
+				replica.measureFitness()
 				replica.isApplyDue = true
 				replica.tickRaft()
 				replica.updateLease()

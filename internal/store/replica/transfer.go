@@ -22,6 +22,8 @@ type transferState struct {
 	drainingTerm uint64
 	// In abdicatedTerm it has no lease, because the order to campaign can arrive at any later time.
 	abdicatedTerm uint64
+	// In abandonedTerm a transfer has failed. This replica then sends no heartbeats, which causes an election.
+	abandonedTerm uint64
 	// In successorTerm it has campaigned on such an order.
 	successorTerm uint64
 }
@@ -30,8 +32,8 @@ type transferState struct {
 func isTransferVote(request *raftpb.Message) bool { return string(request.Context) == transferContext }
 
 // TransferLeadership finishes the proposals that are in the log, and returns once another replica leads. That one
-// waits for no lease, so all that the caller has granted must have expired. After an error this replica serves
-// nothing more in term, and must stop.
+// waits for no lease, so all that the caller has granted must have expired. After an error this replica gives
+// up term, and an election follows.
 func (replica *Replica) TransferLeadership(ctx context.Context, term uint64) error {
 	for isDone := false; !isDone; {
 		replica.driveRaft(func() {
@@ -47,6 +49,7 @@ func (replica *Replica) TransferLeadership(ctx context.Context, term uint64) err
 			}
 		})
 		if err := wait.Sleep(ctx, transferPollInterval); err != nil {
+			replica.driveRaft(func() { replica.abandonedTerm = term })
 			return fmt.Errorf("no other replica has become the leader after term %d: %w", term, err)
 		}
 	}
@@ -60,8 +63,13 @@ func (replica *Replica) HasSuccessor() (hasSuccessor bool) {
 }
 
 // findSuccessor returns the voter with the latest heartbeat response among those that have minIndex, or 0.
+// If any voter is fit to lead, it returns no other.
 func (replica *Replica) findSuccessor(minIndex uint64) (successor uint64) {
+	needsFitness := replica.hasFitSuccessor()
 	for _, member := range replica.members {
+		if needsFitness && !replica.isFitSuccessor(member.ID) {
+			continue
+		}
 		if id := member.ID; !member.IsLearner && replica.acknowledged[id] > replica.acknowledged[successor] && replica.getMatchIndex(id) >= minIndex {
 			successor = id
 		}

@@ -64,7 +64,8 @@ func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
 	})
 	go func() {
 		defer close(finished)
-		if isKilled && s.repeatSearch(func() error { return l.killer.KillMappingHolders(files, remaining) }) {
+		if isKilled && s.repeatSearch(func() error { return l.killer.KillMappingHolders(files, remaining) }) &&
+			s.repeatSearch(func() error { return l.killer.KillPossibleHolders(s.listMappableFiles()) }) {
 			l.searchCount.Add(-1)
 		}
 	}()
@@ -72,6 +73,38 @@ func (s *Server) NoteLostLocks(locks []vfs.LostLock) {
 	case <-finished:
 	case <-time.After(mappingSearchTimeout):
 	}
+}
+
+func (s *Server) listMappableFiles() (files []lockholder.MappableFile) {
+	for _, open := range s.operations.files.list() {
+		if inode, opener := open.Identify(); open.IsMappableForWriting() {
+			files = append(files, lockholder.MappableFile{Inode: inode, Opener: opener})
+		}
+	}
+	return files
+}
+
+// admitPageFill precedes the reply with a page of file. No program gets one that it can store to while a holder may be alive. The
+// timeout is for a fault that holds the mmap lock, which a search needs.
+func (l *lostLocks) admitPageFill(file *openFile) error {
+	for deadline := time.Now().Add(verdictTimeout); l.searchCount.Load() > 0 || l.killer.IsInitAHolder(); time.Sleep(verdictPollInterval) {
+		if !file.MayHaveWritablePages() {
+			break
+		} else if l.killer.IsInitAHolder() || time.Now().After(deadline) {
+			return errHolderAlive
+		}
+	}
+	return nil
+}
+
+// admitLockRequest fails once the mount point leads to a later node. finish must be called in any case, after the request.
+func (s *Server) admitLockRequest() (finish func(), _ error) {
+	// A node in another mount namespace can have the same path.
+	if s.state.StartLockRequest() && readKernelCopy(s.mountPoint).device != s.device.Number {
+		slog.Warn("refused an advisory lock, because another node has started at this node's mount point")
+		return s.state.FinishLockRequest, syscall.ENOLCK
+	}
+	return s.state.FinishLockRequest, nil
 }
 
 // repeatSearch reports false if the connection ends before search succeeds.
@@ -180,7 +213,8 @@ func (l *lostLocks) checkCaller(ctx context.Context, thread uint32) error {
 	return err
 }
 
-// checkOpen precedes the handler of r. It refuses a possible holder a writable descriptor, with which it could store to a mapping.
+// checkOpen precedes the handler of r. It refuses a possible holder a writable descriptor, with which it could store to a mapping. The
+// handler repeats that once listMappableFiles has the file.
 func (s *Server) checkOpen(ctx context.Context, r transport.Request) error {
 	header := r.GetHeader()
 	if header.Opcode != transport.OpOpen && header.Opcode != transport.OpCreate && header.Opcode != transport.OpTemporaryFile {

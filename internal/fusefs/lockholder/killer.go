@@ -9,6 +9,9 @@
 //     has no other description. That also applies to a descriptor that cannot be duplicated.
 //   - A descendant's parent id is that of a process which is to be killed, and has not been reaped.
 //
+// While a locked description outlasts its proven holders, any process that maps its inode may have it. Such a process and its descendants
+// are killed if they can store to a mapping, and otherwise refused every change and writable open.
+//
 // Proofs need a live connection. Predecessors covers the locks of earlier mounts, for which no Killer has finished.
 //
 // Lock order: Killer.running, then Killer.mutex.
@@ -91,22 +94,17 @@ func (k *Killer) KillDescriptorHolders(files []mountstate.File) (remaining []mou
 }
 
 // KillMappingHolders kills the holders that have closed their descriptors and keep a lock through a mapping. It can wait for any page
-// fault of those processes. It then removes the locks of files from the state, unless a holder was spared.
+// fault of those processes. It then removes the fcntl locks of files from the state. The others stay until their release.
 func (k *Killer) KillMappingHolders(files, remaining []mountstate.File) error {
-	hasSparedHolder := map[uint64]bool{}
 	if len(remaining) > 0 {
 		s := k.newSearch(remaining)
-		err := s.killHolders(s.findLockByMapping)
-		for index := 0; index < len(remaining) && err == nil; index++ {
-			hasSparedHolder[remaining[index].Handle], err = s.hasUnprovenHolder(remaining[index])
-		}
-		if err != nil {
+		if err := s.killHolders(s.findLockByMapping); err != nil {
 			return err
 		}
 	}
 	if !k.IsInitAHolder() && !k.isReadOnly() {
 		for _, file := range files {
-			if !hasSparedHolder[file.Handle] {
+			if !file.IsDescriptionTheOwner {
 				k.state.GetEntry(file).SetLocks(nil)
 			}
 		}

@@ -26,13 +26,13 @@ var ErrPossibleHolder = errors.New("the caller has a file open or mapped whose a
 
 // Predecessors is the earlier mounts at one mount point, whose lock holders reach the current mount by the same paths.
 //
-// After a lazy unmount, the node of such a mount still runs and kills its own holders, but not while it is paused. And a node that
-// has died together with its watchdog has killed nobody. The zero value has no mounts.
+// After a lazy unmount, the node of such a mount still runs, but has no locks: see mountstate.State.TrySupersede. One that has ended can
+// have holders left, as after its death together with its watchdog. The zero value has no mounts.
 type Predecessors struct {
 	states atomic.Pointer[[]*mountstate.State]
 }
 
-// Load precedes the creation of the state of the current mount, whose st_dev is device.
+// Load precedes the creation of the state of the current mount, whose st_dev is device. It fails if an earlier node keeps running with locks.
 func (p *Predecessors) Load(mountPoint string, device uint64) error {
 	states, err := mountstate.ListOthers(mountPoint)
 	if err != nil {
@@ -40,6 +40,15 @@ func (p *Predecessors) Load(mountPoint string, device uint64) error {
 	}
 	// The kernel reuses a device number only after the last file on it was closed.
 	states = slices.DeleteFunc(states, func(state *mountstate.State) bool { return state.GetDevice() == device && state.Remove() == nil })
+	deadline := wait.GetBootTime() + verdictTimeout
+	for _, state := range states {
+		for !state.TrySupersede() {
+			if wait.GetBootTime() > deadline {
+				return fmt.Errorf("programs hold or wait for advisory locks through the node that was lazily unmounted from %q: end them or that node, or use another mount point", mountPoint)
+			}
+			time.Sleep(verdictPollInterval)
+		}
+	}
 	p.states.Store(&states)
 	return nil
 }

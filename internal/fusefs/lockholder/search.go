@@ -26,8 +26,6 @@ type search struct {
 	sharedInodes map[uint64]bool
 	// hasDescriptor has the handles of the files of which a descriptor was found.
 	hasDescriptor map[uint64]bool
-	// hasVictim has the handles of the files of which a holder was proven.
-	hasVictim map[uint64]bool
 
 	isInspected map[uint32]bool
 	children    map[uint32][]uint32
@@ -37,7 +35,7 @@ type search struct {
 func (k *Killer) newSearch(files []mountstate.File) *search {
 	s := &search{
 		Killer: k, files: files, inodes: collectInodes(files), sharedInodes: map[uint64]bool{}, hasDescriptor: map[uint64]bool{},
-		isInspected: map[uint32]bool{}, children: map[uint32][]uint32{}, victims: map[uint32]*victim{}, hasVictim: map[uint64]bool{},
+		isInspected: map[uint32]bool{}, children: map[uint32][]uint32{}, victims: map[uint32]*victim{},
 	}
 	s.noteSharedInodes()
 	return s
@@ -125,7 +123,6 @@ func (s *search) inspectProcess(process uint32, findLock lockFinder) error {
 			s.noteFileOfInit(*file)
 			return nil, nil
 		}
-		s.hasVictim[file.Handle] = true
 		return &victim{holder: process, file: *file}, nil
 	})
 }

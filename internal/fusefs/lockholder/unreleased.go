@@ -11,7 +11,7 @@ import (
 )
 
 // The kernel releases a description once its last holder has exited. One that outlasts the search can have a holder for which there is
-// no proof, because that has only a mapping. Any process that maps the inode may be that holder, so it is refused and not killed.
+// no proof, because that has only a mapping. Any process that maps the inode may be that holder.
 
 // noteUnreleased follows the search for the holders of files.
 func (k *Killer) noteUnreleased(files []mountstate.File) {
@@ -64,24 +64,16 @@ func (k *Killer) CheckCaller(ctx context.Context, thread uint32) error {
 func (k *Killer) findMapper(processes []uint32, files []mountstate.File) (uint32, error) {
 	inodes := collectInodes(files)
 	for _, process := range processes {
-		if k.IsKilled(process) || int(process) == k.sparedProcess {
-			continue
-		} else if mapped, err := procinfo.Host.ListMappedInodes(process, k.state.GetDevice(), inodes); len(mapped) > 0 || err != nil {
+		if mapped, err := k.listMappedInodes(process, inodes); len(mapped) > 0 || err != nil {
 			return process, err
 		}
 	}
 	return 0, nil
 }
 
-// hasUnprovenHolder reports whether file, for which s has found no holder at all, is mapped by some process.
-func (s *search) hasUnprovenHolder(file mountstate.File) (bool, error) {
-	if !file.IsDescriptionTheOwner || s.hasVictim[file.Handle] || !s.state.IsOpen(file) {
-		return false, nil
+func (k *Killer) listMappedInodes(process uint32, inodes map[uint64]bool) ([]uint64, error) {
+	if k.IsKilled(process) || int(process) == k.sparedProcess {
+		return nil, nil
 	}
-	processes, err := procinfo.Host.ListAllProcesses()
-	if err != nil {
-		return false, err
-	}
-	process, err := s.findMapper(processes, []mountstate.File{file})
-	return process != 0, err
+	return procinfo.Host.ListMappedInodes(process, k.state.GetDevice(), inodes)
 }

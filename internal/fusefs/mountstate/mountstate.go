@@ -48,7 +48,8 @@ type layout struct {
 	// slotCount is one more than the highest handle that has been in use.
 	slotCount   atomic.Int64
 	incarnation atomic.Uint64
-	_           [4]uint64
+	lockGate    atomic.Uint64
+	_           [3]uint64
 	requests    transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot

@@ -20,6 +20,7 @@ type OpenFile struct {
 	Descriptor int
 	// Size is the kernel's copy.
 	Inode, Size uint64
+	IsReadWrite bool
 }
 
 func ignoreUntraceable(err error) error {
@@ -94,7 +95,7 @@ func (r *Reader) ListOpenFiles(process uint32, device uint64, inodes map[uint64]
 			var status unix.Statx_t
 			err = unix.Statx(unix.AT_FDCWD, r.GetDescriptorPath(thread, int(descriptor)), unix.AT_STATX_DONT_SYNC, 0, &status)
 			if err == nil && unix.Mkdev(status.Dev_major, status.Dev_minor) == device && status.Ino == inode {
-				files = append(files, OpenFile{int(descriptor), inode, status.Size})
+				files = append(files, OpenFile{int(descriptor), inode, status.Size, flags&unix.O_ACCMODE == unix.O_RDWR})
 			}
 		}
 		// EIO and ESTALE come from a file system that has given the inode up.

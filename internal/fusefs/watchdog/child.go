@@ -165,7 +165,10 @@ func killHolders(killer *lockholder.Killer, state *mountstate.State, noteKilledH
 	if noteKilledHolders(); err != nil {
 		return err
 	}
-	return killer.KillMappingHolders(files, remaining)
+	if err := killer.KillMappingHolders(files, remaining); err != nil {
+		return err
+	}
+	return killer.ForgetUnheldLocks()
 }
 
 // HasEnded implements lockholder.Connection.

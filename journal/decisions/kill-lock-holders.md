@@ -40,19 +40,38 @@ that verdict, because a fenced write marks its file, and a killed one need not h
 
 ## A holder without a proof
 
-An orphan that keeps a lock only through an inherited mapping cannot be told from a reader that maps the same inode. It is not killed, but refused.
+An orphan that keeps a lock only through an inherited mapping cannot be told from a reader that maps the same inode. So it is first of all refused.
 The kernel sends RELEASE when the last holder has exited, so a description that stays open after the search has a holder left. Until that RELEASE, a change or writable open by
 a process that maps the inode waits up to 6 s and then fails. The wait spares a bystander while killed holders exit. The check reads `/proc/PID/maps`, so it precedes the
 admission, and is repeated if a search has finished in between.
 
-The watchdog handles no RELEASE. It keeps the lock in the state file if it has found no holder and some process maps the inode, and the next node refuses as after a watchdog's death.
-Keeping it whenever the inode is mapped would refuse the bystander of `TestHolderOfALockThatOnlyAMappingKeepsIsKilled`.
+No request precedes a store, and a writeback names no process, so the refusal left such a holder its shared mappings (L6).
+
+| Option | Verdict |
+|---|---|
+| Identify the mapping's description | `kcmp` compares no mappings, and `/proc/PID/map_files` opens a new description. A fault would carry the handle, but sends no request for an empty file |
+| Kill each process that maps the inode | It kills readers that can change nothing |
+| **Kill those, and their descendants, that can store** | Chosen: the opener of a description with `O_RDWR`, or a process with such a descriptor or shared mapping. The refusal keeps the others from getting one |
+
+The kill first waits 0.5 s for the RELEASE, which acquits everybody in the usual case of a proven holder. Fills of writable files wait for the search. An open with `O_RDWR`
+repeats its check after it is registered, so either the check or the search sees it.
+
+A `flock` or OFD lock stays in the state file until its RELEASE, which the watchdog also handles. The earlier version removed it once any holder was found, and so missed an heir beside a proven holder.
+After a crash no page of the old mount is saved, and the next node refuses the possible holders every writable open.
 
 ## Overlapping nodes
 
-A paused node cannot kill. Its watchdog could, but it does not know whether the lease has ended: a stall of the whole store loses no lock.
-So the next node at the mount point reads the old node's validity, and holds a possible holder's changes while that has lapsed. The first version waited without
-a limit, under the kernel's lock of the directory, and so blocked bystanders. It now fails the call after 6 s.
+After `umount -l`, the holder of a lock on the old mount reaches the new one by the same paths. A paused node cannot kill it, and it could store to mappings there (L7).
+
+| Option | Verdict |
+|---|---|
+| Hold a possible holder's changes while the old validity has lapsed | Built first. It misses stores, and a change that was admitted just before. Without a limit it blocked bystanders under the kernel's lock of the directory |
+| The old watchdog kills once the new node reports the revocation | Rejected on paper: the lock passes on with that revocation, so the kill comes too late. A lapse of validity is no proof of a loss |
+| Refuse the writeback | A page mixes the stores of all processes |
+| Refuse writable opens while the old lock is valid | It breaks a correct holder, and misses a lock that follows the `mmap` |
+| **One mount point has one node that grants locks** | Chosen. The new mount waits 6 s for the old locks and lock requests to end, and otherwise fails. The old node then answers `ENOLCK` |
+
+One word in the state file orders the two, so it works while the old node is paused. The first option remains for the holders that a dead node has left.
 
 ## Control runs on ext4
 
@@ -68,15 +87,8 @@ that had closed its files just before its signal was found 36 s later, and the c
 ## What remains
 
 - A child that has closed the descriptor, and was forked within the moment before its parent's signal, is such an orphan.
-- L6: such a holder can still store to a shared mapping, which an expected failure shows. No request precedes a store, and a writeback names no process, so only a kill closes that.
-  After a crash or stop it is not even refused if another holder of the description was found. `kcmp` compares no mappings, and `/proc/PID/map_files` opens a new description.
-  A fault through the mapping would carry the handle, but is not built, and would not prove enough:
-  it sends no request if the file is empty, as lock files usually are.
 - If the node dies with its watchdog, nothing can be proven. The next node refuses each process that has a locked file open or mapped, as 0.5.0 did.
-- L7: through another mount, a holder acts until it is killed. After `umount -l` that includes stores to mappings on the new mount, and a change that was admitted there while the old node was valid.
-  Three ways to close it were reasoned, and none built. The new node cannot kill: the descriptor probe needs an answer from the paused node, and a lapse of validity is no proof of a loss.
-  It cannot refuse the writeback, because a page mixes the stores of all processes. Refusing writable opens while the old lock is valid would break a correct holder, and miss a lock taken after the `mmap`.
-  This is no proof of impossibility: the old watchdog could answer probes, if the new node told it that the old incarnation is revoked.
+- Through a mount at another path, a holder acts until it is killed.
 
 ## A holder that exits before its threads are listed
 

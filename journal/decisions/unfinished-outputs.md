@@ -1,4 +1,4 @@
-Status: built. An output is incomplete until its writer commits otherwise. Parts of L14 and L16 remain, and so does E21.
+Status: built. An output is incomplete until its writer commits otherwise. Parts of L14 remain, and so does E21.
 
 # Unfinished outputs
 
@@ -77,14 +77,30 @@ it treats that as a crash, because PostgreSQL's recovery needs that `fsync` (E27
 A matrix of 22 job idioms on 3 nodes ran twice under each of 18 faults of nodes, the store, the disk and space. No consumer accepted a partial file.
 Its jobs run as root, so it could not see the gap at the reserve.
 
+## Readers that stop at the size
+
+`rsync` reads exactly the size and ignores its `close`, and `tar` does not open an empty file (L16). Both copied an output that had only saved bytes.
+
+| Option | Result |
+|---|---|
+| Fail the `stat` | Rejected on paper: `ls` and `rm` need it, and a workflow manager takes the file for missing |
+| Fail a read that ends exactly at the size | Rejected on paper: that is also how a reader of the saved bytes looks, and stdio's last read asks for more |
+| One more byte in the kernel's size | Rejected on paper: that size positions appends and `SEEK_END` for writers too, and a mark arises without a change that would notify subscribers |
+| **One more byte in the reply to a `stat`, which the kernel passes on and does not apply** | Chosen. An invalidation before the reply makes `fuse_change_attributes` ignore it |
+
+- The calls that use the kernel's size send a request, which fails: `SEEK_END`, and the last read of `copy_file_range`, of an asynchronous direct read or of an appender. `SEEK_HOLE` counts the byte.
+  `FIONREAD` is the number of readable bytes.
+- An `fstat` through a descriptor whose reads cannot fail gets the true size, so writers and database recoveries see no change.
+- Before the fence, a `stat` must probe the writer. It skips that if the size includes an unsaved byte, because the reader's `open` then probes in time.
+  At the store's quota no probe commits, so the byte is counted, which keeps `rm` working.
+- A snapshot has no writers, so its kernel gets the larger size. Its first version passed `tar --sparse`: tar 1.34 drops a read error in its search for holes, so the `close` fails there too.
+- The cost: a download that resumes at the size of a marked file omits one byte. The file stays marked.
+
 ## What remains
 
 - A log that nodes append to strictly in turn never becomes shared, so one failure there fails its readers until an accept.
 - **L14.** A finished handle has no entry, and a dead node cannot add one. An entry after its own `fsync` would fail the readers of every synced, open file after a crash.
   One at each writable open would cost databases and lock files two commits and a recall. In each case the program's next `write` returns an error.
-- **L16.** `rsync` reads exactly the size, which is how any reader of the saved bytes looks. `tar` does not open an empty file.
-  `stat` could report one byte more, which would stop both once the writer is fenced. That was not built. Before the fence `tar` would still see size 0, unless each `stat`
-  waited for a probe. The kernel's size also places appends and ends mappings, and it would be one that the file never had. So this part is not proven impossible.
 - **E21.** The node cannot tell a page that `sendfile` has loaded from a writable one.
 
 `File.EndIncarnation` is the only place that fails unfinished handles at a fence, so a later incarnation could take them back there.

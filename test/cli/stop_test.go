@@ -56,7 +56,7 @@ func TestCleanStopPublishesEveryAcceptedWrite(t *testing.T) {
 		node.Terminate()
 		<-finished
 		requireCleanExit(t, node)
-		require.Equal(t, acceptedBytes.Load(), testfs.GetStat(t, cluster.GetMount(0, name)).Size)
+		require.Equal(t, acceptedBytes.Load()+1, testfs.GetStat(t, cluster.GetMount(0, name)).Size, "the size counts one unreadable byte")
 		require.ErrorIs(t, os.Rename(cluster.GetMount(0, name), cluster.GetMount(0, "rotated")), unix.EIO, "the log lacks the refused record")
 		harness.Run(t, "lost-writes", "accept", cluster.GetMount(0, name)).RequireSuccess(t)
 		require.Equal(t, strings.Repeat("record\n", int(acceptedBytes.Load())/len("record\n")), readFile(t, cluster.GetMount(0, name)))

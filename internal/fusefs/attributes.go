@@ -33,7 +33,7 @@ func (o *operations) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		file := o.files.get(in.Fh())
 		attributes, err := o.getAttributesForSeek(interruption(cancel), in.Pid, file)
 		if err == nil {
-			err = file.CheckSeekToEnd(interruption(cancel), attributes.Size)
+			err = file.CheckSeekToEnd(interruption(cancel))
 		}
 		out.Attr = o.convertAttributes(&attributes)
 		return toStatus(err)

@@ -3,15 +3,21 @@ package vfs
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 // No reader reaches the end of an incomplete output without an error. The bytes for which a close or fsync has returned stay readable.
+
+const leasePollInterval = 200 * time.Millisecond
 
 func (n *inode) mayLimitReads() bool {
 	record := n.record.Load()
@@ -95,21 +101,36 @@ func (h *Handle) CheckEndOfRead(end uint64) error {
 	return nil
 }
 
-// probeBeforeSizeReport precedes an answer with size, at which a reader may stop. If a byte below size is unsaved, that reader's open probes in time.
-func (n *inode) probeBeforeSizeReport(ctx context.Context, s *session, size uint64) error {
-	if size > n.record.Load().SavedSize {
-		return nil
+// probeUntilLeaseLoss is probeWriters without the wait for a fence. It returns the writers that have lost their lease, and so will be revoked.
+func (n *inode) probeUntilLeaseLoss(ctx context.Context, s *session) (expired []uint64, err error) {
+	probeContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var polling sync.WaitGroup
+	polling.Go(func() {
+		for len(expired) == 0 && wait.Sleep(probeContext, leasePollInterval) == nil {
+			for _, writer := range n.listOtherWriters(s, meta.Update) {
+				if pair, err := s.Client.ReadKey(probeContext, meta.ClassAlive.Key(writer)); err == nil && !pair.Exists() {
+					expired = append(expired, writer)
+				}
+			}
+		}
+		cancel()
+	})
+	err = n.probeWriters(probeContext, s, meta.NewFile)
+	cancel()
+	if polling.Wait(); len(expired) > 0 { // Such a writer can have finished first.
+		_, err = s.fs.readPartialView(ctx, n, 0, 0, false)
 	}
-	return n.probeWriters(ctx, s, meta.NewFile)
+	return expired, err
 }
 
 // CheckSeekToEnd returns ErrIncompleteFile in place of the size of an incomplete output. A handle that only writes or that appends gets the size.
-func (h *Handle) CheckSeekToEnd(ctx context.Context, size uint64) error {
+func (h *Handle) CheckSeekToEnd(ctx context.Context) error {
 	if h.options.IsWriteOnly || h.options.IsAppend || !h.inode.mayLimitReads() {
 		return nil
 	}
 	s := h.fs.session.Load()
-	if err := h.inode.probeBeforeSizeReport(ctx, s, size); err != nil {
+	if err := h.inode.probeWriters(ctx, s, meta.NewFile); err != nil {
 		return err
 	}
 	_, err := h.findReadLimit(s)
@@ -136,8 +157,11 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 	}
 	s, n := fs.session.Load(), fs.table.acquire(file.Inode)
 	defer fs.table.release(n)
+	var expired []uint64
 	isLimited := func(isWritable bool) bool {
-		_, isLimited := completeness.GetReadLimit(n.getMarkedRecord(s), isWritable)
+		record := n.getMarkedRecord(s)
+		completeness.MarkRevokedWriters(record, &s.fs.config.Volume, func(id uint64) bool { return slices.Contains(expired, id) })
+		_, isLimited := completeness.GetReadLimit(record, isWritable)
 		return isLimited
 	}
 	if !n.mayLimitReads() || (len(n.listOtherWriters(s, meta.NewFile)) == 0 && !isLimited(false)) {
@@ -147,7 +171,10 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 	if use == SizeNotForReading {
 		return false, nil
 	}
-	err := n.probeBeforeSizeReport(ctx, s, file.Size)
+	var err error
+	if file.Size <= n.record.Load().SavedSize { // Otherwise the size includes an unsaved byte, and a reader's open probes in time.
+		expired, err = n.probeUntilLeaseLoss(ctx, s)
+	}
 	if errors.Is(err, kv.ErrStoreFull) { // Nothing can show that the writer is alive, and a removal needs the stat.
 		return true, nil
 	}

@@ -29,7 +29,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	}
 	if err != nil {
 		return 0, err
-	} else if err := h.CheckSeekToEnd(ctx, attributes.Size); errors.Is(err, ErrIncompleteFile) && offset <= attributes.Size {
+	} else if err := h.CheckSeekToEnd(ctx); errors.Is(err, ErrIncompleteFile) && offset <= attributes.Size {
 		if seeksData { // A copy that skips holes must reach the unreadable byte.
 			return offset, nil
 		}

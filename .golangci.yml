@@ -46,6 +46,167 @@ linters:
               desc: vfs reaches the kernel only through its Kernel interface
             - pkg: github.com/leasefs/leasefs/internal/migrate
               desc: vfs handles only the current format
+        # The layers of vfs, lowest first. Each imports only what it lists.
+        vfs-acl:
+          files: ["**/internal/vfs/acl/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/meta$
+        vfs-dirpage:
+          files: ["**/internal/vfs/dirpage/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/meta$
+        vfs-monotonic:
+          files: ["**/internal/vfs/monotonic/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/hook$
+        vfs-sqlitewal:
+          files: ["**/internal/vfs/sqlitewal/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+        vfs-writeowner:
+          files: ["**/internal/vfs/writeowner/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/meta$
+        vfs-metacache:
+          files: ["**/internal/vfs/metacache/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/cespare/xxhash/v2$
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/hook$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/metrics$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/dirpage$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-txn:
+          files: ["**/internal/vfs/txn/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/hook$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/quota$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/vfs/reclaim$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-namespace:
+          files: ["**/internal/vfs/namespace/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/hook$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/dirpage$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
+            - golang.org/x/sync/errgroup$
+        vfs-filereader:
+          files: ["**/internal/vfs/filereader/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/chunkcache$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/writeback$
+        vfs-pin:
+          files: ["**/internal/vfs/pin/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+        vfs-subscription:
+          files: ["**/internal/vfs/subscription/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/hook$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/kvproto/readlease$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/vfs/pin$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-appendlog:
+          files: ["**/internal/vfs/appendlog/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/quota$
+            - github.com/leasefs/leasefs/internal/vfs/filereader$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/reclaim$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/vfs/writeback$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-kernelcopy:
+          files: ["**/internal/vfs/kernelcopy/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/kernelcall$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/appendlog$
+            - github.com/leasefs/leasefs/internal/vfs/filereader$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/vfs/pageset$
+            - github.com/leasefs/leasefs/internal/vfs/sqlitewal$
+            - github.com/leasefs/leasefs/internal/vfs/subscription$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
     errcheck:
       exclude-functions:
         - fmt.Fprint

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -30,11 +31,11 @@ func (fs *FileSystem) noteRead(n *inode, policy atime.Policy) {
 	if record == nil || record.Links == 0 || !policy.Includes(record.IsDirectory()) {
 		return
 	}
-	times, now := getTimesOf(record), fs.clock.getNext()
-	if version := n.times.latest.Load(); version != nil {
+	times, now := getTimesOf(record), fs.clock.GetNext()
+	if version := n.GetLatestTimes(); version != nil {
 		times.Modify = max(version.ModifyTime, version.ChangeTime)
 	}
-	if times.Modify = max(times.Modify, n.lastTouch.Load()); record.SharedAppend || n.hasUnpublishedWrites() {
+	if times.Modify = max(times.Modify, n.GetLastTouch()); record.SharedAppend || n.hasUnpublishedWrites() {
 		times.Modify = now // The record lacks the time of the latest write.
 	}
 	fs.accessTimes.NoteRead(n.number, times, now)
@@ -51,7 +52,7 @@ func getTimesOf(record *meta.Inode) atime.Times {
 
 func (fs *FileSystem) flushAccessTimesUntilStopped() {
 	wait.Repeat(fs.lifetime, atime.FlushInterval, func() {
-		fs.accessTimes.FlushDue(fs.lifetime, fs.clock.getNext(), fs.storeAccessTime)
+		fs.accessTimes.FlushDue(fs.lifetime, fs.clock.GetNext(), fs.storeAccessTime)
 	})
 }
 
@@ -61,7 +62,7 @@ func (fs *FileSystem) flushAccessTimesAtStop(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalAccessFlushTimeout)
 	defer cancel()
-	fs.accessTimes.FlushAll(ctx, fs.clock.getNext(), fs.storeAccessTime)
+	fs.accessTimes.FlushAll(ctx, fs.clock.GetNext(), fs.storeAccessTime)
 }
 
 // storeAccessTime changes no other field, and publishes no buffer, which may hold a part of a running write.
@@ -72,8 +73,8 @@ func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) 
 	}
 	defer fs.table.release(n)
 	v, err := fs.readPartialView(ctx, n, 0, 0, false)
-	if err == nil && v.record.Links > 0 && fs.accessTimes.GetAccessTime(n.number, getTimesOf(v.record)) != v.record.AccessTime {
-		err = s.transact(ctx, func(t *transaction) error { return t.storeAccessTime(n, update.MayRecall) })
+	if err == nil && v.Record.Links > 0 && fs.accessTimes.GetAccessTime(n.number, getTimesOf(v.Record)) != v.Record.AccessTime {
+		err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) })
 	}
 	if isGone(err) {
 		return nil
@@ -81,18 +82,18 @@ func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) 
 	return err
 }
 
-func (t *transaction) storeAccessTime(n *inode, mayRecall bool) error {
-	if err := t.lockInodes(n); err != nil {
+func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall bool) error {
+	if err := t.LockInodes(&n.Inode); err != nil {
 		return err
 	} else if n.buffer != nil {
 		return errAccessTimeDeferred
 	}
-	records, err := t.editLocked(n)
-	if errors.Is(err, errNeedsTicket) && !mayRecall {
+	records, err := t.EditLocked(&n.Inode)
+	if errors.Is(err, txn.ErrNeedsTicket) && !mayRecall {
 		return errAccessTimeDeferred
 	} else if err != nil {
 		return err
 	}
-	records[0].AccessTime = t.session.fs.accessTimes.GetAccessTime(n.number, getTimesOf(records[0]))
+	records[0].AccessTime = fs.accessTimes.GetAccessTime(n.number, getTimesOf(records[0]))
 	return nil
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/appendlog"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -36,8 +39,6 @@ var errSharedAppend = errors.New("the file is in shared append mode")
 type appendBuffer struct {
 	// isPending is set from the first append until all of them have committed or failed.
 	isPending atomic.Bool
-	// compactionGeneration tells a background compaction that a later one has replaced it.
-	compactionGeneration atomic.Uint64
 	// registeredSession has an appender key for the file. It is written under publishing.
 	registeredSession atomic.Pointer[session]
 	// isActive means that an append has come since the last maintenance pass, and isIdle that none came before that pass either.
@@ -86,7 +87,7 @@ func (s *session) bufferAppend(ctx context.Context, h *Handle, data []byte, isSy
 	isFull := len(a.data) >= maxBufferedAppendBytes
 	a.mutex.Unlock()
 	// A later publication could not drop the last page during a truncation, which suspends writeback.
-	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || n.hasKernelPages() || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
+	if dirtyBytes := s.fs.dirtyBytes.Add(int64(len(data))); isFull || n.kernel.HasPages() || dirtyBytes > s.fs.config.MemoryLimit/dirtyMemoryShare {
 		return errors.Join(ignoreRetention(s.publishAppends(s.Lifetime, n)), h.getFailure())
 	}
 	return nil
@@ -212,15 +213,15 @@ func (s *session) isGateLikelyOpen(ctx context.Context, n *inode) bool {
 func (s *session) commitAppendRecord(n *inode, chunks []meta.Chunk) error {
 	var operation kv.Operation
 	operation.RequirePresent(meta.ClassAppendGate.Key(n.number))
-	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.getNext(), Chunks: chunks}.Encode())
+	operation.Put(meta.ClassAppend.Key(n.number, s.ID, s.appendSequence.Add(1)), meta.Append{Time: s.fs.clock.GetNext(), Chunks: chunks}.Encode())
 	s.allocator.LogAllocated(&operation, chunks)
 	isUnregistered := n.appends.syncCount.Load() > 0 && s.planUnregistration(n, &operation)
-	_, err := s.commitChanges(&operation, inodeChange{inode: n, affectsKernels: true})
+	_, err := s.subscriptions.CommitChanges(&operation, txn.Change{Inode: &n.Inode, AffectsKernels: true})
 	if isUnregistered && err != nil {
 		n.appends.registeredSession.Store(s)
 	}
 	if n.appends.gateOpenUntil = 0; err == nil {
-		n.appends.gateOpenUntil = s.Now() + sharedAppendTimeout/2
+		n.appends.gateOpenUntil = s.Now() + appendlog.IdleTimeout/2
 	}
 	return err
 }
@@ -233,7 +234,7 @@ func hasPrivileges(record *meta.Inode) bool {
 // appendExclusively succeeds once data is in the inode's buffer, even if that is retained.
 func (s *session) appendExclusively(ctx context.Context, n *inode, data []byte, reservation *alloc.Reservation, mayShare bool) error {
 	n.appends.lockWait.Store(&appendLockWait{len(data)})
-	err := s.lockForChange(ctx, n, mayShare, contentChange{length: uint64(len(data)), isAppend: true})
+	err := s.kernel.LockForChange(ctx, &n.kernel, mayShare, kernelcopy.ContentChange{Length: uint64(len(data)), IsAppend: true})
 	if mayShare && retention.Classify(err) == retention.NoBlocks {
 		err = cmp.Or(n.reopenGate(ctx, s), errSharedAppend)
 	}
@@ -255,7 +256,7 @@ func (s *session) limitUncompactedAppends(ctx context.Context, n *inode) error {
 			n.appends.uncheckedChunks = 0
 			return err
 		}
-		if _, err := s.compactAppends(ctx, n); retention.Classify(err) == retention.NoBlocks {
+		if _, err := s.appendLog.Compact(ctx, &n.Inode); retention.Classify(err) == retention.NoBlocks {
 			n.appends.uncheckedChunks = 0 // The appends have their own blocks.
 		} else if err != nil && !errors.Is(err, kv.ErrConflict) {
 			return err

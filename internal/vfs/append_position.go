@@ -10,5 +10,5 @@ func (h *Handle) MayAppendAtOldSize() bool { return h.options.IsAppend && h.opti
 func (fs *FileSystem) RefreshKernelSize(ctx context.Context, number uint64) error {
 	n := fs.table.acquire(number)
 	defer fs.table.release(n)
-	return fs.session.Load().refreshKernelCopy(ctx, n)
+	return fs.session.Load().kernel.Refresh(ctx, &n.kernel)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
@@ -53,7 +54,7 @@ func (s *session) getAttributesForRefresh(ctx context.Context, n *inode) (Attrib
 			return s.getAttributesWithoutAppends(ctx, n)
 		case <-ctx.Done():
 			return Attributes{}, ctx.Err()
-		case <-time.After(inodeLockPollInterval):
+		case <-time.After(kernelcopy.InodeLockPollInterval):
 		}
 	}
 }

@@ -29,8 +29,6 @@ type executions struct {
 	program atomic.Pointer[runningProgram]
 }
 
-func mayBeRunning(record *meta.Inode) bool { return record.Mode&0o111 != 0 || record.WasExecutable }
-
 // StartExecution makes CheckNotExecuting fail on other nodes until EndExecution, except while this node is fenced.
 // If it reports false, the file needs no protection, and EndExecution must not be called.
 func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
@@ -89,7 +87,7 @@ func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) erro
 			return err
 		}
 	}
-	if !mayBeRunning(record) {
+	if !record.MayBeRunning() {
 		return nil
 	}
 	conflict, err := s.getAdvisory(n).FindConflict(ctx, meta.NewExecutionLock(true))

@@ -2,35 +2,39 @@ package vfs
 
 import (
 	"context"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/dirpage"
 )
 
 // ReadEntriesForLater is a read ahead of all entries that pauses until the result is called.
 func (fs *FileSystem) ReadEntriesForLater(t *testing.T, directory uint64) (remember func()) {
 	snapshot, err := fs.client.Read(t.Context(), kv.List(meta.ClassEntry.Key(directory)))
 	require.NoError(t, err)
-	entries := decodeEntries(snapshot.Results[0].Pairs)
+	entries := dirpage.DecodeEntries(snapshot.Results[0].Pairs)
 	return func() {
 		n := fs.table.acquire(directory)
 		defer fs.table.release(n)
-		fs.session.Load().rememberEntries(n, entries, snapshot.Revision)
+		fs.session.Load().metadata.RememberEntries(&n.Inode, entries, snapshot.Revision)
 	}
 }
 
 // BlockCloses makes each Close of the file wait between its decision on the exclusive lock and the removal of its handle.
 func (h *Handle) BlockCloses() (unblock func()) {
-	h.inode.kernel.subscription.mutex.Lock()
-	return h.inode.kernel.subscription.mutex.Unlock
+	mutex := (*sync.Mutex)(reflect.ValueOf(&h.inode.subscription).Elem().FieldByName("subscription").FieldByName("mutex").Addr().UnsafePointer())
+	mutex.Lock()
+	return mutex.Unlock
 }
 
 // StartTruncationWait acts as a release of the file's lock that waits for writeback.
-func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.startTruncationWait() }
+func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.kernel.StartTruncationWait() }
 
 // StartTruncationRequest acts as a truncating SETATTR that lasts until answer is called.
 func (h *Handle) StartTruncationRequest(interrupt func()) (answer func()) {

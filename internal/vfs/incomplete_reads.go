@@ -50,7 +50,7 @@ func (h *Handle) checkOpenForReading(ctx context.Context, s *session) error {
 	case err == nil || h.options.IsWritable:
 	case limit == 0:
 		return err
-	case h.inode.hasKernelPages(): // A copy would splice the pages that were filled before the revocation.
+	case h.inode.kernel.HasPages(): // A copy would splice the pages that were filled before the revocation.
 		return s.runDetached(ctx, h.inode, func() error { return s.releaseLock(h.inode) })
 	}
 	return nil

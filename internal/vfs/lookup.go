@@ -8,39 +8,9 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
-
-// Attributes is the result of stat.
-type Attributes struct {
-	Inode                              uint64
-	Mode, UID, GID, Links, Device      uint32
-	Size, Blocks                       uint64
-	AccessTime, ModifyTime, ChangeTime int64
-	// ACL is the value of the access ACL's extended attribute.
-	ACL string
-	// Parent and Name are meaningful only for a directory.
-	Parent uint64
-	Name   string
-	// MayHaveOldTimes means that a directory's ModifyTime and ChangeTime are only the latest that this node has seen.
-	// No program may get them, so the kernel must not cache the attributes, and Lease applies only to the name.
-	MayHaveOldTimes bool
-	// IsSizeRaised tells Kernel.RefreshAttributes that the kernel has had Size already, so that a lower one is newer.
-	IsSizeRaised bool
-	// Lease tells whether the kernel may cache the attributes.
-	Lease CacheLease
-
-	mappedWriter uint64
-}
-
-func getAttributesOf(record *meta.Inode) Attributes {
-	acl, _ := record.GetXattr(accessACLXattr)
-	return Attributes{
-		ACL: acl, Inode: record.Number, Mode: record.Mode, UID: record.UID, GID: record.GID, Links: record.Links,
-		Device: record.Device, Size: record.Size, Blocks: record.CountChargedBlocks(), Parent: record.Parent, Name: record.Name,
-		AccessTime: record.AccessTime, ModifyTime: record.ModifyTime, ChangeTime: record.ChangeTime, mappedWriter: record.GetMappedWriter(),
-	}
-}
 
 // Lookup returns the attributes of the inode that a name leads to. It never lets the kernel cache those of a
 // directory, because they could not be withdrawn until the kernel has the inode.
@@ -57,12 +27,12 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 	if err != nil {
 		return Attributes{}, err
 	}
-	if err := checkName(name); err != nil {
+	if err := metacache.CheckName(name); err != nil {
 		return Attributes{}, err
 	}
-	key := nameKey{parent, name}
-	prefetched := s.advanceLookupQueue(key)
-	if n := fs.table.acquireByName(key); n != nil {
+	key := metacache.NameKey{Parent: parent, Name: name}
+	prefetched := s.metadata.AdvanceLookupQueue(key)
+	if n := getInode(fs.table.AcquireByName(key)); n != nil {
 		defer fs.table.release(n)
 		// The kernel already has the name of a deferred create, and would drop it if it were absent.
 		if err := n.creation.Load().waitForOutcome(ctx); err != nil {
@@ -70,69 +40,50 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 		}
 		if isCached, err := s.lockIfCached(ctx, n); err != nil {
 			return Attributes{}, err
-		} else if isCached && key.isNameOf(n.record.Load()) {
+		} else if isCached && key.IsNameOf(n.record.Load()) {
 			return s.getCachedAttributesAndUnlock(n), nil
 		} else if isCached {
 			n.mutex.Unlock()
-		} else if v := s.getRememberedView(ctx, n); v != nil && key.isNameOf(v.record) {
+		} else if v := s.metadata.GetRememberedView(ctx, &n.Inode); v != nil && key.IsNameOf(v.Record) {
 			return s.getViewAttributes(n, v), nil
 		} else if n.prefersSharedAppend() {
 			// The entry lacks the size, but the inode's own record confirms the name.
-			if attributes, err := s.getAttributes(ctx, n); err == nil && key.isNameOf(n.record.Load()) {
+			if attributes, err := s.getAttributes(ctx, n); err == nil && key.IsNameOf(n.record.Load()) {
 				return attributes, nil
 			}
 		}
-	} else if s.isKnownAbsent(key) {
+	} else if s.metadata.IsKnownAbsent(key) {
 		return Attributes{}, syscall.ENOENT
 	}
-	for ; ; prefetched = (prefetchedName{}) {
+	for ; ; prefetched = (metacache.PrefetchedName{}) {
 		if attributes, err := s.lookupFresh(ctx, key, prefetched); !isGone(err) {
 			return attributes, err
 		}
 	}
 }
 
-func (s *session) lookupFresh(ctx context.Context, key nameKey, prefetched prefetchedName) (Attributes, error) {
-	read, err := s.getEntry(ctx, key, prefetched)
+func (s *session) lookupFresh(ctx context.Context, key metacache.NameKey, prefetched metacache.PrefetchedName) (Attributes, error) {
+	entry, err := s.metadata.AcquireEntry(ctx, key, prefetched)
 	if err != nil {
 		return Attributes{}, err
 	}
-	pair := read.pair
-	if !pair.Exists() {
-		s.fs.table.forgetName(key)
-		return Attributes{}, syscall.ENOENT
-	}
-	entry, err := meta.DecodeEntry(pair)
-	if err != nil {
-		return Attributes{}, err
-	}
-	n := s.fs.table.acquire(entry.Number)
+	n := getInode(entry.Inode)
 	defer s.fs.table.release(n)
-	s.fs.table.setName(n, key)
-	s.lockAheadOfScan(key, &entry)
-	raiseTo(&n.linkedRevision, read.revision)
-	if entry.Inode != nil && n.getMode() == unlocked && !n.appends.isPending.Load() {
-		// A version that this node published during the read is newer than the entry's copy.
-		if record := s.fs.observe(n, entry.Inode, read.revision); !record.SharedAppend {
-			if read.Duration > 0 && record.Revision == entry.Inode.Revision {
-				n.leased.Store(&leasedEntry{view: view{revision: read.revision, record: record, isFromEntry: true}, entryLease: read.entryLease})
-			}
-			s.countFreshRead(n, record)
-			attributes := getAttributesOf(record)
+	if !n.appends.isPending.Load() {
+		if record := s.metadata.CacheRecordCopy(&entry); record != nil {
+			attributes := metacache.GetAttributesOf(record)
 			if record.IsDirectory() {
-				attributes.applyRememberedTime(n)
+				attributes.ApplyRememberedTime(&n.Inode)
 			}
 			return attributes, nil
 		}
 	}
 	attributes, err := s.getAttributes(ctx, n)
-	if isGone(err) {
-		if current, readErr := s.Client.ReadKey(ctx, pair.Key); readErr == nil && current.ModRevision == pair.ModRevision {
-			return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.name, key.parent, n.number, meta.ErrCorrupt)
-		}
+	if isGone(err) && s.metadata.IsEntryUnchanged(ctx, &entry) {
+		return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.Name, key.Parent, n.number, meta.ErrCorrupt)
 	}
 	// The lock was not necessarily held when the name was read.
-	if !key.isNameOf(n.record.Load()) {
+	if !key.IsNameOf(n.record.Load()) {
 		attributes.Lease = CacheLease{}
 	}
 	return attributes, err
@@ -217,54 +168,51 @@ func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, erro
 
 // getAttributesWithoutAppends omits the shared appends that this node has buffered.
 func (s *session) getAttributesWithoutAppends(ctx context.Context, n *inode) (Attributes, error) {
-	if isCached, err := s.lockIfCachedWithoutAppends(ctx, n); err != nil {
+	if isCached, err := s.metadata.LockIfCached(ctx, &n.Inode); err != nil {
 		return Attributes{}, err
 	} else if isCached {
 		return s.getCachedAttributesAndUnlock(n), nil
 	}
-	v, err := s.getView(ctx, n, 0, 0)
+	v, err := s.metadata.GetView(ctx, &n.Inode, 0, 0)
 	if err != nil {
 		return Attributes{}, err
 	}
 	return s.getViewAttributes(n, v), nil
 }
 
-func (s *session) getViewAttributes(n *inode, v *view) Attributes {
-	attributes, isCovered := getAttributesOf(v.record), v.lease.IsOffered()
-	if v.record.IsDirectory() && v.isFromEntry {
-		attributes.applyRememberedTime(n) // The lookup has counted this use.
+func (s *session) getViewAttributes(n *inode, v *metacache.View) Attributes {
+	attributes, isCovered := metacache.GetAttributesOf(v.Record), v.Lease.IsOffered()
+	if v.Record.IsDirectory() && v.IsFromEntry {
+		attributes.ApplyRememberedTime(&n.Inode) // The lookup has counted this use.
 		return attributes
 	}
-	// Only its own lock lets the kernel cache the name of a directory. One visit of a walk stays below the threshold,
-	// although a GetAttributes follows each of its lookups.
-	if attributes.Lease = v.lease; !isCovered || (v.record.IsDirectory() && n.freshReadCount.Add(1) >= 2*fileReadsBeforeLock) {
-		s.countFreshRead(n, v.record)
+	attributes.Lease = v.Lease
+	s.metadata.CountViewUse(&n.Inode, v)
+	if v.Record.IsDirectory() && isCovered {
+		attributes.ApplyRememberedTime(&n.Inode)
+	} else if v.Record.IsDirectory() {
+		attributes.ApplyDirectoryTime(v.DirectoryTime.DirectoryTime)
 	}
-	if v.record.IsDirectory() && isCovered {
-		attributes.applyRememberedTime(n)
-	} else if v.record.IsDirectory() {
-		attributes.applyDirectoryTime(v.directoryTime.DirectoryTime)
-	}
-	attributes.Size = v.getSize()
-	for _, appended := range v.appends {
+	attributes.Size = v.GetSize()
+	for _, appended := range v.Appends {
 		attributes.Blocks += meta.CountBlocks(int(appended.CountBytes()))
 		attributes.ModifyTime, attributes.ChangeTime = appended.AdvanceTimes(attributes.ModifyTime, attributes.ChangeTime)
 	}
-	s.fs.clock.observe(attributes.ChangeTime)
+	s.fs.clock.AdvanceTo(attributes.ChangeTime)
 	return attributes
 }
 
 func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
 	defer n.mutex.Unlock()
 	record := n.getWorkingRecord()
-	attributes := getAttributesOf(record)
+	attributes := metacache.GetAttributesOf(record)
 	if n.buffer != nil {
 		attributes.Blocks = n.buffer.EstimateBlocks()
 	}
-	n.addWritablePages(&attributes)
+	n.kernel.AddWritablePages(&attributes)
 	if record.IsDirectory() && record.Links > 0 {
-		attributes.applyRememberedTime(n)
-		attributes.Lease = s.offerLease(n)
+		attributes.ApplyRememberedTime(&n.Inode)
+		attributes.Lease = s.metadata.OfferLease(&n.Inode)
 	}
 	return attributes
 }

@@ -9,17 +9,14 @@ import (
 	"syscall"
 
 	"github.com/leasefs/leasefs/internal/completeness"
-	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 // An incomplete file keeps its mark until it is truncated to size 0, or until meta.LostWritesXattr is removed. Meanwhile neither
 // it nor a directory above it gets a new name. incomplete_reads.go has the reads that fail.
-
-// ErrIncompleteFile fails the calls that would pass on a file that is marked with meta.LostWrites.
-var ErrIncompleteFile = errors.New("the file is incomplete, because its writer has failed (see 'leasefs lost-writes --help')")
 
 func newIncompleteFileError(record *meta.Inode) error {
 	return fmt.Errorf("inode %d %q: %w", record.Number, record.Name, ErrIncompleteFile)
@@ -35,8 +32,8 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 	default:
 		n.completeness.NoteLoss(meta.UnreportedLoss)
 	}
-	if pages := n.kernelPages.Load(); pages != nil {
-		pages.isRecoveringSQLite.Store(false)
+	if pages := n.kernel.GetPages(); pages != nil {
+		pages.Recovery.Cancel()
 	}
 	s.fs.lostBufferCount.Add(1)
 	reportFailedPublication(n, cause)
@@ -66,20 +63,9 @@ func (h *Handle) failUnsynchronizedWrite(cause error) {
 
 // ReportUnadmittedWrite follows an unsynchronized write at offset whose admission has failed with err.
 func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
-	if errors.Is(err, kv.ErrFenced) && !h.completesSQLiteCommit(offset) {
+	if errors.Is(err, kv.ErrFenced) && !h.commits.IsCommit(offset) {
 		h.failUnsynchronizedWrite(err)
 	}
-}
-
-// requireComplete fails if an edited record, which is about to get a new name, is marked.
-func (t *transaction) requireComplete(record *meta.Inode) error {
-	switch {
-	case !completeness.IsMarked(record) || hook.IsSet(hook.SkipLostWritesCheck):
-		return nil
-	case t.isFresh:
-		return newIncompleteFileError(record)
-	}
-	return kv.ErrConflict
 }
 
 // syncChanges is the Sync of a handle that has changed the file. It fails if its own changes are lost, and once for a
@@ -104,8 +90,8 @@ func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
 	if record == nil || record.LostWrites.State != meta.UnreportedLoss {
 		return nil
 	}
-	return cmp.Or(s.transact(ctx, func(t *transaction) error {
-		records, err := t.edit(n)
+	return cmp.Or(s.transactions.Run(ctx, func(t *txn.Transaction) error {
+		records, err := t.Edit(&n.Inode)
 		if err == nil && records[0].LostWrites == record.LostWrites {
 			records[0].LostWrites.State = meta.ConfirmedLoss
 		}
@@ -138,7 +124,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.
 func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.Inode, error) {
-	if err := s.waitForAppenders(ctx, n.number, func() bool { return false }); err != nil {
+	if err := s.appendLog.WaitForAppenders(ctx, n.number, func() bool { return false }); err != nil {
 		return nil, err
 	}
 	if _, err := s.getRecord(ctx, n); err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/holes"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
@@ -29,11 +30,11 @@ func (n *inode) reserveHoles(ctx context.Context, s *session, offset uint64, len
 		return nil
 	case !isLimitError(err):
 		return err
-	case isSpliceFill(ctx): // Those pages are dropped after their use.
+	case kernelcopy.IsSpliceFill(ctx): // Those pages are dropped after their use.
 		n.holes.NoteUnreservedPages()
 		return nil
 	case isReadahead:
-		return errRefusedReadahead
+		return kernelcopy.ErrRefusedReadahead
 	default:
 		return err
 	}
@@ -49,7 +50,7 @@ func (n *inode) planHoles(ctx context.Context, s *session, fill *holes.Fill, off
 		var storedBytes int
 		if n.buffer != nil && n.buffer.HasChunk(index) {
 			storedBytes = n.buffer.GetChunkLength(index)
-		} else if extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
+		} else if extentBlock, err := s.reader.GetExtentBlock(ctx, &n.contents, index/meta.ChunksPerExtentBlock); err != nil {
 			return err
 		} else {
 			storedBytes = int(extentBlock.GetChunk(index).Length)
@@ -62,7 +63,7 @@ func (n *inode) planHoles(ctx context.Context, s *session, fill *holes.Fill, off
 
 // countMappedHoles requires mutex. It returns the meta.Inode.MappedHoleBlocks of the next version of the file.
 func (n *inode) countMappedHoles(next *meta.Inode) uint64 {
-	if !n.hasKernelPages() {
+	if !n.kernel.HasPages() {
 		n.holes.Release()
 	} else if next.Size < n.record.Load().Size {
 		n.holes.Truncate(next.Size)

@@ -3,12 +3,12 @@ package vfs
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
 // A store to a mapping sends no request, and munmap and exit wait for none that publishes it. So the published
@@ -46,10 +46,10 @@ func (s *session) commitWriterHasPages(n *inode) error {
 // getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.
 func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attributes, error) {
 	attributes, err := s.getAttributes(ctx, n)
-	if err != nil || !s.isOtherMember(attributes.mappedWriter) {
+	if err != nil || !s.isOtherMember(attributes.MappedWriter) {
 		return attributes, err
 	}
-	if err := s.recallMappedWriter(ctx, n, attributes.mappedWriter); err != nil {
+	if err := s.recallMappedWriter(ctx, n, attributes.MappedWriter); err != nil {
 		return Attributes{}, err
 	}
 	return s.getAttributes(ctx, n)
@@ -68,21 +68,17 @@ func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64
 
 // getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need
 // freed space.
-func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*view, error) {
-	v, err := s.getView(ctx, n, firstExtentBlock, endExtentBlock)
-	if err != nil || !s.isOtherMember(v.record.GetMappedWriter()) {
+func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*metacache.View, error) {
+	v, err := s.metadata.GetView(ctx, &n.Inode, firstExtentBlock, endExtentBlock)
+	if err != nil || !s.isOtherMember(v.Record.GetMappedWriter()) {
 		return v, err
 	}
 	s.horizon.Release(*hold)
-	err = s.recallMappedWriter(ctx, n, v.record.Writer)
+	err = s.recallMappedWriter(ctx, n, v.Record.Writer)
 	if *hold = s.horizon.Acquire(); err != nil {
 		return nil, err
 	}
 	return s.fs.readView(ctx, n, firstExtentBlock, endExtentBlock)
-}
-
-func (s *session) isOtherMember(id uint64) bool {
-	return id != 0 && id != s.ID && !s.IsKnownRevoked(id)
 }
 
 // recallMappedWriter returns once the exclusive lock that writer had before the call has ended.
@@ -100,7 +96,7 @@ func (s *session) recallMappedWriter(ctx context.Context, n *inode, writer uint6
 
 // publishOwnStores writes back this node's dirty pages, and drops them, which alone proves that none is dirty.
 func (s *session) publishOwnStores(n *inode) error {
-	if !n.hasKernelPages() || n.getMode() != exclusive {
+	if !n.kernel.HasPages() || n.getMode() != exclusive {
 		return nil
 	}
 	return s.releaseLock(n)
@@ -109,39 +105,8 @@ func (s *session) publishOwnStores(n *inode) error {
 // publishStoresBeforeNewName is publishOwnStores for a rename or link, for which the kernel writes no page back. The release marks
 // the file if a writeback fails, and continues after ctx has ended.
 func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) error {
-	if !n.mayHaveDirtyPages() {
+	if !n.kernel.MayHaveDirtyPages() {
 		return nil
 	}
 	return s.runDetached(ctx, n, func() error { return s.publishOwnStores(n) })
-}
-
-// requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt.
-// It leaves a long writeback to Reserve if the stall policy allows that.
-func (t *transaction) requirePublishedStores(n *inode) error {
-	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.number) }
-	if !n.mayHaveDirtyPages() || isPublished() {
-		return nil
-	} else if !t.isFresh {
-		return kv.ErrConflict
-	}
-	publishStores := func(ctx context.Context) error {
-		err := t.session.publishStoresBeforeNewName(ctx, n)
-		if err == nil {
-			t.awaitedStores = append(t.awaitedStores, n.number)
-		}
-		return err
-	}
-	t.releaseTickets()
-	if err := t.waitUntilStall(publishStores); err != nil || isPublished() {
-		return err
-	}
-	return publishStores(t.ctx)
-}
-
-// addWritablePages counts the pages that may be dirty in attributes.Blocks, or archivers would take them for holes.
-func (n *inode) addWritablePages(attributes *Attributes) {
-	if pages := n.kernelPages.Load(); pages != nil && n.getMode() == exclusive {
-		estimate := min(attributes.Blocks+meta.CountBlocks(int(pages.CountBytes())), meta.CountBlocks(int(attributes.Size)))
-		attributes.Blocks = max(attributes.Blocks, estimate)
-	}
 }

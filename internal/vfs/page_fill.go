@@ -3,11 +3,10 @@ package vfs
 import (
 	"context"
 	"errors"
-	"os"
-	"syscall"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -22,27 +21,23 @@ const (
 	excessFillTimeout = 100 * time.Millisecond
 
 	pausedFillRetryDelay = 20 * time.Millisecond
-
-	errRefusedReadahead = syscall.EAGAIN
 )
 
 // ReadPages is Read for the kernel's page cache, which backs mappings. The caller has locked the pages, and none of
 // them is valid.
 func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byte) (int, error) {
 	defer h.fs.runningFillCount.Add(-1)
-	fill, fillContext, refused := pageset.Range{Offset: offset, Length: uint64(len(destination))}, ctx, &h.inode.kernel.refusedPages
-	// A fill that a program waits for has one page, or repeats a part of a refused one.
-	isReadahead := len(destination) > os.Getpagesize() && !refused.Overlaps(pageset.Range{Offset: offset, Length: 1})
-	refused.NoteFill(fill)
+	fill, fillContext := pageset.Range{Offset: offset, Length: uint64(len(destination))}, ctx
+	isReadahead := h.inode.kernel.StartFill(fill)
 	if h.fs.runningFillCount.Add(1) > maxWaitingFills && isReadahead {
 		var cancel context.CancelFunc
 		fillContext, cancel = context.WithTimeout(ctx, excessFillTimeout)
 		defer cancel()
 	}
 	length, err := h.readPagesInAnySession(fillContext, offset, destination, isReadahead)
-	if errors.Is(err, errRefusedReadahead) || (err != nil && fillContext.Err() != nil && ctx.Err() == nil) {
-		refused.TryAdd(fill, nil)
-		return 0, errRefusedReadahead
+	if errors.Is(err, kernelcopy.ErrRefusedReadahead) || (err != nil && fillContext.Err() != nil && ctx.Err() == nil) {
+		h.inode.kernel.NoteRefusedFill(fill)
+		return 0, kernelcopy.ErrRefusedReadahead
 	}
 	return length, err
 }

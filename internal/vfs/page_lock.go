@@ -64,11 +64,11 @@ func (s *session) commitPageLock(ctx context.Context, n *inode, ticket *lock.Tic
 	v, err := s.fs.readView(ctx, n, 0, 0)
 	if err != nil {
 		return err
-	} else if !v.record.SharedAppend || v.isGateOpen {
+	} else if !v.Record.SharedAppend || v.IsGateOpen {
 		return kv.ErrConflict
 	}
-	if err = s.commitSharedKey(v.record, ticket); err == nil { // Only a change to the record opens the gate.
-		n.pageLock.Store(&pageLock{size: v.getSize()})
+	if err = s.metadata.CommitSharedKey(v.Record, ticket); err == nil { // Only a change to the record opens the gate.
+		n.pageLock.Store(&pageLock{size: v.GetSize()})
 	}
 	return err
 }
@@ -81,5 +81,5 @@ func (s *session) readUnderPageLockAndUnlock(ctx context.Context, n *inode, offs
 	if err != nil {
 		return 0, err
 	}
-	return s.readFromView(ctx, v, offset, destination)
+	return s.reader.ReadFromView(ctx, v, offset, destination)
 }

@@ -28,10 +28,10 @@ func (a *splitAppend) waitForKernels(s *session, tryDelayReturn func(task func()
 	n, w := a.handle.inode, cmp.Or(a.sizeWait, &pieceWait{})
 	if w.delaysReturn.Load() {
 		return nil
-	} else if !n.kernel.notifier.isDue() && n.kernel.appendEnd.Load() == 0 {
+	} else if !n.subscription.IsNotificationDue() && !n.kernel.HasAppendEnd() {
 		return nil
 	}
-	outcome := truncationCall{session: s, inode: n}.startWait(func(ctx context.Context) error { return n.sendWrittenSize(ctx, s) })
+	outcome := s.kernel.StartWait(&n.kernel, func(ctx context.Context) error { return n.sendWrittenSize(ctx, s) })
 	defer w.blocksRelease.Store(false)
 	for {
 		select {
@@ -61,5 +61,5 @@ func (a *splitAppend) finishCall(s *session) error {
 
 // sendWrittenSize returns once all kernels have the size from this node's publications.
 func (n *inode) sendWrittenSize(ctx context.Context, s *session) error {
-	return cmp.Or(s.notifyAfterChange(ctx, n), s.raiseSizeAfterAppend(ctx, n))
+	return cmp.Or(s.subscriptions.NotifyAfterChange(ctx, &n.subscription), s.kernel.RaiseSizeAfterAppend(ctx, &n.kernel))
 }

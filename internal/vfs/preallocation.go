@@ -8,6 +8,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 )
 
 // AllocateOptions modify Allocate.
@@ -52,17 +53,15 @@ func (h *Handle) Allocate(ctx context.Context, offset, length uint64, options Al
 		}
 		return nil
 	}
-	var content contentChange
+	var content kernelcopy.ContentChange
 	if options.Zeroes {
-		content = contentChange{offset: offset, length: length}
+		content = kernelcopy.ContentChange{Offset: offset, Length: length}
 	} else if !options.KeepsSize {
-		content.offset = end
+		content.Offset = end
 	}
 	for {
 		if err := s.modifyContent(ctx, n, content, changeFile); err == nil {
-			n.kernel.size.confirmed.Store(0)
-			_, err = s.prepareAttributeReply(n, &attributeReply{kind: allocationReply})
-			return err
+			return s.kernel.PrepareAllocationReply(&n.kernel)
 		} else if !errors.Is(err, errNotAdmitted) {
 			return err
 		} else if err := s.quotas.AdmitPreallocation(ctx, &admitted); err != nil {
@@ -96,7 +95,7 @@ func requireAdmitted(admitted *quota.Preallocation, owner meta.Owner, addedCount
 // punchHole has the requirements of preallocate.
 func (s *session) punchHole(ctx context.Context, n *inode, offset, end uint64, options AllocateOptions, admitted *quota.Preallocation) error {
 	b := s.getBuffer(n)
-	extentBlock, err := s.getCachedExtentBlock(ctx, n, end/meta.ExtentBlockSize)
+	extentBlock, err := s.reader.GetExtentBlock(ctx, &n.contents, end/meta.ExtentBlockSize)
 	if last := extentBlock.GetChunk(end / meta.ChunkSize); end%meta.ChunkSize > 0 && end%meta.ChunkSize < uint64(last.ValidLength) {
 		admitted.ReservesNothing = true
 		err = requireAdmitted(admitted, b.Record.GetOwner(), 0, last.CountBlocks()) // zeroRange rewrites it.

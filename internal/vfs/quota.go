@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/alloc"
-	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
+	"github.com/leasefs/leasefs/internal/vfs/namespace"
 )
 
 // The admit functions run before a call has had an effect. They run without the mutex of any inode.
@@ -36,22 +36,11 @@ func (s *session) publishInodes(ctx context.Context, numbers []uint64) {
 			group.Go(func() error {
 				n := s.fs.table.acquire(number)
 				defer s.fs.table.release(n)
-				return errors.Join(s.syncInBackground(ctx, n, keepLock), s.compactCommittedAppends(ctx, n))
+				return errors.Join(s.syncInBackground(ctx, n, keepLock), s.appendLog.CompactCommitted(ctx, &n.Inode, n.prefersSharedAppend))
 			})
 		}
 	}
 	_ = group.Wait() // A failure is reported to the file's writers.
-}
-
-// compactCommittedAppends makes the appends that have committed so far count in the usage.
-func (s *session) compactCommittedAppends(ctx context.Context, n *inode) error {
-	for revision := s.Client.GetRevision(); n.prefersSharedAppend(); {
-		v, err := s.compactAppends(ctx, n)
-		if !errors.Is(err, kv.ErrConflict) && (err != nil || len(v.appends) == 0 || v.appends[0].Revision > revision) {
-			return err
-		}
-	}
-	return nil
 }
 
 // getRecentRecord returns the remembered record of an inode, and reads it if there is none.
@@ -66,7 +55,7 @@ func (s *session) getRecentRecord(ctx context.Context, n *inode) (*meta.Inode, e
 	if err != nil {
 		return nil, err
 	}
-	return v.record, nil
+	return v.Record, nil
 }
 
 func (s *session) admitCreate(ctx context.Context, request NewInode) error {
@@ -81,7 +70,7 @@ func (s *session) admitCreate(ctx context.Context, request NewInode) error {
 	} else if err != nil {
 		return err
 	}
-	return s.quotas.Admit(ctx, quota.Request{Owner: newRecord(0, request, parent, 0).GetOwner(), Resource: quota.Inodes, Amount: 1})
+	return s.quotas.Admit(ctx, quota.Request{Owner: namespace.NewRecord(0, request, parent, 0).GetOwner(), Resource: quota.Inodes, Amount: 1})
 }
 
 // admitLink counts a file of O_TMPFILE when it gets its first name, because an unlinked inode counts against no limit.
@@ -172,18 +161,6 @@ func (s *session) lockAndCountBlocks(ctx context.Context, n *inode, offset uint6
 	return s.countWrittenBlocks(ctx, n, offset, length)
 }
 
-type spliceCheckKey struct{}
-
-// WithSpliceCheck returns a context for ReadPages, under which no limit refuses a fill if isSplice reports true.
-func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context {
-	return context.WithValue(ctx, spliceCheckKey{}, isSplice)
-}
-
-func isSpliceFill(ctx context.Context) bool {
-	isSplice, isSet := ctx.Value(spliceCheckKey{}).(func() bool)
-	return isSet && isSplice()
-}
-
 func isLimitError(err error) bool {
 	return errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.ENOSPC)
 }
@@ -210,7 +187,7 @@ func (s *session) countWrittenBlocks(ctx context.Context, n *inode, offset uint6
 		if n.buffer != nil && n.buffer.HasChunk(index) {
 			oldLength = n.buffer.GetChunkLength(index)
 			written.rewrittenCount += int64(n.buffer.CountRewrittenBlocks(index))
-		} else if extentBlock, err := s.getCachedExtentBlock(ctx, n, index/meta.ChunksPerExtentBlock); err != nil {
+		} else if extentBlock, err := s.reader.GetExtentBlock(ctx, &n.contents, index/meta.ChunksPerExtentBlock); err != nil {
 			return writtenBlocks{}, err
 		} else {
 			published = extentBlock.GetChunk(index)

@@ -37,7 +37,7 @@ func (r *retainedPins) takeOver(next *session) {
 			return nil
 		}
 		err := next.runOnMatchingInodes(func(n *inode) bool { return n.open.countHandles() > 0 }, func(n *inode) error {
-			if err := next.pin(ctx, n); !isGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+			if err := next.pins.Pin(ctx, &n.pin); !isGone(err) && !errors.Is(err, meta.ErrCorrupt) {
 				return err
 			}
 			return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
@@ -124,7 +125,7 @@ func (n *inode) truncateRetained(ctx context.Context, s *session, setSize, resiz
 			s.reportLostWrites(n, err)
 		}
 		return err
-	} else if err := s.lockForChange(ctx, n, false, contentChange{}); err != nil {
+	} else if err := s.kernel.LockForChange(ctx, &n.kernel, false, kernelcopy.ContentChange{}); err != nil {
 		return err
 	}
 	defer n.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
 // The execution lock does not stop a writer during a fence, nor one that had synced its descriptor before the execve. Each write
@@ -51,7 +52,7 @@ func (p *runningProgram) verify(ctx context.Context, s *session, latest *meta.In
 		return nil
 	}
 	original := p.record
-	extentBlocks := listExtentBlocks(original.Number, 1, max(original.ExtentBlockLimit, 2))
+	extentBlocks := metacache.ListExtentBlocks(original.Number, 1, max(original.ExtentBlockLimit, 2))
 	extentBlocks.KeysOnly = true
 	snapshot, err := s.Client.Read(ctx, kv.Get(meta.ClassInode.Key(original.Number)), extentBlocks)
 	if err != nil {

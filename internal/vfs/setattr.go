@@ -7,6 +7,9 @@ import (
 
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/acl"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 // TimeNow stands for the current time in an AttributeChange.
@@ -38,8 +41,8 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	}
 	defer fs.table.release(n)
 	if change.Size != nil {
-		defer n.addTruncationRequest()()
-		defer n.finishExtension()
+		defer n.kernel.AddTruncationRequest()()
+		defer n.kernel.FinishExtension()
 	}
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err
@@ -50,36 +53,32 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	if err := s.setAttributes(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}
-	reply := &attributeReply{thread: change.Caller.PID}
-	if change.Size != nil {
-		reply.kind = truncationReply
-	}
-	return s.prepareAttributeReply(n, reply)
+	return s.kernel.PrepareChangeReply(&n.kernel, change.Caller.PID, change.Size != nil)
 }
 
 func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeChange) (err error) {
 	if change.Size != nil {
-		defer n.startTruncation()()
+		defer n.kernel.StartTruncation()()
 		if err := s.truncate(ctx, n, change); err != nil {
 			return err
 		}
-		call := truncationCall{s, n, change.Control}
-		if err := call.notifySubscribers(ctx); err != nil {
+		call := s.kernel.NewTruncationCall(&n.kernel, change.Control)
+		if err := call.NotifySubscribers(ctx); err != nil {
 			return err
 		}
-		return call.removeSizeLimits(ctx, *change.Size)
+		return call.RemoveSizeLimits(ctx, *change.Size)
 	} else if err = s.waitForBufferSpace(ctx, n, change); err != nil {
 		return err
 	} else if isBuffered, bufferErr := s.tryBufferChange(ctx, n, change); isBuffered || bufferErr != nil {
 		err = bufferErr
 	} else {
-		err = s.transact(ctx, func(t *transaction) error { return t.changeAttributes(n, change) })
-		n.freshReadCount.Store(0) // The lookups of a series of changes are no sign of reuse.
+		err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return planAttributeChange(t, n, change) })
+		n.ResetReuseCount() // The lookups of a series of changes are no sign of reuse.
 	}
 	if err != nil {
 		return err
 	}
-	return s.notifyAfterChange(ctx, n)
+	return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
 }
 
 // waitForBufferSpace precedes a change that publishes the file's buffer, because ctx cannot end the wait of a publication.
@@ -108,20 +107,20 @@ func (s *session) waitForPublicationSpace(ctx context.Context, blockCount uint64
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.
 func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
 	if record := n.record.Load(); n.getMode() == unlocked && !record.IsDirectory() && !record.SharedAppend {
-		return getAttributesOf(record), nil
+		return metacache.GetAttributesOf(record), nil
 	}
 	attributes, err := s.getAttributes(s.Lifetime, n)
 	if attributes.MayHaveOldTimes {
 		attributes, err = s.readDirectoryAttributes(s.Lifetime, n)
 	}
 	if isGone(err) {
-		return getAttributesOf(n.record.Load()), nil
+		return metacache.GetAttributesOf(n.record.Load()), nil
 	}
 	return attributes, err
 }
 
-func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
-	records, err := t.edit(n)
+func planAttributeChange(t *txn.Transaction, n *inode, change AttributeChange) error {
+	records, err := t.Edit(&n.Inode)
 	if err != nil {
 		return err
 	}
@@ -129,15 +128,15 @@ func (t *transaction) changeAttributes(n *inode, change AttributeChange) error {
 	if !change.OwnerCheck.allowsChange(record) {
 		return syscall.EPERM
 	}
-	change.apply(record, t.now)
-	t.promisesVisibility = change.setsPermissions()
+	change.apply(record, t.GetTime())
+	t.PromisesVisibility = change.setsPermissions()
 	if record.SharedAppend && (change.ModifyTime != nil || hasPrivileges(record)) {
-		return t.requestEndOfSharedAppend(n)
+		return t.RequestEndOfSharedAppend(&n.Inode)
 	}
 	if change.ModifyTime != nil && record.IsDirectory() {
-		t.setDirectoryTime(n, record)
+		t.SetDirectoryTime(&n.Inode, record)
 	}
-	t.edits[0].mayTakeLease = true
+	t.AskForLease()
 	return nil
 }
 
@@ -156,9 +155,9 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	}
 	current := n.getWorkingRecord()
 	changed := current.Clone()
-	change.apply(changed, s.fs.clock.getNext())
+	change.apply(changed, s.fs.clock.GetNext())
 	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
-	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.kernel.notifier.isNotified(n.record.Load()))
+	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.subscription.IsNotified(n.record.Load()))
 	if n.buffer == nil {
 		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
 		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessExtentBlocks() || len(current.Xattrs) > 0 {
@@ -192,7 +191,7 @@ func (c AttributeChange) apply(record *meta.Inode, now int64) {
 	}
 	if c.Mode != nil {
 		record.Mode = record.GetType() | *c.Mode&0o7777
-		copyModeToACL(record)
+		acl.CopyFromMode(record)
 	}
 	setTime := func(field, value *int64) {
 		if value != nil && *value == TimeNow {

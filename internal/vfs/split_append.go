@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -164,7 +165,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	}
 	err := s.waitForAppends(ctx, n)
 	if err == nil {
-		err = s.lockForChange(ctx, n, false, describeWrite(offset, data, options.IsAppend))
+		err = s.kernel.LockForChange(ctx, &n.kernel, false, kernelcopy.DescribeWrite(offset, data, options.IsAppend))
 	}
 	if previous != nil {
 		options.callReservation.Merge(previous.reservation)
@@ -261,7 +262,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
 	for start, isProbing := s.Now(), false; ; {
-		if err := s.lockInodeWithoutAnyPages(n); err != nil || !s.isAwaitingPiece(n) {
+		if err := s.kernel.LockInodeWithoutAnyPages(&n.kernel); err != nil || !s.isAwaitingPiece(n) {
 			return err
 		}
 		pending := n.open.splitAppend.Load()
@@ -279,9 +280,9 @@ func (s *session) lockInodeForRelease(n *inode) error {
 		}
 		if n.mutex.Unlock(); !isProbing && s.Now() >= start+pieceDelay {
 			isProbing = true
-			s.startInodeLockProbe(s.Lifetime, n, pending.handle.options.PID)
+			s.kernel.StartInodeLockProbe(s.Lifetime, &n.kernel, pending.handle.options.PID)
 		}
-		if err := wait.Sleep(s.Lifetime, inodeLockPollInterval); err != nil {
+		if err := wait.Sleep(s.Lifetime, kernelcopy.InodeLockPollInterval); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (fs *FileSystem) StartEarlyPublication() { fs.isPublishingEarly.Store(true)
 func (fs *FileSystem) PublishAll() error {
 	fs.isPublishingEarly.Store(false)
 	if !slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool {
-		return n.hasUnpublishedWrites() || (n.getMode() == exclusive && n.hasKernelPages())
+		return n.hasUnpublishedWrites() || (n.getMode() == exclusive && n.kernel.HasPages())
 	}) {
 		return nil
 	}

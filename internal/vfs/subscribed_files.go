@@ -19,9 +19,9 @@ type subscribedFiles struct {
 	err error
 }
 
-func (f *subscribedFiles) needsNotification(ctx context.Context, record *meta.Inode) bool {
+func (f *subscribedFiles) NeedsNotification(ctx context.Context, record *meta.Inode) bool {
 	if n := f.session.fs.table.find(record.Number); n != nil && !n.mayHaveUnnotifiedSize(record) {
-		return n.kernel.notifier.isDue() || n.mayHaveOldKernelSize(f.session)
+		return n.subscription.IsNotificationDue() || n.mayHaveOldKernelSize(f.session)
 	} else if !hasResizedVersion(record) {
 		return false
 	} else if f.hasKey == nil {
@@ -50,3 +50,5 @@ func (f *subscribedFiles) readKeys(ctx context.Context) error {
 	f.safeRevision = safeRevision
 	return nil
 }
+
+func (f *subscribedFiles) Err() error { return f.err }

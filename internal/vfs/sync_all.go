@@ -13,7 +13,7 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
 	hasUnsavedWrites := func(n *inode) bool {
 		record := n.record.Load()
-		return n.hasUnpublishedWrites() || n.kernel.notifier.isDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
+		return n.hasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
 	}
 	err := s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
 		n := fs.table.acquire(listed.number)
@@ -22,7 +22,7 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 		if err := n.waitForPublication(ctx, func() error { return s.syncInBackground(ctx, n, keepLock) }); err != nil {
 			return err
 		}
-		return cmp.Or(s.storeCompleteness(ctx, n, keepLock), s.notifySubscribers(ctx, n))
+		return cmp.Or(s.storeCompleteness(ctx, n, keepLock), s.subscriptions.NotifySubscribers(ctx, &n.subscription))
 	})
 	if err == nil && fs.CountLostBuffers() != lossCount { // Another call's publication has failed.
 		return errLostWrites

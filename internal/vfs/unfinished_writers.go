@@ -11,6 +11,8 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/sqlitewal"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -20,7 +22,7 @@ import (
 // writerProbes lets concurrent callers of probeWriters share a round.
 type writerProbes struct {
 	requestCount atomic.Int64
-	rounds       sharedTask
+	rounds       wait.SharedTask
 }
 
 // NoteRelease announces Close, which later requests can overtake. It does not block.
@@ -37,7 +39,7 @@ func (h *Handle) openWriter(s *session, name string, creates bool) {
 	if options := h.options; options.IsWritable {
 		access := completeness.Access{
 			IsWriteOnly: options.IsWriteOnly, IsAppend: options.IsAppend, Creates: creates, Truncates: options.Truncates,
-			IsDatabase: !options.IsWriteOnly && isSQLiteJournalName(name), IsProgram: h.inode.isProgram(),
+			IsDatabase: !options.IsWriteOnly && sqlitewal.IsJournalName(name), IsProgram: h.inode.isProgram(),
 		}
 		h.inode.completeness.Open(&h.writer, access, options.IsAppend && len(h.inode.listOtherWriters(s, meta.Update)) > 0)
 	}
@@ -138,9 +140,9 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release lockR
 			}
 			return s.publishBuffer(n, release)
 		}
-		err := s.transact(s.Lifetime, func(t *transaction) error {
-			t.ticketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive }
-			_, err := t.edit(n)
+		err := s.transactions.Run(s.Lifetime, func(t *txn.Transaction) error {
+			t.TicketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive }
+			_, err := t.Edit(&n.Inode)
 			return err
 		})
 		if isGone(err) {
@@ -208,7 +210,7 @@ func (n *inode) probeWriters(ctx context.Context, s *session, minimumKind meta.W
 		return nil
 	}
 	p := &n.open.writerProbes
-	return p.rounds.runUntil(ctx, p.requestCount.Add(1), func() (int64, error) {
+	return p.rounds.RunUntil(ctx, p.requestCount.Add(1), func() (int64, error) {
 		requestCount := p.requestCount.Load()
 		err := s.locks.ProbeWriters(ctx, n.number, n.listOtherWriters(s, meta.Update))
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -32,14 +33,14 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 	}
 	var publications errgroup.Group
 	publications.SetLimit(unlockPublicationConcurrency)
-	for _, owned := range s.writeOwners.listHandles() {
-		other := owned.handle
-		if other.inode == h.inode || (!isSharable && !owned.mayBelongTo(owners)) || !other.isUnsettled() {
+	for _, owned := range s.writeOwners.ListHandles() {
+		other := owned.Handle
+		if other.inode == h.inode || (!isSharable && !owned.MayBelongTo(owners)) || !other.isUnsettled() {
 			continue
 		}
 		publications.Go(func() error {
 			err := s.publishForUnlock(other)
-			if err == nil || !mayFail || other.reportsFailure.Load() || !s.writeOwners.takeUnlockFailure(other, held, h.options.PID) {
+			if err == nil || !mayFail || other.reportsFailure.Load() || !s.writeOwners.TakeUnlockFailure(other, held, h.options.PID) {
 				return nil
 			}
 			return fmt.Errorf("an unlock follows unpublished writes to inode %d: %w", other.inode.number, err)
@@ -50,7 +51,7 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 
 // isUnsettled reports whether the writes of h may be unpublished, unknown to a kernel, or lost.
 func (h *Handle) isUnsettled() bool {
-	return h.inode.hasUnpublishedWrites() || h.inode.kernel.notifier.isDue() || h.getFailure() != nil
+	return h.inode.hasUnpublishedWrites() || h.inode.subscription.IsNotificationDue() || h.getFailure() != nil
 }
 
 // publishForUnlock returns once all nodes have the writes of h, or the mark of their loss. It keeps the lock and the appender
@@ -61,7 +62,7 @@ func (s *session) publishForUnlock(h *Handle) error {
 	err := n.waitForPublication(s.Lifetime, func() error {
 		return cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID))
 	})
-	err = cmp.Or(n.getUnlockError(err), s.notifySubscribers(s.Lifetime, n))
+	err = cmp.Or(n.getUnlockError(err), s.subscriptions.NotifySubscribers(s.Lifetime, &n.subscription))
 	n.storeLoss(s.Lifetime, s)
 	return cmp.Or(h.getFailure(), err)
 }
@@ -86,9 +87,9 @@ func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
 		}
 		n.mutex.Unlock()
 		if s.Now() >= probeTime && (probeDone == nil || wait.IsClosed(probeDone)) {
-			probeDone, probeTime = s.startInodeLockProbe(ctx, n, opener), s.Now()+pieceDelay
+			probeDone, probeTime = s.kernel.StartInodeLockProbe(ctx, &n.kernel, opener), s.Now()+pieceDelay
 		}
-		if err := wait.Sleep(s.Lifetime, inodeLockPollInterval); err != nil {
+		if err := wait.Sleep(s.Lifetime, kernelcopy.InodeLockPollInterval); err != nil {
 			return err
 		}
 	}

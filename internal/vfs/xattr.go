@@ -9,6 +9,8 @@ import (
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/acl"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 const (
@@ -43,9 +45,9 @@ type XattrChange struct {
 
 // SetXattr sets an extended attribute. Setting an access ACL also sets the permission bits.
 func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrChange) error {
-	namespace, _, _ := strings.Cut(change.Name, ".")
-	isACL := change.Name == accessACLXattr || change.Name == defaultACLXattr
-	if !isACL && namespace != "user" && namespace != "trusted" && namespace != "security" {
+	prefix, _, _ := strings.Cut(change.Name, ".")
+	isACL := change.Name == acl.AccessXattr || change.Name == acl.DefaultXattr
+	if !isACL && prefix != "user" && prefix != "trusted" && prefix != "security" {
 		return syscall.EOPNOTSUPP
 	}
 	return fs.changeXattr(ctx, number, change.Name, change.OwnerCheck, func(record *meta.Inode) error {
@@ -54,8 +56,8 @@ func (fs *FileSystem) SetXattr(ctx context.Context, number uint64, change XattrC
 		} else if !exists && change.Flags&unix.XATTR_REPLACE != 0 {
 			return syscall.ENODATA
 		}
-		if record.SetXattr(change.Name, change.Value); change.Name == accessACLXattr {
-			if copyACLToMode(record); change.ClearsSetgid {
+		if record.SetXattr(change.Name, change.Value); change.Name == acl.AccessXattr {
+			if acl.CopyToMode(record); change.ClearsSetgid {
 				record.Mode &^= syscall.S_ISGID
 			}
 		}
@@ -78,7 +80,7 @@ func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name strin
 				return nil
 			}
 			return syscall.ENODATA
-		} else if !exists && name != accessACLXattr && name != defaultACLXattr {
+		} else if !exists && name != acl.AccessXattr && name != acl.DefaultXattr {
 			return syscall.ENODATA
 		}
 		record.RemoveXattr(name)
@@ -98,25 +100,25 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 		}
 	}
 	if s.tryPublishWithXattr(ctx, n, name, ownerCheck, change) {
-		return s.notifyAfterChange(ctx, n)
+		return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
 	}
-	err = s.transact(ctx, func(t *transaction) error {
-		records, err := t.edit(n)
+	err = s.transactions.Run(ctx, func(t *txn.Transaction) error {
+		records, err := t.Edit(&n.Inode)
 		if err != nil {
 			return err
 		} else if !ownerCheck.allowsChange(records[0]) {
 			return syscall.EPERM
 		}
-		records[0].ChangeTime, t.promisesVisibility = t.now, name == accessACLXattr
+		records[0].ChangeTime, t.PromisesVisibility = t.GetTime(), name == acl.AccessXattr
 		if err = change(records[0]); err == nil && records[0].SharedAppend && hasPrivileges(records[0]) {
-			return t.requestEndOfSharedAppend(n)
+			return t.RequestEndOfSharedAppend(&n.Inode)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return s.notifyAfterChange(ctx, n)
+	return s.subscriptions.NotifyAfterChange(ctx, &n.subscription)
 }
 
 // tryPublishWithXattr reports whether it has published change together with the file's buffered writes. A failure is reported
@@ -131,7 +133,7 @@ func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string
 	}
 	current := n.buffer.Record
 	changed := current.Clone()
-	if changed.ChangeTime = s.fs.clock.getNext(); name == meta.LostWritesXattr || change(changed) != nil {
+	if changed.ChangeTime = s.fs.clock.GetNext(); name == meta.LostWritesXattr || change(changed) != nil {
 		return false
 	}
 	n.buffer.Record = changed

@@ -1,0 +1,72 @@
+package vfs
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/vfs/dirpage"
+	"github.com/leasefs/leasefs/internal/vfs/filereader"
+	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/namespace"
+	"github.com/leasefs/leasefs/internal/vfs/subscription"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
+)
+
+// These types of the subpackages are part of the methods of FileSystem.
+type (
+	Attributes     = metacache.Attributes
+	CacheLease     = metacache.CacheLease
+	Name           = metacache.NameKey
+	NameHint       = metacache.NameHint
+	NameUse        = metacache.NameUse
+	DirectoryEntry = dirpage.Entry
+	SendFunc       = filereader.SendFunc
+	AttributeUse   = kernelcopy.AttributeUse
+	KernelUpdate   = kernelcopy.KernelUpdate
+	KernelSize     = kernelcopy.KernelSize
+	OwnStat        = kernelcopy.OwnStat
+	StallPolicy    = txn.StallPolicy
+	Caller         = namespace.Caller
+	NewInode       = namespace.NewInode
+	RemovalOptions = namespace.RemovalOptions
+	RenameMode     = namespace.RenameMode
+	Scope          = namespace.Scope
+)
+
+// The values of NameUse, RenameMode and AttributeUse.
+const (
+	NameRead         = metacache.NameRead
+	NameCreate       = metacache.NameCreate
+	NameRenameSource = metacache.NameRenameSource
+	NameRenameTarget = metacache.NameRenameTarget
+	NameRemove       = metacache.NameRemove
+	UseUnknown       = kernelcopy.UseUnknown
+	UseInStat        = kernelcopy.UseInStat
+	UseWithoutSize   = kernelcopy.UseWithoutSize
+	UseInUpdate      = kernelcopy.UseInUpdate
+	RenameReplace    = namespace.RenameReplace
+	RenameNoReplace  = namespace.RenameNoReplace
+	RenameExchange   = namespace.RenameExchange
+)
+
+// The methods of FileSystem return these errors of the subpackages.
+var (
+	ErrStalled             = txn.ErrStalled
+	ErrNotificationPending = subscription.ErrNotificationPending
+	ErrRebound             = namespace.ErrRebound
+	ErrIncompleteFile      = completeness.ErrIncompleteFile
+)
+
+// ErrRefusedSplice is kernelcopy.ErrRefusedSplice.
+const ErrRefusedSplice = kernelcopy.ErrRefusedSplice
+
+// WithSpliceCheck is kernelcopy.WithSpliceCheck.
+func WithSpliceCheck(ctx context.Context, isSplice func() bool) context.Context {
+	return kernelcopy.WithSpliceCheck(ctx, isSplice)
+}
+
+// WithStallPolicy is txn.WithStallPolicy.
+func WithStallPolicy(ctx context.Context, policy *StallPolicy) context.Context {
+	return txn.WithStallPolicy(ctx, policy)
+}

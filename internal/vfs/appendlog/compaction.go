@@ -1,0 +1,238 @@
+package appendlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/reclaim"
+	"github.com/leasefs/leasefs/internal/vfs/writeback"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+const (
+	compactionInterval = 20 * time.Millisecond
+	// Every stat and read lists the uncompacted appends, so a compaction of busyAppendCount or more is
+	// followed by the next after busyCompactionInterval.
+	busyAppendCount         = 32
+	busyCompactionInterval  = 2 * time.Millisecond
+	compactionRetryInterval = time.Second
+	// IdleTimeout after the last append, the compaction closes the gate.
+	IdleTimeout = 2 * time.Second
+	// compactionReadBlocks bounds the memory of one disk read.
+	compactionReadBlocks = 2048
+	// compactionSpaceShare is the inverse of the share of the free blocks that one compaction takes. Several nodes can
+	// compact a file at once, and the count of free blocks omits the latest allocations.
+	compactionSpaceShare = 4
+	// maxCompactionFailures bounds the consecutive ENOSPC results of compactions for which the volume has free blocks.
+	maxCompactionFailures = 4
+)
+
+// StartCompaction compacts a file's appends in the background, and ends shared append mode once they stop.
+func (l *Log) StartCompaction(n *metacache.Inode) {
+	l.config.Table.Retain(n)
+	generation := l.addCompaction(n)
+	go func() {
+		defer l.config.Table.Release(n)
+		defer l.removeCompaction(n, generation)
+		ctx := l.incarnation.Lifetime
+		for lastAppendAt, delay := l.incarnation.Now(), compactionInterval; wait.Sleep(ctx, delay) == nil && l.isLatestCompaction(n, generation); {
+			v, err := l.Compact(ctx, n)
+			if delay = compactionInterval; err == nil && len(v.Appends) > 0 {
+				if lastAppendAt = l.incarnation.Now(); len(v.Appends) >= busyAppendCount {
+					delay = busyCompactionInterval
+				}
+			} else if err == nil && l.incarnation.Now()-lastAppendAt > IdleTimeout {
+				err = l.CloseGate(n)
+			}
+			if metacache.IsGone(err) || (err == nil && !v.Record.SharedAppend) {
+				return
+			} else if err != nil && !errors.Is(err, kv.ErrConflict) && ctx.Err() == nil {
+				slog.Warn("cannot compact appends", "inode", n.GetNumber(), "error", err)
+				delay = compactionRetryInterval
+			}
+		}
+	}()
+}
+
+// AdoptCompactions takes over the compaction of files whose compaction owner is revoked.
+func (l *Log) AdoptCompactions(ctx context.Context) error {
+	return reclaim.ScanAbandoned(ctx, l.incarnation, meta.ClassCompactionOwner, func(pair kv.Pair) error {
+		n := l.config.Table.Acquire(meta.GetKeyNumber(pair.Key, 0))
+		defer l.config.Table.Release(n)
+		l.StartCompaction(n)
+		return nil
+	})
+}
+
+// CloseGate admits no further append record until a change of the inode opens the gate again.
+func (l *Log) CloseGate(n *metacache.Inode) error {
+	var operation kv.Operation
+	operation.Delete(meta.ClassAppendGate.Key(n.GetNumber()))
+	_, err := l.config.Transactions.Commit(&operation)
+	return err
+}
+
+// EndSharedAppend returns once all appends to a file are compacted, and its remembered record is recent.
+func (l *Log) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
+	for failureCount := 0; ; {
+		v, err := l.config.Table.ReadView(ctx, n, 0, 0)
+		if err != nil || !v.Record.SharedAppend {
+			return err
+		}
+		if v.IsGateOpen {
+			err = l.CloseGate(n)
+		}
+		if err == nil {
+			_, err = l.Compact(ctx, n)
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			if latest, readErr := l.config.Table.ReadView(ctx, n, 0, 0); readErr == nil && latest.Record.Revision != v.Record.Revision {
+				continue // Another node's compaction has used the free blocks.
+			} else if failureCount++; failureCount < maxCompactionFailures && l.hasSpaceForCompaction(ctx, v) {
+				// Another compaction has allocated them, or its node owns their area. An immediate attempt would share the failed wait.
+				if err := wait.Sleep(ctx, alloc.OwnerWaitLifetime+compactionInterval); err != nil {
+					return err
+				}
+				continue
+			}
+		} else {
+			failureCount = 0
+		}
+		if err != nil && !errors.Is(err, kv.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// Compact rewrites the oldest appends as ordinary chunks, and returns the view that it started from.
+// Compacting the last append after the gate has closed ends shared append mode. Any node may compact,
+// because the inode's revision admits one at a time.
+func (l *Log) Compact(ctx context.Context, n *metacache.Inode) (*metacache.View, error) {
+	hold := l.config.Horizon.Acquire()
+	releaseHold := sync.OnceFunc(func() { l.config.Horizon.Release(hold) })
+	defer releaseHold()
+	v, err := l.config.Table.ReadView(ctx, n, 0, 0)
+	if err != nil || !v.Record.SharedAppend || (v.IsGateOpen && len(v.Appends) == 0) {
+		return v, err
+	}
+	fitting, err := l.selectFittingAppends(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	b := l.config.Storage.NewBuffer(v.Record, func(ctx context.Context, index uint64) (meta.ExtentBlock, error) {
+		return l.config.Reader.LoadExtentBlock(ctx, v, index)
+	})
+	defer b.Close()
+	var operation kv.Operation
+	compacted, chunks := reclaim.PlanAppendRemoval(&operation, fitting)
+	if len(chunks) > 0 {
+		err = b.PrepareWrite(ctx, b.Record.Size, 1) // It reads the last chunk.
+	}
+	if releaseHold(); err != nil {
+		return nil, err
+	}
+	for remaining := chunks; len(remaining) > 0; {
+		count := countChunksWithin(remaining, compactionReadBlocks)
+		if err := l.copyToEnd(ctx, v, b, remaining[:count]); err != nil {
+			return nil, err
+		}
+		remaining = remaining[count:]
+	}
+	if _, err := b.Prepare(ctx, &operation, chunks); err != nil {
+		return nil, err
+	}
+	for _, appended := range compacted {
+		b.Record.ModifyTime, b.Record.ChangeTime = appended.AdvanceTimes(b.Record.ModifyTime, b.Record.ChangeTime)
+	}
+	if !v.IsGateOpen && len(compacted) == len(v.Appends) {
+		b.Record.SharedAppend = false
+		operation.Delete(meta.ClassCompactionOwner.Key(n.GetNumber()))
+	}
+	return v, l.config.Transactions.CommitRecord(n, b.Record, &operation)
+}
+
+// selectFittingAppends returns the oldest appends of v whose compaction fits its share of the free blocks, but at
+// least one. Each step frees the space for the next.
+func (l *Log) selectFittingAppends(ctx context.Context, v *metacache.View) ([]meta.Append, error) {
+	if len(v.Appends) <= 1 || !l.config.Quotas.HasLimits() { // A nearly full volume has a limit.
+		return v.Appends, nil
+	}
+	usage, err := alloc.ReadUsage(ctx, l.incarnation.Client)
+	length := int(v.Record.Size % meta.ChunkSize)
+	for index, appended := range v.Appends {
+		for _, chunk := range appended.Chunks {
+			length += int(chunk.ValidLength)
+		}
+		if index > 0 && usage.UsedBlocks+compactionSpaceShare*meta.CountBlocks(length) > usage.TotalBlocks {
+			return v.Appends[:index], err
+		}
+	}
+	return v.Appends, err
+}
+
+// hasSpaceForCompaction reports whether the free blocks of the volume suffice for the oldest append of v.
+func (l *Log) hasSpaceForCompaction(ctx context.Context, v *metacache.View) bool {
+	usage, err := alloc.ReadUsage(ctx, l.incarnation.Client)
+	return err == nil && len(v.Appends) > 0 &&
+		usage.UsedBlocks+meta.CountBlocks(int(v.Record.Size%meta.ChunkSize+v.Appends[0].CountBytes())) <= usage.TotalBlocks
+}
+
+// countChunksWithin returns the length of the longest prefix of chunks with at most blockLimit blocks.
+func countChunksWithin(chunks []meta.Chunk, blockLimit uint64) int {
+	var blockCount uint64
+	for index, chunk := range chunks {
+		if blockCount += chunk.CountBlocks(); blockCount > blockLimit {
+			return index
+		}
+	}
+	return len(chunks)
+}
+
+// holdView protects the blocks of v, or returns kv.ErrConflict if its record is no longer current.
+func (l *Log) holdView(ctx context.Context, v *metacache.View) (alloc.Hold, error) {
+	if hold := l.config.Horizon.AcquireAt(v.Revision); hold != 0 {
+		return hold, nil
+	}
+	hold := l.config.Horizon.Acquire()
+	pair, err := l.incarnation.Client.ReadKey(ctx, meta.ClassInode.Key(v.Record.Number))
+	if err != nil || pair.ModRevision != v.Record.Revision {
+		l.config.Horizon.Release(hold)
+		return 0, cmp.Or(err, kv.ErrConflict)
+	}
+	return hold, nil
+}
+
+// copyToEnd holds the horizon only while it reads, because a write may wait for freed space.
+func (l *Log) copyToEnd(ctx context.Context, v *metacache.View, b *writeback.Buffer, chunks []meta.Chunk) error {
+	hold, err := l.holdView(ctx, v)
+	if err != nil {
+		return err
+	}
+	contents, err := l.config.Reader.ReadChunks(ctx, v.Record.Number, chunks)
+	l.config.Horizon.Release(hold)
+	defer contents.Release()
+	for index := 0; index < len(contents.Data) && err == nil; index++ {
+		err = b.Write(ctx, b.Record.Size, contents.Data[index])
+	}
+	return err
+}
+
+// CompactCommitted makes the appends that have committed so far count in the usage. It ends once isShared reports false.
+func (l *Log) CompactCommitted(ctx context.Context, n *metacache.Inode, isShared func() bool) error {
+	for revision := l.incarnation.Client.GetRevision(); isShared(); {
+		v, err := l.Compact(ctx, n)
+		if !errors.Is(err, kv.ErrConflict) && (err != nil || len(v.Appends) == 0 || v.Appends[0].Revision > revision) {
+			return err
+		}
+	}
+	return nil
+}

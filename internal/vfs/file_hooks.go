@@ -1,0 +1,131 @@
+package vfs
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/namespace"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
+	"github.com/leasefs/leasefs/internal/vfs/subscription"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
+)
+
+// fileHooks implements the interface Files of each subpackage.
+type fileHooks struct{ session *session }
+
+func (f fileHooks) PublishBeforeEdit(ctx context.Context, cached *metacache.Inode, isVictim bool) error {
+	s, n := f.session, getInode(cached)
+	if n.buffer == nil || (isVictim && n.retention.GetCause() != retention.None) {
+		return nil
+	} else if err := s.waitForPublicationSpace(ctx, n.buffer.CountUnallocatedBlocks()); err != nil {
+		return err
+	}
+	// A loss is reported to the file's writers.
+	if err := s.publish(n, keepLock, &kv.Operation{}); !isVictim && retention.GetCause(err) != retention.None {
+		return err
+	}
+	return nil
+}
+
+func (f fileHooks) StartEdit(cached *metacache.Inode, next *meta.Inode) completeness.Receipt {
+	n := getInode(cached)
+	return n.updateCompleteness(f.session, next, n.buffer != nil)
+}
+
+func (fileHooks) DescribeChange(n *metacache.Inode, next *meta.Inode, promisesVisibility bool) txn.Change {
+	return getInode(n).subscription.DescribeChange(next, promisesVisibility)
+}
+
+func (f fileHooks) CommitChanges(operation *kv.Operation, changes ...txn.Change) (txn.Revision, error) {
+	return f.session.subscriptions.CommitChanges(operation, changes...)
+}
+
+func (fileHooks) NoteVersion(change txn.Change, record *meta.Inode) {
+	if change.AffectsKernels || record.Revision == 0 {
+		getInode(change.Inode).subscription.MarkNotified(record)
+	}
+}
+
+func (f fileHooks) FinishEdit(cached *metacache.Inode, record *meta.Inode, receipt completeness.Receipt, isVictim bool) {
+	n := getInode(cached)
+	if isVictim && n.buffer != nil {
+		n.rebaseBuffer(record)
+	}
+	n.completeness.Confirm(receipt)
+	n.completeness.FinishCommit(record, f.session.ID)
+}
+
+func (f fileHooks) CommitPublication(operation *kv.Operation, change txn.Change, next *meta.Inode) (_ txn.Revision, err error) {
+	s, n := f.session, getInode(change.Inode)
+	n.completeness.StartCommit(next, s.ID)
+	defer func() {
+		if err == nil {
+			n.completeness.FinishCommit(next, s.ID)
+		}
+	}()
+	return f.session.subscriptions.CommitPublication(operation, change, next)
+}
+
+func (f fileHooks) EndSharedAppend(ctx context.Context, n *metacache.Inode) error {
+	return f.session.appendLog.EndSharedAppend(ctx, n)
+}
+
+func (f fileHooks) StartPublication(t *txn.Transaction) namespace.Publication {
+	return &publication{Transaction: t, session: f.session}
+}
+
+func (f fileHooks) CheckFile(ctx context.Context, number uint64, waitsForKernels bool) error {
+	return f.session.checkFileInTree(ctx, number, waitsForKernels)
+}
+
+func (f fileHooks) NewNotificationFilter() namespace.NotificationFilter {
+	return &subscribedFiles{session: f.session}
+}
+
+func (fileHooks) GetSubscription(n *metacache.Inode) *subscription.File {
+	if n == nil {
+		return nil
+	}
+	return &getInode(n).subscription
+}
+
+func (f fileHooks) RefreshKernelCopy(ctx context.Context, n *metacache.Inode) error {
+	return f.session.kernel.Refresh(ctx, &getInode(n).kernel)
+}
+
+func (fileHooks) MayBeStale(n *metacache.Inode) bool { return getInode(n).kernel.MayBeStale() }
+
+func (fileHooks) MarkStale(n *metacache.Inode) { getInode(n).kernel.MarkStale() }
+
+func (f fileHooks) ReadRecord(ctx context.Context, n *metacache.Inode) error {
+	_, err := f.session.getRecord(ctx, getInode(n))
+	return err
+}
+
+func (f fileHooks) ReadRecordWithoutAppends(ctx context.Context, n *metacache.Inode) error {
+	_, err := f.session.getAttributesWithoutAppends(ctx, getInode(n))
+	return err
+}
+
+func (f fileHooks) GetAttributesForRefresh(ctx context.Context, n *metacache.Inode) (Attributes, error) {
+	return f.session.getAttributesForRefresh(ctx, getInode(n))
+}
+
+func (f fileHooks) GetAttributesAfterChange(n *metacache.Inode) (Attributes, error) {
+	return f.session.getAttributesAfterChange(getInode(n))
+}
+
+func (f fileHooks) LockExclusive(ctx context.Context, n *metacache.Inode, mayShare bool) error {
+	return f.session.lockExclusive(ctx, getInode(n), mayShare)
+}
+
+func (f fileHooks) LockForPageFill(ctx context.Context, n *metacache.Inode) error {
+	return f.session.lockForPageFill(ctx, getInode(n))
+}
+
+func (f fileHooks) ReportDiscardedPages(n *metacache.Inode) {
+	f.session.reportDiscardedPages(getInode(n))
+}

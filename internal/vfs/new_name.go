@@ -1,0 +1,182 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
+)
+
+// publication implements namespace.Publication.
+type publication struct {
+	*txn.Transaction
+	session *session
+	// These have the inodes for which waitForAppenders, waitForOtherWriters and requirePublishedStores have succeeded during the call.
+	awaitedAppends, awaitedWriters, awaitedStores []uint64
+}
+
+func (t *publication) WaitForWriters(cached *metacache.Inode) error {
+	n := getInode(cached)
+	if err := t.requirePublishedStores(n); err != nil {
+		return err
+	} else if err := t.requireNoBufferedAppends(n); err != nil {
+		return err
+	}
+	return t.waitForOtherWriters(n)
+}
+
+func (t *publication) PublishBuffer(n *metacache.Inode) error {
+	return t.session.publishBeforeChange(t.Context(), getInode(n))
+}
+
+func (t *publication) RequirePublished(record *meta.Inode) error {
+	return cmp.Or(t.requireComplete(record), t.requireNoOtherWriter(record))
+}
+
+func (t *publication) WaitWithoutStall(cached *metacache.Inode, getsNewName bool) error {
+	n := getInode(cached)
+	if err := t.requireNoBufferedAppends(n); err != nil || !getsNewName {
+		return err
+	} else if err := t.requirePublishedStores(n); err != nil {
+		return err
+	}
+	return t.session.propagateSize(t.Context(), n)
+}
+
+// requireNoBufferedAppends precedes the edit of a file that gets a new name. The first attempt only adds a condition.
+func (t *publication) requireNoBufferedAppends(n *inode) error {
+	if slices.Contains(t.awaitedAppends, n.number) {
+		return nil
+	} else if !t.IsFresh() {
+		t.RequireEmpty(kv.Prefix(meta.ClassAppender.Key(n.number)))
+		return nil
+	}
+	err := t.session.appendLog.WaitForAppenders(t.Context(), n.number, func() bool {
+		t.ReleaseTickets() // Appends may queue behind a ticket.
+		_, err := t.CheckStall()
+		return err != nil
+	})
+	if err == nil {
+		t.awaitedAppends = append(t.awaitedAppends, n.number)
+	}
+	return err
+}
+
+// requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt.
+// It leaves a long writeback to Reserve if the stall policy allows that.
+func (t *publication) requirePublishedStores(n *inode) error {
+	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.number) }
+	if !n.kernel.MayHaveDirtyPages() || isPublished() {
+		return nil
+	} else if !t.IsFresh() {
+		return kv.ErrConflict
+	}
+	publishStores := func(ctx context.Context) error {
+		err := t.session.publishStoresBeforeNewName(ctx, n)
+		if err == nil {
+			t.awaitedStores = append(t.awaitedStores, n.number)
+		}
+		return err
+	}
+	t.ReleaseTickets()
+	if err := t.WaitUntilStall(publishStores); err != nil || isPublished() {
+		return err
+	}
+	return publishStores(t.Context())
+}
+
+// requireComplete fails if an edited record, which is about to get a new name, is marked.
+func (t *publication) requireComplete(record *meta.Inode) error {
+	switch {
+	case !completeness.IsMarked(record) || hook.IsSet(hook.SkipLostWritesCheck):
+		return nil
+	case t.IsFresh():
+		return newIncompleteFileError(record)
+	}
+	return kv.ErrConflict
+}
+
+// lockedWaitTimeout ends a wait for subscribers under the kernel's directory locks, which can be a deadlock. It outlasts a fence.
+const lockedWaitTimeout = 20 * time.Second
+
+func (t *publication) WaitForSubscribers(cached *metacache.Inode) error {
+	n := getInode(cached)
+	if !n.subscription.IsNotificationDue() && !n.mayHaveOldKernelSize(t.session) {
+		return nil
+	}
+	return t.WaitUntilStall(func(ctx context.Context) error {
+		if err := t.session.subscriptions.NotifyAfterChange(ctx, &n.subscription); err != nil || !n.mayHaveOldKernelSize(t.session) {
+			return err
+		}
+		return n.refreshOwnKernel(ctx, t.session)
+	})
+}
+
+// waitForOtherWriters follows requireNoBufferedAppends, and precedes the edit of a file that gets a new name. It reads
+// only in a fresh attempt, and once in a call. requireNoOtherWriter covers the other attempts.
+func (t *publication) waitForOtherWriters(n *inode) error {
+	s, record := t.session, n.record.Load()
+	hasWriter := record != nil && s.hasOtherWriter(record)
+	switch {
+	case slices.Contains(t.awaitedWriters, n.number):
+		return nil
+	case !t.IsFresh() && hasWriter:
+		return kv.ErrConflict
+	case record != nil && !hasWriter && !n.mayHaveUnnotifiedSize(record):
+		return nil
+	case !t.IsFresh():
+		return t.notifyClosedFile(n)
+	}
+	isOpen, err := s.isOpenInOtherWriter(t.Context(), n)
+	if isOpen && !t.HasStallPolicy() {
+		t.ReleaseTickets()
+		err = n.probeWriters(t.Context(), s, meta.Update)
+	} else if isOpen {
+		t.ReleaseTickets()
+		err = t.WaitUntilStall(func(ctx context.Context) error { return s.notifyForOtherWriters(ctx, n) })
+	} else if err == nil {
+		err = t.notifyClosedFile(n)
+	}
+	if err == nil {
+		t.awaitedWriters = append(t.awaitedWriters, n.number)
+	}
+	return err
+}
+
+// notifyClosedFile returns once all kernels have the size in the remembered record of n. Without a stall policy, Reserve has done
+// that unless the version or the name has changed since. The wait then ends with EBUSY after lockedWaitTimeout.
+func (t *publication) notifyClosedFile(n *inode) error {
+	if record := n.record.Load(); record == nil || !n.mayHaveUnnotifiedSize(record) {
+		return nil
+	}
+	notify := func(ctx context.Context) error { return t.session.notifyForOtherWriters(ctx, n) }
+	if t.ReleaseTickets(); t.HasStallPolicy() {
+		return t.WaitUntilStall(notify)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), lockedWaitTimeout)
+	defer cancel()
+	if err := notify(ctx); err == nil || ctx.Err() == nil || t.Context().Err() != nil {
+		return err
+	}
+	return syscall.EBUSY
+}
+
+// requireNoOtherWriter follows the edit of record, which gets a new name.
+func (t *publication) requireNoOtherWriter(record *meta.Inode) error {
+	switch {
+	case slices.Contains(t.awaitedWriters, record.Number):
+	case len(listOtherWritersOf(t.session, record, meta.Update)) > 0:
+		return kv.ErrConflict
+	case (t.HasStallPolicy() || !record.SharedAppend) && getInode(t.Acquire(record.Number)).mayHaveUnnotifiedSize(record):
+		return kv.ErrConflict
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package txn
+
+import (
+	"syscall"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+)
+
+// DirectoryMove gives a directory another parent.
+type DirectoryMove struct {
+	Directory Binding
+	NewParent uint64
+}
+
+// maxAncestorConditions leaves room in an operation for the other conditions of a rename.
+const maxAncestorConditions = kv.MaxWidth - 40
+
+// RequireNoCycle proves that no directory moves below itself. Only such moves change ancestry, and
+// each rewrites the topology key, so the walk is valid if that key is unchanged at commit. It is also valid
+// if the ancestors' records are. Attempts alternate, so that neither unrelated moves nor changes of an ancestor starve it.
+func (t *Transaction) RequireNoCycle(moves []DirectoryMove) error {
+	if len(moves) == 0 {
+		return nil
+	}
+	topologyKey := meta.ClassTopology.Key()
+	topology, err := t.manager.incarnation.Client.ReadKey(t.ctx, topologyKey)
+	if err != nil {
+		return err
+	}
+	var ancestors []*meta.Inode
+	testsAncestors := t.attempt%2 == 1
+	for _, move := range moves {
+		for ancestor := move.NewParent; ancestor != meta.RootInode; {
+			snapshot, err := t.manager.incarnation.Client.Read(t.ctx, kv.Get(meta.ClassInode.Key(ancestor)), kv.Get(topologyKey))
+			if err != nil {
+				return err
+			}
+			record, err := metacache.DecodeLiveInode(snapshot.Results[0].GetFirst())
+			testsAncestors = testsAncestors && len(ancestors) < maxAncestorConditions && ancestor != move.Directory.Inode.GetNumber()
+			switch {
+			case metacache.IsGone(err) || (!testsAncestors && snapshot.Results[1].GetFirst().ModRevision != topology.ModRevision):
+				return kv.ErrConflict
+			case err != nil:
+				return err
+			case ancestor != move.Directory.Inode.GetNumber():
+				ancestor, ancestors = record.Parent, append(ancestors, record)
+			default:
+				return syscall.EINVAL
+			}
+		}
+	}
+	if t.Put(topologyKey, nil); !testsAncestors {
+		t.RequireRevision(topologyKey, topology.ModRevision)
+		return nil
+	}
+	for _, record := range ancestors {
+		t.RequireRevision(meta.ClassInode.Key(record.Number), record.Revision)
+	}
+	return nil
+}

@@ -31,6 +31,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [Admit a split write whole](decisions/split-write-admission.md)
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)
+- [A loss that nobody has seen fails one fsync](decisions/unreported-losses.md)
 - [Unfinished outputs](decisions/unfinished-outputs.md)
 - [A recovery or format excludes every earlier writer, or refuses](decisions/writers-beside-a-recovery.md)
 

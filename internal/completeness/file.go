@@ -75,7 +75,7 @@ func (f *File) update(w *Writer, change func()) {
 func (f *File) Open(w *Writer, access Access, hasOtherWriter bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	*w = Writer{access: access, isActive: true, writeKind: access.getKind(), hasSeenOtherWriter: hasOtherWriter}
+	*w = Writer{access: access, isActive: true, writeKind: access.getKind(), hasSeenOtherWriter: hasOtherWriter, isLockHolder: access.IsDatabase}
 	if access.Creates || access.Truncates || access.IsAppend || access.IsProgram {
 		w.kind = w.writeKind
 	}
@@ -363,12 +363,17 @@ func (f *File) NeedsEntry(record *meta.Inode, incarnation uint64) bool {
 func (f *File) AdmitWrite(record *meta.Inode, incarnation uint64) (change func(*meta.Inode)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	kind, _ := f.getEntry(record, incarnation)
-	if kind = max(kind, meta.Update); kind <= GetEntry(record, incarnation) || (kind == meta.Update && record.WriterHasPages) {
+	kind, sharesLog := f.getEntry(record, incarnation)
+	stored := GetEntry(record, incarnation)
+	if kind = max(kind, meta.Update, stored); (kind == stored && !f.isLockHolderOutdated(record, incarnation)) || (kind == meta.Update && record.WriterHasPages) {
 		return nil
 	}
 	f.mayHaveEntry.Store(true)
-	return func(next *meta.Inode) { setEntry(next, incarnation, kind) }
+	node, isLockHolder := f.getAppendingNode(), f.hasOnlyLockHolders()
+	return func(next *meta.Inode) {
+		noteAppender(next, node, sharesLog)
+		setEntry(next, incarnation, kind, isLockHolder)
+	}
 }
 
 // IsDue reports whether Apply would change record, or the version of a running commit. With hasAppenderKey, that key stands for an entry of meta.Update.
@@ -408,8 +413,8 @@ func (f *File) Apply(record *meta.Inode, incarnation uint64, leavesWrites bool) 
 	if !f.unstored.totalLoss.Mark(record, incarnation) && receipt.save != 0 {
 		Save(record)
 	}
-	record.IsSharedLog = record.IsSharedLog || sharesLog
-	setEntry(record, incarnation, kind)
+	noteAppender(record, f.getAppendingNode(), sharesLog)
+	setEntry(record, incarnation, kind, f.hasOnlyLockHolders())
 	f.setCommittedKind(min(f.committedKind, getRevocationMark(record, incarnation)))
 	if receipt.removesEntry = kind == meta.Finished; !receipt.removesEntry {
 		f.mayHaveEntry.Store(true)

@@ -47,16 +47,26 @@ func ListWriters(record *meta.Inode, minimumKind meta.WriterKind) (incarnations 
 
 // GetEntry returns meta.Finished if incarnation has no entry.
 func GetEntry(record *meta.Inode, incarnation uint64) meta.WriterKind {
-	for _, writer := range record.UnfinishedWriters {
-		if writer.Incarnation == incarnation {
-			return writer.Kind
-		}
-	}
-	return meta.Finished
+	return findEntry(record, incarnation).Kind
 }
 
-func setEntry(record *meta.Inode, incarnation uint64, kind meta.WriterKind) {
-	if GetEntry(record, incarnation) == kind {
+func findEntry(record *meta.Inode, incarnation uint64) meta.UnfinishedWriter {
+	for _, writer := range record.UnfinishedWriters {
+		if writer.Incarnation == incarnation {
+			return writer
+		}
+	}
+	return meta.UnfinishedWriter{}
+}
+
+func removeEntry(record *meta.Inode, incarnation uint64) {
+	setEntry(record, incarnation, meta.Finished, false)
+}
+
+// setEntry ignores isLockHolder for an entry that lacks it, because that may stand for buffered writes of another process.
+func setEntry(record *meta.Inode, incarnation uint64, kind meta.WriterKind, isLockHolder bool) {
+	stored := findEntry(record, incarnation)
+	if isLockHolder = isLockHolder && (stored.IsLockHolder || stored.Kind == meta.Finished); stored.Kind == kind && (isLockHolder || !stored.IsLockHolder) {
 		return
 	}
 	startLimit(record, kind)
@@ -67,7 +77,7 @@ func setEntry(record *meta.Inode, incarnation uint64, kind meta.WriterKind) {
 		}
 	}
 	if kind != meta.Finished {
-		writers = append(writers, meta.UnfinishedWriter{Incarnation: incarnation, Kind: kind})
+		writers = append(writers, meta.UnfinishedWriter{Incarnation: incarnation, Kind: kind, IsLockHolder: isLockHolder})
 	}
 	record.UnfinishedWriters = writers
 	endUnusedLimit(record)
@@ -113,7 +123,7 @@ func AddLoss(record *meta.Inode, state meta.LossState, kind meta.WriterKind, inc
 	if IsMarked(record) && mark.Writer != incarnation {
 		incarnation = 0
 	}
-	record.LostWrites = meta.LostWrites{State: max(mark.State, state), Kind: max(mark.Kind, kind), Writer: incarnation}
+	record.LostWrites = meta.LostWrites{State: max(mark.State, state), Kind: max(mark.Kind, kind), Writer: incarnation, UnreportedWriter: mark.UnreportedWriter}
 }
 
 // MarkRevokedWriters replaces the entries and the exclusive lock of revoked incarnations with a mark. A lock counts only if its
@@ -122,12 +132,15 @@ func MarkRevokedWriters(record *meta.Inode, volume *meta.Volume, isRevoked func(
 	for _, writer := range record.UnfinishedWriters {
 		if isRevoked(writer.Incarnation) {
 			AddLoss(record, meta.PossibleLoss, writer.Kind, writer.Incarnation)
-			setEntry(record, writer.Incarnation, meta.Finished)
+			if removeEntry(record, writer.Incarnation); !writer.IsLockHolder {
+				addUnreportedWriter(record, writer.Incarnation)
+			}
 		}
 	}
 	if holder := record.Writer; holder != 0 && isRevoked(holder) {
 		if record.WriterHasPages || slices.Contains(volume.RecoveredIncarnations, holder) {
 			AddLoss(record, meta.PossibleLoss, meta.Update, holder)
+			addUnreportedWriter(record, holder)
 		}
 		record.ClearWriter()
 	}
@@ -136,6 +149,7 @@ func MarkRevokedWriters(record *meta.Inode, volume *meta.Volume, isRevoked func(
 // MarkAllWriters is MarkRevokedWriters for a volume without members.
 func MarkAllWriters(record *meta.Inode, volume *meta.Volume) {
 	MarkRevokedWriters(record, volume, func(uint64) bool { return true })
+	record.LostWrites.UnreportedWriter = 0
 	endUnusedLimit(record)
 }
 
@@ -153,6 +167,7 @@ func DescribeViolation(record *meta.Inode) string {
 // MarkRevokedAppender accounts for the meta.ClassAppender key of a revoked incarnation, which is an entry outside the record.
 func MarkRevokedAppender(record *meta.Inode, incarnation uint64) {
 	AddLoss(record, meta.PossibleLoss, meta.Update, incarnation)
+	addUnreportedWriter(record, incarnation)
 }
 
 // Truncate follows a truncation of record to size by incarnation. An empty file depends on no earlier write, so it loses its mark, and
@@ -161,10 +176,10 @@ func Truncate(record *meta.Inode, size, incarnation uint64) {
 	if size == 0 {
 		for _, writer := range record.UnfinishedWriters {
 			if writer.Incarnation != incarnation {
-				setEntry(record, writer.Incarnation, meta.Finished)
+				removeEntry(record, writer.Incarnation)
 			}
 		}
-		record.IsSharedLog = false
+		record.IsSharedLog, record.Appenders = false, meta.Appenders{}
 		Accept(record)
 	}
 	if !record.SharedAppend {

@@ -10,6 +10,8 @@ type Access struct {
 	IsDatabase bool
 	// IsProgram means that the file has an execute permission. Its entry precedes any write, so that no other node runs it.
 	IsProgram bool
+	// Node identifies the node across its incarnations. It must not be 0 with IsAppend.
+	Node uint32
 }
 
 // getKind returns the kind of the handle's writes.
@@ -45,6 +47,9 @@ type Writer struct {
 	// observer, unless it is nil, has reportedExposure.
 	observer         ExposureObserver
 	reportedExposure Exposure
+	// isLockHolder means that each process that has written through the handle has held an fcntl lock. hasUnlockedWriter is the opposite.
+	// Before the first write, only that of a database is presumed to be one.
+	isLockHolder, hasUnlockedWriter bool
 }
 
 func (w *Writer) noteWrite() {
@@ -56,12 +61,6 @@ func (w *Writer) finish() { w.kind, w.closedKind, w.isUsed = meta.Finished, meta
 
 // reopen follows evidence that the presumed last close has left a descriptor.
 func (w *Writer) reopen() { w.kind, w.closedKind = max(w.kind, w.closedKind), meta.Finished }
-
-// sharesLog reports whether w appends to a file that several nodes write. One node's failure must not fail the readers of such a log.
-func (w *Writer) sharesLog(record *meta.Inode, incarnation uint64) bool {
-	ownCount := min(int(GetEntry(record, incarnation)), 1)
-	return w.access.IsAppend && (record.IsSharedLog || w.hasSeenOtherWriter || len(record.UnfinishedWriters) > ownCount)
-}
 
 func (w *Writer) getKind(record *meta.Inode, incarnation uint64) meta.WriterKind {
 	if w.sharesLog(record, incarnation) {

@@ -149,7 +149,7 @@ func TestInodeRoundTrip(t *testing.T) {
 			return meta.WriterKind(rapid.Uint8Range(uint8(meta.Update), uint8(meta.Output)).Draw(t, "kind"))
 		}
 		for _, id := range rapid.SliceOfNDistinct(rapid.Uint64Range(1, meta.MaxIncarnation), 0, 3, rapid.ID).Draw(t, "writers") {
-			inode.UnfinishedWriters = append(inode.UnfinishedWriters, meta.UnfinishedWriter{Incarnation: id, Kind: drawKind()})
+			inode.UnfinishedWriters = append(inode.UnfinishedWriters, meta.UnfinishedWriter{Incarnation: id, Kind: drawKind(), IsLockHolder: id%2 == 0})
 		}
 		if inode.LostWrites.State, inode.LostWrites.Kind = inode.LostWrites.State%(meta.UnreportedLoss+1), drawKind(); inode.LostWrites.State == meta.NoLoss {
 			inode.LostWrites = meta.LostWrites{}

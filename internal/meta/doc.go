@@ -172,8 +172,10 @@
 //   - preallocation | uints | The blocks of its ranges that no chunk stores, and the number of ranges here, at most 1,024. Then for
 //     each, its distance from the previous one and its length, in blocks of the file
 //   - announced truncations | uint | Written by 0.5.0, and no longer used
-//   - writer section | uints | The saved size, 1 for a shared log, the kind of the loss, and the number of unfinished writers. Then
-//     for each, its incarnation and kind: 1 update, 2 new file, 3 output. The saved size is 0 unless a kind exceeds 1
+//   - writer section | uints | The saved size, the log state, the kind of the loss, and the number of unfinished writers. Then
+//     for each, its incarnation and kind: 1 update, 2 new file, 3 output, plus 4 if only lock holders have written. The log state is
+//     1 for a shared log, or 4 × the CRC-32 of the last appending node's name, plus 2 if another has preceded it.
+//     The saved size is 0 unless a kind exceeds 1
 //   - mapped holes | uint | The blocks of holes that the kernel of writer has as writable pages. They count in the usage
 //   - name, target | string | target is that of a symbolic link
 //   - xattrs | uint count, then string name and value | ACLs are the attributes system.posix_acl_access and system.posix_acl_default
@@ -182,6 +184,8 @@
 //     not yet reported by an fsync. Version 3's state 4 reads as 1, and an added 256 is ignored. The writer is an incarnation, or 0
 //     for several. The kind is at least 1. A revoked unfinished writer implies state 1, and so does a revoked writer with flag 2 or in
 //     recovered_incarnations
+//   - unreported writer | uint | Version 4, and only if no fsync has followed the loss of a revoked incarnation: its id, or 2^26 for
+//     several, or once its process has joined again
 //
 // # Directory times
 //

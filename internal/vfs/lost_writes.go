@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,9 +69,18 @@ func (h *Handle) ReportUnadmittedWrite(offset uint64, err error) {
 
 // syncChanges is the Sync of a handle that has changed the file. It fails if its own changes are lost, and once for a
 // loss that has failed no Sync or Write yet, as on a local file system. If it always failed, no database could recover.
-func (h *Handle) syncChanges(ctx context.Context) error {
+// Unless coversOtherNodes, its success says nothing about their writes, so it leaves the loss of a fenced one to a later call.
+func (h *Handle) syncChanges(ctx context.Context, coversOtherNodes bool) error {
 	if err := h.syncOwnChanges(ctx); err != nil {
 		return err
+	}
+	record := h.inode.record.Load()
+	if record == nil {
+		return nil
+	}
+	isLogAppender := h.options.IsAppend && (record.IsSharedLog || record.SharedAppend)
+	if (isLogAppender || !coversOtherNodes) && record.LostWrites.State != meta.UnreportedLoss {
+		return nil
 	}
 	return h.fs.session.Load().takeUnreportedLoss(ctx, h.inode)
 }
@@ -84,19 +92,30 @@ func (h *Handle) syncOwnChanges(ctx context.Context) error {
 	return err
 }
 
-// takeUnreportedLoss returns an error if the remembered record has a meta.UnreportedLoss, and stores that it is reported.
+// takeUnreportedLoss returns an error if the remembered record has a loss that must fail one fsync, and stores that it is reported.
 func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
 	record := n.record.Load()
-	if record == nil || record.LostWrites.State != meta.UnreportedLoss {
+	if record == nil || !completeness.MayBeIncomplete(record) {
+		return nil
+	} else if record = n.getMarkedRecord(s); !completeness.MayNeedReport(record) {
 		return nil
 	}
-	return cmp.Or(s.transactions.Run(ctx, func(t *txn.Transaction) error {
+	mayRejoin := func(incarnation uint64) (bool, error) {
+		pair, err := s.Client.ReadKey(ctx, meta.RetainedPins.GetKey(incarnation))
+		return pair.Exists(), err
+	}
+	var isDue bool
+	err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
 		records, err := t.Edit(&n.Inode)
-		if err == nil && records[0].LostWrites == record.LostWrites {
-			records[0].LostWrites.State = meta.ConfirmedLoss
+		if err == nil {
+			isDue, err = completeness.TakeReport(records[0], mayRejoin)
 		}
 		return err
-	}), newIncompleteFileError(record))
+	})
+	if err == nil && (isDue || record.LostWrites.State == meta.UnreportedLoss) {
+		return newIncompleteFileError(record)
+	}
+	return err
 }
 
 // checkOtherWriters is the Sync of a handle that has changed nothing, and so asks about the writes of other handles.
@@ -106,11 +125,12 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 		return err
 	}
 	record, err := s.getRecordWithLostWrites(ctx, h.inode)
+	if err == nil && h.options.IsWritable {
+		err = s.takeUnreportedLoss(ctx, h.inode)
+	}
 	switch {
 	case err != nil:
 		return err
-	case record.LostWrites.State == meta.UnreportedLoss && h.options.IsWritable:
-		return cmp.Or(s.takeUnreportedLoss(ctx, h.inode), newIncompleteFileError(record))
 	case !completeness.AllowsSync(record, h.options.IsWritable):
 		return newIncompleteFileError(record)
 	case completeness.HasUnsavedBytes(record) && !completeness.IsMarked(record): // The Sync has published another node's output.

@@ -6,8 +6,12 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 // retainedPins lists this process's incarnations whose pins are not released yet. Those of failed joins are included,
@@ -15,6 +19,55 @@ import (
 type retainedPins struct {
 	mutex        sync.Mutex
 	incarnations []uint64
+	// losses must be stored before that release, after which other nodes take them for those of a crash.
+	losses []lostWriter
+}
+
+// lostWriter is an incarnation whose revocation has marked an inode.
+type lostWriter struct{ inode, incarnation uint64 }
+
+func (r *retainedPins) addLoss(loss lostWriter) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.losses = append(r.losses, loss)
+}
+
+// storeLosses records in each marked inode that its writer's process has survived.
+func (r *retainedPins) storeLosses(ctx context.Context, s *session) error {
+	r.mutex.Lock()
+	losses := slices.Clone(r.losses)
+	r.mutex.Unlock()
+	var group errgroup.Group
+	group.SetLimit(leaveConcurrency)
+	for _, loss := range losses {
+		group.Go(func() error { return loss.store(ctx, s) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.losses = r.losses[len(losses):]
+	return nil
+}
+
+func (l lostWriter) store(ctx context.Context, s *session) error {
+	if err := s.appendLog.MarkIfAppenderRevoked(ctx, meta.ClassAppender.Key(l.inode, l.incarnation)); err != nil {
+		return err
+	}
+	n := s.fs.table.acquire(l.inode)
+	defer s.fs.table.release(n)
+	err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
+		records, err := t.Edit(&n.Inode)
+		if err == nil {
+			completeness.NoteSurvivor(records[0], l.incarnation)
+		}
+		return err
+	})
+	if isGone(err) || errors.Is(err, meta.ErrCorrupt) {
+		return nil
+	}
+	return err
 }
 
 func (r *retainedPins) addIncarnation(id uint64) {
@@ -42,6 +95,9 @@ func (r *retainedPins) takeOver(next *session) {
 			}
 			return nil
 		})
+		if err == nil {
+			err = r.storeLosses(ctx, next)
+		}
 		if err == nil {
 			err = r.releaseBefore(ctx, next)
 		}

@@ -242,7 +242,8 @@ func (s *session) syncWrite(h *Handle, options WriteOptions) error {
 	if options.isLaterPiece {
 		return h.syncOwnChanges(s.Lifetime)
 	}
-	return h.Sync(s.Lifetime)
+	h.inode.completeness.NoteSync(&h.writer)
+	return h.syncChanges(s.Lifetime, false)
 }
 
 // startFillWait counts a page fill as stalled from fillStallTimeout after the call until finish.

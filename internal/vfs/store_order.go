@@ -61,6 +61,7 @@ func (s *session) writeBackLockedStores(n *inode, request meta.AdvisoryLock) {
 
 // StartWrite is writeowner.Table.StartWrite.
 func (h *Handle) StartWrite(owner uint64) (finish func()) {
+	h.inode.completeness.NoteWritingProcess(&h.writer, h.fs.session.Load().processLocks.HasLock(owner))
 	return h.fs.session.Load().writeOwners.StartWrite(h, owner)
 }
 

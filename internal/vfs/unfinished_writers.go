@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -40,6 +41,9 @@ func (h *Handle) openWriter(s *session, name string, creates bool) {
 		access := completeness.Access{
 			IsWriteOnly: options.IsWriteOnly, IsAppend: options.IsAppend, Creates: creates, Truncates: options.Truncates,
 			IsDatabase: !options.IsWriteOnly && sqlitewal.IsJournalName(name), IsProgram: h.inode.isProgram(),
+		}
+		if options.IsAppend {
+			access.Node = max(crc32.ChecksumIEEE([]byte(s.NodeName)), 1)
 		}
 		h.inode.completeness.Open(&h.writer, access, options.IsAppend && len(h.inode.listOtherWriters(s, meta.Update)) > 0)
 	}
@@ -179,6 +183,9 @@ func (n *inode) failUnfinishedHandles(s *session) {
 	record := n.record.Load()
 	isListed := n.appends.registeredSession.Load() == s ||
 		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
+	if isListed {
+		s.fs.retainedPins.addLoss(lostWriter{n.number, s.ID})
+	}
 	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
 	n.open.mutex.Lock()
 	defer n.open.mutex.Unlock()

@@ -327,7 +327,9 @@ func TestNewFileIsReadableAfterItsRecovery(t *testing.T) {
 		content, err := f.readToEnd(writable)
 		require.NoError(f.t, err)
 		require.Equal(f.t, "page", content)
-		require.NoError(f.t, openFile(f.t, f.consumer, f.inode, writable).Sync(f.t.Context()))
+		recovery := openFile(f.t, f.consumer, f.inode, writable)
+		require.ErrorIs(f.t, recovery.Sync(f.t.Context()), vfs.ErrIncompleteFile, "the writer's process runs, and has seen no error")
+		require.NoError(f.t, recovery.Sync(f.t.Context()))
 		f.requireContent("page", nil)
 	})
 }

@@ -69,8 +69,7 @@ The control was run before this work, on ext4 images under Linux 7.3.
 | L20 | A user writes through `O_RDWR` until the reserve refuses, closes and renames | `ENOSPC`; the close and the rename succeed |
 | W10 | A writeback fails; `fsync` through the writer's descriptor, then through a new one | `ENOSPC`; success |
 
-A later control showed that ext4 fails the first `fsync` through a new descriptor if the writer has not seen the error. After a fence leasefs does not:
-it treats that as a crash, because PostgreSQL's recovery needs that `fsync` (E27). So W10 is the same as on ext4 only after a crash or a reported loss.
+A later control showed that ext4 fails the first `fsync` through a new descriptor if the writer has not seen the error. leasefs now [does so too](unreported-losses.md).
 
 ## Fault runs
 
@@ -98,7 +97,6 @@ Its jobs run as root, so it could not see the gap at the reserve.
 
 ## What remains
 
-- A log that nodes append to strictly in turn never becomes shared, so one failure there fails its readers until an accept.
 - **L14.** A finished handle has no entry, and a dead node cannot add one. An entry after its own `fsync` would fail the readers of every synced, open file after a crash.
   One at each writable open would cost databases and lock files two commits and a recall. In each case the program's next `write` returns an error.
 - **E21.** The node cannot tell a page that `sendfile` has loaded from a writable one.

@@ -173,18 +173,32 @@ func TestWritableDescriptorReportsTheLossOfAnOutput(t *testing.T) {
 	requireIncompleteContent(t, a+"/source", "suffix", "suffix")
 }
 
-// PostgreSQL's recovery rewrites a data file, and its checkpointer syncs that through another descriptor. SQLite syncs a hot
-// journal before it writes. As on ext4, such an fsync does not report the loss of another descriptor.
+// PostgreSQL's recovery syncs each file and logs the errors, rewrites a data file, and has its checkpointer sync that through another
+// descriptor. SQLite, whose writer has held a lock, syncs a hot journal before it writes, and tolerates no error.
 func TestDatabaseRecoversFromALossInAFenceWithoutAnAccept(t *testing.T) {
 	t.Parallel()
-	a, b := startClusterWithFencedWriters(t, map[string]int{"/table": unix.O_RDWR | unix.O_EXCL, "/target-journal": unix.O_RDWR})
+	cluster, a, b := startClusterWithTarget(t)
+	testfs.OpenInProcess(t, a+"/table", unix.O_CREAT|unix.O_RDWR|unix.O_EXCL).Require(newWriteCall([]byte("buffered")))
+	lockHolder := testfs.OpenInProcess(t, a+"/target", unix.O_RDWR)
+	lockHolder.Require(testfs.NewLockCall(unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	lockHolder.Require(newWriteCall([]byte("buffered")))
+	lockHolder.Require(testfs.Call{Operation: testfs.Open, Path: a + "/target-journal", Flags: unix.O_CREAT | unix.O_RDWR})
+	lockHolder.Require(newWriteCall([]byte("buffered")))
+	cluster.GetNode(0).Pause()
+	require.Equal(t, unix.EIO, unix.Rename(b+"/table", b+"/published"), "the rename that waits for the fence")
+	require.ErrorIs(t, testfs.OpenFile(t, b+"/table", unix.O_RDWR).Sync(), unix.EIO)
 	writer := testfs.OpenFile(t, b+"/table", unix.O_RDWR)
 	_, err := writer.WriteAt([]byte("replayed"), 0)
 	require.NoError(t, errors.Join(err, writer.Close()))
-	for _, name := range []string{"/table", "/target-journal"} {
-		require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync())
-		require.ErrorIs(t, testfs.OpenFile(t, b+name, unix.O_RDONLY).Sync(), unix.EIO)
+	requireRecovery := func() {
+		for _, name := range []string{"/table", "/target", "/target-journal"} {
+			require.NoError(t, testfs.OpenFile(t, b+name, unix.O_RDWR).Sync(), name)
+			require.ErrorIs(t, testfs.OpenFile(t, b+name, unix.O_RDONLY).Sync(), unix.EIO, name)
+		}
 	}
+	requireRecovery()
+	resumeUntilReleased(t, cluster, a)
+	requireRecovery()
 	testfs.RequireContent(t, a+"/table", "replayed")
 }
 

@@ -103,8 +103,9 @@ func TestLateReturnOfAnAttributeChangeKeepsARemoteAppend(t *testing.T) {
 		file, err := os.Open(a.getPath(name))
 		require.NoError(t, err)
 		isChanged := func(*pb.TxnRequest) bool {
-			info, err := os.Stat(b.getPath(name))
-			return err == nil && (info.Size() == 0 || info.Mode() == 0o600)
+			var status unix.Statx_t // The lookup reads the store. A plain stat would also probe the writer, which waits for this commit.
+			err := unix.Statx(unix.AT_FDCWD, b.getPath(name), unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &status)
+			return err == nil && (status.Size == 0 || status.Mode&0o777 == 0o600)
 		}
 		changing := c.starveAfterCommit(a, isChanged, 400*time.Millisecond, func() error { return change(a.getPath(name)) })
 		time.Sleep(100 * time.Millisecond) // The reply should precede the append.

@@ -38,6 +38,8 @@ type clusterOptions struct {
 	store     string
 	// dataDirectory, if set, holds the disk file and the replicas' data.
 	dataDirectory string
+	// diskDirectory, if set, holds the disk file instead.
+	diskDirectory string
 	// afterStart, if set, is called by runRandomFaults before the first round.
 	afterStart func(*cluster)
 	// workloads selects the clients of each round.
@@ -80,7 +82,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 	// The harness checks the logs in this directory for panics and data races.
 	c := &cluster{t: t, directory: harness.NewCluster(t).Directory, workloads: options.workloads}
 	dataDirectory := cmp.Or(options.dataDirectory, c.directory)
-	c.diskPath, c.hookDirectory = filepath.Join(dataDirectory, "disk"), filepath.Join(c.directory, "hooks")
+	c.diskPath, c.hookDirectory = filepath.Join(cmp.Or(options.diskDirectory, dataDirectory), "disk"), filepath.Join(c.directory, "hooks")
 	for _, name := range []string{"log", "hooks", "records"} {
 		require.NoError(t, os.Mkdir(filepath.Join(c.directory, name), 0o755))
 	}

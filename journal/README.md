@@ -32,6 +32,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)
 - [A loss that nobody has seen fails one fsync](decisions/unreported-losses.md)
+- [The watchdog marks a file before it fails a write](decisions/marks-before-errors.md)
 - [Unfinished outputs](decisions/unfinished-outputs.md)
 - [A recovery or format excludes every earlier writer, or refuses](decisions/writers-beside-a-recovery.md)
 

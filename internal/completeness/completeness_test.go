@@ -87,7 +87,7 @@ func (n *node) fail()        { n.file.Fail(&n.writer, meta.ConfirmedLoss); n.com
 // SetExposure implements completeness.ExposureObserver.
 func (n *node) SetExposure(exposure completeness.Exposure) { n.exposure = exposure }
 
-func (n *node) stop() { n.file.NoteChangeDuringStop(&n.writer); n.commitIfDue() }
+func (n *node) stop() { n.file.NoteFailedChange(&n.writer); n.commitIfDue() }
 
 func (n *node) writeAfterCrash() {
 	if n.exposure.IsExposed() {

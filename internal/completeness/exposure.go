@@ -72,8 +72,8 @@ func (f *File) FinishCommit(record *meta.Inode, incarnation uint64) {
 	f.setCommittedKind(getRevocationMark(record, incarnation))
 }
 
-// NoteChangeDuringStop marks the file, whatever follows, because a clean stop refuses a write or truncation through w.
-func (f *File) NoteChangeDuringStop(w *Writer) {
+// NoteFailedChange marks the file, whatever follows, because a write or truncation through w fails.
+func (f *File) NoteFailedChange(w *Writer) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if w.isActive || w.reportedExposure.IsExposed() {

@@ -23,6 +23,7 @@ func (s *Server) startWatchdog(mountPoint string, incarnation uint64) (err error
 		return err
 	}
 	s.state.SetIncarnation(incarnation)
+	s.state.SetVolume(s.Volume.UUID)
 	s.device.SetRequestLog(s.state.GetRequestLog())
 	s.lostLocks.killer.Attach(s.state, killerConnection{s}, os.Getpid())
 	if s.watchdog, err = watchdog.Start(s.device, s.state, s.Volume); err != nil {

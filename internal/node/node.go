@@ -132,7 +132,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
+	if err := markOrphanedFiles(joinContext, fs, record.UUID); err != nil {
+		return errors.Join(err, leaveVolume(fs))
+	} else if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
 		return errors.Join(err, leaveVolume(fs))
 	}
 	eventloop.AdaptProcessors()

@@ -21,9 +21,9 @@ func (h *Handle) ObserveExposure(observer completeness.ExposureObserver) {
 	h.inode.completeness.Observe(&h.writer, observer)
 }
 
-// ReportChangeDuringStop precedes the refusal of a write or truncation by a clean stop. It does not fail h, because that would discard the
+// ReportFailedChange marks the file for a write or truncation that fails. It does not fail h, because that would discard the
 // writeback of its mapped pages.
-func (h *Handle) ReportChangeDuringStop() { h.inode.completeness.NoteChangeDuringStop(&h.writer) }
+func (h *Handle) ReportFailedChange() { h.inode.completeness.NoteFailedChange(&h.writer) }
 
 // HasUnstoredLoss reports whether the node has yet to mark the file. Maintenance passes do that until IsStopped.
 func (h *Handle) HasUnstoredLoss() bool { return h.inode.completeness.HasLoss() }
@@ -33,6 +33,16 @@ func (fs *FileSystem) IsStopped() bool { return fs.lifetime.Err() != nil }
 
 // GetIncarnation returns the id of the latest incarnation that has served.
 func (fs *FileSystem) GetIncarnation() uint64 { return fs.session.Load().ID }
+
+// MarkFiles returns once the files of requests have their marks.
+func (fs *FileSystem) MarkFiles(ctx context.Context, requests []markrequest.Request) error {
+	for _, request := range requests {
+		if err := markrequest.Store(ctx, fs.client, fs.config.Volume.UUID, request); err != nil {
+			return err
+		}
+	}
+	return applyMarkRequests(ctx, fs.session.Load())
+}
 
 // applyMarkRequestsAtJoin precedes the first call of s. A full store must not prevent the mount through which files are removed.
 func applyMarkRequestsAtJoin(ctx context.Context, s *session) error {

@@ -30,4 +30,4 @@ The other costs in those runs, as medians against 0.5.0: `ls -lR` 1.08, `grep -r
 | `statx` of the links in `fd/`, one call for three | Rejected. Those links take a lock that a process holds during the FLUSH of its `execve` |
 | Inspect only the lowest descriptors of a large process | Rejected. A crash just after the close of a high duplicate would leave a partial file unmarked, which trades safety for speed |
 | In a large process, take no close for the last, and wait for RELEASE | Rejected. A crash after a successful close would fail reads of a complete file, and readers would wait for the writer's node |
-| Search only at a fault | Not built, and the most promising. Take each close for the last. A fenced node knows which handles have no RELEASE, and marks them before it serves again. After a crash the watchdog, which already looks for lock holders, finds the writable descriptors of the dead mount. If the machine dies, no program is left to publish the file. It must be shown that no other node's consumer can run in between |
+| Search only at a fault | The watchdog now [sees each call after a crash](marks-before-errors.md). The search stays for the death of the machine, where a consumer would otherwise accept `(a; b) > out` cut after `a` |

@@ -97,8 +97,7 @@ Its jobs run as root, so it could not see the gap at the reserve.
 
 ## What remains
 
-- **L14.** A finished handle has no entry, and a dead node cannot add one. An entry after its own `fsync` would fail the readers of every synced, open file after a crash.
-  One at each writable open would cost databases and lock files two commits and a recall. In each case the program's next `write` returns an error.
+- **L14.** A finished handle has no entry, so [the watchdog marks its file](marks-before-errors.md).
 - **E21.** The node cannot tell a page that `sendfile` has loaded from a writable one.
 
 `File.EndIncarnation` is the only place that fails unfinished handles at a fence, so a later incarnation could take them back there.

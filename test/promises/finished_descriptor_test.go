@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
+	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -30,6 +32,8 @@ var finishedDescriptorJobs = []finishedDescriptorJob{
 	{"synced", `exec 3> "$1"; printf header | dd conv=fsync status=none >&3`, `printf rest >&3`, false},
 	{"unwritten", `printf old > "$1"; exec 3<> "$1"`, `printf new >&3`, false},
 	{"truncated", `printf old > "$1"; exec 3<> "$1"`, `perl -e 'truncate(STDOUT, 1) or die "$!"' >&3`, false},
+	{"copied", `exec 3> "$1"; printf header | dd conv=fsync status=none >&3; printf rest > "$1.source"; exec 4< "$1.source"`,
+		fmt.Sprintf(`perl -e 'syscall(%d, 4, 0, 3, 0, 4, 0) > 0 or die "$!"'`, unix.SYS_COPY_FILE_RANGE), false},
 	{"locked", `exec 3> "$1"; flock 3; flock -u 3`, `printf first >&3`, true},
 }
 
@@ -173,4 +177,69 @@ func TestWriteDuringAStopFailsOnlyAfterItsMark(t *testing.T) {
 	require.Equal(t, unix.ENOTCONN, writer.WaitResult().Errno)
 	requireRefusedRename(t, cluster, 1, "file")
 	node.WaitForExit()
+}
+
+func TestNextNodeMarksTheFilesOfANodeKilledWithItsWatchdog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	node, job := cluster.GetNode(0), finishedDescriptorJobs[0]
+	shell := startJob(t, cluster, job)
+	require.Empty(t, shell.Execute(`printf complete > "$1.closed"; sync "$1.closed"`))
+	node.Pause() // It would start another watchdog.
+	require.NoError(t, unix.Kill(findWatchdog(t, node), unix.SIGKILL))
+	node.Kill()
+	require.Contains(t, shell.Execute(job.failingCall), "not connected")
+	shell.Kill()
+	cluster.Up()
+	requireRefusedRename(t, cluster, 0, job.name)
+	testfs.RequireContent(t, cluster.GetMount(0, job.name), "header")
+	require.NoError(t, unix.Rename(cluster.GetMount(0, job.name+".closed"), cluster.GetMount(0, "published")))
+}
+
+func TestForcedUnmountMarksTheFileOfAFinishedDescriptor(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	job := finishedDescriptorJobs[0]
+	startJob(t, cluster, job)
+	require.NoError(t, unix.Unmount(cluster.GetMount(0), unix.MNT_FORCE|unix.MNT_DETACH))
+	cluster.GetNode(0).WaitForExit()
+	requireRefusedRename(t, cluster, 1, job.name)
+}
+
+// No process of the server runs between the kill and the rename.
+func TestOtherNodeRefusesAFileOfANodeKilledWithItsWatchdog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	node, job := cluster.GetNode(0), finishedDescriptorJobs[0]
+	shell := startJob(t, cluster, job)
+	node.Pause()
+	require.NoError(t, unix.Kill(findWatchdog(t, node), unix.SIGKILL))
+	node.Kill()
+	require.Contains(t, shell.Execute(job.failingCall), "not connected")
+	var violation error
+	if unix.Rename(cluster.GetMount(1, job.name), cluster.GetMount(1, "published")) == nil {
+		violation = errors.New("the rename has followed a failed write")
+	}
+	cluster.Up() // It removes the dead node's state from this machine.
+	knownbug.ExpectViolation(t, "L14", "has followed a failed write", violation)
+}
+
+func TestFailedSynchronousWriteMarksItsFile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 3, Replicas: 1})
+	var writers []*testfs.Process
+	for index, name := range []string{"killed", "fenced"} {
+		writers = append(writers, testfs.OpenInProcess(t, cluster.GetMount(index+1, name), unix.O_CREAT|unix.O_WRONLY|unix.O_SYNC))
+		writers[index].Require(newWriteCall([]byte("header")))
+	}
+	cluster.GetNode(1).Kill()
+	writers[0].RequireErrno(unix.ENOTCONN, newWriteCall([]byte("rest")))
+	requireRefusedRename(t, cluster, 0, "killed")
+
+	cluster.GetNode(2).Pause()
+	writers[1].Start(newWriteCall([]byte("rest")))
+	require.NoError(t, os.Chmod(cluster.GetMount(0, "fenced"), 0o600), "a change that waits for the fence")
+	cluster.GetNode(2).Resume()
+	require.Equal(t, unix.EIO, writers[1].WaitResult().Errno)
+	requireRefusedRename(t, cluster, 0, "fenced")
 }

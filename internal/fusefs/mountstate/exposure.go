@@ -1,7 +1,13 @@
 package mountstate
 
 import (
+	"errors"
+	"path/filepath"
 	"slices"
+	"unsafe"
+
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -36,6 +42,24 @@ func (s *State) ListExposedFiles() []File {
 
 // GetRequestLog returns the log for the node's device.
 func (s *State) GetRequestLog() *transport.RequestLog { return &s.shared.requests }
+
+// SetVolume precedes the first open.
+func (s *State) SetVolume(volume uuid.UUID) { s.shared.volume = volume }
+
+// VisitOrphans calls visit for each state of volume whose node and watchdog have exited. visit must not retain it.
+func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
+	paths, err := filepath.Glob(filepath.Join(directory, commonPrefix+"*"))
+	for index := 0; index < len(paths) && err == nil; index++ {
+		var state *State
+		if state, err = openState(paths[index]); state == nil {
+			continue
+		} else if state.shared.volume == volume && state.IsOrphaned() {
+			err = visit(state)
+		}
+		err = errors.Join(err, unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(state.shared)), unsafe.Sizeof(layout{}))), state.file.Close())
+	}
+	return err
+}
 
 // SetIncarnation publishes the id of one of the node's incarnations, which may lag behind its latest.
 func (s *State) SetIncarnation(id uint64) { s.shared.incarnation.Store(id) }

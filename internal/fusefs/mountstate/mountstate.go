@@ -23,6 +23,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -49,7 +50,8 @@ type layout struct {
 	slotCount   atomic.Int64
 	incarnation atomic.Uint64
 	lockGate    atomic.Uint64
-	_           [3]uint64
+	volume      uuid.UUID
+	_           [1]uint64
 	requests    transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot
@@ -167,9 +169,11 @@ func (s *State) IsOrphaned() bool {
 	return unix.Flock(int(s.file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == nil
 }
 
-// Remove deletes the file. The state stays usable.
+// Remove deletes the file, unless a later node must mark its files. The state stays usable.
 func (s *State) Remove() error {
-	if err := os.Remove(s.file.Name()); !errors.Is(err, fs.ErrNotExist) {
+	if len(s.ListExposedFiles()) > 0 {
+		return nil
+	} else if err := os.Remove(s.file.Name()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -1,18 +1,25 @@
 package transport
 
 import (
-	"syscall"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// FindUncheckedChange returns the file handle of a request that changes a file's content for a program which may drop the error.
-// That excludes a synchronous write, whose program manages durability, and writeback, for which no call returns.
+// The node answers these with ENOSYS, after which the kernel no longer sends them.
+const opCopyFileRange, opCopyFileRange64 = 47, 53
+
+// FindUncheckedChange returns the file handle of a request that changes a file's content for a program, which may drop the error.
+// That excludes writeback, for which no call returns.
 func (r Request) FindUncheckedChange() (handle uint64, isChange bool) {
 	switch r.GetHeader().Opcode {
 	case OpWrite:
 		in := CastPrefix[fuse.WriteIn](r)
-		return in.Fh, in.WriteFlags&fuse.WRITE_CACHE == 0 && in.Flags&syscall.O_DSYNC == 0
+		return in.Fh, in.WriteFlags&fuse.WRITE_CACHE == 0
+	case opCopyFileRange, opCopyFileRange64:
+		return CastPrefix[struct {
+			fuse.InHeader
+			_            [3]uint64
+			targetHandle uint64
+		}](r).targetHandle, true
 	case OpFallocate:
 		return CastPrefix[fuse.FallocateIn](r).Fh, true
 	case OpSetAttributes:

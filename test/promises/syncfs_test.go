@@ -2,11 +2,14 @@ package promises
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -14,29 +17,86 @@ import (
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
+func skipWithoutLoopDevices(t *testing.T) {
+	t.Helper()
+	if err := transport.CheckSyncSupport(); err != nil {
+		t.Skipf("a mount learns of syncs only with a loop device: %v", err)
+	}
+}
+
 func TestSyncfsPublishesOpenFiles(t *testing.T) {
 	t.Parallel()
 	_, a, b := startClusterWithTarget(t)
+	root := int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())
+	for _, name := range []string{"/first", "/second", "/third"} {
+		startBufferedWriter(t, a+name)
+		require.Zero(t, testfs.GetStat(t, b+name).Size, "the write must be buffered")
+		require.NoError(t, unix.Syncfs(root))
+		if transport.CheckSyncSupport() != nil {
+			var violation error
+			if testfs.GetStat(t, b+name).Size == 0 {
+				violation = errors.New("another node has size 0 after syncfs")
+			}
+			knownbug.ExpectViolation(t, "L21", "size 0", violation)
+			return
+		}
+		testfs.RequireContent(t, b+name, "buffered")
+	}
+}
+
+// A syncfs must not be satisfied by one that had begun before its caller's write.
+func TestOverlappingSyncfsCallsPublishTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	_, a, b := startClusterWithTarget(t)
+	var writers errgroup.Group
+	for _, name := range []string{"/w", "/x", "/y", "/z"} {
+		file := testfs.OpenFile(t, a+name, unix.O_CREAT|unix.O_WRONLY)
+		writers.Go(func() error {
+			for expectedSize := int64(1); expectedSize <= 20; expectedSize++ {
+				var status unix.Stat_t
+				_, err := file.WriteString("x")
+				if err = errors.Join(err, unix.Syncfs(int(file.Fd())), unix.Stat(b+name, &status)); err != nil {
+					return err
+				} else if status.Size != expectedSize {
+					return fmt.Errorf("another node has size %d for %s after syncfs, expected %d", status.Size, name, expectedSize)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+}
+
+func TestSyncfsFailsAfterItsNodeIsKilled(t *testing.T) {
+	t.Parallel()
+	skipWithoutLoopDevices(t)
+	cluster, a, _ := startClusterWithTarget(t)
+	root := int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())
 	startBufferedWriter(t, a+"/file")
-	require.Zero(t, testfs.GetStat(t, b+"/file").Size, "the write must be buffered")
-	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))
-	if transport.CheckSyncSupport() == nil {
-		testfs.RequireContent(t, b+"/file", "buffered")
-		return
+	cluster.GetNode(0).Kill()
+	require.Error(t, unix.Syncfs(root))
+}
+
+func TestForcedUnmountDoesNotWaitForAPausedNode(t *testing.T) {
+	t.Parallel()
+	cluster, a, _ := startClusterWithTarget(t)
+	cluster.GetNode(0).Pause()
+	defer cluster.GetNode(0).Resume()
+	unmounted := make(chan error, 1)
+	go func() { unmounted <- unix.Unmount(a, unix.MNT_FORCE|unix.MNT_DETACH) }()
+	select {
+	case err := <-unmounted:
+		require.NoError(t, err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("umount -f has waited 30 s for the paused node")
 	}
-	var violation error
-	if testfs.GetStat(t, b+"/file").Size == 0 {
-		violation = errors.New("another node has size 0 after syncfs")
-	}
-	knownbug.ExpectViolation(t, "L21", "size 0", violation)
 }
 
 // Any program can call syncfs, so it shows nothing about the end of an output.
 func TestSyncfsSavesAnOutputButLeavesItUnfinished(t *testing.T) {
 	t.Parallel()
-	if err := transport.CheckSyncSupport(); err != nil {
-		t.Skipf("the kernel sends no FUSE_SYNCFS: %v", err)
-	}
+	skipWithoutLoopDevices(t)
 	cluster, a, b := startClusterWithTarget(t)
 	startBufferedWriter(t, a+"/file")
 	require.NoError(t, unix.Syncfs(int(testfs.OpenFile(t, a, unix.O_DIRECTORY).Fd())))

@@ -10,49 +10,56 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Linux sends FUSE_SYNCFS, without which sync(2) and syncfs(2) return before buffered writes are saved, only for a mount of
-// the type fuseblk. That type needs a block device of its own, which the kernel opens but never reads. So each mount gets a loop
-// device over one block of memory, which the kernel removes together with the mount.
+// Only a mount of the type fuseblk learns of sync(2) and syncfs(2), which must save the buffered writes. That type needs a block device of its own,
+// so each mount gets a loop device of one page, which the kernel removes together with the mount. Recent kernels then send FUSE_SYNCFS,
+// and the page is in memory. Others need a syncPage.
 
 const (
-	// The first release that sends FUSE_SYNCFS for fuseblk. INIT cannot tell, because it follows the choice of the type.
+	// The first release that sends FUSE_SYNCFS for fuseblk. INIT cannot tell, because it follows the choice of the device.
 	syncMajor, syncMinor = 6, 18
 	loopDeviceBytes      = 4096
 	// maxLoopAttempts bounds the races with other processes for a free loop device.
 	maxLoopAttempts = 1000
 )
 
-// CheckSyncSupport returns an error that says why Mount cannot receive FUSE_SYNCFS on this machine, or nil.
+// CheckSyncSupport returns an error that says why Mount cannot create a loop device on this machine, or nil.
 func CheckSyncSupport() error {
-	device, err := createLoopDevice()
+	device, page, err := createLoopDevice()
 	if err != nil {
 		return err
 	}
-	return device.Close()
+	return errors.Join(device.Close(), page.close())
 }
 
-func checkSyncRelease() error {
+// kernelSendsSyncRequests reports false for an unknown release, because a syncPage works on all.
+var kernelSendsSyncRequests = func() bool {
 	var name unix.Utsname
-	if err := unix.Uname(&name); err != nil {
-		return os.NewSyscallError("uname", err)
-	}
 	var major, minor int
-	release := unix.ByteSliceToString(name.Release[:])
-	if _, err := fmt.Sscanf(release, "%d.%d", &major, &minor); err != nil || major < syncMajor || (major == syncMajor && minor < syncMinor) {
-		return fmt.Errorf("the kernel has release %s, but FUSE_SYNCFS needs %d.%d", release, syncMajor, syncMinor)
+	_ = unix.Uname(&name) // It fails only for a bad address.
+	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
+	return err == nil && (major > syncMajor || (major == syncMajor && minor >= syncMinor))
+}()
+
+// createSyncedMount is createDetachedMount for a mount that learns of syncs. page is nil if the kernel sends FUSE_SYNCFS.
+func createSyncedMount(source string, superblockOptions []string, attributes int) (detached int, page *syncPage, err error) {
+	device, page, err := createLoopDevice()
+	if err != nil {
+		return 0, nil, err
 	}
-	return nil
+	if detached, err = createBlockMount(device, source, superblockOptions, attributes); err != nil || page == nil {
+		_, _ = device.Close(), page.close() // Nothing was written.
+		return detached, nil, err
+	}
+	if err := page.start(device); err != nil {
+		return 0, nil, errors.Join(err, unix.Close(detached), page.close())
+	}
+	return detached, page, nil
 }
 
 // createBlockMount is createDetachedMount for the type fuseblk. The kernel resolves the source of such a mount to its device, and the mount
 // table shows the same string. mount(8) compares that with fstab, so it must name the disk. A thread therefore creates the mount
 // in a private root directory, in which source leads to the loop device.
-func createBlockMount(source string, superblockOptions []string, attributes int) (detached int, err error) {
-	device, err := createLoopDevice()
-	if err != nil {
-		return 0, err
-	}
-	defer device.Close()
+func createBlockMount(device *os.File, source string, superblockOptions []string, attributes int) (detached int, err error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(device.Fd()), &status); err != nil {
 		return 0, os.NewSyscallError("fstat", err)
@@ -100,24 +107,40 @@ func runInPrivateThread(task func()) {
 }
 
 // createLoopDevice returns a device that ends with its last close.
-func createLoopDevice() (*os.File, error) {
-	if err := checkSyncRelease(); err != nil {
-		return nil, err
+func createLoopDevice() (device *os.File, page *syncPage, err error) {
+	var backingFile int
+	if kernelSendsSyncRequests {
+		backingFile, err = createMemoryFile()
+	} else {
+		page, backingFile, err = createSyncPage()
 	}
+	if err != nil {
+		return nil, nil, err
+	}
+	device, err = attachLoopDevice(backingFile)
+	if _ = unix.Close(backingFile); err != nil { // Nothing was written.
+		return nil, nil, errors.Join(err, page.close())
+	}
+	return device, page, nil
+}
+
+func createMemoryFile() (int, error) {
+	memory, err := unix.MemfdCreate("leasefs-mount", unix.MFD_CLOEXEC)
+	if err != nil {
+		return 0, os.NewSyscallError("memfd_create", err)
+	} else if err := unix.Ftruncate(memory, loopDeviceBytes); err != nil {
+		return 0, errors.Join(os.NewSyscallError("ftruncate", err), unix.Close(memory))
+	}
+	return memory, nil
+}
+
+func attachLoopDevice(backingFile int) (*os.File, error) {
 	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer control.Close()
-	memory, err := unix.MemfdCreate("leasefs-mount", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
-	}
-	defer unix.Close(memory)
-	if err := unix.Ftruncate(memory, loopDeviceBytes); err != nil {
-		return nil, os.NewSyscallError("ftruncate", err)
-	}
-	config := unix.LoopConfig{Fd: uint32(memory), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
+	config := unix.LoopConfig{Fd: uint32(backingFile), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
 	for attempt := 1; ; attempt++ {
 		index, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
 		if err != nil {

@@ -14,14 +14,16 @@ import (
 
 // OpenAbortFile returns the file whose write aborts the connection. It must be called while the mount exists. Afterwards the kernel
 // gives the device number to another mount, whereas an open abort file never refers to another connection.
-func (d *Device) OpenAbortFile() (*os.File, error) {
+func (d *Device) OpenAbortFile() (*os.File, error) { return openAbortFile(d.Number) }
+
+func openAbortFile(deviceNumber uint64) (*os.File, error) {
 	control, err := createDetachedMount("fusectl", nil, 0) // A container seldom has it mounted.
 	if err != nil {
 		return nil, err
 	}
 	defer unix.Close(control)
 	const minorBits = 20 // The name is the kernel's own dev_t.
-	return os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, unix.Major(d.Number)<<minorBits|unix.Minor(d.Number)), os.O_WRONLY, 0)
+	return os.OpenFile(fmt.Sprintf("/proc/self/fd/%d/%d/abort", control, unix.Major(deviceNumber)<<minorBits|unix.Minor(deviceNumber)), os.O_WRONLY, 0)
 }
 
 // CloneConnection returns a second descriptor of the connection, for NewClone in another process. The connection then outlasts

@@ -39,6 +39,7 @@ type Device struct {
 	Number     uint64
 	descriptor *rawio.Descriptor
 	attachment Attachment
+	syncPage   *syncPage
 	memory     requestMemory
 	workers    workerPool
 	// stopped is closed under closing, after stopError is set.
@@ -59,11 +60,11 @@ type Device struct {
 // Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
 // about memoryLimit bytes at most.
 func Mount(source, mountPoint string, options []string, memoryLimit int64) (*Device, error) {
-	descriptor, err := mountConnection(NodeSubtype, source, mountPoint, options, true)
+	descriptor, page, err := mountConnection(NodeSubtype, source, mountPoint, options, true)
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{descriptor: rawio.NewDescriptor(descriptor), stopped: make(chan struct{})}
+	d := &Device{descriptor: rawio.NewDescriptor(descriptor), syncPage: page, stopped: make(chan struct{})}
 	d.memory.limitBytes, d.memory.changed, d.workers.memory = memoryLimit, make(chan struct{}, 1), &d.memory
 	if err = d.answerInit(descriptor); err == nil {
 		err = unix.SetNonblock(descriptor, true)
@@ -92,7 +93,7 @@ func (d *Device) Close() error {
 	d.stop(nil)
 	d.reading.Lock()
 	defer d.reading.Unlock()
-	return d.descriptor.Close()
+	return errors.Join(d.descriptor.Close(), d.syncPage.close())
 }
 
 func (d *Device) stop(err error) {
@@ -145,6 +146,7 @@ func (d *Device) Serve(handler Handler) (err error) {
 	if d.workers.poll = d.pollOnWorker; d.workers.log.shared == nil {
 		d.workers.log.shared = new(RequestLog)
 	}
+	d.forwardSyncs(handler)
 	d.detector.load.countRunnable = procinfo.Host.CountRunnableThreads
 	d.closing.Lock()
 	if !d.isStopped() {

@@ -71,12 +71,13 @@ func GetMountAttributes(options []string) int {
 
 // MountDescriptor returns the descriptor of a new FUSE connection, which replaces the mount of a dead daemon.
 func MountDescriptor(subtype, source, mountPoint string, options []string) (int, error) {
-	return mountConnection(subtype, source, mountPoint, options, false)
+	descriptor, _, err := mountConnection(subtype, source, mountPoint, options, false)
+	return descriptor, err
 }
 
-func mountConnection(subtype, source, mountPoint string, options []string, needsSyncRequests bool) (int, error) {
+func mountConnection(subtype, source, mountPoint string, options []string, needsSyncRequests bool) (_ int, page *syncPage, _ error) {
 	if err := CheckMountOptions(options); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	// The deferred create relies on default_permissions; see operations.Create.
 	superblockOptions := []string{"default_permissions", fmt.Sprintf("max_read=%d", MaxTransferBytes), "subtype=" + subtype}
@@ -87,18 +88,18 @@ func mountConnection(subtype, source, mountPoint string, options []string, needs
 		}
 	}
 	if err := checkMountReplacement(); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	descriptor, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, fmt.Errorf("open /dev/fuse: %w", err)
+		return 0, nil, fmt.Errorf("open /dev/fuse: %w", err)
 	}
 	source = source[:min(len(source), maxSourceLength)]
 	superblockOptions = append(superblockOptions, "source="+source, fmt.Sprintf("fd=%d", descriptor),
 		fmt.Sprintf("rootmode=%o", unix.S_IFDIR), "user_id=0", fmt.Sprintf("group_id=%d", os.Getegid()))
 	var detached int
 	if needsSyncRequests {
-		if detached, err = createBlockMount(source, superblockOptions, GetMountAttributes(options)); err != nil {
+		if detached, page, err = createSyncedMount(source, superblockOptions, GetMountAttributes(options)); err != nil {
 			slog.Warn("sync and syncfs will return before the writes to open files are saved; use fsync", "error", err)
 		}
 	}
@@ -109,9 +110,9 @@ func mountConnection(subtype, source, mountPoint string, options []string, needs
 		err = errors.Join(attachMount(detached, mountPoint), unix.Close(detached))
 	}
 	if err != nil {
-		return 0, errors.Join(err, unix.Close(descriptor))
+		return 0, nil, errors.Join(err, unix.Close(descriptor), page.close())
 	}
-	return descriptor, nil
+	return descriptor, page, nil
 }
 
 // createDetachedMount returns the descriptor of a mount that has no mount point yet.

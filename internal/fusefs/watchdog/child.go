@@ -77,6 +77,7 @@ func runChild(statePath string) error {
 	}()
 	node := os.Getppid()
 	_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has ended.
+	go c.abortSyncs(nodeLifetime)
 	c.watchValidity(nodeLifetime)
 	return c.takeOver(node)
 }

@@ -45,6 +45,7 @@ const (
 	abortDescriptor
 	stateDescriptor
 	nodeConnectionDescriptor
+	syncAbortDescriptor
 )
 
 // Watchdog keeps the child running.
@@ -114,10 +115,15 @@ func (w *Watchdog) startChild(ctx context.Context) (waitForChild func() error, _
 	}
 	nodeConnection := os.NewFile(uintptr(duplicate), "/dev/fuse")
 	defer nodeConnection.Close()
+	syncAbortFile, err := openSyncAbortFile(w.device)
+	if err != nil {
+		return nil, err
+	}
+	defer syncAbortFile.Close()
 	_, logsJSON := slog.Default().Handler().(*slog.JSONHandler)
 	command := exec.CommandContext(ctx, "/proc/self/exe")
 	command.Args = []string{processName, w.state.GetFile().Name(), strconv.FormatBool(logsJSON)}
-	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile(), nodeConnection}
+	command.Dir, command.Stderr, command.ExtraFiles = "/", os.Stderr, []*os.File{connection, w.abortFile, w.state.GetFile(), nodeConnection, syncAbortFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: nodeDeathSignal}
 	// The end of the input covers a death before the child has its signal handler.
 	input, inputErr := command.StdinPipe()

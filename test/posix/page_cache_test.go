@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,6 +123,41 @@ func TestSendfileBesideZeroRangeAndRemoteTruncation(t *testing.T) {
 			func() error { return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, headerBytes) },
 			func() error { return checkSplicedBytes(file, headerBytes) })
 		testfs.RequireContent(t, b+"/f", append(make([]byte, headerBytes), content[headerBytes:]...))
+	})
+}
+
+// As on ext4, a splice that overlaps a truncation can return zeros for the bytes that this removes. No other splice may.
+func TestSendfileReturnsZerosOnlyBesideARunningTruncation(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("beside loads and ZERO_RANGE", func(t *testing.T, a, b string) {
+		const headerBytes, truncatedSize = 64, 1000
+		content := bytes.Repeat([]byte("x"), 2000)
+		testfs.WriteFile(t, a+"/f", content)
+		file, writer := testfs.OpenFile(t, a+"/f", unix.O_RDWR), testfs.OpenFile(t, b+"/f", unix.O_WRONLY)
+		mapping := testfs.MapFile(t, file, 1, unix.MAP_SHARED)
+		var startedCount, finishedCount, spliceCount, paddedCount atomic.Int64
+		runBesideLoad(t, func() error {
+			return repeatCall(60, func(int) error {
+				startedCount.Add(1)
+				err := writer.Truncate(truncatedSize)
+				finishedCount.Add(1)
+				return errors.Join(err, ignoreLength(writer.WriteAt(content[truncatedSize:], truncatedSize)), writer.Sync())
+			})
+		},
+			func() error { return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, headerBytes) },
+			func() error { return testfs.CopyInKernel(make([]byte, 1), mapping) },
+			func() error {
+				earlierCount := finishedCount.Load()
+				data, err := testfs.ReadBySendfile(file, headerBytes)
+				spliceCount.Add(1)
+				if index := bytes.IndexByte(data, 0); index >= 0 && (headerBytes+index < truncatedSize || startedCount.Load() == earlierCount) {
+					return fmt.Errorf("%w: a zero at offset %d after %d truncations", errPadding, headerBytes+index, earlierCount)
+				} else if index >= 0 {
+					paddedCount.Add(1)
+				}
+				return err
+			})
+		require.Positive(t, spliceCount.Load())
+		t.Logf("%d of %d splices returned zeros", paddedCount.Load(), spliceCount.Load())
 	})
 }
 

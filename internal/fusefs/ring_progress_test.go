@@ -1,13 +1,10 @@
 package fusefs
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 func TestRingProgressRefusesEveryMisplacedContinuation(t *testing.T) {
@@ -60,22 +57,4 @@ func TestRingProgressRefusesEveryMisplacedContinuation(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The entry of a write of 2 MiB has been overwritten, and the queue has one for 1 MiB at the same offset. These requests and
-// this queue are also those of a program that has submitted the shorter write twice.
-func TestContinuationOfAnOverwrittenEntryIsRefusedBesideAnEqualEntry(t *testing.T) {
-	const mib = 1 << 20
-	var progress ringProgress
-	queued, first := []ringTransfer{{byteRange{0, mib}, true, 1}}, transferRequest{length: mib, isWrite: true}
-	senders, err := progress.admitRequest(first, queued)
-	require.NoError(t, err)
-	progress.noteReply(first, senders, mib)
-	_, err = progress.admitRequest(transferRequest{offset: mib, length: mib, isWrite: true}, queued)
-	require.ErrorIs(t, err, errUnidentifiedTransfer, "the second piece")
-	var violation error
-	if _, err := progress.admitRequest(first, queued); err == nil {
-		violation = errors.New("the continuation at the first offset is served")
-	}
-	knownbug.ExpectViolation(t, "L9", "is served", violation)
 }

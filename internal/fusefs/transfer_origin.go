@@ -42,8 +42,9 @@ type transferOrigin struct {
 // transferHistory is what the transfers of one file handle have shown.
 type transferHistory struct {
 	// descriptor is 1 plus the number through which a system call has read or written the file since its last FLUSH, or 0.
-	descriptor atomic.Int64
-	ring       ringProgress
+	descriptor  atomic.Int64
+	ring        ringProgress
+	shortWrites shortWrites
 }
 
 // identifyTransfer costs one read of /proc if the thread is in a call that matches r, on a descriptor that has reached the file before.

@@ -30,8 +30,11 @@ func (o *operations) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte
 		}
 		return uint32(len(data)), toStatus(handle.WritePages(ctx, in.Offset, data))
 	}
+	mayBeLaterPiece := handle.history.shortWrites.startRequest(describeWriteRequest(in))
 	err := o.writeForCaller(ctx, handle, in, data)
-	handle.noteWriteResult(in.Offset, err)
+	if err != nil {
+		handle.noteFailedWrite(in, data, mayBeLaterPiece)
+	}
 	return uint32(len(data)), toStatus(err)
 }
 
@@ -41,13 +44,12 @@ func (o *operations) reportUnadmittedWrite(in *fuse.WriteIn, err error) {
 	if in.Flags&syscall.O_DSYNC == 0 {
 		handle.ReportUnadmittedWrite(in.Offset, err)
 	}
-	handle.noteWriteResult(in.Offset, err)
+	handle.noteFailedWrite(in, nil, handle.history.shortWrites.startRequest(describeWriteRequest(in)))
 }
 
-func (f *openFile) noteWriteResult(offset uint64, err error) {
-	if err != nil {
-		f.EndSplitWrite(offset)
-	}
+func (f *openFile) noteFailedWrite(in *fuse.WriteIn, data []byte, mayBeLaterPiece bool) {
+	f.EndSplitWrite(in.Offset)
+	f.history.shortWrites.noteFailure(describeWriteRequest(in), data, mayBeLaterPiece)
 }
 
 // writeForCaller identifies the call of a program's WRITE, and then writes.
@@ -85,6 +87,11 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 		}
 	} else if ringTransfers, err = o.server.applyWriteCall(ctx, handle, in, &options); err != nil {
 		return err
+	}
+	if r := describeWriteRequest(in); ringTransfers != nil && !isLaterPiece && !o.server.ringProbe.advancesOffset(in.Flags) {
+		if err := handle.history.shortWrites.checkRingRequest(r, data, o.server.proc.ReadFileSizeLimit(ctx, in.Pid)); err != nil {
+			return err
+		}
 	}
 	if ringTransfers != nil { // Their progress must precede the next request.
 		options.Acknowledge = nil

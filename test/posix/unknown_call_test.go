@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -87,6 +88,23 @@ func TestRingWritesWithOverwrittenEntries(t *testing.T) {
 			testfs.RequireContent(t, cluster.GetMount(1, name), "12remote")
 		})
 	}
+}
+
+// The replacement describes the first request of the write, and its continuation. A kernel that does not advance offsets, such as
+// Linux 6.12 with O_DIRECT, sends that at the first offset.
+func TestContinuationOfAnOverwrittenEntryIsRefusedBesideAnEqualEntry(t *testing.T) {
+	const opWrite = 23
+	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
+	path, content := cluster.GetMount(0, "f"), strings.Repeat("A", mib)+strings.Repeat("B", mib)
+	write := describeWrite(t, testfs.OpenFile(t, path, unix.O_CREAT|unix.O_WRONLY|unix.O_DIRECT), content, 0)
+	replacement := uring.Entry{Opcode: opWrite, Descriptor: uint32(write.file.Fd()), Buffer: write.getAddress(), Length: mib}
+	length, err := runWithOverwrittenEntry(t, cluster.GetNode(0), replacement, func(ring *uring.Ring, afterSubmit func()) (int, error) {
+		write.entryFlags, write.afterSubmit = forceWorker, afterSubmit
+		return write.runOn(ring)
+	})
+	require.NoError(t, err)
+	testfs.RequireContent(t, path, content[:mib])
+	require.Equal(t, mib, length)
 }
 
 func TestAppendFlagKeepsRemoteAppends(t *testing.T) {

@@ -2,31 +2,31 @@ package fusefs
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"math"
+	"syscall"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 )
 
-// refreshAppendedFiles follows the grant of an exclusive advisory lock of lockedInode to thread. Programs that append in turn under
-// a lock use the position after the write as the end of their record. So the kernel gets the size of each file that the
-// holder can append to: the locked one, and those that its process or an ancestor has opened.
-func (o *operations) refreshAppendedFiles(ctx context.Context, thread uint32, lockedInode uint64) error {
-	proc, inodes := o.server.proc, map[uint64]bool{}
-	listLineage := sync.OnceValue(func() []uint32 { return proc.ListLineage(thread) })
-	for _, file := range o.files.list() {
-		if inode, _ := file.Identify(); file.appenderProcess != 0 && (inode == lockedInode || slices.Contains(listLineage(), file.appenderProcess)) {
-			inodes[inode] = true
-		}
+// movesPosition reports whether call is a write that sets the position of its descriptor.
+func movesPosition(call procinfo.Call) bool {
+	if call.Number == unix.SYS_PWRITEV2 {
+		return call.Arguments[3] == math.MaxUint64 || (call.Is32Bit && call.Arguments[3] == math.MaxUint32)
 	}
-	if len(inodes) == 0 {
-		return nil
+	return call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV
+}
+
+// prepareFirstAppend precedes an append through a handle that is not subscribed, because it has O_APPEND from F_SETFL or the call
+// has RWF_APPEND. If the kernel has computed the position from an old size, the call has no effect and restarts with the current one.
+func (o *operations) prepareFirstAppend(ctx context.Context, handle *openFile, in *fuse.WriteIn) error {
+	if isCurrent, err := handle.SubscribeForAppend(ctx, in.Offset); isCurrent || err != nil {
+		return err
 	}
-	ctx, stop := o.server.ignoreHandledSignals(ctx, thread) // EINTR would deny a lock that is held.
-	defer stop()
-	var refreshes errgroup.Group
-	for inode := range inodes {
-		refreshes.Go(func() error { return o.fs.RefreshKernelSize(ctx, inode) })
-	}
-	return refreshes.Wait()
+	outcome := make(chan error, 1)
+	outcome <- nil
+	o.newCallControl(ctx, &in.InHeader).TryRestartAfter(outcome) // A traced caller gets EINTR.
+	return syscall.EINTR
 }

@@ -71,7 +71,7 @@ func isSecondPieceANewCall(t *testing.T, first, second procSample) (isNewCall bo
 		in.NodeId, in.Pid = file.Inode, appenderThread
 		var options vfs.WriteOptions
 		startPiece(first)
-		_, err = server.applyWriteCall(ctx, &openFile{Handle: handle}, &in, &options)
+		_, err = (&operations{server: server}).applyWriteCall(ctx, &openFile{Handle: handle}, &in, &options)
 		require.NoError(t, err)
 		require.EqualValues(t, 2*appendPieceBytes, options.Call.Length)
 		require.NoError(t, handle.Write(ctx, 0, make([]byte, appendPieceBytes), options))

@@ -85,7 +85,7 @@ func (o *operations) writeForCaller(ctx context.Context, handle *openFile, in *f
 			ctx, stop = o.server.ignoreHandledSignals(ctx, in.Pid)
 			defer stop()
 		}
-	} else if ringTransfers, err = o.server.applyWriteCall(ctx, handle, in, &options); err != nil {
+	} else if ringTransfers, err = o.applyWriteCall(ctx, handle, in, &options); err != nil {
 		return err
 	}
 	if r := describeWriteRequest(in); ringTransfers != nil && !isLaterPiece && !o.server.ringProbe.advancesOffset(in.Flags) {
@@ -118,8 +118,8 @@ func describeWriteRequest(in *fuse.WriteIn) transferRequest {
 
 // applyWriteCall sets the options that depend on the call whose first request is in. Even with an error, it returns the
 // transfers for ringProgress.noteReply.
-func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.WriteIn, options *vfs.WriteOptions) ([]ringTransfer, error) {
-	r := describeWriteRequest(in)
+func (o *operations) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.WriteIn, options *vfs.WriteOptions) ([]ringTransfer, error) {
+	s, r := o.server, describeWriteRequest(in)
 	origin, err := s.identifyTransfer(ctx, &handle.history, r)
 	if err != nil {
 		return nil, err
@@ -127,6 +127,11 @@ func (s *Server) applyWriteCall(ctx context.Context, handle *openFile, in *fuse.
 	write, err := s.describeWrite(ctx, &handle.history, &in.InHeader, origin, r)
 	if err != nil {
 		return nil, err
+	}
+	if write.placement == atEnd && !handle.IsSubscribed() && movesPosition(origin.call) {
+		if err := o.prepareFirstAppend(ctx, handle, in); err != nil {
+			return nil, err
+		}
 	}
 	options.IsAppend, options.MayBeAppend = write.placement == atEnd, write.placement == atOffsetIfUnambiguous
 	options.IsSynchronous = write.isSynchronous || in.Flags&syscall.O_DSYNC != 0

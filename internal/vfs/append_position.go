@@ -2,13 +2,32 @@ package vfs
 
 import "context"
 
-// MayAppendAtOldSize reports whether h appends, and the kernel is not told of other nodes' changes of the size. The
-// kernel computes the position after an append from its own size, and no reply can correct that.
-func (h *Handle) MayAppendAtOldSize() bool { return h.options.IsAppend && h.options.IsWriteOnly }
+// The kernel takes the position after an append from its own size of the file, before it sends the request. So a handle that appends
+// is subscribed like one that reads, and no other node's fsync or close of an append returns before this kernel has its size.
 
-// RefreshKernelSize returns once the kernel's size of an open file is from after the start of the call.
-func (fs *FileSystem) RefreshKernelSize(ctx context.Context, number uint64) error {
-	n := fs.table.acquire(number)
-	defer fs.table.release(n)
-	return fs.session.Load().kernel.Refresh(ctx, &n.kernel)
+// subscribe makes h count as a reader of its file until Close.
+func (h *Handle) subscribe() {
+	if !h.isSubscribed.Swap(true) {
+		h.inode.subscription.AddReader(h.options.PID)
+	}
+}
+
+// IsSubscribed reports whether other nodes give the kernel each size of the file, at least until Close.
+func (h *Handle) IsSubscribed() bool { return h.isSubscribed.Load() }
+
+// SubscribeForAppend precedes the first append through a write-only handle that was opened without O_APPEND. It returns once the
+// kernel has the current size, and reports whether that is the offset of the append.
+func (h *Handle) SubscribeForAppend(ctx context.Context, offset uint64) (isCurrent bool, err error) {
+	s, err := h.getSession(ctx)
+	if err != nil {
+		return false, err
+	}
+	n := h.inode
+	h.subscribe()
+	if err := s.subscriptions.SubscribeForOpen(ctx, &n.subscription); err != nil {
+		return false, err
+	} else if err := s.kernel.Refresh(ctx, &n.kernel); err != nil {
+		return false, err
+	}
+	return !n.kernel.HasRefreshedToOtherSize(offset), nil
 }

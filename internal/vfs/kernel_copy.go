@@ -11,7 +11,7 @@ import (
 
 // RefreshAfterOpen is kernelcopy.Manager.RefreshAfterOpen.
 func (h *Handle) RefreshAfterOpen(ctx context.Context) error {
-	if h.options.IsWriteOnly {
+	if !h.IsSubscribed() {
 		return nil
 	}
 	return h.fs.session.Load().kernel.RefreshAfterOpen(ctx, &h.inode.kernel)

@@ -36,7 +36,7 @@ func TestBufferedSharedAppendFailsAfterAnExtensionToTheSizeLimit(t *testing.T) {
 		v, ctx := memvolume.Format(t, 16), t.Context()
 		first, second := startNode(t, v, nil), startNode(t, v, nil)
 		_, inode := createFile(t, first, "log")
-		appender := openFile(t, second, inode, writable)
+		appender := openFile(t, second, inode, writeOnly) // A subscriber's refresh would publish its appends.
 		require.NoError(t, appender.Write(ctx, 0, []byte("data"), vfs.WriteOptions{IsAppend: true}))
 		extended := make(chan error, 1)
 		go func() {

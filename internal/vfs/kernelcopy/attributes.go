@@ -45,6 +45,8 @@ type File struct {
 	zeroing atomic.Pointer[zeroing]
 	// appendEnd is the size that the kernel has assumed after the last append, or 0.
 	appendEnd atomic.Uint64
+	// refreshedSize is 1 plus the size from the last refresh, or 0 after an append at that size.
+	refreshedSize atomic.Uint64
 	// A truncation finishes before the attributes for its reply are read.
 	startedTruncations, finishedTruncations atomic.Uint32
 	// truncationAnswered is closed when the replies to all running truncating SETATTRs are ready. It is nil before the first.
@@ -134,6 +136,7 @@ func (m *Manager) tryRefreshKernelCopy(ctx context.Context, n *File, opener uint
 	if delaysWrites && n.updating.TryLock() {
 		defer n.updating.Unlock()
 	}
+	n.refreshedSize.Store(attributes.Size + 1)
 	isApplied = m.config.Kernel.RefreshAttributes(ctx, opener, &attributes)
 	// The kernel ignores replies during a truncation, which may be waiting for the node that waits for
 	// this refresh. It applies that call's own reply, which will be at least as new as attributes.

@@ -217,16 +217,17 @@ func copyXattrReply(destination []byte, value string) (uint32, fuse.Status) {
 }
 
 func (o *operations) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	clearsSetgid := in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0
 	return o.changeInode(cancel, &in.InHeader, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
 		return o.fs.SetXattr(ctx, inode, vfs.XattrChange{
 			Xattr: meta.Xattr{Name: name, Value: string(value)}, Flags: in.Flags,
-			ClearsSetgid: in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0, OwnerCheck: o.server.selectXattrOwnerCheck(&in.InHeader, name),
+			ClearsSetgid: clearsSetgid, OwnerCheck: o.server.selectXattrOwnerCheck(&in.InHeader, name, !clearsSetgid),
 		})
 	})
 }
 
 func (o *operations) RemoveXAttr(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return o.changeInode(cancel, header, procinfo.Call.ChangesXattrByPath, func(ctx context.Context, inode uint64) error {
-		return o.fs.RemoveXattr(ctx, inode, name, o.server.selectXattrOwnerCheck(header, name))
+		return o.fs.RemoveXattr(ctx, inode, name, o.server.selectXattrOwnerCheck(header, name, false))
 	})
 }

@@ -90,7 +90,7 @@ func (o *operations) runOperation(cancel <-chan struct{}, e *exchange) (status f
 	}
 	switch header := getArguments[fuse.InHeader](e); header.Opcode {
 	case transport.OpLookup:
-		return o.Lookup(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
+		return o.lookUpWithCurrentOwner(cancel, header, e.takeName(), makeResult[fuse.EntryOut](e))
 	case transport.OpGetAttributes:
 		return o.GetAttr(cancel, getArguments[fuse.GetAttrIn](e), makeResult[fuse.AttrOut](e))
 	case transport.OpSetAttributes:

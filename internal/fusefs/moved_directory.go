@@ -115,7 +115,7 @@ func (o *operations) tryRenameDentry(ctx context.Context, thread uint32, node ui
 	if parentPath, err := o.findDirectoryPath(ctx, attributes.Parent); err == nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout)
 		defer cancel()
-		_ = o.lookUpForMove(ctx, &dentryMove{node: node, inode: attributes.Inode}, path.Join(parentPath, attributes.Name))
+		_ = o.lookUpForMove(ctx, &dentryMove{node: node, inode: attributes.Inode}, path.Join(o.server.mountPoint, parentPath, attributes.Name))
 	}
 }
 
@@ -180,9 +180,9 @@ func (o *operations) tryMoveDentry(ctx context.Context, node, inode uint64, drai
 		o.server.drainCalls(drainTime, o.server.directories.GetParent(node), attributes.Parent)
 		lookups, cancel := context.WithTimeout(context.WithoutCancel(ctx), moveLookupTimeout+2*drainTime)
 		defer cancel()
-		err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(parentPath, attributes.Name))
+		err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, attributes.Name))
 		if errors.Is(err, unix.EEXIST) {
-			err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(parentPath, getSubstituteName(node)))
+			err = o.lookUpForMove(lookups, &dentryMove{node: node, inode: inode}, path.Join(o.server.mountPoint, parentPath, getSubstituteName(node)))
 		}
 	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.ENAMETOOLONG) {
@@ -203,13 +203,13 @@ func (s *Server) drainCalls(drainTime time.Duration, directories ...uint64) {
 	time.Sleep(drainTime)
 }
 
-// lookUpForMove returns EEXIST if relativePath has led to another node id.
-func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, relativePath string) error {
+// lookUpForMove returns EEXIST if newPath has led to another node id.
+func (o *operations) lookUpForMove(ctx context.Context, move *dentryMove, newPath string) error {
 	exit, err := runOnIsolatedThread(ctx, func() error {
 		thread := uint32(unix.Gettid())
 		o.dentryMoves.Set(thread, move)
 		defer o.dentryMoves.Remove(thread, move)
-		_, err := statPath(path.Join(o.server.mountPoint, relativePath), unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
+		_, err := statPath(newPath, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW)
 		if entry := move.offered.Load(); err == nil && entry != nil {
 			o.server.directories.NoteMove(move.node, *entry)
 			return nil

@@ -19,6 +19,8 @@ type fileLookup struct {
 	entry  nodeid.Entry
 	inode  uint64
 	nodeID uint64
+	// directory is the inode of a directory that it has found.
+	directory uint64
 	// preceding is the lookup before the first of this entry, if that found a file. A failed
 	// revalidation is followed by a second lookup of the entry, which can have another result.
 	preceding *fileLookup

@@ -8,7 +8,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/internal/fusefs/dcache"
 	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/fusefs/retry"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
@@ -97,7 +96,9 @@ func (o *operations) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, 
 	c := retry.Change{Header: &in.InHeader, Scope: vfs.Scope{Inode: inode, Target: vfs.Name{Parent: parent, Name: name}}, Directory: parent}
 	var attributes vfs.Attributes
 	err := o.runChange(cancel, c, func(ctx context.Context, _ *retry.Pending) (err error) {
-		if attributes, err = o.fs.Link(ctx, inode, parent, name); err == nil {
+		if err = o.checkLinkSource(ctx, in.Caller, inode); err != nil {
+			return err
+		} else if attributes, err = o.fs.Link(ctx, inode, parent, name); err == nil {
 			o.server.watchCall(ctx, &in.InHeader, inode)
 		}
 		return err
@@ -145,14 +146,20 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	o.noteLockedFiles(in.Pid, from, to)
 	finishSource, finishTarget := o.startLocalRename(interruption(cancel), in.Pid, from), o.startLocalRename(interruption(cancel), in.Pid, to)
 	var sourceInode, targetInode uint64
+	var movedDirectories []uint64
 	source, target := nodeid.Entry{Parent: o.getInode(in.NodeId), Name: oldName}, nodeid.Entry{Parent: o.getInode(newParentNode), Name: newName}
 	err := o.runRemoval(cancel, in, removal{
 		source: source, target: target, targetNode: newParentNode, hasVictim: mode == vfs.RenameReplace,
 		apply: func(ctx context.Context, scope vfs.Scope, options vfs.RemovalOptions) error {
-			options.NoteBindings = func(source, target uint64) { sourceInode, targetInode = source, target }
+			options.NoteBindings = func(source, target uint64, directories []uint64) {
+				sourceInode, targetInode, movedDirectories = source, target, directories
+			}
 			return o.fs.RenameWithOptions(ctx, scope.Source.Parent, oldName, scope.Target.Parent, newName, mode, options)
 		},
 	})
+	if err == nil {
+		err = o.waitForOtherKernels(interruption(cancel), in, movedDirectories)
+	}
 	if !claim.TryAcquire() {
 		err = syscall.EIO // The kernel has kept its dentries.
 	}
@@ -166,14 +173,8 @@ func (o *operations) Rename(cancel <-chan struct{}, claim *transport.ReplyClaim,
 	return status
 }
 
-func (o *operations) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (o *operations) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	listing := o.fs.OpenListing(o.getInode(in.NodeId))
-	if in.NodeId != fuse.FUSE_ROOT_ID || !dcache.IsOwnThread(in.Pid) { // A refresh opens the root.
-		if err := listing.TrackOwner(interruption(cancel)); err != nil {
-			listing.Close()
-			return toStatus(err)
-		}
-	}
 	out.Fh = o.listings.add(listing)
 	o.server.writeback.noteOpenedDirectory(in.Pid, out.Fh)
 	return fuse.OK

@@ -19,6 +19,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const preferredIOBytes = 128 << 10
@@ -39,6 +40,10 @@ type operations struct {
 	parentLinks    parentLinks
 	cachedACLs     cachedACLs
 	failedMoves    failedMoves
+	// ownerBroadcastCount counts the calls of MayHaveOldOwner.
+	ownerBroadcastCount atomic.Uint64
+	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.
+	followingRename wait.Mutex
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
 }

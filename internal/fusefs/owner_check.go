@@ -1,6 +1,9 @@
 package fusefs
 
 import (
+	"context"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,14 +12,24 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs"
 )
 
-// For a call on a descriptor, the kernel compares the caller with its own copy of the owner, which may predate
-// another node's chown. So the node repeats that check on the record that it changes.
+// For a call on a descriptor, the kernel compares the caller with its own copy of the owner and group, which predates another
+// node's chown until the broadcast arrives, or if this node was fenced. So the node repeats each such check on the current record.
 
-func (s *Server) newOwnerCheck(header *fuse.InHeader, overridingCapability uint) vfs.OwnerCheck {
-	caller := header.Caller
-	return func(ownerUID uint32) bool {
-		return caller.Uid == ownerUID || s.isPrivileged(caller, overridingCapability, ownerUID)
-	}
+func (s *Server) isOwnerOrPrivileged(caller fuse.Caller, capability uint, file *vfs.Attributes) bool {
+	return caller.Uid == file.UID || s.isPrivileged(caller, capability, file.UID)
+}
+
+func (s *Server) listGroups(caller fuse.Caller) []uint32 {
+	groups, _ := s.proc.ListGroups(caller.Pid)
+	return append(groups, caller.Gid)
+}
+
+func (s *Server) isMemberOrPrivileged(caller fuse.Caller, gid uint32, capability uint, file *vfs.Attributes) bool {
+	return caller.Gid == gid || s.isPrivileged(caller, capability, file.UID) || slices.Contains(s.listGroups(caller), gid)
+}
+
+func (s *Server) hasAccess(caller fuse.Caller, file *vfs.Attributes, required uint32) bool {
+	return s.isPrivileged(caller, unix.CAP_DAC_OVERRIDE, file.UID) || file.GrantsAccess(caller.Uid, s.listGroups(caller), false, required)
 }
 
 // isPrivileged reports false for a caller other than root that this process cannot inspect. The kernel can act with
@@ -30,20 +43,53 @@ func (s *Server) overridesStickyBit(caller fuse.Caller, ownerUID, ownerGID uint3
 	return s.isPrivileged(caller, unix.CAP_FOWNER, ownerUID) && (caller.Uid == 0 || s.proc.MapsGroup(caller.Pid, ownerGID))
 }
 
+// selectAttributeOwnerCheck repeats may_setattr and setattr_prepare.
 func (s *Server) selectAttributeOwnerCheck(in *fuse.SetAttrIn) vfs.OwnerCheck {
-	setsGivenTime := func(field, now uint32) bool { return in.Valid&(field|now) == field }
-	switch {
-	case in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0:
-		return s.newOwnerCheck(&in.InHeader, unix.CAP_CHOWN)
-	case in.Valid&fuse.FATTR_MODE != 0, setsGivenTime(fuse.FATTR_ATIME, fuse.FATTR_ATIME_NOW), setsGivenTime(fuse.FATTR_MTIME, fuse.FATTR_MTIME_NOW):
-		return s.newOwnerCheck(&in.InHeader, unix.CAP_FOWNER)
+	const bothTimesNow = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
+	caller, valid, gid, mode := in.Caller, in.Valid, in.Gid, in.Mode
+	return func(file *vfs.Attributes) bool {
+		switch {
+		case valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0:
+			return s.isOwnerOrPrivileged(caller, unix.CAP_CHOWN, file) &&
+				(valid&fuse.FATTR_GID == 0 || gid == file.GID || s.isMemberOrPrivileged(caller, gid, unix.CAP_CHOWN, file))
+		case valid&fuse.FATTR_MODE != 0:
+			return s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file) &&
+				(mode&unix.S_ISGID == 0 || s.isMemberOrPrivileged(caller, file.GID, unix.CAP_FSETID, file))
+		case valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) != 0:
+			return s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file) || (valid&bothTimesNow == bothTimesNow && s.hasAccess(caller, file, unix.W_OK))
+		}
+		return true
 	}
-	return nil
 }
 
-func (s *Server) selectXattrOwnerCheck(header *fuse.InHeader, name string) vfs.OwnerCheck {
-	if !strings.HasPrefix(name, "system.posix_acl_") {
+// selectXattrOwnerCheck repeats set_posix_acl, fuse_set_acl and xattr_permission. keepsSetgid is for a new value of the attribute.
+func (s *Server) selectXattrOwnerCheck(header *fuse.InHeader, name string, keepsSetgid bool) vfs.OwnerCheck {
+	caller := header.Caller
+	return func(file *vfs.Attributes) bool {
+		if name == accessACLXattr && keepsSetgid && file.Mode&unix.S_ISGID != 0 && !s.isMemberOrPrivileged(caller, file.GID, unix.CAP_FSETID, file) {
+			return false
+		}
+		isSticky := file.Mode&unix.S_IFMT == unix.S_IFDIR && file.Mode&unix.S_ISVTX != 0
+		needsOwner := strings.HasPrefix(name, "system.posix_acl_") || (isSticky && strings.HasPrefix(name, "user."))
+		return !needsOwner || s.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, file)
+	}
+}
+
+// checkLinkSource repeats may_linkat.
+func (o *operations) checkLinkSource(ctx context.Context, caller fuse.Caller, inode uint64) error {
+	if caller.Uid == 0 {
 		return nil
 	}
-	return s.newOwnerCheck(header, unix.CAP_FOWNER)
+	file, err := o.fs.GetAttributesForRefresh(ctx, inode)
+	if err != nil || o.server.isOwnerOrPrivileged(caller, unix.CAP_FOWNER, &file) {
+		return ctx.Err() // The link reports any other error.
+	}
+	const setgidProgram = unix.S_ISGID | unix.S_IXGRP
+	isSafe := file.Mode&(unix.S_IFMT|unix.S_ISUID) == unix.S_IFREG && file.Mode&setgidProgram != setgidProgram
+	if isSafe && o.server.hasAccess(caller, &file, unix.R_OK|unix.W_OK) {
+		return nil
+	} else if protection, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks"); string(protection) == "0\n" {
+		return nil
+	}
+	return unix.EPERM
 }

@@ -36,6 +36,9 @@ func (i *Incarnation) SweepTombstones(ctx context.Context, adopt func(context.Co
 		revoked[meta.GetKeyNumber(pair.Key, 0)] = true
 		completion.Delete(pair.Key)
 	}
+	if err := i.adoptBroadcasts(ctx, revoked); err != nil {
+		return err
+	}
 	for _, owned := range revokedKeys {
 		if err := deleteOwnedKeys(ctx, i.Client, i.Committer.Commit, owned, revoked); err != nil {
 			return err

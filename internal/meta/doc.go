@@ -125,6 +125,8 @@
 //     current
 //   - "R" | incarnation, inode, sending incarnation, 2 | Empty, version 4: a probe of an unfinished writer, which deletes it once the
 //     inode has its losses
+//   - "R" | incarnation, inode, sending incarnation, 3 or 4 | Empty, version 4: a broadcast of a new owner or ACL (3), or of a directory's
+//     new name (4). Its recipient deletes it once its kernel is current. The sender's own key lasts from the change until all have
 //   - "K" | inode, incarnation | Advisory locks to the end of the value: uint owner, first byte, last byte, pid; bool exclusive; uint
 //     kind: 0 fcntl, 1 flock, and in version 2, 2 for an fcntl lock that is known to be a process's; plus 3 while its file is known to
 //     be open

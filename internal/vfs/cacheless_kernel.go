@@ -20,3 +20,8 @@ func (CachelessKernel) OpenKernelSize(context.Context, uint32, uint64) KernelSiz
 func (CachelessKernel) WaitForCloses(context.Context, uint64) error                      { return nil }
 func (CachelessKernel) WaitForWriteback(context.Context, uint64) error                   { return nil }
 func (CachelessKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint64) bool { return true }
+
+func (CachelessKernel) MayHaveOldOwner(context.Context, uint64) (bool, error) { return false, nil }
+func (CachelessKernel) FollowRename(context.Context, uint64) error            { return nil }
+func (CachelessKernel) ListDirectories() []uint64                             { return nil }
+func (CachelessKernel) ListUsedFiles(context.Context) []uint64                { return nil }

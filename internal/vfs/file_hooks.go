@@ -100,16 +100,6 @@ func (fileHooks) MayBeStale(n *metacache.Inode) bool { return getInode(n).kernel
 
 func (fileHooks) MarkStale(n *metacache.Inode) { getInode(n).kernel.MarkStale() }
 
-func (f fileHooks) ReadRecord(ctx context.Context, n *metacache.Inode) error {
-	_, err := f.session.getRecord(ctx, getInode(n))
-	return err
-}
-
-func (f fileHooks) ReadRecordWithoutAppends(ctx context.Context, n *metacache.Inode) error {
-	_, err := f.session.getAttributesWithoutAppends(ctx, getInode(n))
-	return err
-}
-
 func (f fileHooks) GetAttributesForRefresh(ctx context.Context, n *metacache.Inode) (Attributes, error) {
 	return f.session.getAttributesForRefresh(ctx, getInode(n))
 }

@@ -14,8 +14,6 @@ type Listing struct {
 	fs        *FileSystem
 	directory *inode
 	entries   *namespace.Listing
-	// handle is set by TrackOwner.
-	handle *Handle
 }
 
 // OpenListing opens a directory. The caller must Close it.
@@ -33,28 +31,8 @@ func (l *Listing) Read(ctx context.Context, offset uint64, add func(DirectoryEnt
 	return l.entries.Read(ctx, s.metadata, offset, add)
 }
 
-// TrackOwner keeps the kernel's copy of the directory's owner and ACLs current until Close.
-func (l *Listing) TrackOwner(ctx context.Context) error {
-	s, err := l.fs.getSession(ctx)
-	if err != nil {
-		return err
-	}
-	h := &Handle{fs: l.fs, inode: l.directory}
-	if err := s.addHandle(ctx, h); isGone(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	l.handle = h
-	return s.subscriptions.TrackOwner(ctx, &l.directory.subscription)
-}
-
 // Close releases the listing.
 func (l *Listing) Close() {
-	if l.handle != nil {
-		l.fs.removeHandle(l.handle)
-		l.directory.cancelPinIfClosed()
-	}
 	l.entries.Close()
 	l.fs.table.release(l.directory)
 }

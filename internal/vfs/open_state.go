@@ -169,12 +169,3 @@ func (fs *FileSystem) removeHandle(h *Handle) {
 	o.mutex.Unlock()
 	fs.table.release(h.inode)
 }
-
-// cancelPinIfClosed follows removeHandle.
-func (n *inode) cancelPinIfClosed() {
-	n.open.mutex.Lock()
-	defer n.open.mutex.Unlock()
-	if len(n.open.handles) == 0 {
-		n.subscription.CancelDeferredPin()
-	}
-}

@@ -1,4 +1,4 @@
-Status: adopted. W12 stays open in part, and the last section says which parts are proven impossible.
+Status: adopted. [Broadcasts](broadcasts.md) have since closed the cases of the last section on a running node.
 
 # A directory after another node has moved or removed it
 
@@ -44,4 +44,4 @@ The event can follow the call's return, and needs file handles, so a node in a u
 | After a move to another parent, a watch misses changes by the new path | Watches belong to an inode, and `d_splice_alias` keeps one dentry for it. `__d_unalias` only tries `s_vfs_rename_mutex` and the old parent's lock | With the old id, lookups fail with `ESTALE` beside local renames. The caller's own rename can hold those locks, so no server can avoid that in all cases |
 
 On a node that is running, a server could prevent most of these cases. Each rename of a directory would have to wait until every node whose kernel knows it has moved its dentry.
-That needs a record in the store for each directory that a kernel has looked up, and a round of notifications for each publication of a directory. It was not built.
+That needs a record in the store for each directory that a kernel has looked up, and a round of notifications for each publication of a directory. [A broadcast](broadcasts.md) needs no such record.

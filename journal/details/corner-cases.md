@@ -14,7 +14,7 @@
 | An io_uring read of more than 256 pages across the end of the file, if 256 pages hold less than 1020 KiB of it and the queue lacks its entry, if another read of the same descriptor and offset runs beside it, or if the queue lacks its entry but has an older one for its last request | It can return repeated data, and the other read can fail with `EINTR` | End the read at the file's size |
 | An io_uring read of 1020 KiB or more across the end of a registered file, beside a second read of its offset or of the large reads that directly precede it | The same | End the read at the file's size |
 | Advisory locks on a directory, FIFO or device | They exclude only processes of the same node, and not those that open a directory after another node has renamed it. The node logs a warning once if a directory stays locked for 10 s | Lock a regular file |
-| A change of attributes or a read of an ACL through an `O_PATH` descriptor, or through any on a node that has lost its lease | It uses the owner and ACL that this node last saw, so a new owner gets `EPERM` | `fstat` the descriptor first, or use the path |
+| A change of attributes through a descriptor on a node that has lost its lease; see [broadcasts](../decisions/broadcasts.md) | It uses the owner that this node last saw, so a new owner gets `EPERM` | `fstat` the descriptor first, or use the path |
 | A rename relative to a working directory or descriptor, after another node has moved an *ancestor* of that directory, if the kernel's locks stay busy or the node cannot resolve the new path through its mount point | It fails with `EINVAL` if its source is a former ancestor, and with `ENOTEMPTY` if its target is one | Enter the directory again by its path |
 | `..` in a directory that another node has moved, under those conditions or after its removal | It fails with `ESTALE`. For a hidden caller, io_uring, or a rare call such as `chroot` or `bind`, so does any other path from that directory | Use an absolute path |
 | `F_SETLEASE` | Another node's `open` does not break the lease | Use advisory locks |

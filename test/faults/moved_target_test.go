@@ -82,6 +82,7 @@ func TestDirectoryThatIsMovedTwiceDuringARemovalStaysUsable(t *testing.T) {
 	}
 	// Each exchange has its own node, because a node locks a directory that it reuses.
 	c := startCluster(t, clusterOptions{nodeCount: 5})
+	c.skipRenameBroadcasts()
 	remover, recaller, movers := c.nodes[0], c.nodes[1], c.nodes[2:]
 	for call, remove := range map[string]func(path string) error{
 		"rmdir":  unix.Rmdir,
@@ -146,4 +147,10 @@ func TestLinkToAFileThatIsReplacedTwiceFailsWithENOENT(t *testing.T) {
 	require.NoError(t, replaceSource())
 	defer changeBeforeCommits(t, a, link, replaceSource, replaceSource)()
 	require.ErrorIs(t, unix.Link(a.getPath("source"), a.getPath(link)), unix.ENOENT)
+}
+
+// skipRenameBroadcasts is for a test that blocks a lookup until another node's rename has returned. That rename would wait for the lookup.
+func (c *cluster) skipRenameBroadcasts() {
+	_, err := c.setHook(nil, hook.SkipRenameBroadcast, "")
+	require.NoError(c.t, err)
 }

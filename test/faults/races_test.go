@@ -41,6 +41,7 @@ func TestOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 		return
 	}
 	c := startCluster(t, clusterOptions{nodeCount: 2})
+	c.skipRenameBroadcasts()
 	a, b := c.nodes[0], c.nodes[1]
 	require.NoError(t, os.WriteFile(a.getPath("file"), nil, 0o644))
 	require.NoError(t, os.Mkdir(a.getPath("directory"), 0o755))

@@ -93,11 +93,11 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 	}
 
 	suite.Run("getcwd follows a remote rename", func(t *testing.T, a, b string) {
-		knownbug.ExpectViolation(t, "W12", `/old$`, checkPathAfterRename(t, a, b))
+		require.NoError(t, checkPathAfterRename(t, a, b))
 	})
 
 	suite.Run("getcwd succeeds after a remote rename and a lookup of the old name", func(t *testing.T, a, b string) {
-		knownbug.ExpectViolation(t, "W12", `/old( \(deleted\))?$`, checkPathAfterRename(t, a, b, "PARENT/old")) // getcwd gives ENOENT for the latter.
+		require.NoError(t, checkPathAfterRename(t, a, b, "PARENT/old"))
 	})
 
 	for _, names := range [][]string{{"absent"}, {"PARENT/new"}, {"PARENT/old", "absent"}, {"PARENT/old", "PARENT/new"}} {
@@ -117,7 +117,7 @@ func TestDirectoryAfterItsUseByAnotherNode(t *testing.T) {
 		checkEvent := watch(t, testfs.MakeDirectory(t, a+"/old/output"), unix.IN_CREATE)
 		require.NoError(t, os.Rename(b+"/old", testfs.MakeDirectory(t, b+"/parent")+"/new"))
 		testfs.WriteFile(t, a+"/parent/new/output/file", "")
-		knownbug.ExpectViolation(t, "W12", "has no event", checkEvent())
+		require.NoError(t, checkEvent())
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 // After another node has moved a directory, a descriptor and the new path reach it under different
 // FUSE node ids. A change through one must be visible through the other.
 func TestChangeThroughADescriptorOfAMovedDirectory(t *testing.T) {
-	testfs.NewSuite(t, 2).Run("rename and chmod", func(t *testing.T, a, b string) {
+	testfs.NewSuite(t, 2, skipRenameBroadcasts(t)).Run("rename and chmod", func(t *testing.T, a, b string) {
 		require.NoError(t, os.MkdirAll(a+"/old/child", 0o755))
 		descriptor, err := unix.Open(a+"/old", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		require.NoError(t, err)
@@ -43,7 +43,7 @@ func TestChangeThroughADescriptorOfAMovedDirectory(t *testing.T) {
 }
 
 func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
+	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
 	const setup = `mkdir -p p/d/e q r; echo p >p/name; echo q >q/name; echo r >r/name; cd p/d/e; cat ../../name; `
 	for name, testCase := range map[string]struct{ script, expected string }{
 		"follows each move":       {`mv "$2/p/d" "$2/q/d"; cat ../../name; mv "$2/q/d" "$2/r/x"; cat ../../name`, "p q r"},
@@ -89,7 +89,7 @@ func TestParentOfADirectoryThatAnotherNodeHasMoved(t *testing.T) {
 }
 
 func TestRenameBelowAnAncestorThatAnotherNodeHasMoved(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
+	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
 	for name, useCount := range map[string]int{"uncached": 0, "cached": 200} {
 		// moveAncestor returns a descriptor of p/d/e, after d has left p.
 		moveAncestor := func(t *testing.T, a, b string) int {
@@ -118,7 +118,7 @@ func TestRenameBelowAnAncestorThatAnotherNodeHasMoved(t *testing.T) {
 }
 
 func TestParentThatTheNodeCannotCorrectIsRefused(t *testing.T) {
-	suite := testfs.NewSuite(t, 2)
+	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
 	openInner := func(t *testing.T, a string) int {
 		inner := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/p/d"), unix.O_PATH)
 		testfs.WriteFile(t, a+"/p/name", "")

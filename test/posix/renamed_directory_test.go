@@ -92,12 +92,16 @@ func TestRenamesBesideAnOpenDirectory(t *testing.T) {
 
 func TestRemovalThroughTheParentOfAMovedDirectoryKeepsTheOldFile(t *testing.T) {
 	t.Parallel()
-	suite := testfs.NewSuite(t, 2)
+	suite := testfs.NewSuite(t, 2, skipRenameBroadcasts(t))
 	suite.Run("moved and removed", func(t *testing.T, a, b string) {
 		work := testfs.OpenFile(t, testfs.MakeDirectory(t, a+"/old/work"), unix.O_PATH)
 		testfs.WriteFile(t, a+"/old/file", "")
 		require.NoError(t, errors.Join(unix.Rename(b+"/old/work", b+"/work"), unix.Rmdir(b+"/work")))
-		require.ErrorIs(t, unix.Unlinkat(int(work.Fd()), "../file", 0), unix.ESTALE)
+		expected := unix.ESTALE
+		if testing.Short() { // Without hooks the dentry has followed the move.
+			expected = unix.ENOENT
+		}
+		require.ErrorIs(t, unix.Unlinkat(int(work.Fd()), "../file", 0), expected)
 		require.FileExists(t, b+"/old/file")
 	})
 

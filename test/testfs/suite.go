@@ -21,11 +21,11 @@ type Suite struct {
 	Cluster *harness.Cluster
 }
 
-// NewSuite starts a cluster of mountCount nodes, and checks it with fsck after the last case.
+// NewSuite starts a cluster of mountCount nodes, and checks it with fsck after the last case. env is that of harness.Options.
 //
 // If LEASEFS_TEST_MOUNTS holds a comma-separated list of existing mounts of one file system, the suite
 // uses those in rotation. A single local directory checks the cases themselves.
-func NewSuite(t *testing.T, mountCount int) *Suite {
+func NewSuite(t *testing.T, mountCount int, env ...string) *Suite {
 	t.Helper()
 	suite := &Suite{t: t}
 	if list := os.Getenv("LEASEFS_TEST_MOUNTS"); list != "" {
@@ -35,7 +35,7 @@ func NewSuite(t *testing.T, mountCount int) *Suite {
 		}
 		return suite
 	}
-	suite.Cluster = harness.StartCluster(t, harness.Options{Nodes: mountCount, Replicas: 1, DiskSize: 16 * GiB})
+	suite.Cluster = harness.StartCluster(t, harness.Options{Nodes: mountCount, Replicas: 1, DiskSize: 16 * GiB, Env: env})
 	suite.mounts = suite.Cluster.ListMounts()
 	t.Cleanup(func() { suite.Cluster.Fsck(ChecksumFlag) })
 	return suite

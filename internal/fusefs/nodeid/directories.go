@@ -4,6 +4,7 @@
 package nodeid
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -331,6 +332,13 @@ func (d *Directories) ListAliases(inode uint64) (ids []uint64) {
 		}
 	}
 	return ids
+}
+
+// ListAllInodes returns the directories that the kernel knows, except the root.
+func (d *Directories) ListAllInodes() []uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.byInode))
 }
 
 // AppendReversedPath appends the names under which the kernel knows a directory and its ancestors, from last to first.

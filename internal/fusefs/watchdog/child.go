@@ -88,8 +88,16 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 	for wait.Sleep(nodeLifetime, validityPollInterval) == nil {
 		if validUntil := c.state.GetValidUntil(); wait.GetBootTime() >= validUntil && validUntil != droppedAt {
 			droppedAt = validUntil
+			go c.dropACLs()
 			go dropPages(c.connection.InvalidatePages, c.listInodes(), func() bool { return c.state.GetValidUntil() == validUntil })
 		}
+	}
+}
+
+// dropACLs makes a read of an ACL through any descriptor send a request.
+func (c *child) dropACLs() {
+	for node := range procinfo.Host.ListUsedNodes(c.state.GetDevice(), false) {
+		c.connection.InvalidatePages(node, -1, 0) // A negative offset selects no page.
 	}
 }
 

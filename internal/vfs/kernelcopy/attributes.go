@@ -85,9 +85,6 @@ func (n *File) NoteVersions(known, record *meta.Inode) {
 	if n.inode.GetMode() == metacache.Unlocked && (newer.Size != older.Size || newer.SharedAppend) {
 		n.changedSize.Store(newer)
 	}
-	if !acl.HasSameOwnerAndACLs(older, newer) {
-		n.subscription.NoteOwnerChange(newer)
-	}
 	if newer.Links == 0 && older.Parent != 0 && newer.IsDirectory() {
 		n.lastParent.CompareAndSwap(0, older.Parent)
 	}

@@ -150,24 +150,6 @@ func (n *Inode) GetLastLease() *LeasedEntry { return n.leased.Load() }
 // GetRequestTime returns the boot time at which the lease was requested.
 func (l *LeasedEntry) GetRequestTime() time.Duration { return l.expiresAt - l.Duration }
 
-// ReadUnderRecordedLease reads the entry of n, and remembers its copy of the record. It returns the revision of the read,
-// or 0 unless the store has recorded a lease on n.
-func (c *Cache) ReadUnderRecordedLease(ctx context.Context, n *Inode) (revision int64, _ error) {
-	record := n.record.Load()
-	if record == nil || record.Name == "" {
-		return 0, nil
-	}
-	read, err := c.readEntry(ctx, meta.EntryKey(record.Parent, record.Name))
-	if err != nil {
-		return 0, err
-	}
-	if entry, err := meta.DecodeEntry(read.pair); err == nil && read.IsRecorded && entry.Number == n.number && entry.Inode != nil {
-		c.table.UpdateCachedRecord(n, entry.Inode, read.revision)
-		return read.revision, nil
-	}
-	return 0, nil
-}
-
 // GetUnlockedRecord returns the record of GetView, and counts the read towards a lock.
 func (c *Cache) GetUnlockedRecord(ctx context.Context, n *Inode) (*meta.Inode, error) {
 	v, err := c.GetView(ctx, n, 0, 0)

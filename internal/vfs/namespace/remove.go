@@ -29,7 +29,7 @@ type RemovalOptions struct {
 	// IsDryRun makes the call return without an effect once it has checked the names, before it needs a lock.
 	IsDryRun bool
 	// NoteBindings, if not nil, gets the inodes under the old and new name, or 0, before each commit of a rename.
-	NoteBindings func(source, target uint64)
+	NoteBindings func(source, target uint64, movedDirectories []uint64)
 }
 
 var errDryRun = errors.New("the dry run has passed")

@@ -88,7 +88,13 @@ func (ns *Namespace) Rename(ctx context.Context, oldParent uint64, oldName strin
 			t.DropLink(records[1])
 		}
 		if options.NoteBindings != nil {
-			options.NoteBindings(source.GetInodeNumber(), target.GetInodeNumber())
+			var directories []uint64
+			for _, record := range records[:len(moved)] {
+				if record.IsDirectory() {
+					directories = append(directories, record.Number)
+				}
+			}
+			options.NoteBindings(source.GetInodeNumber(), target.GetInodeNumber(), directories)
 		}
 		t.Touch(oldParent)
 		t.Touch(newParent)

@@ -114,13 +114,6 @@ func (n *File) Drop() {
 	n.hold, n.pinRevision, n.isLongOpen = 0, txn.Revision{}, n.handleCount > 0
 }
 
-// GetProtection returns whether the pin key is written, and the hold or 0.
-func (n *File) GetProtection() (isPinned bool, hold alloc.Hold) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return !n.pinRevision.IsZero(), n.hold
-}
-
 // releaseIfClosed requires mutex.
 func (n *File) releaseIfClosed() {
 	if n.handleCount > 0 {

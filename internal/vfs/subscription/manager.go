@@ -12,8 +12,7 @@
 // A full etcd refuses the key, but accepts a deletion. So the opener deletes the subscription epoch, a key that each such change
 // tests. Writers then notify all members, until every read horizon has passed the start of the next epoch.
 //
-// A new owner or ACL also reaches the nodes with a pin, and the creator of a recent file. That covers write-only descriptors and
-// directories.
+// A new owner or ACL, and a directory's new name, are broadcast to all members; see broadcast.go.
 //
 // # Lock order
 //
@@ -45,10 +44,7 @@ type Files interface {
 	// MayBeStale reports whether a change was seen, or MarkStale was called, since the last refresh began.
 	MayBeStale(n *metacache.Inode) bool
 	MarkStale(n *metacache.Inode)
-	// ReadRecord returns once the remembered record has been current at an instant of the call.
-	ReadRecord(ctx context.Context, n *metacache.Inode) error
-	// ReadRecordWithoutAppends is ReadRecord without the publication of buffered appends, which can need another node's lock.
-	ReadRecordWithoutAppends(ctx context.Context, n *metacache.Inode) error
+	GetKernel() Kernel
 }
 
 // Config is the dependencies of a Manager.
@@ -69,6 +65,7 @@ type Manager struct {
 	// A read lease that was requested before startedAt is recorded for another incarnation.
 	startedAt     time.Duration
 	leasedReaders subscriptionTimer
+	broadcasts    dueBroadcasts
 }
 
 // NewManager follows kv.Client.SetMember.
@@ -87,7 +84,6 @@ type File struct {
 	subscription  subscription
 	isSubscribing atomic.Bool
 	notifier      notifier
-	owner         ownerTracking
 	// coveredReaders is used in a children lock. It has the files whose subscriptions are due with the release.
 	coveredReaders inodeSet
 }

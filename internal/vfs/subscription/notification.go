@@ -14,7 +14,6 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
-	"github.com/leasefs/leasefs/internal/vfs/monotonic"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -46,9 +45,7 @@ type notifier struct {
 	// notifiedVersion is 1 plus the meta.Inode.AttributeVersion of this node's last commit that has affected kernels. The node
 	// that committed any other version may not have notified yet, or have died.
 	notifiedVersion atomic.Uint64
-	// replacedOwnerRevision is the highest of the changes since the last round. Unless it is zero, the next round includes findOpeners.
-	replacedOwnerRevision txn.Watermark
-	isRunning             atomic.Bool
+	isRunning       atomic.Bool
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
 	knownSubscribers atomic.Pointer[[]uint64]
 	lastInline       atomic.Pointer[inlineNotifications]
@@ -72,12 +69,8 @@ func (o *notifier) getKnownSubscribers() []uint64 {
 // promisesVisibility, kernels must get the size and permissions even if this commit leaves them as they are.
 func (n *File) DescribeChange(next *meta.Inode, promisesVisibility bool) txn.Change {
 	current := n.inode.GetRecord()
-	var replacedOwnerRevision txn.Revision
-	if current != nil && !acl.HasSameOwnerAndACLs(current, next) {
-		replacedOwnerRevision = txn.GetRecordRevision(current)
-	}
 	if current == nil || next.IsDirectory() {
-		return txn.Change{Inode: n.inode, EndsUnlocked: next.Writer == 0, ReplacedOwnerRevision: replacedOwnerRevision, MovesDirectory: current != nil && next.Links > 0 && next.Parent != current.Parent}
+		return txn.Change{Inode: n.inode, EndsUnlocked: next.Writer == 0, Broadcast: selectBroadcast(current, next)}
 	}
 	next.WasExecutable = current.MayBeRunning() && next.Mode&0o111 == 0 && next.Mode&syscall.S_IFMT == syscall.S_IFREG
 	isChanged := current.Size != next.Size || !acl.HasSamePermissions(current, next)
@@ -86,7 +79,7 @@ func (n *File) DescribeChange(next *meta.Inode, promisesVisibility bool) txn.Cha
 	}
 	// The size in the record lacks the shared appends.
 	affectsKernels := isChanged || (promisesVisibility && (current.SharedAppend || !n.notifier.isNotified(next)))
-	return txn.Change{Inode: n.inode, AffectsKernels: affectsKernels, EndsUnlocked: next.Writer == 0 && n.inode.GetMode() != metacache.Shared, ReplacedOwnerRevision: replacedOwnerRevision}
+	return txn.Change{Inode: n.inode, AffectsKernels: affectsKernels, EndsUnlocked: next.Writer == 0 && n.inode.GetMode() != metacache.Shared, Broadcast: selectBroadcast(current, next)}
 }
 
 func (o *notifier) isNotified(record *meta.Inode) bool {
@@ -105,11 +98,8 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 			operation.Put(lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID), nil)
 			subscribed = append(subscribed, n)
 		}
-		if change.MovesDirectory {
-			m.pinIfDeferred(m.files.GetSubscription(change.Inode))
-		}
-		if !change.ReplacedOwnerRevision.IsZero() {
-			operation.AskForFormerHolders(change.Inode.GetNumber(), 0)
+		if change.Broadcast != 0 {
+			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), nil)
 		}
 	}
 	if len(changes) == 1 && changes[0].AffectsKernels && len(m.files.GetSubscription(changes[0].Inode).notifier.getKnownSubscribers()) > 0 {
@@ -119,6 +109,11 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 	}
 	if err != nil {
 		return txn.Revision{}, err
+	}
+	for _, change := range changes {
+		if change.Broadcast != 0 {
+			m.broadcasts.add(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast), revision.GetStoreRevision())
+		}
 	}
 	for _, n := range subscribed {
 		m.noteSubscription(n, revision)
@@ -141,7 +136,7 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 		m.config.Locks.PlanNotifications(operation, n.inode.GetNumber(), recipients)
 		if revision, err = m.config.Transactions.Commit(operation); err == nil {
 			o.lastInline.Store(&inlineNotifications{m.incarnation.ID, revision, recipients})
-			o.noteChange(change, revision, true, operation.GetFormerHolders())
+			o.noteChange(revision, true, operation.GetFormerHolders())
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
@@ -166,9 +161,6 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 			lock.RequireNoOtherSubscriber(operation, n.inode.GetNumber(), ownID)
 			n.askForFormerHolders(operation)
 		}
-		if !change.ReplacedOwnerRevision.IsZero() {
-			operation.RequireEmpty(meta.ClassPin.BuildSpan(operation, change.Inode.GetNumber()))
-		}
 	}
 	testsSubscribers := operation.CountConditions() > conditionCount
 	if testsSubscribers {
@@ -184,17 +176,16 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 		return txn.Revision{}, err
 	}
 	for _, change := range changes {
-		if n, changesOwner := m.files.GetSubscription(change.Inode), !change.ReplacedOwnerRevision.IsZero(); change.AffectsKernels || changesOwner {
-			n.notifier.noteChange(change, revision, mayHaveSubscribers || (changesOwner && m.mayHaveUnpinnedOpener(n)), operation.GetFormerHolders())
+		if change.AffectsKernels {
+			m.files.GetSubscription(change.Inode).notifier.noteChange(revision, mayHaveSubscribers, operation.GetFormerHolders())
 		}
 	}
 	return revision, nil
 }
 
-func (o *notifier) noteChange(change txn.Change, revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Groups) {
+func (o *notifier) noteChange(revision txn.Revision, mayHaveSubscribers bool, formerHolders readlease.Groups) {
 	if mayHaveSubscribers || formerHolders != 0 {
 		o.formerHolders.Or(uint64(formerHolders))
-		o.replacedOwnerRevision.RaiseTo(change.ReplacedOwnerRevision)
 		o.changedRevision.RaiseTo(revision)
 		o.changeCount.Add(1)
 	}
@@ -223,14 +214,6 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 	return o.rounds.RunUntil(ctx, o.changeCount.Load(), func() (int64, error) {
 		changeCount := o.changeCount.Load()
 		revision := o.changedRevision.Load()
-		if replaced := o.replacedOwnerRevision.Take(); !replaced.IsZero() {
-			openers, err := m.findOpeners(ctx, n, replaced)
-			if err != nil {
-				o.replacedOwnerRevision.RaiseTo(replaced)
-				return 0, err
-			}
-			o.formerHolders.Or(uint64(openers))
-		}
 		formerHolders := o.formerHolders.Swap(0)
 		var notified []uint64
 		if inline := o.lastInline.Load(); inline != nil && inline.sender == m.incarnation.ID && inline.revision == revision {
@@ -255,6 +238,10 @@ func (o *notifier) isDue() bool {
 // NotifyAfterChange is NotifySubscribers for a call that has taken effect, and so must fail neither with the error of ctx nor
 // because the store is full. After the end of ctx it returns ErrNotificationPending.
 func (m *Manager) NotifyAfterChange(ctx context.Context, n *File) error {
+	if err := m.WaitForBroadcast(ctx, n.inode.GetNumber(), meta.OwnerBroadcast); err != nil {
+		m.NotifyInBackground(n)
+		return err
+	}
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, kv.StoreFullRetryDelay) {
 		if err := m.NotifySubscribers(ctx, n); ctx.Err() == nil && !errors.Is(err, kv.ErrStoreFull) {
 			return err
@@ -278,13 +265,10 @@ func (m *Manager) NotifyInBackground(n *File) {
 func (m *Manager) ServeNotification(notification kv.Pair) {
 	n := m.acquire(meta.GetKeyNumber(notification.Key, 1))
 	defer m.config.Table.Release(n.inode)
-	monotonic.RaiseTo(&n.owner.notifiedRevision, notification.ModRevision)
 	knownRecord := n.inode.GetRecord()
 	// The store need not report this node to the sender again, and a change can precede the key.
 	hasReader, hasKey := n.subscription.getState(m)
 	if hasReader && ((!hasKey && m.subscribe(m.incarnation.Lifetime, n) != nil) || m.files.RefreshKernelCopy(m.incarnation.Lifetime, n.inode) != nil) {
-		return
-	} else if !hasReader && m.serveOwnerNotification(n) != nil {
 		return
 	}
 	var operation kv.Operation

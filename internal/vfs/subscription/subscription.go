@@ -117,7 +117,6 @@ func (m *Manager) SubscribeForOpen(ctx context.Context, n *File) error {
 
 // SubscribeInBackground also runs in each maintenance pass, which covers a fence and a full store.
 func (m *Manager) SubscribeInBackground(n *File) {
-	m.applyOwnerChangeInBackground(n)
 	hasReader, hasKey := n.subscription.getState(m)
 	isKeyDue := !hasKey && n.inode.GetMode() == metacache.Unlocked && n.subscription.timer.Load() != &m.leasedReaders
 	if hasReader && (isKeyDue || m.files.MayBeStale(n.inode)) {
@@ -161,14 +160,11 @@ func (n *File) subscribeWithRelease(childrenLock *File) {
 	childrenLock.coveredReaders.add(n)
 }
 
-// SubscribeCoveredReaders precedes the release of a lock. It also pins the open directories under that.
+// SubscribeCoveredReaders precedes the release of a lock.
 func (m *Manager) SubscribeCoveredReaders(childrenLock *File) {
 	var group sync.WaitGroup
 	for _, n := range childrenLock.coveredReaders.list() {
 		group.Go(func() { _ = m.subscribe(m.incarnation.Lifetime, n) }) // It fails only with the session.
-	}
-	for _, n := range childrenLock.owner.unpinned.list() {
-		group.Go(func() { m.pinIfDeferred(n) })
 	}
 	group.Wait()
 }

@@ -27,9 +27,8 @@ type Change struct {
 	AffectsKernels bool
 	// EndsUnlocked means that this node holds no lock on the inode afterwards. It requires the inode's mutex.
 	EndsUnlocked bool
-	// ReplacedOwnerRevision is the revision of the current version if the owner or an ACL changes, and otherwise zero.
-	ReplacedOwnerRevision Revision
-	MovesDirectory        bool
+	// Broadcast is 0 unless all members must pass the change to their kernels.
+	Broadcast meta.BroadcastKind
 }
 
 // Files is the layer that buffers file data and notifies other nodes. An attempt calls the first six methods in this order,

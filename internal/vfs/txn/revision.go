@@ -21,8 +21,8 @@ func (r Revision) IsZero() bool { return r.value == 0 }
 // Precedes reports whether r is before other. Both must be revisions of keys of one inode.
 func (r Revision) Precedes(other Revision) bool { return r.value < other.value }
 
-// IsBeyondHorizon reports whether a node whose read horizon is horizon may still rely on a version from before r.
-func (r Revision) IsBeyondHorizon(horizon uint64) bool { return int64(horizon) < r.value }
+// GetStoreRevision returns r for a comparison with a key's kv.Pair.ModRevision.
+func (r Revision) GetStoreRevision() int64 { return r.value }
 
 // RequireUnchanged adds the condition that key was last written at r.
 func (r Revision) RequireUnchanged(operation *kv.Operation, key string) {
@@ -42,6 +42,3 @@ func (w *Watermark) Load() Revision { return Revision{w.value.Load()} }
 
 // RaiseTo has no effect if revision precedes the watermark.
 func (w *Watermark) RaiseTo(revision Revision) { monotonic.RaiseTo(&w.value, revision.value) }
-
-// Take is Load, and resets the watermark.
-func (w *Watermark) Take() Revision { return Revision{w.value.Swap(0)} }

@@ -1,6 +1,8 @@
 package vfs_test
 
 import (
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -9,9 +11,12 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
+	"github.com/leasefs/leasefs/test/simulation/memstore"
 )
 
-func (f *subscriptionFixture) openDirectory(lookupCount int, lookupInterval time.Duration) {
+func (*sizeKernel) MayHaveOldOwner(context.Context, uint64) (bool, error) { return true, nil }
+
+func (f *subscriptionFixture) lookUpNewDirectory(lookupCount int, lookupInterval time.Duration) {
 	request := describeFile("directory")
 	request.Mode = syscall.S_IFDIR | 0o755
 	directory, err := f.writer.Make(f.t.Context(), request)
@@ -22,43 +27,40 @@ func (f *subscriptionFixture) openDirectory(lookupCount int, lookupInterval time
 		require.NoError(f.t, err)
 	}
 	f.inode = directory.Inode
-	require.NoError(f.t, f.reader.OpenListing(f.inode).TrackOwner(f.t.Context()))
 }
 
 func TestChownWaitsForTheKernelOfEachOpener(t *testing.T) {
 	t.Parallel()
-	for name, testCase := range map[string]struct {
-		open     func(f *subscriptionFixture)
-		pinCount int
-	}{
-		"no lease":   {func(f *subscriptionFixture) { f.openFile(f.reader, writeOnly) }, 0},
-		"read lease": {func(f *subscriptionFixture) { f.lookUpFile(); f.openFile(f.reader, writeOnly) }, 0},
-		"hard link": {func(f *subscriptionFixture) {
+	for name, open := range map[string]func(f *subscriptionFixture){
+		"no open":    func(f *subscriptionFixture) { f.lookUpFile() },
+		"no lease":   func(f *subscriptionFixture) { f.openFile(f.reader, writeOnly) },
+		"read lease": func(f *subscriptionFixture) { f.lookUpFile(); f.openFile(f.reader, writeOnly) },
+		"hard link": func(f *subscriptionFixture) {
 			_, err := f.writer.Link(f.t.Context(), f.inode, meta.RootInode, "link")
 			require.NoError(f.t, err)
 			f.openFile(f.reader, writeOnly)
-		}, 1},
-		"creator": {func(f *subscriptionFixture) {
+		},
+		"creator": func(f *subscriptionFixture) {
 			handle, attributes, err := f.reader.Create(f.t.Context(), describeFile("created"), writeOnly)
 			require.NoError(f.t, err)
 			f.inode = attributes.Inode
 			f.appendAndFlush(handle)
-		}, 0},
-		"directory":        {func(f *subscriptionFixture) { f.openDirectory(1, 0) }, 0},
-		"locked directory": {func(f *subscriptionFixture) { f.openDirectory(100, 30*time.Millisecond) }, 0},
-		"covered directory": {func(f *subscriptionFixture) {
+		},
+		"directory":        func(f *subscriptionFixture) { f.lookUpNewDirectory(1, 0) },
+		"locked directory": func(f *subscriptionFixture) { f.lookUpNewDirectory(100, 30*time.Millisecond) },
+		"covered directory": func(f *subscriptionFixture) {
 			makeScannedFiles(f.t, f.writer)
 			time.Sleep(20 * time.Second)
 			scanFiles(f.t, f.reader, scannedFileCount)
-			f.openDirectory(6, 400*time.Millisecond)
-		}, 0},
+			f.lookUpNewDirectory(6, 400*time.Millisecond)
+		},
 	} {
 		// A stalled opener can write no pin.
 		for _, state := range []string{"new", "stalled", "pinned"} {
 			runWithSubscriptionFixture(t, name+", "+state, func(f *subscriptionFixture) {
 				time.Sleep(5 * time.Second) // A new store reports all members.
-				testCase.open(f)
-				require.Equal(f.t, testCase.pinCount, f.volume.CountKeys(meta.ClassPin))
+				open(f)
+				require.Zero(f.t, f.volume.CountKeys(meta.ClassPin))
 				if f.isReaderCutOff.Store(state == "stalled"); state == "pinned" {
 					time.Sleep(5 * time.Second)
 				}
@@ -90,5 +92,32 @@ func TestChownAfterSharedAppendsReachesAWriteOnlyOpener(t *testing.T) {
 		_, err := f.writer.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{UID: &mode, Mode: &mode})
 		require.NoError(f.t, err)
 		require.EqualValues(f.t, mode, f.kernel.mode.Load()&0o777)
+	})
+}
+
+func TestCoordinatorCompletesTheBroadcastOfAFailedNode(t *testing.T) {
+	t.Parallel()
+	runWithSubscriptionFixture(t, "chown", func(f *subscriptionFixture) {
+		var isCommitted atomic.Bool
+		sender := startNode(f.t, f.volume, func() memstore.Delivery {
+			return memstore.Delivery{RequestDelay: time.Millisecond, DropsRequest: isCommitted.Load()}
+		})
+		time.Sleep(5 * time.Second)
+		previousKeyCount := f.volume.CountKeys(meta.ClassRecall)
+		mode := uint32(0o700)
+		go func() {
+			_, _ = sender.SetAttributes(f.t.Context(), f.inode, vfs.AttributeChange{UID: &mode, Mode: &mode})
+		}()
+		for f.volume.CountKeys(meta.ClassRecall) == previousKeyCount {
+			time.Sleep(100 * time.Microsecond)
+		}
+		isCommitted.Store(true)
+		time.Sleep(time.Second)
+		require.NotEqualValues(f.t, mode, f.kernel.mode.Load()&0o777, "the sender must fail before its broadcast")
+		time.Sleep(20 * time.Second)
+		require.EqualValues(f.t, mode, f.kernel.mode.Load()&0o777)
+		require.Zero(f.t, f.volume.CountKeys(meta.ClassRecall))
+		isCommitted.Store(false)
+		time.Sleep(5 * time.Second)
 	})
 }

@@ -1,0 +1,39 @@
+package procinfo
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+)
+
+// ListUsedNodes returns the FUSE node ids on device that any process has as a descriptor, working directory or root. That sends no request.
+// With includesMounts it also resolves their mount points, which can.
+func (r *Reader) ListUsedNodes(device uint64, includesMounts bool) map[uint64]bool {
+	nodes := map[uint64]bool{}
+	for _, process := range r.ListProcesses() {
+		paths := r.listReferences(process)
+		if includesMounts {
+			paths = r.ListStartingPaths(process, device)
+		}
+		for _, path := range paths {
+			if node := readNodeID(path, device); node != 0 {
+				nodes[node] = true
+			}
+		}
+	}
+	return nodes
+}
+
+// readNodeID returns 0 unless path leads to a file on device.
+func readNodeID(path string, device uint64) uint64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &status) != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != device {
+		return 0
+	}
+	// fuse_encode_fh stores both halves of the node id first.
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
+	if err != nil || handle.Size() < 8 { // A container's seccomp filter can refuse the call.
+		return status.Ino
+	}
+	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
+}

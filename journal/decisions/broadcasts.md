@@ -1,0 +1,64 @@
+Status: adopted. It closes W12 and W17, except for the cases in the last section.
+
+# Owners, ACLs and directory renames are broadcast
+
+## Problem
+
+The kernel uses two things without a request, and tells no server that it still needs them.
+
+- **The owner and ACLs (W17).** An `O_PATH` open sends only a LOOKUP. After another node's `chown`, the new owner's `chmod` through it got `EPERM`, and `getxattr` returned the old ACL.
+  The former owner could also succeed wrongly, which the row did not say: with `touch`, `link`, a `chgrp` to the old group, and a setgid bit for a group of which it is no member.
+- **A directory's dentry (W12).** After another node's rename, `getcwd` had the old path, a lookup of the old name detached the mounts below, and watches missed changes.
+
+## Options
+
+Only the last was built for this decision. [Notifying the openers](../uncovered-calls.md#owners-and-acls) was the previous design, and is removed.
+
+| Option | Verdict |
+|---|---|
+| Make the node the only judge | `fuse_do_setattr` skips its check only without `default_permissions`, which `FUSE_POSIX_ACL` turns on. `set_posix_acl` always checks |
+| Invalidate the inode | `setattr_prepare` reads `i_uid` whether or not it is valid |
+| Pin the inode if the caller of a LOOKUP has `O_PATH` | It inspects the caller of every lookup, and misses `open_tree`, file handles, `/proc/self/fd`, watches and mounts |
+| A key for each inode that a kernel has | A commit for each lookup of the main job |
+| **Notify every member** | Chosen. Lookups, opens, and renames of files pay nothing, and an open no longer needs a lease or pin for its owner |
+
+The change's commit has a key that the sender deletes after the last acknowledgement. The coordinator adopts the key of a revoked sender.
+A recipient whose kernel lacks the inode acknowledges without a read. A node that has lost its lease updates all directories and all referenced files when it has joined again.
+The node also repeats each of the kernel's owner checks on the current record, so a former owner never succeeds.
+
+To move a dentry, the recipient looks the new name up and answers with the old node id. That needs the kernel's lock of the new parent, which a rename on that node can hold
+while it waits for this one. So after 50 ms the renaming node replies, and stops its caller with `ptrace` until the acknowledgements have arrived.
+In an exchange, the first lookup would invalidate the other directory's dentry, so that one first gets a substitute name.
+
+## Cost
+
+Medians of 200 calls on 8 nodes with one replica, in three alternating runs on four cores of a loaded machine. The cost grows with the number of members.
+
+| Call, in ms | Before | After |
+|---|---|---|
+| `chown` | 0.75, 0.88, 0.84 | 3.18, 3.17, 2.97 |
+| Rename of a directory | 1.07, 1.20, 1.12 | 3.33, 3.28, 3.25 |
+
+Such a call also waits for any dead member, until its lease of 5 s has expired. A `chown` or ACL that changes nothing is not broadcast.
+
+## What no server can close
+
+The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also read in a later tree, and the list of notifications up to protocol 7.45. Linux 7.3 was only tested.
+
+| Mechanism | Why it does not reach `getcwd` or an owner check |
+|---|---|
+| A reply, or an open flag | `getcwd` reads dentries under RCU. `chmod_common`, `chown_common` and `set_posix_acl` refuse by `inode_owner_or_capable` before any request. `do_dentry_open` calls no file system for `O_PATH` |
+| `INVAL_INODE` | It drops the ACLs, but leaves the owner. The watchdog of a paused node uses it, so a read of an ACL then waits |
+| `INVAL_ENTRY`, `DELETE`, `INC_EPOCH`, `PRUNE` | They expire or drop a dentry, which breaks `getcwd` and detaches mounts. None moves one |
+| `STORE`, `RETRIEVE`, `POLL`, `RESEND` | They affect neither |
+| A lookup or `stat` through `/proc` | It needs the new name or owner, which a paused or cut-off node cannot know |
+| Signals, `ptrace` | No event announces these calls. A server would have to stop every process of the machine, and cannot while it is paused |
+
+| Case | Effect | Proof |
+|---|---|---|
+| A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner gets `EPERM`, without an effect, or loses a setgid bit that the old group would not permit | The change must not wait for that node forever, and the table above |
+| A lookup on another node overlaps the rename, or precedes that update | One of the old name detaches the mounts below. One of a name in another parent leaves watches with the old inode | `lookup_fast` calls `d_invalidate` unless the reply confirms the old name, which is wrong once anyone has seen the new one, or is a spurious `EINTR` or `ENOMEM`. `__d_unalias` only tries locks that the caller can hold. To exclude the overlap, a rename would have to stop all lookups on all nodes before its commit, while each node's lookups hold the locks that the move needs |
+| The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | A thread has one tracer. `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever |
+
+Two more cases are not proven. An `O_PATH` descriptor of a file that is in a socket's queue, or in a thread's private table, during a rejoin keeps the old owner and ACL until its next `fstat`.
+Closing that needs a table of every inode in the kernel, and a store read for each at every rejoin. And a node moves no dentry once its mount point no longer leads to its mount.

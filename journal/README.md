@@ -22,6 +22,8 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [A pause that stops the boot clock](decisions/paused-virtual-machines.md)
 - [Pages that the kernel uses without a request](decisions/pinned-and-spliced-pages.md)
 - [Unlabeled stripes need a proof from the file data](decisions/proof-of-stripes.md)
+- [Disk outages, and NBD sessions that outlive their connections](decisions/disk-outages.md)
+- [Slow leaders, lagging replicas and flapping nodes](decisions/slow-machines.md)
 - [The leader keeps its log on disk for a follower that is catching up](decisions/replica-catch-up.md)
 - [Stores to the holes of a mapping](decisions/reserved-holes.md)
 - [Retained writes](decisions/retained-writes.md)

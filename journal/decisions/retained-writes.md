@@ -57,4 +57,4 @@ The probe now also reaches a lazily unmounted file system, through the reference
   Reading the chunk before the reply would close it too, but would serialize scattered small writes behind disk reads.
 - A write to part of a chunk with an unreadable sector is retained for good, until its file is removed or emptied.
 - A killed caller that holds advisory locks exits, but its locks must outlast its writes. Later calls on that mount wait for the publication, as they do without a quorum.
-- A lost connection to an NBD server still ends the incarnation.
+- A restart of the NBD server still ends the incarnation. [Disk outages](disk-outages.md) has lost connections, and the later deadline of a recall.

@@ -28,12 +28,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	}
 	if err != nil {
 		return 0, err
-	} else if err := h.CheckSeekToEnd(ctx); errors.Is(err, ErrIncompleteFile) && offset <= attributes.Size {
-		if seeksData { // A copy that skips holes must reach the unreadable byte.
-			return offset, nil
-		}
-		return attributes.Size + 1, nil
-	} else if err != nil {
+	} else if err := h.CheckSeekToEnd(ctx); err != nil { // A copy that skips holes would end without a read.
 		return 0, err
 	} else if offset >= attributes.Size {
 		return 0, syscall.ENXIO

@@ -87,10 +87,11 @@ Its jobs run as root, so it could not see the gap at the reserve.
 | One more byte in the kernel's size | Rejected on paper: that size positions appends and `SEEK_END` for writers too, and a mark arises without a change that would notify subscribers |
 | **One more byte in the reply to a `stat`, which the kernel passes on and does not apply** | Chosen. An invalidation before the reply makes `fuse_change_attributes` ignore it |
 
-- The calls that use the kernel's size send a request, which fails: `SEEK_END`, and the last read of `copy_file_range`, of an asynchronous direct read or of an appender. `SEEK_HOLE` counts the byte.
+- The calls that use the kernel's size send a request, which fails: `SEEK_END`, and the last read of `copy_file_range`, of an asynchronous direct read or of an appender. So do `SEEK_DATA` and `SEEK_HOLE`.
   `FIONREAD` is the number of readable bytes.
 - An `fstat` through a descriptor whose reads cannot fail gets the true size, so writers and database recoveries see no change.
 - Before the fence, a `stat` must probe the writer. It skips that if the size includes an unsaved byte, because the reader's `open` then probes in time.
+  It waits only until the writer has lost its lease: the first version waited for the fence, and so blocked `ls -l` in `TestOnlyLockConflictsWaitForDeadNode`.
   At the store's quota no probe commits, so the byte is counted, which keeps `rm` working.
 - A snapshot has no writers, so its kernel gets the larger size. Its first version passed `tar --sparse`: tar 1.34 drops a read error in its search for holes, so the `close` fails there too.
 - The cost: a download that resumes at the size of a marked file omits one byte. The file stays marked.

@@ -42,7 +42,7 @@ func IsReadOfIncompleteOutput(failure operation, operations, faults []operation)
 // removeUnreadableByte returns o with the true size, if it is a stat that may count the unreadable byte of an incomplete output.
 // Every true size is a multiple of history.WordSize.
 func removeUnreadableByte(o operation, operations, faults []operation) operation {
-	if o.Action != history.Stat || o.Size%history.WordSize != 1 || o.Name == "lseek" {
+	if o.Action != history.Stat || o.Size%history.WordSize != 1 || o.Name == "lseek" || o.Name == "SEEK_HOLE" {
 		return o
 	}
 	read := o

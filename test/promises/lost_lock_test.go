@@ -174,6 +174,7 @@ func TestHolderOfALostLockCannotStoreToAMapping(t *testing.T) {
 
 	other := testfs.OpenInProcess(t, cluster.GetMount(0, "data"), unix.O_RDWR)
 	other.Require(testfs.Call{Operation: testfs.Store, Data: []byte("o")})
+	other.RequireErrno(unix.EIO, fsyncCall) // No call has reported the discarded pages.
 	other.Require(fsyncCall)
 	testfs.RequireContent(t, cluster.GetMount(1, "data"), "oirst")
 }

@@ -44,6 +44,7 @@ func (s *Server) HoldConnection(inode uint64, isNeeded func() bool) {
 		go s.releaseConnectionHold()
 	}
 	h.conditions[inode] = isNeeded
+	s.trackStores(inode)
 	if err := s.registry.NoteWritableFill(); err != nil {
 		slog.Error("a read from another mount into a mapping of this one can lose its data", "error", err)
 	}
@@ -138,7 +139,12 @@ func (s *Server) releaseConnectionHold() {
 		time.Sleep(connectionHoldPollInterval)
 		hasEnded := s.device.HasEnded()
 		h.mutex.Lock()
-		maps.DeleteFunc(h.conditions, func(_ uint64, isNeeded func() bool) bool { return hasEnded || !isNeeded() })
+		for inode, isNeeded := range h.conditions {
+			if hasEnded || !isNeeded() {
+				delete(h.conditions, inode)
+				s.untrackStores(inode)
+			}
+		}
 		if len(h.conditions) == 0 {
 			break
 		}

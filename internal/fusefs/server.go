@@ -62,7 +62,7 @@ type Server struct {
 	callerMappings callerMappings
 	ringProbe      ringProbe
 	registry       kernelcache.Registry
-	storeChecks    storeCheckBudget
+	stores         storeTimes
 	changes        changeGate
 	callers        callerGate
 	ready          chan struct{}
@@ -172,6 +172,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 	s.closes.noteRequest(r, &s.operations.files)
 	if isWriteback(r) {
 		s.writeback.noteStart(header)
+		s.noteWritebackArrival(r)
 	}
 	switch header.Opcode {
 	case transport.OpNotifyReply:
@@ -237,7 +238,9 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	reply = reply[:transport.ReplyHeaderBytes+len(e.content)]
 	*transport.CastPrefix[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(len(reply)), Status: -int32(status), Unique: header.Unique}
 	hook.Pause(hook.BeforeReply)
-	if header.Unique != answeredEarly {
+	if isWriteback(r) {
+		s.answerWriteback(r, reply)
+	} else if header.Unique != answeredEarly {
 		s.WriteReply(header.Opcode, reply)
 	}
 	if status == fuse.EIO {

@@ -3,41 +3,106 @@ package fusefs
 import (
 	"context"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/fusefs/sparse"
+	"github.com/leasefs/leasefs/internal/fusefs/storetime"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
-// A store to a mapping sends no request, so its file would get a later time than an index that is written afterwards. Before a
-// change, the node therefore counts the dirty pages of its mapped files, and gives those with new ones the present time.
+// A store to a mapping sends no request, so its file would get a later time than an index that is written afterwards. Before each
+// change, the node therefore gives the present time to every mapped file with new stores. It finds those in one of two ways:
+//
+//	Method      Cost                                Waits for
+//	Scan        pageScanTime for each cached page   Nothing
+//	Writeback   A request for each range of stores  The disk, space and truncations
+//
+// It scans, unless that would take over 1/scanShare of the time. If the writeback then outlasts a scan, it scans after all.
 
 const (
-	// The counts take at most 1/storeCheckShare of the time, after a burst of storeCheckBurst. A store that they miss gets the
-	// time of a later count, or of its writeback.
-	storeCheckShare = 20
-	storeCheckBurst = 100 * time.Millisecond
-	// storeCheckTimeout keeps a change from waiting for another file's publication.
-	storeCheckTimeout = time.Second
+	scanShare = 20
+	// pageScanTime replaces a measurement, which a preemption would distort.
+	pageScanTime = 13 * time.Nanosecond
+	// minSlowScanTime is about the cost of a writeback without dirty pages.
+	minSlowScanTime = 200 * time.Microsecond
 )
 
-// storeCheckBudget is a token bucket of time.
-type storeCheckBudget struct {
-	// refilledAt is the monotonic time from which the bucket is not empty.
-	refilledAt atomic.Int64
+// storeTimes has the files that may have a writable mapping.
+type storeTimes struct {
+	files            sparse.Map[uint64, *mappedFile]
+	scanner, flusher probeThread
+	// isFlushing means that flusher has a task.
+	isFlushing atomic.Bool
+	// writebacks is keyed by request id.
+	writebacks sparse.Map[uint64, *mappedFile]
 }
 
-func (b *storeCheckBudget) isEmpty(now time.Duration) bool {
-	return time.Duration(b.refilledAt.Load()) > now
+type mappedFile struct {
+	*storetime.File
+	// checking is held during a check. Its holder waits for replies only with a timeout, or for the requests of its own open.
+	checking wait.Mutex
+	// checkedAt is the monotonic start time of the last successful check. scanEnd and scanTime describe the last scan.
+	checkedAt, scanEnd, scanTime time.Duration
+	scanCount                    atomic.Uint64
 }
 
-func (b *storeCheckBudget) charge(start, end time.Duration) {
-	refilledAt := max(time.Duration(b.refilledAt.Load()), start-storeCheckShare*storeCheckBurst)
-	b.refilledAt.Store(int64(min(refilledAt, start) + storeCheckShare*(end-start)))
+// trackStores precedes the first store to a mapping of inode, and requires the mutex of connectionHold.
+func (s *Server) trackStores(inode uint64) {
+	if s.stores.files.Get(inode) == nil {
+		s.stores.files.Set(inode, &mappedFile{File: storetime.NewFile(s.device.CopiesPagesForWriteback, func() { s.operations.fs.NoteStores(inode) })})
+	}
+}
+
+// untrackStores requires the mutex of connectionHold.
+func (s *Server) untrackStores(inode uint64) { s.stores.files.Remove(inode, s.stores.files.Get(inode)) }
+
+func countWrittenPages(r transport.Request) uint64 {
+	pageBytes := uint64(os.Getpagesize())
+	return (uint64(transport.CastPrefix[fuse.WriteIn](r).Size) + pageBytes - 1) / pageBytes
+}
+
+// noteWritebackArrival must see the requests in the order of the device.
+func (s *Server) noteWritebackArrival(r transport.Request) {
+	header := r.GetHeader()
+	if file := s.stores.files.Get(header.NodeId); file != nil {
+		s.stores.writebacks.Set(header.Unique, file)
+		file.NoteArrival(countWrittenPages(r))
+	} else {
+		s.operations.fs.NoteStores(s.operations.getInode(header.NodeId))
+	}
+}
+
+// answerWriteback returns once the kernel has ended the writeback of r.
+func (s *Server) answerWriteback(r transport.Request, reply []byte) {
+	unique := r.GetHeader().Unique
+	if file := s.stores.writebacks.Get(unique); file != nil {
+		s.stores.writebacks.Remove(unique, file)
+		file.Answer(countWrittenPages(r), func() { s.device.WriteReply(reply) })
+	} else {
+		s.device.WriteReply(reply)
+	}
+}
+
+// noteDiscard precedes the reply to a call that can drop dirty pages of inode. The result must follow its return.
+func (s *Server) noteDiscard(inode uint64) (finish func()) {
+	file := s.stores.files.Get(inode)
+	if file == nil {
+		return func() {}
+	}
+	scanCount := file.scanCount.Load()
+	file.NoteDiscard()
+	return func() {
+		if file.scanCount.Load() != scanCount { // That scan may have counted dropped pages.
+			file.NoteDiscard()
+			go s.checkStores(context.Background(), inode, wait.GetMonotonicTime())
+		}
+	}
 }
 
 // noteStoreTimes precedes the handler of each request. It costs one load while the mount has no writable pages.
@@ -45,32 +110,72 @@ func (s *Server) noteStoreTimes(ctx context.Context, r transport.Request) {
 	if !s.registry.IsRegistered() || !isChange(r) {
 		return
 	}
-	header, start := r.GetHeader(), wait.GetMonotonicTime()
-	// A process with a mapping is never skipped when it starts a file.
-	startsFile := header.Opcode != transport.OpWrite || transport.CastPrefix[fuse.WriteIn](r).Offset == 0
-	if s.storeChecks.isEmpty(start) && (!startsFile || len(s.listCallerMappings(header.Pid)) == 0) {
-		return
-	}
-	defer func() { s.storeChecks.charge(start, wait.GetMonotonicTime()) }()
-	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
-	defer cancel()
+	header, arrivalTime := r.GetHeader(), wait.GetMonotonicTime()
+	setsOwnTime := header.Opcode == transport.OpWrite || header.Opcode == transport.OpFallocate || isTruncation(r)
 	for _, inode := range s.connectionHold.listInodes() {
-		if header.NodeId == inode && (header.Opcode != transport.OpSetAttributes || isTruncation(r)) { // It sets the time itself.
-			continue
-		} else if err := s.operations.fs.NoteDirtyPages(ctx, inode, func() (uint64, error) { return s.countDirtyPages(ctx, inode) }); err != nil {
-			slog.Debug("cannot count the dirty pages", "inode", inode, "error", err)
+		if header.NodeId != inode || !setsOwnTime {
+			s.checkStores(ctx, inode, arrivalTime)
 		}
 	}
 }
 
-func (s *Server) countDirtyPages(ctx context.Context, inode uint64) (uint64, error) {
+// checkStores returns once the time of inode covers the stores before the monotonic time limit. Concurrent calls share a check.
+func (s *Server) checkStores(ctx context.Context, inode uint64, limit time.Duration) {
 	defer s.device.SuspendMemoryLimit()()
-	var counts unix.Cachestat_t
-	err := s.runOnProbeDescriptor(ctx, inode, func(descriptor int) error {
-		return unix.Cachestat(uint(descriptor), new(unix.CachestatRange), &counts, 0)
-	})
-	if err != nil {
-		return 0, err
+	file := s.stores.files.Get(inode)
+	if file == nil || file.checking.Lock(ctx) != nil {
+		return
 	}
-	return counts.Dirty, nil
+	defer file.checking.Unlock()
+	start := wait.GetMonotonicTime()
+	if file.checkedAt > limit {
+		return
+	} else if file.scanTime < minSlowScanTime || start-file.scanEnd > scanShare*file.scanTime || !s.tryWriteBack(ctx, inode, file.scanTime) {
+		if err := s.scanPages(ctx, inode, file); err != nil {
+			slog.Debug("cannot count the dirty pages", "inode", inode, "error", err)
+			return
+		}
+	}
+	file.checkedAt = start
+}
+
+// scanPages requires file.checking.
+func (s *Server) scanPages(ctx context.Context, inode uint64, file *mappedFile) error {
+	if s.device.CopiesPagesForWriteback { // A queued copy is counted once it has arrived.
+		if _, err := s.waitForMarker(ctx, inode); err != nil {
+			return err
+		}
+	}
+	defer file.scanCount.Add(1)
+	return s.stores.scanner.run(ctx, s, inode, func(descriptor int) error {
+		return file.Scan(func() (storetime.Counts, error) {
+			var counts unix.Cachestat_t
+			err := unix.Cachestat(uint(descriptor), new(unix.CachestatRange), &counts, 0)
+			file.scanEnd, file.scanTime = wait.GetMonotonicTime(), time.Duration(counts.Cache+counts.Evicted)*pageScanTime
+			return storetime.Counts{Dirty: counts.Dirty, Writeback: counts.Writeback}, err
+		})
+	})
+}
+
+// tryWriteBack reports whether all stores to inode have arrived within timeout.
+func (s *Server) tryWriteBack(ctx context.Context, inode uint64, timeout time.Duration) bool {
+	if !s.stores.isFlushing.CompareAndSwap(false, true) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		err := s.stores.flusher.run(context.Background(), s, inode, func(descriptor int) error {
+			return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		})
+		s.stores.isFlushing.Store(false)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err == nil && (!s.device.CopiesPagesForWriteback || s.WaitForWriteback(ctx, inode) == nil)
+	case <-ctx.Done():
+		return false
+	}
 }

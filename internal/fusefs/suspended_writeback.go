@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
-	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/vfs/pageset"
 )
 
@@ -62,14 +60,10 @@ func (s *Server) runOnProbeDescriptor(ctx context.Context, inode uint64, task fu
 	path, release := s.findInodePath(ctx, 0, inode)
 	defer release()
 	if path == "" {
-		return errors.New("the kernel's inode is not reachable")
+		return errUnreachableInode
 	}
-	stat := &ownStat{ignoredReply: &vfs.Attributes{Inode: inode, Mode: readKernelCopy(path).mode, Links: 1}, isWritebackProbe: true}
 	return runOnPath(ctx, path, func(path string) error {
-		thread := uint32(unix.Gettid())
-		ownStats.Set(thread, stat)
-		defer ownStats.Remove(thread, stat)
-		descriptor, err := unix.Open(path, unix.O_RDONLY, 0)
+		descriptor, err := openForProbe(path, inode)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 // before the call's reply.
 func (s *Server) blockStats(ctx context.Context, header *fuse.InHeader, node uint64) (finish func()) {
 	thread := header.Pid
-	barrier := s.sizeBarriers.Add(node, thread, func() {})
+	barrier := s.sizeBarriers.Add(node, thread, s.noteDiscard(node))
 	return func() {
 		barrier.HasSucceeded.Store(true)
 		inspect := s.proc.WatchCall(ctx, thread, requestFunctions[header.Opcode])

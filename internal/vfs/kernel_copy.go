@@ -84,14 +84,6 @@ func (fs *FileSystem) PrepareRefreshReply(ctx context.Context, file *Attributes,
 	return fs.session.Load().kernel.PrepareRefreshReply(ctx, &n.kernel, file, readKernelSize, stat)
 }
 
-// NoteDirtyPages is kernelcopy.Manager.NoteDirtyPages.
-func (fs *FileSystem) NoteDirtyPages(ctx context.Context, number uint64, countDirtyPages func() (uint64, error)) error {
-	s := fs.session.Load()
-	n := fs.table.acquire(number)
-	defer fs.table.release(n)
-	return s.kernel.NoteDirtyPages(ctx, &n.kernel, countDirtyPages, func() { s.markModified(s.getBuffer(n).Record, false) })
-}
-
 // NoteExpiredPages is kernelcopy.File.NoteExpiredPages.
 func (h *Handle) NoteExpiredPages() {
 	h.inode.kernel.NoteExpiredPages()

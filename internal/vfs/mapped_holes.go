@@ -73,7 +73,7 @@ func (n *inode) countMappedHoles(next *meta.Inode) uint64 {
 
 // bufferPages is bufferWrite for a writeback, which the kernel does not repeat. The second copy of a stored chunk has no
 // reservation yet. Without free blocks for it, the data waits in a small buffer, whose publication frees the blocks for the next.
-func (n *inode) bufferPages(s *session, offset uint64, data []byte, keepsModifyTime bool) error {
+func (n *inode) bufferPages(s *session, offset uint64, data []byte) error {
 	reservation := new(s.allocator.NewReservation())
 	defer reservation.Release()
 	n.holes.MoveBlocks(reservation, offset, len(data))
@@ -87,7 +87,7 @@ func (n *inode) bufferPages(s *session, offset uint64, data []byte, keepsModifyT
 		err = ignoreRetention(s.publish(n, keepLock, &kv.Operation{}))
 	}
 	if err == nil {
-		err = s.bufferWrite(s.Lifetime, n, offset, data, WriteOptions{reservesSpace: isReserved, callReservation: reservation, keepsModifyTime: keepsModifyTime})
+		err = s.bufferWrite(s.Lifetime, n, offset, data, WriteOptions{reservesSpace: isReserved, callReservation: reservation, keepsModifyTime: true})
 	}
 	if n.buffer != nil {
 		n.buffer.Reservation.Merge(reservation)

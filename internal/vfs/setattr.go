@@ -47,6 +47,11 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 	if err := s.admitOwnerChange(ctx, n, change); err != nil {
 		return Attributes{}, err
 	}
+	if change.ModifyTime != nil {
+		if err := n.applyEarlierStoreTime(ctx, s); err != nil {
+			return Attributes{}, err
+		}
+	}
 	if change.AccessTime != nil {
 		fs.accessTimes.Forget(number)
 	}

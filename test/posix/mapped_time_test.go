@@ -2,6 +2,7 @@ package posix
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -10,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/leasefs/leasefs/test/harness"
-	"github.com/leasefs/leasefs/test/knownbug"
 	"github.com/leasefs/leasefs/test/testfs"
 )
 
@@ -62,24 +61,35 @@ func TestModificationTimeOfAStoreIsOrderedWithOtherFiles(t *testing.T) {
 	})
 }
 
-// The writes use up the time for checks of dirty pages.
+// The larger mapping takes too long to scan before each write, so the node writes its stores back.
 func TestModificationTimeOfAStoreUnderSustainedWrites(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 1, Replicas: 1})
-	index := testfs.OpenFile(t, cluster.GetMount(0, "index"), unix.O_WRONLY|unix.O_CREAT)
-	knownbug.ExpectViolationInAttempts(t, "W19", "newer than its index", 10, func(t *testing.T) error {
-		testfs.WriteFile(t, cluster.GetMount(0, "data"), make([]byte, pageBytes))
-		data := testfs.OpenFile(t, cluster.GetMount(0, "data"), unix.O_RDWR)
-		require.NoError(t, useMapping(data, pageBytes, func(mapping []byte) error {
-			err := testfs.CopyInKernel(make([]byte, 1), mapping[:1])
-			for start := time.Now(); time.Since(start) < 500*time.Millisecond; {
-				testfs.WriteAt(t, index, 1, "i")
+	suite := testfs.NewSuite(t, 2)
+	for _, size := range []int{16 * pageBytes, 128 << 20} {
+		suite.RunWithTimeout(fmt.Sprint(size, " bytes"), func(t *testing.T, a, b string) {
+			index := testfs.OpenFile(t, a+"/index", unix.O_WRONLY|unix.O_CREAT)
+			data := testfs.OpenFile(t, a+"/data", unix.O_RDWR|unix.O_CREAT)
+			require.NoError(t, data.Truncate(int64(size)))
+			readTime := func(file *os.File) time.Time {
+				status := testfs.GetDescriptorStat(t, file)
+				return time.Unix(status.Mtim.Unix())
 			}
-			return errors.Join(err, testfs.CopyInKernel(mapping, []byte("stored")), ignoreLength(index.WriteAt([]byte("i"), 1)))
-		}))
-		require.NoError(t, data.Sync())
-		if dataTime, indexTime := testfs.GetDescriptorStat(t, data).Mtim, testfs.GetDescriptorStat(t, index).Mtim; dataTime.Nano() > indexTime.Nano() {
-			return errors.New("the data is newer than its index")
-		}
-		return nil
-	})
+			require.NoError(t, useMapping(data, int64(size), func(mapping []byte) error {
+				err := testfs.CopyInKernel(make([]byte, size), mapping)
+				for round := 0; round < 10 && err == nil; round++ {
+					for start := time.Now(); time.Since(start) < 300*time.Millisecond; {
+						testfs.WriteAt(t, index, 1, "i")
+					}
+					earlierIndexTime := readTime(index)
+					time.Sleep(time.Duration(round%2) * 20 * time.Millisecond) // The clock of ext4 advances.
+					err = testfs.CopyInKernel(mapping[round*pageBytes:], []byte("stored"))
+					testfs.WriteAt(t, index, 1, "i")
+					time.Sleep(20 * time.Millisecond)
+					require.NoError(t, data.Sync())
+					require.WithinRange(t, readTime(data), earlierIndexTime.Add(time.Duration(round%2)), readTime(index), "round %d", round)
+				}
+				return err
+			}))
+			require.Equal(t, testfs.GetDescriptorStat(t, data).Mtim, testfs.GetStat(t, b+"/data").Mtim)
+		})
+	}
 }

@@ -38,7 +38,8 @@ type Pages struct {
 	sizeLimit atomic.Uint64
 	// staleTailOffset is the size before an extension, until the next fill of its page, and otherwise 0. The inode's mutex guards it.
 	staleTailOffset uint64
-	storeTimes      storeTimes
+	// storeTime is the modification time of the stores that the record lacks, or 0.
+	storeTime atomic.Int64
 }
 
 // HasPages reports whether the kernel may hold pages that were filled under the current lock.
@@ -144,8 +145,10 @@ func (n *File) mayHaveStalePage(offset uint64, length int) bool {
 }
 
 // AddWritablePages counts the pages that may be dirty in attributes.Blocks, or archivers would take them for holes.
+// It also adds the time of their stores.
 func (n *File) AddWritablePages(attributes *metacache.Attributes) {
 	if pages := n.pages.Load(); pages != nil && n.inode.GetMode() == metacache.Exclusive {
+		advanceToStore(&attributes.ModifyTime, &attributes.ChangeTime, pages.storeTime.Load())
 		estimate := min(attributes.Blocks+meta.CountBlocks(int(pages.CountBytes())), meta.CountBlocks(int(attributes.Size)))
 		attributes.Blocks = max(attributes.Blocks, estimate)
 	}
@@ -174,8 +177,6 @@ func (n *File) NoteUnlock() { n.refilledPages = nil }
 type Writeback struct {
 	Pages *Pages
 	Saved []pageset.Range
-	// KeepsModifyTime means that NoteDirtyPages has counted the pages.
-	KeepsModifyTime bool
 }
 
 // AcceptWriteback requires the inode's Mutex. It reports false unless data, which lies at offset, was filled under the present exclusive lock.
@@ -185,7 +186,5 @@ func (n *File) AcceptWriteback(offset uint64, data []byte) (_ Writeback, isCurre
 		return Writeback{}, false
 	}
 	pages.NoteWriteback()
-	pageCount := uint64(len(data)+pageset.PageBytes-1) / pageset.PageBytes
-	keepsModifyTime := pages.storeTimes.takeCoveredPages(pageCount, n.shrinkCount.Load())
-	return Writeback{pages, pages.listSavedRanges(offset, filereader.ClampToSize(data, offset, n.content.GetWorkingRecord().Size)), keepsModifyTime}, true
+	return Writeback{pages, pages.listSavedRanges(offset, filereader.ClampToSize(data, offset, n.content.GetWorkingRecord().Size))}, true
 }

@@ -1,0 +1,29 @@
+package vfs
+
+import "context"
+
+// NoteStores gives a file whose mapping has new stores the present modification time. WritePages sets none itself. It does not block.
+func (fs *FileSystem) NoteStores(number uint64) {
+	n := fs.table.acquire(number)
+	defer fs.table.release(n)
+	n.kernel.NoteStores(fs.clock.GetNext())
+}
+
+// applyStoreTime requires the inode's mutex.
+func (n *inode) applyStoreTime(s *session) {
+	if n.kernel.HasStoreTime() {
+		n.kernel.MoveStoreTime(s.getBuffer(n).Record)
+	}
+}
+
+// applyEarlierStoreTime precedes the change to an explicit time, which must replace it.
+func (n *inode) applyEarlierStoreTime(ctx context.Context, s *session) error {
+	if !n.kernel.HasStoreTime() {
+		return nil
+	} else if err := s.lockInode(ctx, n); err != nil {
+		return err
+	}
+	defer n.mutex.Unlock()
+	n.applyStoreTime(s)
+	return nil
+}

@@ -1,0 +1,56 @@
+Status: in use since 0.6.0. It closes W19.
+
+# The modification time of a store to a mapping
+
+## Problem
+
+A program stored to a mapping, wrote an index file, and closed the data. The data got the time of its writeback, so the index looked outdated.
+POSIX permits that, but on ext4 the data was 16 ms older than its index in a control run with 20 ms between the steps. There `page_mkwrite` sets the time.
+Without the writeback cache, FUSE marks its inodes `S_NOCMTIME`, and a store sends no request.
+
+## Options
+
+Only the last was built at first.
+
+| Option | Verdict |
+|---|---|
+| The time of the page's fill | A page can be loaded long before the store. The data would then look older than an outdated index, which is the harmful direction |
+| Write all pages back before a change of another file | Each line of a log would rewrite the dirty chunks, and it can wait for a truncation |
+| Compare at the index's `close` | A store between its last write and the `close` would get the wrong order |
+| **Count the dirty pages with `cachestat(2)` before each change** | Chosen. It waits for nothing and writes nothing |
+
+## The budget, and W19
+
+Each count opened the file through the mount. A process with a dirty mapped page took 4.6, 4.7 and 5.1 ms to create and write a small file, and 2.6, 2.6 and 3.2 ms without one.
+So the counts were limited to 5% of the time, and under sustained writes a store got the time of a later count. A page under writeback was missed too, and a count gave up after 1 s.
+
+| Option | Verdict |
+|---|---|
+| Stamp an unchecked store with a lower bound of its time | Not built. The first store after an index would look older than that index, which is the harmful direction. In the control run on ext4 it is newer |
+| Give all changes between two counts one time, as ext4 does within a tick | Not built. A count takes 3.4 ms for each cached GiB, so the tick would be far longer than ext4's, for all files of the node |
+| Count before every change | Exact, but each `write` on the node would take those 3.4 ms for each GiB |
+| Write back before every change | Exact, and free for clean pages. But it waits for the disk, for space and for truncations, so the `unlink` that frees space could deadlock |
+| **Count before every change, except that a large file under sustained changes is written back. If that outlasts a count, count** | Chosen. The timeout only selects between two exact methods |
+
+The invariant is that a change gets its time only after every earlier store on its node has one. The count is of all pages that were ever dirtied: those whose writeback is answered, those under writeback and the dirty ones.
+Replies to writebacks wait during a count. One thread keeps the descriptors open, on clones of the mount, and the time is noted without the inode's mutex, which removes the timeout.
+
+A node without writable pages still tests one flag. These are means of 2,000 one-byte writes to another file, in three alternating runs on four cores of a loaded machine.
+
+| Mapping, in µs for each write | With the budget | Now |
+|---|---|---|
+| None | 64, 95, 84 | 87, 87, 89 |
+| One page, with a store before each write | 89, 125, 105 | 168, 170, 183 |
+| 1 GiB, clean | 131, 139, 132 | 244, 276, 267 |
+| 1 GiB, with a store before each write | 115, 116, 109 | 408, 376, 416 |
+
+`TestModificationTimeOfAStoreUnderSustainedWrites` asserts both directions for a small and a large mapping. It also passes on ext4.
+
+## Before Linux 6.16
+
+`fuse_writepages_send` ends a page's writeback once a copy is in the file's private queue, so `cachestat` no longer sees it. A marker request makes the queued copies arrive before the count.
+A copy is still missed if the kernel starts its writeback during the count, or holds it back: behind 1,024 background requests, an earlier copy of the same page, or a concurrent `fsync`, `close` or truncation of the mapped file.
+It then gets the time of its arrival, which POSIX permits, and which never makes an outdated index look current.
+
+No server can see that queue. `fuse_page_mkwrite` sends no request, no notification or open flag reports a store, and `/proc` and `ptrace` show none either. A server can only wait for the queue, with a direct read,
+and it drains only as the server answers writebacks. On a full volume those wait for the `unlink` that would be waiting for them. This path was reasoned from Linux 6.12.124, and has only a unit test.

@@ -77,6 +77,14 @@ linters:
           allow:
             - $gostd
             - github.com/leasefs/leasefs/internal/meta$
+        vfs-lockrange:
+          files: ["**/internal/vfs/lockrange/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/wait$
         vfs-metacache:
           files: ["**/internal/vfs/metacache/*.go", "!$test"]
           list-mode: strict
@@ -188,6 +196,25 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/vfs/writeback$
             - github.com/leasefs/leasefs/internal/wait$
+        vfs-appendbuffer:
+          files: ["**/internal/vfs/appendbuffer/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/appendlog$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/vfs/retention$
+            - github.com/leasefs/leasefs/internal/vfs/subscription$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/vfs/writeback$
+            - github.com/leasefs/leasefs/internal/wait$
         vfs-kernelcopy:
           files: ["**/internal/vfs/kernelcopy/*.go", "!$test"]
           list-mode: strict
@@ -206,6 +233,79 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/sqlitewal$
             - github.com/leasefs/leasefs/internal/vfs/subscription$
             - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-admission:
+          files: ["**/internal/vfs/admission/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/quota$
+            - github.com/leasefs/leasefs/internal/vfs/filereader$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/namespace$
+            - github.com/leasefs/leasefs/internal/vfs/writeback$
+        vfs-inodelock:
+          files: ["**/internal/vfs/inodelock/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/hook$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/metrics$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/appendbuffer$
+            - github.com/leasefs/leasefs/internal/vfs/appendlog$
+            - github.com/leasefs/leasefs/internal/vfs/kernelcopy$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/retention$
+            - github.com/leasefs/leasefs/internal/vfs/subscription$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-filedata:
+          files: ["**/internal/vfs/filedata/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/alloc$
+            - github.com/leasefs/leasefs/internal/chunkio$
+            - github.com/leasefs/leasefs/internal/completeness$
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/quota$
+            - github.com/leasefs/leasefs/internal/vfs/acl$
+            - github.com/leasefs/leasefs/internal/vfs/admission$
+            - github.com/leasefs/leasefs/internal/vfs/appendbuffer$
+            - github.com/leasefs/leasefs/internal/vfs/filereader$
+            - github.com/leasefs/leasefs/internal/vfs/holes$
+            - github.com/leasefs/leasefs/internal/vfs/inodelock$
+            - github.com/leasefs/leasefs/internal/vfs/kernelcopy$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
+            - github.com/leasefs/leasefs/internal/vfs/reclaim$
+            - github.com/leasefs/leasefs/internal/vfs/retention$
+            - github.com/leasefs/leasefs/internal/vfs/txn$
+            - github.com/leasefs/leasefs/internal/vfs/writeback$
+            - github.com/leasefs/leasefs/internal/wait$
+        vfs-execution:
+          files: ["**/internal/vfs/execution/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/leasefs/leasefs/internal/kv$
+            - github.com/leasefs/leasefs/internal/lock$
+            - github.com/leasefs/leasefs/internal/membership$
+            - github.com/leasefs/leasefs/internal/meta$
+            - github.com/leasefs/leasefs/internal/vfs/metacache$
+            - github.com/leasefs/leasefs/internal/vfs/monotonic$
             - github.com/leasefs/leasefs/internal/wait$
     errcheck:
       exclude-functions:

@@ -126,7 +126,7 @@ func (l *lane) encodeBatch(b *batch, sequenceValue []byte, planSpill func(*Opera
 func (l *lane) resolveOutcome(ctx context.Context, request *txnEncoder, sequenceValue []byte) (map[int]bool, error) {
 	for hasUnansweredAttempt := false; ; hasUnansweredAttempt = true {
 		conflicts, err := l.tryResolveOutcome(ctx, request, sequenceValue, hasUnansweredAttempt)
-		if !errors.Is(err, errUnsettled) {
+		if !errors.Is(err, errUnresolvedAttempt) {
 			return conflicts, err
 		} else if err := wait.Sleep(ctx, StoreFullRetryDelay); err != nil {
 			return nil, fmt.Errorf("%w: %v", ErrFenced, err) //nolint:errorlint // The cause must not match.
@@ -134,9 +134,9 @@ func (l *lane) resolveOutcome(ctx context.Context, request *txnEncoder, sequence
 	}
 }
 
-// errUnsettled means that a full store has refused a batch of which an earlier attempt can still commit. Only an accepted attempt
+// errUnresolvedAttempt means that a full store has refused a batch of which an earlier attempt can still commit. Only an accepted attempt
 // settles that. The end of the incarnation would too, but at the cost of all its buffers, whenever etcd restarts for a larger quota.
-var errUnsettled = errors.New("the full store has not answered an earlier attempt")
+var errUnresolvedAttempt = errors.New("the full store has not answered an earlier attempt")
 
 func (l *lane) tryResolveOutcome(ctx context.Context, request *txnEncoder, sequenceValue []byte, hasUnansweredAttempt bool) (map[int]bool, error) {
 	var response txnResponse
@@ -153,7 +153,7 @@ func (l *lane) tryResolveOutcome(ctx context.Context, request *txnEncoder, seque
 	case err == nil:
 		err = ErrFenced // Unless an earlier attempt has committed, the alive key is gone.
 	case hasUnansweredAttempt && errors.Is(err, ErrStoreFull):
-		err = errUnsettled // Unless that attempt has committed.
+		err = errUnresolvedAttempt // Unless that attempt has committed.
 	case ctx.Err() != nil || hasUnansweredAttempt || errors.Is(err, ErrStoreRolledBack):
 		// The outcome cannot be resolved. Ending the incarnation keeps its space and locks until
 		// its alive key is gone, after which no attempt can commit.

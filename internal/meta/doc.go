@@ -116,7 +116,7 @@
 //   - "P" | inode, incarnation | Empty: the file or directory is open
 //   - "n" | inode, incarnation | A subscription: the file is open for reading. Empty, or the uint attribute version that the node's
 //     kernel has
-//   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is settled, and otherwise 1. A node deletes it if a full store
+//   - "I" | - | Version 3. The subscription epoch: the byte 0 if it is confirmed, and otherwise 1. A node deletes it if a full store
 //     refuses its "n" or "P" key
 //   - "R" | incarnation, inode | A request to release a lock: empty, or in version 2 the uint incarnation to wake afterwards
 //   - "R" | incarnation, 0, inode, subtopic | Empty, version 2: a wake-up, which its recipient deletes. The subtopic is 0 for a queue,

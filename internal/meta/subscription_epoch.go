@@ -11,21 +11,21 @@ type EpochState string
 
 // The values of EpochState, in byte order.
 const (
-	SettledEpoch   EpochState = "\x00"
-	UnsettledEpoch EpochState = "\x01"
+	ConfirmedEpoch   EpochState = "\x00"
+	UnconfirmedEpoch EpochState = "\x01"
 )
 
-var settledEpochLimit = []byte(UnsettledEpoch)
+var confirmedEpochLimit = []byte(UnconfirmedEpoch)
 
 // PutEpoch writes the key of ClassSubscriptionEpoch.
 func PutEpoch(operation *kv.Operation, state EpochState) {
 	operation.Put(ClassSubscriptionEpoch.Key(), []byte(state))
 }
 
-// RequireSettledEpoch adds the condition that the key of ClassSubscriptionEpoch is a SettledEpoch.
-func RequireSettledEpoch(operation *kv.Operation) {
-	operation.RequireValueBelow(ClassSubscriptionEpoch.BuildKey(operation), settledEpochLimit)
+// RequireConfirmedEpoch adds the condition that the key of ClassSubscriptionEpoch is a ConfirmedEpoch.
+func RequireConfirmedEpoch(operation *kv.Operation) {
+	operation.RequireValueBelow(ClassSubscriptionEpoch.BuildKey(operation), confirmedEpochLimit)
 }
 
-// IsEpochSettled reports whether the pair of ClassSubscriptionEpoch, which may be absent, is a SettledEpoch.
-func IsEpochSettled(pair kv.Pair) bool { return EpochState(pair.Value) == SettledEpoch }
+// IsEpochConfirmed reports whether the pair of ClassSubscriptionEpoch, which may be absent, is a ConfirmedEpoch.
+func IsEpochConfirmed(pair kv.Pair) bool { return EpochState(pair.Value) == ConfirmedEpoch }

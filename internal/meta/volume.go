@@ -151,7 +151,7 @@ func PlanFormat(volume Volume, uid, gid uint32, now int64) *kv.Operation {
 	operation := &kv.Operation{}
 	operation.RequireRevision(ClassVolume.Key(), 0)
 	operation.Put(ClassVolume.Key(), volume.Encode())
-	PutEpoch(operation, SettledEpoch)
+	PutEpoch(operation, ConfirmedEpoch)
 	PutInode(operation, root)
 	PutDirectoryTime(operation, root)
 	putInitialUsage(operation, root)

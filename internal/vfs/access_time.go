@@ -35,7 +35,7 @@ func (fs *FileSystem) noteRead(n *inode, policy atime.Policy) {
 	if version := n.GetLatestTimes(); version != nil {
 		times.Modify = max(version.ModifyTime, version.ChangeTime)
 	}
-	if times.Modify = max(times.Modify, n.GetLastTouch()); record.SharedAppend || n.hasUnpublishedWrites() {
+	if times.Modify = max(times.Modify, n.GetLastTouch()); record.SharedAppend || n.data.HasUnpublishedWrites() {
 		times.Modify = now // The record lacks the time of the latest write.
 	}
 	fs.accessTimes.NoteRead(n.number, times, now)
@@ -85,7 +85,7 @@ func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) 
 func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall bool) error {
 	if err := t.LockInodes(&n.Inode); err != nil {
 		return err
-	} else if n.buffer != nil {
+	} else if n.data.GetBuffer() != nil {
 		return errAccessTimeDeferred
 	}
 	records, err := t.EditLocked(&n.Inode)

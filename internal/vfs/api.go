@@ -5,8 +5,10 @@ import (
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/vfs/dirpage"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/filereader"
 	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
+	"github.com/leasefs/leasefs/internal/vfs/lockrange"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/namespace"
 	"github.com/leasefs/leasefs/internal/vfs/subscription"
@@ -15,23 +17,25 @@ import (
 
 // These types of the subpackages are part of the methods of FileSystem.
 type (
-	Attributes     = metacache.Attributes
-	CacheLease     = metacache.CacheLease
-	Name           = metacache.NameKey
-	NameHint       = metacache.NameHint
-	NameUse        = metacache.NameUse
-	DirectoryEntry = dirpage.Entry
-	SendFunc       = filereader.SendFunc
-	AttributeUse   = kernelcopy.AttributeUse
-	KernelUpdate   = kernelcopy.KernelUpdate
-	KernelSize     = kernelcopy.KernelSize
-	OwnStat        = kernelcopy.OwnStat
-	StallPolicy    = txn.StallPolicy
-	Caller         = namespace.Caller
-	NewInode       = namespace.NewInode
-	RemovalOptions = namespace.RemovalOptions
-	RenameMode     = namespace.RenameMode
-	Scope          = namespace.Scope
+	Attributes      = metacache.Attributes
+	CacheLease      = metacache.CacheLease
+	Name            = metacache.NameKey
+	NameHint        = metacache.NameHint
+	NameUse         = metacache.NameUse
+	DirectoryEntry  = dirpage.Entry
+	SendFunc        = filereader.SendFunc
+	AttributeUse    = kernelcopy.AttributeUse
+	KernelUpdate    = kernelcopy.KernelUpdate
+	KernelSize      = kernelcopy.KernelSize
+	OwnStat         = kernelcopy.OwnStat
+	AllocateOptions = filedata.AllocateOptions
+	LockObserver    = lockrange.Observer
+	StallPolicy     = txn.StallPolicy
+	Caller          = namespace.Caller
+	NewInode        = namespace.NewInode
+	RemovalOptions  = namespace.RemovalOptions
+	RenameMode      = namespace.RenameMode
+	Scope           = namespace.Scope
 )
 
 // The values of NameUse, RenameMode and AttributeUse.

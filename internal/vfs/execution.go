@@ -3,74 +3,42 @@ package vfs
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/wait"
+	"github.com/leasefs/leasefs/internal/vfs/execution"
 )
 
-// The kernel refuses writers of a running program only on its own node. So a node that runs one holds a shared
-// execution lock, for which writers on other nodes check.
-
-// elfMagic starts the files that stay mapped while they run. A script is closed before its interpreter starts.
-const elfMagic = "\x7fELF"
-
-// executions has one execution lock for all of a node's processes that run a file.
-type executions struct {
-	// mutex is held across the commits that take and release the lock.
-	mutex wait.Mutex
-	count int
-	// lockSession holds the lock, unless it has ended.
-	lockSession *session
-	// program is nil while no process runs the file.
-	program atomic.Pointer[runningProgram]
-}
-
-// StartExecution makes CheckNotExecuting fail on other nodes until EndExecution, except while this node is fenced.
-// If it reports false, the file needs no protection, and EndExecution must not be called.
+// StartExecution is execution.File.Start. If it reports false, the file needs no protection, and EndExecution must not be called.
 func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
-	var magic [len(elfMagic)]byte
-	if _, err := h.Read(ctx, 0, magic[:]); err != nil || string(magic[:]) != elfMagic {
+	var magic [len(execution.ELFMagic)]byte
+	if _, err := h.Read(ctx, 0, magic[:]); err != nil || string(magic[:]) != execution.ELFMagic {
 		return false, err
 	}
 	s, err := h.getSession(ctx)
 	if err != nil {
 		return false, err
 	}
-	e := &h.inode.open.executions
-	if err := e.mutex.Lock(ctx); err != nil {
-		return false, err
-	}
-	defer e.mutex.Unlock()
-	if err := e.noteProgram(ctx, s, h.inode); err != nil {
-		return false, err
-	} else if e.lockSession != s {
-		if err := s.getAdvisory(h.inode).TryLock(ctx, meta.NewExecutionLock(false)); err != nil {
-			if e.count == 0 {
-				e.program.Store(nil)
+	n := h.inode
+	err = n.open.executions.Start(ctx, s.executions, func() (*meta.Inode, error) {
+		// The record must have the stores that have followed a linker's close, and any shared appends. The first fill needs this lock too.
+		if n.getMode() == exclusive {
+			if err := s.inodeLocks.Release(&n.lock); err != nil {
+				return nil, err
 			}
-			return false, err
 		}
-	}
-	e.lockSession, e.count = s, e.count+1
-	return true, nil
+		if err := s.inodeLocks.LockShared(ctx, &n.lock); err != nil {
+			return nil, err
+		}
+		defer n.mutex.Unlock()
+		return n.record.Load(), nil
+	})
+	return err == nil, err
 }
 
 // EndExecution precedes Close.
-func (h *Handle) EndExecution() {
-	e := &h.inode.open.executions
-	e.mutex.MustLock()
-	defer e.mutex.Unlock()
-	if e.count--; e.count == 0 {
-		e.program.Store(nil)
-		s := e.lockSession
-		_ = s.getAdvisory(h.inode).Unlock(s.Lifetime, meta.AdvisoryLocks{meta.NewExecutionLock(false)}, func(bool) {}) // Nobody is left to report a failure to.
-		e.lockSession = nil
-	}
-}
+func (h *Handle) EndExecution() { h.inode.open.executions.End(h.inode.number) }
 
 // CheckNotExecuting returns syscall.ETXTBSY if another node runs a file.
 // It follows the kernel's permission check, for which this node has just read the mode.
@@ -80,21 +48,14 @@ func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) erro
 		return err
 	}
 	defer fs.table.release(n)
-	n.open.executions.program.Store(nil) // The kernel has no execution left, although its RELEASE may still be running.
+	n.open.executions.NoteNotRunning()
 	record := n.record.Load()
 	if record == nil {
 		if record, err = s.getRecord(ctx, n); err != nil {
 			return err
 		}
 	}
-	if !record.MayBeRunning() {
-		return nil
-	}
-	conflict, err := s.getAdvisory(n).FindConflict(ctx, meta.NewExecutionLock(true))
-	if err == nil && conflict != nil {
-		return syscall.ETXTBSY
-	}
-	return err
+	return s.executions.CheckNotRunning(ctx, record)
 }
 
 // reclaimExecutionLocks takes the locks of a lost session again, before next serves.
@@ -102,17 +63,8 @@ func (fs *FileSystem) reclaimExecutionLocks(next *session) {
 	var group errgroup.Group
 	group.SetLimit(leaveConcurrency)
 	for _, n := range fs.table.listAll() {
-		if e := &n.open.executions; e.program.Load() != nil {
-			group.Go(func() (err error) {
-				e.mutex.MustLock()
-				defer e.mutex.Unlock()
-				if e.count > 0 {
-					if err = next.getAdvisory(n).TryLock(next.Lifetime, meta.NewExecutionLock(false)); err == nil {
-						e.lockSession = next
-					}
-				}
-				return err
-			})
+		if n.open.executions.IsRunning() {
+			group.Go(func() error { return n.open.executions.Reclaim(next.executions, n.number) })
 		}
 	}
 	if err := group.Wait(); err != nil {

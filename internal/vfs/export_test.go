@@ -49,7 +49,5 @@ func (h *Handle) Truncate(ctx context.Context, size uint64) error {
 
 // HasAdvisoryLock reports whether the handle has a lock that matches.
 func (h *Handle) HasAdvisoryLock(matches func(meta.AdvisoryLock) bool) bool {
-	h.inode.open.mutex.Lock()
-	defer h.inode.open.mutex.Unlock()
-	return slices.ContainsFunc(h.lockedRanges, matches)
+	return slices.ContainsFunc(h.inode.open.locks.ListRanges(&h.locks), matches)
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/namespace"
-	"github.com/leasefs/leasefs/internal/vfs/retention"
 	"github.com/leasefs/leasefs/internal/vfs/subscription"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
@@ -16,23 +16,13 @@ import (
 // fileHooks implements the interface Files of each subpackage.
 type fileHooks struct{ session *session }
 
-func (f fileHooks) PublishBeforeEdit(ctx context.Context, cached *metacache.Inode, isVictim bool) error {
-	s, n := f.session, getInode(cached)
-	if n.buffer == nil || (isVictim && n.retention.GetCause() != retention.None) {
-		return nil
-	} else if err := s.waitForPublicationSpace(ctx, n.buffer.CountUnallocatedBlocks()); err != nil {
-		return err
-	}
-	// A loss is reported to the file's writers.
-	if err := s.publish(n, keepLock, &kv.Operation{}); !isVictim && retention.GetCause(err) != retention.None {
-		return err
-	}
-	return nil
+func (f fileHooks) PublishBeforeEdit(ctx context.Context, n *metacache.Inode, isVictim bool) error {
+	return f.session.data.PublishBeforeEdit(ctx, &getInode(n).data, isVictim)
 }
 
 func (f fileHooks) StartEdit(cached *metacache.Inode, next *meta.Inode) completeness.Receipt {
 	n := getInode(cached)
-	return n.updateCompleteness(f.session, next, n.buffer != nil)
+	return f.session.data.UpdateCompleteness(&n.data, next, n.data.GetBuffer() != nil)
 }
 
 func (fileHooks) DescribeChange(n *metacache.Inode, next *meta.Inode, promisesVisibility bool) txn.Change {
@@ -51,8 +41,8 @@ func (fileHooks) NoteVersion(change txn.Change, record *meta.Inode) {
 
 func (f fileHooks) FinishEdit(cached *metacache.Inode, record *meta.Inode, receipt completeness.Receipt, isVictim bool) {
 	n := getInode(cached)
-	if isVictim && n.buffer != nil {
-		n.rebaseBuffer(record)
+	if isVictim && n.data.GetBuffer() != nil {
+		n.data.RebaseBuffer(record)
 	}
 	n.completeness.Confirm(receipt)
 	n.completeness.FinishCommit(record, f.session.ID)
@@ -101,7 +91,7 @@ func (fileHooks) MayBeStale(n *metacache.Inode) bool { return getInode(n).kernel
 func (fileHooks) MarkStale(n *metacache.Inode) { getInode(n).kernel.MarkStale() }
 
 func (f fileHooks) GetAttributesForRefresh(ctx context.Context, n *metacache.Inode) (Attributes, error) {
-	return f.session.getAttributesForRefresh(ctx, getInode(n))
+	return f.session.appender.GetAttributesForRefresh(ctx, &getInode(n).appends)
 }
 
 func (f fileHooks) GetAttributesAfterChange(n *metacache.Inode) (Attributes, error) {
@@ -109,13 +99,65 @@ func (f fileHooks) GetAttributesAfterChange(n *metacache.Inode) (Attributes, err
 }
 
 func (f fileHooks) LockExclusive(ctx context.Context, n *metacache.Inode, mayShare bool) error {
-	return f.session.lockExclusive(ctx, getInode(n), mayShare)
+	return f.session.inodeLocks.LockExclusive(ctx, &getInode(n).lock, mayShare)
 }
 
 func (f fileHooks) LockForPageFill(ctx context.Context, n *metacache.Inode) error {
-	return f.session.lockForPageFill(ctx, getInode(n))
+	return f.session.inodeLocks.LockForPageFill(ctx, &getInode(n).lock)
 }
 
 func (f fileHooks) ReportDiscardedPages(n *metacache.Inode) {
 	f.session.reportDiscardedPages(getInode(n))
+}
+
+func (f fileHooks) MayRetain(n *metacache.Inode, err error) bool {
+	return getInode(n).data.MayRetain(err)
+}
+
+func (f fileHooks) ReportLostWrites(n *metacache.Inode, cause error) {
+	f.session.reportLostWrites(getInode(n), cause)
+}
+
+func (f fileHooks) StoreLoss(ctx context.Context, n *metacache.Inode) {
+	getInode(n).storeLoss(ctx, f.session)
+}
+
+func (f fileHooks) GetAttributesWithoutAppends(ctx context.Context, n *metacache.Inode) (Attributes, error) {
+	return f.session.getAttributesWithoutAppends(ctx, getInode(n))
+}
+
+func (f fileHooks) FreeExcessExtentBlocks(ctx context.Context, n *metacache.Inode) error {
+	return f.session.data.FreeExcessExtentBlocks(ctx, &getInode(n).data)
+}
+
+func (f fileHooks) CommitWriterHasPages(n *metacache.Inode) error {
+	return f.session.commitWriterHasPages(getInode(n))
+}
+
+func (f fileHooks) PublishAndRelease(n *metacache.Inode, operation *kv.Operation) error {
+	return f.session.data.Publish(&getInode(n).data, filedata.DropLock, operation)
+}
+
+func (f fileHooks) WaitForCriticalSection(n *metacache.Inode) {
+	f.session.waitForCriticalSection(getInode(n))
+}
+
+func (f fileHooks) LockInodeForRelease(n *metacache.Inode) error {
+	return f.session.lockInodeForRelease(getInode(n))
+}
+
+func (f fileHooks) StartFillWait() (finish func()) {
+	return f.session.fs.startFillWait()
+}
+
+func (f fileHooks) WaitForCreation(n *metacache.Inode) error {
+	return getInode(n).creation.Load().WaitForError(f.session.ID)
+}
+
+func (f fileHooks) PublishInodes(ctx context.Context, numbers []uint64) {
+	f.session.publishInodes(ctx, numbers)
+}
+
+func (fileHooks) ReportFailedPublication(n *metacache.Inode, cause error) {
+	reportFailedPublication(getInode(n), cause)
 }

@@ -51,7 +51,7 @@ func (h *Handle) checkOpenForReading(ctx context.Context, s *session) error {
 	case limit == 0:
 		return err
 	case h.inode.kernel.HasPages(): // A copy would splice the pages that were filled before the revocation.
-		return s.runDetached(ctx, h.inode, func() error { return s.releaseLock(h.inode) })
+		return s.runDetached(ctx, h.inode, func() error { return s.inodeLocks.Release(&h.inode.lock) })
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (h *Handle) limitRead(ctx context.Context, offset uint64, length, requested
 // the page with the last readable byte fails too.
 func (h *Handle) checkPageFill(s *session, offset uint64, length int) error {
 	limit, err := h.findReadLimit(s)
-	if limit = min(limit, h.inode.getWorkingRecord().Size); offset+uint64(max(length, pageset.PageBytes)) < limit {
+	if limit = min(limit, h.inode.data.GetWorkingRecord().Size); offset+uint64(max(length, pageset.PageBytes)) < limit {
 		return nil
 	}
 	return err

@@ -99,13 +99,15 @@ func (fs *FileSystem) StartTruncationRequest(number uint64, interrupt func()) (f
 	}
 }
 
-// fileContent implements kernelcopy.Content.
+// fileContent implements kernelcopy.Content, inodelock.Handles and filedata.Handles.
 type fileContent struct{ inode *inode }
 
-func (c fileContent) GetWorkingRecord() *meta.Inode { return c.inode.getWorkingRecord() }
-func (c fileContent) HasUnpublishedWrites() bool    { return c.inode.hasUnpublishedWrites() }
-func (c fileContent) HasPendingAppends() bool       { return c.inode.appends.isPending.Load() }
-func (c fileContent) CountBlockedBytes() uint64     { return c.inode.appends.countBlockedBytes() }
+func (c fileContent) GetWorkingRecord() *meta.Inode { return c.inode.data.GetWorkingRecord() }
+func (c fileContent) HasUnpublishedWrites() bool    { return c.inode.data.HasUnpublishedWrites() }
+func (c fileContent) HasPendingAppends() bool       { return c.inode.appends.IsPending() }
+func (c fileContent) CountBlockedBytes() uint64     { return c.inode.appends.CountBlockedBytes() }
+func (c fileContent) CountWriters() int             { return c.inode.open.countWriters() }
+func (c fileContent) IsAwaitingPiece() bool         { return c.inode.isAwaitingPiece() }
 func (c fileContent) IsOpen() bool                  { return c.inode.open.countHandles() > 0 }
 func (c fileContent) AllowsWritableMapping() bool   { return c.inode.allowsWritableMapping() }
 func (c fileContent) MayHaveWritableMapping() bool  { return c.inode.mayHaveWritableMapping() }

@@ -9,7 +9,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
-	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
 // Lookup returns the attributes of the inode that a name leads to. It never lets the kernel cache those of a
@@ -35,10 +34,10 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 	if n := getInode(fs.table.AcquireByName(key)); n != nil {
 		defer fs.table.release(n)
 		// The kernel already has the name of a deferred create, and would drop it if it were absent.
-		if err := n.creation.Load().waitForOutcome(ctx); err != nil {
+		if err := n.creation.Load().WaitForOutcome(ctx); err != nil {
 			return Attributes{}, err
 		}
-		if isCached, err := s.lockIfCached(ctx, n); err != nil {
+		if isCached, err := s.inodeLocks.LockIfCached(ctx, &n.lock); err != nil {
 			return Attributes{}, err
 		} else if isCached && key.IsNameOf(n.record.Load()) {
 			return s.getCachedAttributesAndUnlock(n), nil
@@ -46,9 +45,9 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 			n.mutex.Unlock()
 		} else if v := s.metadata.GetRememberedView(ctx, &n.Inode); v != nil && key.IsNameOf(v.Record) {
 			return s.getViewAttributes(n, v), nil
-		} else if n.prefersSharedAppend() {
+		} else if n.appends.IsPreferred() {
 			// The entry lacks the size, but the inode's own record confirms the name.
-			if attributes, err := s.getAttributes(ctx, n); err == nil && key.IsNameOf(n.record.Load()) {
+			if attributes, err := s.appender.GetAttributes(ctx, &n.appends); err == nil && key.IsNameOf(n.record.Load()) {
 				return attributes, nil
 			}
 		}
@@ -69,7 +68,7 @@ func (s *session) lookupFresh(ctx context.Context, key metacache.NameKey, prefet
 	}
 	n := getInode(entry.Inode)
 	defer s.fs.table.release(n)
-	if !n.appends.isPending.Load() {
+	if !n.appends.IsPending() {
 		if record := s.metadata.CacheRecordCopy(&entry); record != nil {
 			attributes := metacache.GetAttributesOf(record)
 			if record.IsDirectory() {
@@ -78,7 +77,7 @@ func (s *session) lookupFresh(ctx context.Context, key metacache.NameKey, prefet
 			return attributes, nil
 		}
 	}
-	attributes, err := s.getAttributes(ctx, n)
+	attributes, err := s.appender.GetAttributes(ctx, &n.appends)
 	if isGone(err) && s.metadata.IsEntryUnchanged(ctx, &entry) {
 		return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.Name, key.Parent, n.number, meta.ErrCorrupt)
 	}
@@ -150,20 +149,11 @@ func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inod
 		return nil, nil, err
 	}
 	n := fs.table.acquire(number)
-	if err := s.waitForCreation(n); err != nil {
+	if err := n.creation.Load().WaitForError(s.ID); err != nil {
 		fs.table.release(n)
 		return nil, nil, err
 	}
 	return s, n, nil
-}
-
-func (s *session) getAttributes(ctx context.Context, n *inode) (Attributes, error) {
-	if err := n.tryPublishAppends(ctx, s); err != nil {
-		return Attributes{}, err
-	} else if n.appends.retention.GetCause() != retention.None {
-		return n.getAttributesWithRetainedAppends(ctx, s)
-	}
-	return s.getAttributesWithoutAppends(ctx, n)
 }
 
 // getAttributesWithoutAppends omits the shared appends that this node has buffered.
@@ -204,10 +194,10 @@ func (s *session) getViewAttributes(n *inode, v *metacache.View) Attributes {
 
 func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
 	defer n.mutex.Unlock()
-	record := n.getWorkingRecord()
+	record := n.data.GetWorkingRecord()
 	attributes := metacache.GetAttributesOf(record)
-	if n.buffer != nil {
-		attributes.Blocks = n.buffer.EstimateBlocks()
+	if n.data.GetBuffer() != nil {
+		attributes.Blocks = n.data.GetBuffer().EstimateBlocks()
 	}
 	n.kernel.AddWritablePages(&attributes)
 	if record.IsDirectory() && record.Links > 0 {

@@ -3,7 +3,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
@@ -79,8 +78,8 @@ func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, h := range o.handles {
-		if len(h.lockedRanges) > 0 {
-			locks = append(locks, LostLock{h, slices.Clone(h.lockedRanges)})
+		if ranges := o.locks.ListRanges(&h.locks); len(ranges) > 0 {
+			locks = append(locks, LostLock{h, ranges})
 		}
 	}
 	return locks
@@ -89,23 +88,7 @@ func (o *openState) appendLockingHandles(locks []LostLock) []LostLock {
 // GetValidUntil returns a boot time before which no other node gets any lock of this one.
 func (fs *FileSystem) GetValidUntil() time.Duration { return fs.session.Load().GetValidUntil() }
 
-// LockObserver follows the advisory locks of one handle.
-type LockObserver interface {
-	// SetLocks follows each grant and release, also one through another handle of the same owner. It does not follow
-	// a loss, because the program still relies on that lock. It must neither call the file system nor keep locks.
-	SetLocks(locks meta.AdvisoryLocks)
-}
-
 // SetLockObserver precedes the handle's first Lock.
 func (h *Handle) SetLockObserver(observer LockObserver) {
-	h.inode.open.mutex.Lock()
-	defer h.inode.open.mutex.Unlock()
-	h.lockObserver = observer
-}
-
-// notifyLockObserver requires inode.open.mutex.
-func (h *Handle) notifyLockObserver() {
-	if h.lockObserver != nil {
-		h.lockObserver.SetLocks(h.lockedRanges)
-	}
+	h.inode.open.locks.SetObserver(&h.locks, observer)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/metrics"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
@@ -135,7 +136,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 		return newIncompleteFileError(record)
 	case completeness.HasUnsavedBytes(record) && !completeness.IsMarked(record): // The Sync has published another node's output.
 		h.inode.completeness.NoteSave()
-		if err := s.storeCompleteness(ctx, h.inode, keepLock); err != nil {
+		if err := s.storeCompleteness(ctx, h.inode, filedata.KeepLock); err != nil {
 			return err
 		}
 	}
@@ -153,7 +154,7 @@ func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.
 		return nil, err
 	}
 	if n.record.Load().Writer != 0 {
-		if err := s.lockShared(ctx, n); err != nil {
+		if err := s.inodeLocks.LockShared(ctx, &n.lock); err != nil {
 			return nil, err
 		}
 		defer n.mutex.Unlock()

@@ -34,7 +34,7 @@ func (t *publication) WaitForWriters(cached *metacache.Inode) error {
 }
 
 func (t *publication) PublishBuffer(n *metacache.Inode) error {
-	return t.session.publishBeforeChange(t.Context(), getInode(n))
+	return t.session.data.PublishBeforeChange(t.Context(), &getInode(n).data)
 }
 
 func (t *publication) RequirePublished(record *meta.Inode) error {

@@ -7,26 +7,24 @@ import (
 	"sync/atomic"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/wait"
+	"github.com/leasefs/leasefs/internal/vfs/execution"
+	"github.com/leasefs/leasefs/internal/vfs/lockrange"
 )
 
 // openState tracks the handles of an inode.
 type openState struct {
-	// changingLocks makes a grant or unlock atomic with the update of lockedRanges. It is taken before any other mutex of the inode.
-	changingLocks wait.Mutex
+	locks lockrange.Table
 	// isLinkable means that the file was created without a name, and has not had one since.
 	isLinkable atomic.Bool
 	// splitAppend is set under the inode's mutex.
 	splitAppend  atomic.Pointer[splitAppend]
-	executions   executions
+	executions   execution.File
 	writerProbes writerProbes
 
 	mutex   sync.Mutex
 	handles handleSet
 	// handlesArray backs handles until there are two.
-	handlesArray [1]*Handle
-	// lockingHandles has the handles whose lockedRanges include a lock of each owner.
-	lockingHandles     map[lockOwner][]*Handle
+	handlesArray       [1]*Handle
 	writerCount        int
 	closingWriterCount int
 	isMapped           bool
@@ -94,13 +92,11 @@ func (n *inode) dropOpenState() {
 	defer o.mutex.Unlock()
 	n.pin.Drop()
 	// An fcntl lock belongs to a process, which can use the file through any of its handles.
-	if len(o.lockingHandles) > 0 {
-		o.lockingHandles = nil
+	o.locks.Drop(func() {
 		for _, h := range o.handles {
-			h.lockedRanges = nil
 			h.fail(errAdvisoryLockLost)
 		}
-	}
+	})
 }
 
 // registerHandle requires open.mutex, under which package pin has counted the handle.

@@ -16,7 +16,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	if err != nil {
 		return 0, err
 	}
-	if err := s.publishOwnStores(h.inode); err != nil {
+	if err := s.inodeLocks.ReleaseIfMapped(&h.inode.lock); err != nil {
 		return 0, err
 	}
 	if err := h.publishWrites(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
@@ -44,8 +45,10 @@ func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change A
 		defer n.kernel.AddTruncationRequest()()
 		defer n.kernel.FinishExtension()
 	}
-	if err := s.admitOwnerChange(ctx, n, change); err != nil {
-		return Attributes{}, err
+	if change.Caller.UID != 0 { // Root may exceed the limits of the new owner.
+		if err := s.admissions.AdmitOwnerChange(ctx, &n.Inode, change.UID, change.GID); err != nil {
+			return Attributes{}, err
+		}
 	}
 	if change.ModifyTime != nil {
 		if err := n.applyEarlierStoreTime(ctx, s); err != nil {
@@ -88,25 +91,17 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 
 // waitForBufferSpace precedes a change that publishes the file's buffer, because ctx cannot end the wait of a publication.
 func (s *session) waitForBufferSpace(ctx context.Context, n *inode, change AttributeChange) error {
-	if !change.setsPermissions() || !n.hasUnpublishedWrites() {
+	if !change.setsPermissions() || !n.data.HasUnpublishedWrites() {
 		return nil
 	} else if err := s.lockInode(ctx, n); err != nil {
 		return err
 	}
 	var blockCount uint64
-	if n.buffer != nil {
-		blockCount = n.buffer.CountUnallocatedBlocks()
+	if n.data.GetBuffer() != nil {
+		blockCount = n.data.GetBuffer().CountUnallocatedBlocks()
 	}
 	n.mutex.Unlock()
-	return s.waitForPublicationSpace(ctx, blockCount)
-}
-
-// waitForPublicationSpace fails only if ctx ends before blockCount blocks are free, or known to be unavailable.
-func (s *session) waitForPublicationSpace(ctx context.Context, blockCount uint64) error {
-	if s.allocator.WaitForBlockedAllocations(ctx) != nil || s.allocator.WaitForSpace(ctx, blockCount, s.Now()) != nil {
-		return ctx.Err() // The publication reports any other error to the writers.
-	}
-	return nil
+	return s.data.WaitForPublicationSpace(ctx, blockCount)
 }
 
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.
@@ -114,7 +109,7 @@ func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
 	if record := n.record.Load(); n.getMode() == unlocked && !record.IsDirectory() && !record.SharedAppend {
 		return metacache.GetAttributesOf(record), nil
 	}
-	attributes, err := s.getAttributes(s.Lifetime, n)
+	attributes, err := s.appender.GetAttributes(s.Lifetime, &n.appends)
 	if attributes.MayHaveOldTimes {
 		attributes, err = s.readDirectoryAttributes(s.Lifetime, n)
 	}
@@ -135,7 +130,7 @@ func planAttributeChange(t *txn.Transaction, n *inode, change AttributeChange) e
 	}
 	change.apply(record, t.GetTime())
 	t.PromisesVisibility = change.setsPermissions()
-	if record.SharedAppend && (change.ModifyTime != nil || hasPrivileges(record)) {
+	if record.SharedAppend && (change.ModifyTime != nil || acl.HasPrivileges(record)) {
 		return t.RequestEndOfSharedAppend(&n.Inode)
 	}
 	if change.ModifyTime != nil && record.IsDirectory() {
@@ -150,31 +145,31 @@ func planAttributeChange(t *txn.Transaction, n *inode, change AttributeChange) e
 // before they close it. Without such writes, it defers only a change that alters nothing but the ctime of an
 // empty file, as the fchmod after mkstemp(3) does.
 func (s *session) tryBufferChange(ctx context.Context, n *inode, change AttributeChange) (bool, error) {
-	isCached, err := s.lockIfCached(ctx, n)
+	isCached, err := s.inodeLocks.LockIfCached(ctx, &n.lock)
 	if !isCached {
 		return false, err
 	}
 	defer n.mutex.Unlock()
-	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.getWorkingRecord()) {
+	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.data.GetWorkingRecord()) {
 		return false, nil
 	}
-	current := n.getWorkingRecord()
+	current := n.data.GetWorkingRecord()
 	changed := current.Clone()
 	change.apply(changed, s.fs.clock.GetNext())
 	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
 	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.subscription.IsNotified(n.record.Load()))
-	if n.buffer == nil {
+	if n.data.GetBuffer() == nil {
 		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
 		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessExtentBlocks() || len(current.Xattrs) > 0 {
 			return false, nil
 		}
 	}
-	if s.getBuffer(n).Record = changed; keepsPermissions {
+	if s.data.OpenBuffer(&n.data).Record = changed; keepsPermissions {
 		return true, nil
 	}
 	// A loss is reported to the writers, and the change is then made without their data.
-	if err = s.publishBuffer(n, keepLock); n.buffer != nil {
-		n.buffer.Record = current
+	if err = s.data.PublishBuffer(&n.data, filedata.KeepLock); n.data.GetBuffer() != nil {
+		n.data.GetBuffer().Record = current
 		return false, err
 	}
 	return err == nil, nil
@@ -192,7 +187,7 @@ func (c AttributeChange) apply(record *meta.Inode, now int64) {
 		record.GID = *c.GID
 	}
 	if c.ClearsPrivileges {
-		clearPrivileges(record)
+		acl.ClearPrivileges(record)
 	}
 	if c.Mode != nil {
 		record.Mode = record.GetType() | *c.Mode&0o7777
@@ -207,18 +202,4 @@ func (c AttributeChange) apply(record *meta.Inode, now int64) {
 	}
 	setTime(&record.AccessTime, c.AccessTime)
 	setTime(&record.ModifyTime, c.ModifyTime)
-}
-
-func clearPrivileges(record *meta.Inode) {
-	record.Mode &^= syscall.S_ISUID
-	if record.Mode&syscall.S_IXGRP != 0 {
-		record.Mode &^= syscall.S_ISGID
-	}
-	clearCapabilities(record)
-}
-
-func clearCapabilities(record *meta.Inode) {
-	if len(record.Xattrs) > 0 {
-		record.RemoveXattr(capabilityXattr)
-	}
 }

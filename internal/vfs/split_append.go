@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/alloc"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -145,9 +146,9 @@ func (h *Handle) endOwnAppend() {
 func (n *inode) isPieceDue() bool { return n.open.splitAppend.Load() != nil }
 
 // isAwaitingPiece reports whether the exclusive lock must be kept for the rest of a write.
-func (s *session) isAwaitingPiece(n *inode) bool {
+func (n *inode) isAwaitingPiece() bool {
 	pending := n.open.splitAppend.Load()
-	return pending != nil && pending.releaseCount == n.releaseCount.Load()
+	return pending != nil && pending.releaseCount == n.lock.CountReleases()
 }
 
 // appendPiece writes data under the exclusive lock. previous is nil for the first piece of a call.
@@ -163,7 +164,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 			return ctx.Err()
 		}
 	}
-	err := s.waitForAppends(ctx, n)
+	err := s.appender.WaitForPublication(ctx, &n.appends)
 	if err == nil {
 		err = s.kernel.LockForChange(ctx, &n.kernel, false, kernelcopy.DescribeWrite(offset, data, options.IsAppend))
 	}
@@ -176,7 +177,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	}
 	defer n.mutex.Unlock()
 	n.open.splitAppend.Store(nil)
-	size, remainingBytes, length := n.getWorkingRecord().Size, options.Call.Length, uint64(len(data))
+	size, remainingBytes, length := n.data.GetWorkingRecord().Size, options.Call.Length, uint64(len(data))
 	if err := h.getFailure(); err != nil {
 		return err
 	} else if previous != nil && previous.isInterrupted(n, options.IsAppend) {
@@ -195,7 +196,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	if remainingBytes > length {
 		next = &splitAppend{
 			handle: h, callID: options.Call.ID, nextOffset: offset + length, size: size + length,
-			remainingBytes: remainingBytes - length, releaseCount: n.releaseCount.Load(), isAppend: options.IsAppend,
+			remainingBytes: remainingBytes - length, releaseCount: n.lock.CountReleases(), isAppend: options.IsAppend,
 			isSynchronous: options.IsSynchronous,
 		}
 		if previous != nil {
@@ -205,7 +206,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		}
 		if options.IsAppend {
 			if next.reservation, next.isProbed = new(s.allocator.NewReservation()), new(atomic.Bool); previous == nil {
-				options.laterBlockCount = countLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
+				options.laterBlockCount = filedata.CountLaterBlocks(next.remainingBytes) // The refusal of a later piece would cut the append.
 			} else if previous.isProbed != nil {
 				next.isProbed = previous.isProbed
 			}
@@ -224,17 +225,17 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 // isInterrupted reports whether another node may have written since the last piece. It requires the inode's mutex and the exclusive lock.
 func (a *splitAppend) isInterrupted(n *inode, isAppend bool) bool {
 	if isAppend {
-		return a.size != n.getWorkingRecord().Size
+		return a.size != n.data.GetWorkingRecord().Size
 	}
-	return a.releaseCount != n.releaseCount.Load() && a.modifyTimeAtRelease != n.getWorkingRecord().ModifyTime
+	return a.releaseCount != n.lock.CountReleases() && a.modifyTimeAtRelease != n.data.GetWorkingRecord().ModifyTime
 }
 
 // syncWrite makes a synchronous write durable, and gives all kernels its size.
 // A later piece does not report the loss of another writer, because the kernel would replace that error with a short count.
 func (s *session) syncWrite(h *Handle, options WriteOptions) error {
 	n := h.inode
-	if pending := n.open.splitAppend.Load(); pending != nil && s.isAwaitingPiece(n) {
-		if err := cmp.Or(n.waitForPublication(s.Lifetime, func() error { return s.sync(s.Lifetime, n, keepLock) }), h.getFailure()); err != nil {
+	if pending := n.open.splitAppend.Load(); pending != nil && n.isAwaitingPiece() {
+		if err := cmp.Or(n.data.WaitForPublication(s.Lifetime, func() error { return s.data.Sync(s.Lifetime, &n.data, filedata.KeepLock) }), h.getFailure()); err != nil {
 			return err
 		}
 		return pending.waitForKernels(s, options.TryDelayReturn)
@@ -263,7 +264,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 	var previous *splitAppend
 	var progressTime time.Duration
 	for start, isProbing := s.Now(), false; ; {
-		if err := s.kernel.LockInodeWithoutAnyPages(&n.kernel); err != nil || !s.isAwaitingPiece(n) {
+		if err := s.kernel.LockInodeWithoutAnyPages(&n.kernel); err != nil || !n.isAwaitingPiece() {
 			return err
 		}
 		pending := n.open.splitAppend.Load()
@@ -275,7 +276,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 		mayBeDeadlocked := !pending.isAppend && (s.fs.stalledFillCount.Load() > 0 || pending.sizeWait.isBlockingRelease()) && s.Now() >= progressTime+fillStallTimeout
 		if mayBeDeadlocked || s.Now() >= start+splitAppendTimeout {
 			released := *pending
-			released.modifyTimeAtRelease = n.getWorkingRecord().ModifyTime
+			released.modifyTimeAtRelease = n.data.GetWorkingRecord().ModifyTime
 			n.open.splitAppend.CompareAndSwap(pending, &released)
 			return nil
 		}

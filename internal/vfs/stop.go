@@ -25,10 +25,15 @@ func (fs *FileSystem) StartEarlyPublication() { fs.isPublishingEarly.Store(true)
 func (fs *FileSystem) PublishAll() error {
 	fs.isPublishingEarly.Store(false)
 	if !slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool {
-		return n.hasUnpublishedWrites() || (n.getMode() == exclusive && n.kernel.HasPages())
+		return n.data.HasUnpublishedWrites() || (n.getMode() == exclusive && n.kernel.HasPages())
 	}) {
 		return nil
 	}
 	s := fs.session.Load()
 	return retention.Retry(s.Lifetime, nil, func() error { return s.publishAll(s.Lifetime) })
+}
+
+// HasRetainedWrites reports whether calls may be waiting for a publication that has failed. It visits every cached inode.
+func (fs *FileSystem) HasRetainedWrites() bool {
+	return slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool { return n.data.HasRetainedWrites() })
 }

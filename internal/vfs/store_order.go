@@ -2,30 +2,18 @@ package vfs
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 )
 
 // A database announces its writes to other files by stores to a mapped file that it has locked, and syncs neither.
 // So those stores are published after the earlier writes of the locks' owners, and before the end of an exclusive lock.
 
-func (o *openState) getRangeLockOwners() map[uint64]bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	owners := map[uint64]bool{}
-	for owner := range o.lockingHandles {
-		if !owner.isFlock {
-			owners[owner.id] = true
-		}
-	}
-	return owners
-}
-
 // PublishEarlierWrites precedes WritePages. It omits shared appends, whose publication can need
 // a lock of the node that waits for this writeback. A loss that the owner has not seen fails one writeback.
 func (h *Handle) PublishEarlierWrites() error {
-	s, owners := h.fs.session.Load(), h.inode.open.getRangeLockOwners()
+	s, owners := h.fs.session.Load(), h.inode.open.locks.GetRangeLockOwners()
 	if len(owners) == 0 {
 		return nil
 	}
@@ -35,7 +23,7 @@ func (h *Handle) PublishEarlierWrites() error {
 			continue
 		}
 		// A loss fails the handle, or has ended the session.
-		_ = other.inode.waitForPublication(s.Lifetime, func() error { return s.syncBuffer(s.Lifetime, other.inode, keepLock) })
+		_ = other.inode.data.WaitForPublication(s.Lifetime, func() error { return s.data.SyncBuffer(s.Lifetime, &other.inode.data, filedata.KeepLock) })
 		if err := other.getFailure(); err != nil && !other.reportsFailure.Load() && s.writeOwners.RemoveWriters(other, owners) {
 			err = fmt.Errorf("stores to a mapping follow lost writes to inode %d: %w", other.inode.number, err)
 			s.reportLostWrites(h.inode, err)
@@ -45,13 +33,9 @@ func (h *Handle) PublishEarlierWrites() error {
 	return nil
 }
 
-func (o *openState) hasExclusiveRange(request meta.AdvisoryLock) bool {
-	return slices.ContainsFunc(o.listHeldRanges(request), func(held meta.AdvisoryLock) bool { return held.IsExclusive })
-}
-
 // writeBackLockedStores precedes a request that releases or downgrades a range. The kernel does the same before a Flush.
 func (s *session) writeBackLockedStores(n *inode, request meta.AdvisoryLock) {
-	if n.getMode() != exclusive || !n.kernel.HasPages() || !n.open.hasExclusiveRange(request) {
+	if n.getMode() != exclusive || !n.kernel.HasPages() || !n.open.locks.HasExclusiveRange(request) {
 		return
 	}
 	if s.kernel.LockInodeWithoutAnyPages(&n.kernel) == nil { // A failure has ended the session, and with it the lock.

@@ -12,7 +12,7 @@ func (fs *FileSystem) NoteStores(number uint64) {
 // applyStoreTime requires the inode's mutex.
 func (n *inode) applyStoreTime(s *session) {
 	if n.kernel.HasStoreTime() {
-		n.kernel.MoveStoreTime(s.getBuffer(n).Record)
+		n.kernel.MoveStoreTime(s.data.OpenBuffer(&n.data).Record)
 	}
 }
 

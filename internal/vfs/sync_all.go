@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 )
 
 // SyncAll implements syncfs(2): it saves the writes that have returned on this node, and makes them visible on all nodes. It finishes
@@ -13,16 +14,16 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
 	hasUnsavedWrites := func(n *inode) bool {
 		record := n.record.Load()
-		return n.hasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
+		return n.data.HasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
 	}
 	err := s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
 		n := fs.table.acquire(listed.number)
 		defer fs.table.release(n)
 		n.completeness.NoteSave()
-		if err := n.waitForPublication(ctx, func() error { return s.syncInBackground(ctx, n, keepLock) }); err != nil {
+		if err := n.data.WaitForPublication(ctx, func() error { return s.data.SyncInBackground(ctx, &n.data, filedata.KeepLock) }); err != nil {
 			return err
 		}
-		return cmp.Or(s.storeCompleteness(ctx, n, keepLock), s.subscriptions.NotifySubscribers(ctx, &n.subscription))
+		return cmp.Or(s.storeCompleteness(ctx, n, filedata.KeepLock), s.subscriptions.NotifySubscribers(ctx, &n.subscription))
 	})
 	if err == nil && fs.CountLostBuffers() != lossCount { // Another call's publication has failed.
 		return errLostWrites

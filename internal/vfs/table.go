@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
@@ -18,6 +19,9 @@ func newInode(number uint64) (*metacache.Inode, metacache.File) {
 	n.pin.Initialize(&n.Inode)
 	n.subscription.Initialize(&n.Inode, &n.pin)
 	n.kernel.Initialize(&n.Inode, &n.subscription, fileContent{n})
+	n.appends.Initialize(&n.Inode, &n.completeness)
+	n.lock.Initialize(&n.Inode, &n.subscription, &n.kernel, &n.appends, fileContent{n})
+	n.data.Initialize(filedata.Parts{Inode: &n.Inode, Lock: &n.lock, Kernel: &n.kernel, Appends: &n.appends, Contents: &n.contents, Completeness: &n.completeness}, fileContent{n})
 	return &n.Inode, n
 }
 
@@ -48,7 +52,7 @@ func (n *inode) NoteVersions(known, record *meta.Inode) { n.kernel.NoteVersions(
 
 // IsBusy implements metacache.File.
 func (n *inode) IsBusy() bool {
-	return n.hasPageLock() || n.appends.registeredSession.Load() != nil || n.kernel.MayHaveStalePages() || !n.completeness.IsIdle()
+	return n.lock.HasPageLock() || n.appends.HasAppenderKey() || n.kernel.MayHaveStalePages() || !n.completeness.IsIdle()
 }
 
 // HotInode is an inode and the requests for it since it entered the node's memory.

@@ -12,6 +12,8 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/lock"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/appendlog"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/sqlitewal"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -68,30 +70,21 @@ func (n *inode) noteTruncatingOpen(thread uint32) {
 // announceAppender stores the entry of an open with O_APPEND, in the commit that its first write would need anyway.
 func (h *Handle) announceAppender(ctx context.Context, s *session) error {
 	n := h.inode
-	err := errSharedAppend
+	err := appendlog.ErrSharedAppend
 	if record := n.record.Load(); !n.completeness.NeedsEntry(record, s.ID) {
 		return nil
-	} else if !n.prefersSharedAppend() {
-		if err = s.lockExclusive(ctx, n, !isTooLargeToShare(record)); err == nil {
+	} else if !n.appends.IsPreferred() {
+		if err = s.inodeLocks.LockExclusive(ctx, &n.lock, !appendlog.IsTooLargeToShare(record)); err == nil {
 			defer n.mutex.Unlock()
-			return n.admitBufferedWrite(s)
+			return s.data.AdmitBufferedWrite(&n.data)
 		}
 	}
-	if !errors.Is(err, errSharedAppend) {
+	if !errors.Is(err, appendlog.ErrSharedAppend) {
 		return err
-	} else if err := s.lockRegisteredAppends(ctx, n); err != nil {
+	} else if err := s.appender.Register(ctx, &n.appends); err != nil {
 		return err
 	}
-	n.appends.mutex.Unlock()
-	return s.storeCompleteness(ctx, n, keepLock)
-}
-
-// admitBufferedWrite requires the inode's mutex and the exclusive lock. It precedes a write that returns before its publication.
-func (n *inode) admitBufferedWrite(s *session) error {
-	if change := n.completeness.AdmitWrite(n.record.Load(), s.ID); change != nil {
-		return s.commitWriterState(n, change)
-	}
-	return nil
+	return s.storeCompleteness(ctx, n, filedata.KeepLock)
 }
 
 // admitOutputFill requires the inode's mutex and a lock. The record's WriterHasPages stands only for an entry of meta.Update.
@@ -101,22 +94,7 @@ func (h *Handle) admitOutputFill(s *session) error {
 		return nil
 	}
 	n.completeness.NoteWritableFill(&h.writer)
-	return n.admitBufferedWrite(s)
-}
-
-// markRevokedWriters takes a copy of the record of an inode that no other member has locked exclusively.
-func (n *inode) markRevokedWriters(s *session, record *meta.Inode) {
-	holder := record.Writer
-	if n.getMode() == exclusive {
-		holder = 0
-	}
-	completeness.MarkRevokedWriters(record, &s.fs.config.Volume, func(id uint64) bool { return id == holder || s.IsKnownRevoked(id) })
-}
-
-// updateCompleteness is markRevokedWriters for a commit, which includes the buffer of n unless leavesBuffer. The receipt is for Confirm.
-func (n *inode) updateCompleteness(s *session, record *meta.Inode, leavesBuffer bool) completeness.Receipt {
-	n.markRevokedWriters(s, record)
-	return n.completeness.Apply(record, s.ID, leavesBuffer || n.appends.isPending.Load())
+	return s.data.AdmitBufferedWrite(&n.data)
 }
 
 func (n *inode) isCompletenessDue(s *session) bool {
@@ -125,24 +103,24 @@ func (n *inode) isCompletenessDue(s *session) bool {
 		return n.completeness.HasLoss()
 	}
 	// The key of an idle appender gives way to an entry, which needs no renewal.
-	hasAppenderKey := n.appends.registeredSession.Load() == s && !n.appends.isIdle.Load()
+	hasAppenderKey := s.appender.IsRegistered(&n.appends) && !n.appends.IsIdle()
 	return n.completeness.IsDue(record, s.ID, hasAppenderKey)
 }
 
 // storeCompleteness commits what the record lacks, and continues after ctx has ended. After a failure, maintainInodes calls it again.
-func (s *session) storeCompleteness(ctx context.Context, n *inode, release lockRelease) error {
+func (s *session) storeCompleteness(ctx context.Context, n *inode, release filedata.LockRelease) error {
 	if !n.isCompletenessDue(s) {
 		return nil
 	}
 	return s.runDetached(ctx, n, func() error {
-		if isHeld, err := s.lockIfExclusive(s.Lifetime, n); err != nil {
+		if isHeld, err := s.inodeLocks.LockIfExclusive(s.Lifetime, &n.lock); err != nil {
 			return err
 		} else if isHeld {
 			defer n.mutex.Unlock()
 			if !n.isCompletenessDue(s) {
 				return nil
 			}
-			return s.publishBuffer(n, release)
+			return s.data.PublishBuffer(&n.data, release)
 		}
 		err := s.transactions.Run(s.Lifetime, func(t *txn.Transaction) error {
 			t.TicketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive }
@@ -158,12 +136,12 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release lockR
 }
 
 // waitForCompleteness is storeCompleteness for a close, fsync or unlock. Like their publication, it outlasts a full store.
-func (n *inode) waitForCompleteness(ctx context.Context, s *session, release lockRelease) error {
+func (n *inode) waitForCompleteness(ctx context.Context, s *session, release filedata.LockRelease) error {
 	for {
-		err := n.waitForPublication(ctx, func() error { return s.storeCompleteness(ctx, n, release) })
+		err := n.data.WaitForPublication(ctx, func() error { return s.storeCompleteness(ctx, n, release) })
 		if !errors.Is(err, kv.ErrStoreFull) {
 			return err
-		} else if n.isUnlinked() {
+		} else if n.data.IsUnlinked() {
 			return nil // No rename or open can depend on its entry.
 		} else if err := wait.Sleep(ctx, kv.StoreFullRetryDelay); err != nil {
 			return err
@@ -174,14 +152,14 @@ func (n *inode) waitForCompleteness(ctx context.Context, s *session, release loc
 // storeLoss is storeCompleteness if the node has a loss to store.
 func (n *inode) storeLoss(ctx context.Context, s *session) {
 	if n.completeness.HasLoss() {
-		_ = s.storeCompleteness(ctx, n, keepLock) // maintainInodes repeats it.
+		_ = s.storeCompleteness(ctx, n, filedata.KeepLock) // maintainInodes repeats it.
 	}
 }
 
 // failUnfinishedHandles follows the end of s, whose revocation marks the file. Nobody else can use a file without a name, so its handles keep working.
 func (n *inode) failUnfinishedHandles(s *session) {
 	record := n.record.Load()
-	isListed := n.appends.registeredSession.Load() == s ||
+	isListed := s.appender.IsRegistered(&n.appends) ||
 		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
 	if isListed {
 		s.fs.retainedPins.addLoss(lostWriter{n.number, s.ID})

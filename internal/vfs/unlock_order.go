@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/kernelcopy"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -21,7 +20,7 @@ import (
 
 const unlockPublicationConcurrency = 64
 
-// publishOtherFiles precedes the release or downgrade of held, and must not hold changingLocks. If a write of the holder is
+// publishOtherFiles precedes the release or downgrade of held, and precedes StartChange. If a write of the holder is
 // lost, it marks that file, and with mayFail returns an error, unless a Flush, Sync, Write or earlier unlock has reported the loss.
 func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error {
 	if len(held) == 0 {
@@ -51,7 +50,7 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 
 // isUnsettled reports whether the writes of h may be unpublished, unknown to a kernel, or lost.
 func (h *Handle) isUnsettled() bool {
-	return h.inode.hasUnpublishedWrites() || h.inode.subscription.IsNotificationDue() || h.getFailure() != nil
+	return h.inode.data.HasUnpublishedWrites() || h.inode.subscription.IsNotificationDue() || h.getFailure() != nil
 }
 
 // publishForUnlock returns once all nodes have the writes of h, or the mark of their loss. It keeps the lock and the appender
@@ -59,10 +58,10 @@ func (h *Handle) isUnsettled() bool {
 func (s *session) publishForUnlock(h *Handle) error {
 	n := s.fs.table.acquire(h.inode.number)
 	defer s.fs.table.release(n)
-	err := n.waitForPublication(s.Lifetime, func() error {
-		return cmp.Or(s.publishAppends(s.Lifetime, n), s.syncBufferBetweenCalls(n, h.options.PID))
+	err := n.data.WaitForPublication(s.Lifetime, func() error {
+		return cmp.Or(s.appender.Publish(s.Lifetime, &n.appends), s.syncBufferBetweenCalls(n, h.options.PID))
 	})
-	err = cmp.Or(n.getUnlockError(err), s.subscriptions.NotifySubscribers(s.Lifetime, &n.subscription))
+	err = cmp.Or(n.data.GetUnlockError(err), s.subscriptions.NotifySubscribers(s.Lifetime, &n.subscription))
 	n.storeLoss(s.Lifetime, s)
 	return cmp.Or(h.getFailure(), err)
 }
@@ -72,16 +71,16 @@ func (s *session) publishForUnlock(h *Handle) error {
 func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
 	ctx, cancel := context.WithCancel(s.Lifetime)
 	defer cancel()
-	bufferedSince, deadline := n.bufferedSince.Load(), s.Now()+splitAppendTimeout
+	bufferedSince, deadline := n.data.GetBufferedSince(), s.Now()+splitAppendTimeout
 	var probeDone <-chan struct{}
 	for probeTime := s.Now() + pieceDelay; bufferedSince != 0; {
 		if err := s.lockInode(s.Lifetime, n); err != nil {
 			return err
-		} else if n.bufferedSince.Load() != bufferedSince {
+		} else if n.data.GetBufferedSince() != bufferedSince {
 			n.mutex.Unlock()
 			break
 		} else if !n.isPieceDue() || s.Now() >= deadline {
-			err = s.publishBuffer(n, keepLock)
+			err = s.data.PublishBuffer(&n.data, filedata.KeepLock)
 			n.mutex.Unlock()
 			return err
 		}
@@ -94,36 +93,4 @@ func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
 		}
 	}
 	return nil
-}
-
-// mayUnlockFail is false if request releases only shared ranges, and its owner keeps others. The loss then fails a later unlock.
-// SQLite acquires its SHARED lock in that way, and never releases it after a failure.
-func (o *openState) mayUnlockFail(request meta.AdvisoryLock) bool {
-	wholeFile := request
-	wholeFile.Start, wholeFile.End = 0, math.MaxInt64
-	return o.hasExclusiveRange(request) || !slices.ContainsFunc(o.listHeldRanges(wholeFile), func(held meta.AdvisoryLock) bool {
-		return held.Start < request.Start || held.End > request.End
-	})
-}
-
-// listHeldRanges returns the locks of the owner of request that overlap it.
-func (o *openState) listHeldRanges(request meta.AdvisoryLock) (overlapping meta.AdvisoryLocks) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	owner := getLockOwner(request)
-	for _, h := range o.lockingHandles[owner] {
-		for _, held := range h.lockedRanges {
-			if getLockOwner(held) == owner && held.Start <= request.End && request.Start <= held.End {
-				overlapping = append(overlapping, held)
-			}
-		}
-	}
-	return overlapping
-}
-
-// listWeakenedRanges returns the locks that request downgrades, or that flock releases for its conversion.
-func (o *openState) listWeakenedRanges(request meta.AdvisoryLock) meta.AdvisoryLocks {
-	return slices.DeleteFunc(o.listHeldRanges(request), func(held meta.AdvisoryLock) bool {
-		return held.IsExclusive == request.IsExclusive || (request.IsExclusive && !request.IsFlock)
-	})
 }

@@ -10,14 +10,12 @@ import (
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/acl"
+	"github.com/leasefs/leasefs/internal/vfs/filedata"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
-const (
-	capabilityXattr = "security.capability"
-	// maxXattrBytes bounds the names and values of one inode, which are stored in its record.
-	maxXattrBytes = 128 << 10
-)
+// maxXattrBytes bounds the names and values of one inode, which are stored in its record.
+const maxXattrBytes = 128 << 10
 
 // ListXattrs returns the extended attributes of an inode. The caller must not change them.
 func (fs *FileSystem) ListXattrs(ctx context.Context, number uint64) ([]meta.Xattr, error) {
@@ -110,7 +108,7 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 			return syscall.EPERM
 		}
 		records[0].ChangeTime, t.PromisesVisibility = t.GetTime(), name == acl.AccessXattr
-		if err = change(records[0]); err == nil && records[0].SharedAppend && hasPrivileges(records[0]) {
+		if err = change(records[0]); err == nil && records[0].SharedAppend && acl.HasPrivileges(records[0]) {
 			return t.RequestEndOfSharedAppend(&n.Inode)
 		}
 		return err
@@ -124,22 +122,22 @@ func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name strin
 // tryPublishWithXattr reports whether it has published change together with the file's buffered writes. A failure is reported
 // to their writers. As with a mode, cp sets the access ACL right before it closes the file.
 func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string, ownerCheck OwnerCheck, change func(*meta.Inode) error) bool {
-	if isHeld, _ := s.lockIfExclusive(ctx, n); !isHeld {
+	if isHeld, _ := s.inodeLocks.LockIfExclusive(ctx, &n.lock); !isHeld {
 		return false
 	}
 	defer n.mutex.Unlock()
-	if n.buffer == nil || !ownerCheck.allowsChange(n.buffer.Record) {
+	if n.data.GetBuffer() == nil || !ownerCheck.allowsChange(n.data.GetBuffer().Record) {
 		return false
 	}
-	current := n.buffer.Record
+	current := n.data.GetBuffer().Record
 	changed := current.Clone()
 	if changed.ChangeTime = s.fs.clock.GetNext(); name == meta.LostWritesXattr || change(changed) != nil {
 		return false
 	}
-	n.buffer.Record = changed
-	err := s.publishBuffer(n, keepLock)
-	if n.buffer != nil { // It is retained.
-		n.buffer.Record = current
+	n.data.GetBuffer().Record = changed
+	err := s.data.PublishBuffer(&n.data, filedata.KeepLock)
+	if n.data.GetBuffer() != nil { // It is retained.
+		n.data.GetBuffer().Record = current
 	}
 	return err == nil
 }

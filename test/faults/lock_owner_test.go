@@ -22,9 +22,9 @@ func TestReleaseKeepsTheLockOfTheNextOpen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
-			rival, err := os.Create(c.nodes[1].getPath(name))
+			competitor, err := os.Create(c.nodes[1].getPath(name))
 			require.NoError(t, err)
-			defer rival.Close()
+			defer competitor.Close()
 			openAndLock := func(isExclusive bool) int {
 				fd, err := unix.Open(c.nodes[0].getPath(name), unix.O_RDWR|unix.O_CLOEXEC, 0)
 				require.NoError(t, err)
@@ -38,9 +38,9 @@ func TestReleaseKeepsTheLockOfTheNextOpen(t *testing.T) {
 				require.NoError(t, unix.Close(openAndLock(attempt%2 == 0)))
 				fd := openAndLock(true)
 				time.Sleep(2 * time.Millisecond)
-				rivalErr := setLock(int(rival.Fd()), true, false)
+				competitorErr := setLock(int(competitor.Fd()), true, false)
 				require.NoError(t, unix.Close(fd))
-				require.ErrorIs(t, rivalErr, unix.EAGAIN, "two nodes hold the exclusive lock in attempt %d", attempt)
+				require.ErrorIs(t, competitorErr, unix.EAGAIN, "two nodes hold the exclusive lock in attempt %d", attempt)
 			}
 		})
 	}

@@ -55,9 +55,9 @@ type grantTracker struct {
 	all             map[*grant]struct{}
 	prunedAt        time.Duration
 	withdrawalCount int
-	// forbidden counts the calls of forbid that are in effect for each name. The empty name stands for
+	// suspensionCounts counts the calls of suspendGrants that are in effect for each name. The empty name stands for
 	// the directory itself.
-	forbidden map[nodeid.Entry]int
+	suspensionCounts map[nodeid.Entry]int
 }
 
 // GrantTimeout returns the timeout, which can be 0, of the name in the reply to a request.
@@ -81,7 +81,7 @@ func (t *grantTracker) start(header *fuse.InHeader, attributes *vfs.Attributes, 
 	// A recall that Confirm does not see reaches the tracker only after this has released the mutex.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.forbidden[entry] > 0 || t.forbidden[nodeid.Entry{Parent: attributes.Inode}] > 0 {
+	if t.suspensionCounts[entry] > 0 || t.suspensionCounts[nodeid.Entry{Parent: attributes.Inode}] > 0 {
 		return 0
 	}
 	validUntil, lockedAt := attributes.Lease.Confirm()
@@ -140,16 +140,16 @@ func (t *grantTracker) haveExpired(grants []*grant) bool {
 	return !slices.ContainsFunc(grants, func(g *grant) bool { return !t.hasExpired(g, now) })
 }
 
-// forbid refuses grants of entry until the first call of the result.
-func (t *grantTracker) forbid(entry nodeid.Entry) (allow func()) {
+// suspendGrants refuses grants of entry until the first call of the result.
+func (t *grantTracker) suspendGrants(entry nodeid.Entry) (resume func()) {
 	addCount := func(delta int) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if t.forbidden == nil {
-			t.forbidden = map[nodeid.Entry]int{}
+		if t.suspensionCounts == nil {
+			t.suspensionCounts = map[nodeid.Entry]int{}
 		}
-		if t.forbidden[entry] += delta; t.forbidden[entry] == 0 {
-			delete(t.forbidden, entry)
+		if t.suspensionCounts[entry] += delta; t.suspensionCounts[entry] == 0 {
+			delete(t.suspensionCounts, entry)
 		}
 	}
 	addCount(1)

@@ -69,12 +69,12 @@ func (c *Cache) expireName(g *grant, name grantedName) {
 
 // ForbidCaching refuses timeouts for entry, which has an inode number, until the first call of the result. Meanwhile a
 // lookup may replace its dentry with one of another node id.
-func (c *Cache) ForbidCaching(entry nodeid.Entry) (allow func()) {
-	allow = c.grants.forbid(entry)
+func (c *Cache) ForbidCaching(entry nodeid.Entry) (resume func()) {
+	resume = c.grants.suspendGrants(entry)
 	c.grants.mutex.Lock()
 	defer c.grants.mutex.Unlock()
 	for g := range c.grants.all {
 		g.mayBeReplaced = g.mayBeReplaced || g.entry == entry
 	}
-	return allow
+	return resume
 }

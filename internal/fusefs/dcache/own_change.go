@@ -19,7 +19,7 @@ import (
 // UncacheAttributes drops a directory's cached ACL, and refuses timeouts for its name until the result is called.
 func (c *Cache) UncacheAttributes(directory uint64) (finish func()) {
 	defer c.InvalidateAttributes(directory)
-	return c.grants.forbid(nodeid.Entry{Parent: directory})
+	return c.grants.suspendGrants(nodeid.Entry{Parent: directory})
 }
 
 func (c *Cache) BlockWalks(directory uint64, thread uint32) *Barrier {
@@ -43,7 +43,7 @@ func (c *Cache) removeAfterReturn(ctx context.Context, barrier *Barrier, parentN
 // Until the kernel has applied the change, new walks through the directory wait for at least minBarrierTime.
 func (c *Cache) UncacheName(ctx context.Context, thread uint32, parentNode uint64, name string, minBarrierTime time.Duration) (finish func(fuse.Status)) {
 	entry := nodeid.Entry{Parent: c.directories.GetInode(parentNode), Name: name}
-	cleanups := []func(){c.grants.forbid(entry)}
+	cleanups := []func(){c.grants.suspendGrants(entry)}
 	// The kernel updates only the dentry under parentNode, so one under another node id is withdrawn first.
 	if len(c.directories.ListAliases(entry.Parent)) > 0 {
 		c.withdrawNames(func(g *grant) bool { return g.entry == entry && g.parentNode != parentNode })

@@ -132,8 +132,8 @@ func (r *replyRelay) writeUntilStopped(descriptor uintptr) {
 	}
 }
 
-// follow has the relay poll on the CPU of caller, until suspend.
-func (r *replyRelay) follow(caller uint32, now time.Duration) {
+// pinToCallerCPU has the relay poll on the CPU of caller, until suspend.
+func (r *replyRelay) pinToCallerCPU(caller uint32, now time.Duration) {
 	if r.thread.Load() == 0 {
 		return
 	}

@@ -35,7 +35,7 @@ func startRelay(t *testing.T) (relay *replyRelay, output, input *os.File) {
 		_, _ = output.Close(), input.Close()
 	})
 	require.Eventually(t, func() bool {
-		relay.follow(uint32(os.Getpid()), wait.GetMonotonicTime())
+		relay.pinToCallerCPU(uint32(os.Getpid()), wait.GetMonotonicTime())
 		return atomic.LoadUint32(&relay.command) == relayPolls
 	}, time.Minute, time.Millisecond)
 	relay.suspend()
@@ -97,7 +97,7 @@ func TestStalledRelayDeclinesRepliesAndFinishesAtNormalPriority(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "the relay took no reply within a minute")
 	}
 	relay.suspend()
-	relay.follow(uint32(os.Getpid()), wait.GetMonotonicTime())
+	relay.pinToCallerCPU(uint32(os.Getpid()), wait.GetMonotonicTime())
 	require.Equal(t, relayPolls, atomic.LoadUint32(&relay.command))
 	require.False(t, relay.tryWrite(NewPart([]byte("other"))))
 

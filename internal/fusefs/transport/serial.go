@@ -70,7 +70,7 @@ func (d *serialDetector) noteRequest(r Request, readStart time.Duration) {
 		if d.awaitedRequest.Store(r.GetHeader().Unique); r.MayOverlapNextRequest() {
 			d.relay.suspend()
 		} else {
-			d.relay.follow(thread, readStart)
+			d.relay.pinToCallerCPU(thread, readStart)
 		}
 	}
 }

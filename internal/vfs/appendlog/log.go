@@ -9,10 +9,12 @@
 package appendlog
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/quota"
 	"github.com/leasefs/leasefs/internal/vfs/filereader"
 	"github.com/leasefs/leasefs/internal/vfs/metacache"
@@ -66,4 +68,16 @@ func (l *Log) removeCompaction(n *metacache.Inode, generation uint64) {
 	if l.compactions[n] == generation {
 		delete(l.compactions, n)
 	}
+}
+
+// A shared append has no offset until it commits, so a larger file takes appends only under the lock,
+// where they fail with EFBIG. Shared appends add no holes, so crossing the margin takes 2 EiB of data.
+const maxSharedAppendSize = meta.MaxFileSize / 2
+
+// ErrSharedAppend reports that a file takes appends without a lock.
+var ErrSharedAppend = errors.New("the file is in shared append mode")
+
+// IsTooLargeToShare accepts a nil record.
+func IsTooLargeToShare(record *meta.Inode) bool {
+	return record != nil && record.Size > maxSharedAppendSize
 }

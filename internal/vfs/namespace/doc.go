@@ -4,5 +4,5 @@
 // A call that waits 50 ms for another node under the kernel's directory lock gets ESTALE. The kernel then unlocks and walks the path
 // again, and the node blocks that walk instead.
 //
-// Its only mutex is Listing.mutex, which is taken before any lock of packages txn and metacache.
+// Listing.mutex is taken before any lock of packages txn and metacache. Creations.mutex is a leaf.
 package namespace

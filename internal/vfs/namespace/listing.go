@@ -26,8 +26,7 @@ type Listings struct {
 	Table  *metacache.Table
 	// LimitBytes bounds the pages of idle listings.
 	LimitBytes int64
-	// WaitForCreations returns once the deferred creates in a directory have their outcome.
-	WaitForCreations func(ctx context.Context, directory uint64) error
+	Creations  *Creations
 
 	byteCount atomic.Int64
 }
@@ -104,7 +103,7 @@ func (l *Listing) limitPageMemory() {
 
 func (l *Listing) loadFirstPage(ctx context.Context, cache *metacache.Cache) error {
 	l.ranges, l.pageOffset = nil, 0
-	if err := l.listings.WaitForCreations(ctx, l.directory.GetNumber()); err != nil {
+	if err := l.listings.Creations.waitInDirectory(ctx, l.directory.GetNumber()); err != nil {
 		return err
 	}
 	if entries := cache.FindCachedListing(ctx, l.directory); entries != nil {

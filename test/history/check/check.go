@@ -165,15 +165,15 @@ func indexWrites(operations []operation) map[uint64]operation {
 // findSettlementTime returns a time by which the failed change was published or discarded: its node
 // has made a later write of the object durable, or another node has read its stamp.
 func findSettlementTime(failed operation, operations []operation) int64 {
-	settledAt := history.Never
+	resolvedAt := history.Never
 	for _, o := range operations {
 		isLaterWrite := o.Node == failed.Node && o.Action == history.Write && o.Call > failed.Return
 		isRemoteRead := o.Node != failed.Node && failed.Action == history.Write && slices.ContainsFunc(o.Runs, func(run history.Run) bool { return run.Stamp == failed.Stamp })
 		if !o.HasFailed() && (isLaterWrite || isRemoteRead) {
-			settledAt = min(settledAt, o.Return)
+			resolvedAt = min(resolvedAt, o.Return)
 		}
 	}
-	return max(settledAt, failed.Return)
+	return max(resolvedAt, failed.Return)
 }
 
 // isUnpublishedFor reports whether read may have seen write, a result of indexWrites, in the buffer of their

@@ -1,6 +1,7 @@
-package vfs
+package lockrange
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -13,8 +14,8 @@ import (
 
 func TestIndexOfLockOwnersMatchesAScanOfAllHandles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var state openState
-		handles, expected := make([]Handle, 3), make([]meta.AdvisoryLocks, 3)
+		var state Table
+		handles, expected := make([]Holder, 3), make([]meta.AdvisoryLocks, 3)
 		for range 30 {
 			request := meta.AdvisoryLock{Owner: rapid.Uint64Max(1).Draw(t, "owner"), IsFlock: rapid.Bool().Draw(t, "isFlock"), Start: rapid.Uint64Max(3).Draw(t, "start")}
 			request.End = rapid.Uint64Range(request.Start, 3).Draw(t, "end")
@@ -22,15 +23,15 @@ func TestIndexOfLockOwnersMatchesAScanOfAllHandles(t *testing.T) {
 				expected[index] = lock.RemoveRanges(expected[index], meta.AdvisoryLocks{request})
 			}
 			if index := rapid.IntRange(-2, len(handles)-1).Draw(t, "handle"); index >= 0 {
-				state.addRange(&handles[index], request)
+				state.Add(context.Background(), &handles[index], request)
 				expected[index] = lock.AddRange(expected[index], request)
 			} else {
-				state.forgetRanges(meta.AdvisoryLocks{request})
+				state.Remove(meta.AdvisoryLocks{request})
 			}
 			for index := range handles {
-				require.ElementsMatch(t, expected[index], handles[index].lockedRanges)
+				require.ElementsMatch(t, expected[index], handles[index].ranges)
 			}
-			require.Equal(t, lock.HasOwner(slices.Concat(expected...), request), state.isLockOwner(request))
+			require.Equal(t, lock.HasOwner(slices.Concat(expected...), request), state.IsLockOwner(request))
 		}
 	})
 }

@@ -1,0 +1,128 @@
+package appendbuffer
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/retention"
+)
+
+// Shared appends hold no lock, so a node buffers them only under a meta.ClassAppender key. Each maintenance pass
+// publishes the appends or stores their loss, and then renews the key, or deletes it if there were none.
+// The key of a revoked node marks the file, so it also stands for the entry of an unfinished handle, and the sync that finishes that deletes it.
+
+// lockRegisteredAppends returns with mutex held, once the incarnation's appender key exists.
+func (a *Appender) lockRegisteredAppends(ctx context.Context, b *Buffer) error {
+	for b.mutex.Lock(); b.registeredAppender.Load() != a; b.mutex.Lock() {
+		b.mutex.Unlock()
+		if err := a.registerAppender(ctx, b); err != nil {
+			return err
+		}
+	}
+	b.isActive.Store(true)
+	b.isIdle.Store(false)
+	return nil
+}
+
+func (a *Appender) registerAppender(ctx context.Context, b *Buffer) error {
+	if err := b.publishing.Lock(ctx); err != nil {
+		return err
+	}
+	defer b.publishing.Unlock()
+	if b.isActive.Store(true); b.registeredAppender.Load() == a {
+		return nil
+	}
+	var operation kv.Operation
+	operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	_, err := a.config.Transactions.Commit(&operation)
+	if err == nil {
+		b.registeredAppender.Store(a)
+	}
+	return err
+}
+
+// maintain publishes the appends and stores their loss. It then renews or deletes the appender key, if any.
+func (a *Appender) maintain(ctx context.Context, b *Buffer) {
+	if retention.GetCause(a.Publish(ctx, b)) != retention.None { // Any other failure is a loss, or has ended the session.
+		return
+	}
+	if a.files.StoreLoss(ctx, b.inode); b.publishing.Lock(ctx) != nil {
+		return
+	}
+	defer b.publishing.Unlock()
+	if b.registeredAppender.Load() != a || b.completeness.HasLoss() {
+		return
+	}
+	var operation kv.Operation
+	if b.isIdle.Store(!b.isActive.Swap(false)); !b.isIdle.Load() || !a.planUnregistration(b, &operation) {
+		operation.Put(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID), nil)
+	}
+	a.commitAppenderKey(b, &operation)
+}
+
+// commitAppenderKey requires publishing. After a failure, the next maintenance pass tries again.
+func (a *Appender) commitAppenderKey(b *Buffer, operation *kv.Operation) {
+	if _, err := a.config.Transactions.Commit(operation); err != nil {
+		b.registeredAppender.Store(a)
+	}
+}
+
+// planUnregistration deletes the appender key, unless it stands for appends that operation does not publish, their loss,
+// or an unfinished handle. It requires publishing, and the caller restores registeredAppender if the commit fails.
+func (a *Appender) planUnregistration(b *Buffer, operation *kv.Operation) (isPlanned bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isPlanned = len(b.data) == 0 && !b.completeness.NeedsEntry(b.inode.GetRecord(), a.incarnation.ID) && b.registeredAppender.CompareAndSwap(a, nil); isPlanned {
+		operation.Delete(meta.ClassAppender.Key(b.inode.GetNumber(), a.incarnation.ID))
+	}
+	return isPlanned
+}
+
+// Sync publishes the appends and deletes the appender key, usually in one commit.
+func (a *Appender) Sync(ctx context.Context, b *Buffer) error {
+	b.syncCount.Add(1)
+	defer b.syncCount.Add(-1)
+	if err := a.Publish(ctx, b); err != nil || b.registeredAppender.Load() != a || b.isPending.Load() {
+		return err
+	} else if err := b.publishing.Lock(ctx); err != nil {
+		return err
+	}
+	defer b.publishing.Unlock()
+	var operation kv.Operation
+	if a.planUnregistration(b, &operation) {
+		a.commitAppenderKey(b, &operation)
+	}
+	return nil
+}
+
+// Register returns once the appender key exists.
+func (a *Appender) Register(ctx context.Context, b *Buffer) error {
+	err := a.lockRegisteredAppends(ctx, b)
+	if err == nil {
+		b.mutex.Unlock()
+	}
+	return err
+}
+
+// IsRegistered reports whether this incarnation has an appender key for the file.
+func (a *Appender) IsRegistered(b *Buffer) bool { return b.registeredAppender.Load() == a }
+
+// HasAppenderKey is IsRegistered for any incarnation.
+func (b *Buffer) HasAppenderKey() bool { return b.registeredAppender.Load() != nil }
+
+// IsIdle reports whether no append has come since before the last maintenance pass.
+func (b *Buffer) IsIdle() bool { return b.isIdle.Load() }
+
+// MaintainInBackground runs in each maintenance pass.
+func (a *Appender) MaintainInBackground(ctx context.Context, b *Buffer) {
+	if a.IsRegistered(b) {
+		a.config.Cache.RunInBackground(b.inode, &b.isMaintained, func() { a.maintain(ctx, b) })
+	}
+}
+
+// Unregister is a maintenance pass that deletes the appender key if it can.
+func (a *Appender) Unregister(ctx context.Context, b *Buffer) {
+	b.isActive.Store(false)
+	a.maintain(ctx, b)
+}

@@ -1,0 +1,45 @@
+package inodelock
+
+import (
+	"context"
+
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+)
+
+// LockForPageFill returns with the inode's mutex and a lock held. Only one of a file's fills queues for the lock.
+func (m *Manager) LockForPageFill(ctx context.Context, n *File) error {
+	if err := n.fillMutex.Lock(ctx); err != nil {
+		return err
+	}
+	defer n.fillMutex.Unlock()
+	defer m.files.StartFillWait()()
+	return m.lockOrTakePageLock(ctx, n, m.lockInModeOfHandles)
+}
+
+// lockInModeOfHandles returns with the inode's mutex and a lock held, which is exclusive if the file has a writer.
+func (m *Manager) lockInModeOfHandles(ctx context.Context, n *File) error {
+	if n.handles.CountWriters() == 0 {
+		if err := m.LockShared(ctx, n); err != nil || (n.inode.GetMode() == metacache.Shared && n.handles.CountWriters() == 0) {
+			return err
+		}
+		n.inode.Mutex.Unlock()
+	}
+	return m.lockForWritablePages(ctx, n)
+}
+
+// lockForWritablePages returns with the inode's mutex and the exclusive lock held, after Files.CommitWriterHasPages.
+func (m *Manager) lockForWritablePages(ctx context.Context, n *File) error {
+	n.isLockingForFill.Store(true)
+	defer n.isLockingForFill.Store(false)
+	if err := m.config.Appender.WaitForPublication(ctx, n.appends); err != nil {
+		return err
+	}
+	if err := m.LockExclusive(ctx, n, false); err != nil {
+		return err
+	}
+	err := m.files.CommitWriterHasPages(n.inode)
+	if err != nil {
+		n.inode.Mutex.Unlock()
+	}
+	return err
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/atime"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -27,7 +28,7 @@ func (fs *FileSystem) NoteRead(number uint64, policy atime.Policy) {
 func (h *Handle) NoteRead(policy atime.Policy) { h.fs.noteRead(h.inode, policy) }
 
 func (fs *FileSystem) noteRead(n *inode, policy atime.Policy) {
-	record := n.record.Load()
+	record := n.GetRecord()
 	if record == nil || record.Links == 0 || !policy.Includes(record.IsDirectory()) {
 		return
 	}
@@ -38,7 +39,7 @@ func (fs *FileSystem) noteRead(n *inode, policy atime.Policy) {
 	if times.Modify = max(times.Modify, n.GetLastTouch()); record.SharedAppend || n.data.HasUnpublishedWrites() {
 		times.Modify = now // The record lacks the time of the latest write.
 	}
-	fs.accessTimes.NoteRead(n.number, times, now)
+	fs.accessTimes.NoteRead(n.GetNumber(), times, now)
 }
 
 // GetAccessTime returns the access time of an inode, including this node's reads that are not yet stored.
@@ -67,16 +68,16 @@ func (fs *FileSystem) flushAccessTimesAtStop(ctx context.Context) {
 
 // storeAccessTime changes no other field, and publishes no buffer, which may hold a part of a running write.
 func (fs *FileSystem) storeAccessTime(ctx context.Context, update atime.Update) error {
-	s, n, err := fs.enter(ctx, update.Inode)
+	s, n, err := fs.acquireInode(ctx, update.Inode)
 	if err != nil {
 		return err
 	}
 	defer fs.table.release(n)
-	v, err := fs.readPartialView(ctx, n, 0, 0, false)
-	if err == nil && v.Record.Links > 0 && fs.accessTimes.GetAccessTime(n.number, getTimesOf(v.Record)) != v.Record.AccessTime {
+	v, err := fs.table.ReadPartialView(ctx, &n.Inode, 0, 0, false)
+	if err == nil && v.Record.Links > 0 && fs.accessTimes.GetAccessTime(n.GetNumber(), getTimesOf(v.Record)) != v.Record.AccessTime {
 		err = s.transactions.Run(ctx, func(t *txn.Transaction) error { return fs.planAccessTime(t, n, update.MayRecall) })
 	}
-	if isGone(err) {
+	if metacache.IsGone(err) {
 		return nil
 	}
 	return err
@@ -94,6 +95,6 @@ func (fs *FileSystem) planAccessTime(t *txn.Transaction, n *inode, mayRecall boo
 	} else if err != nil {
 		return err
 	}
-	records[0].AccessTime = fs.accessTimes.GetAccessTime(n.number, getTimesOf(records[0]))
+	records[0].AccessTime = fs.accessTimes.GetAccessTime(n.GetNumber(), getTimesOf(records[0]))
 	return nil
 }

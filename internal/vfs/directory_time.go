@@ -11,8 +11,8 @@ import (
 // read, it first asks needsTimes, unless that is nil. The result has a Lease only if its times stay current.
 func (s *session) getAttributesWithTimes(ctx context.Context, n *inode, needsTimes func() bool) (Attributes, error) {
 	var lease *metacache.TimeLease
-	if record := n.record.Load(); record != nil && record.IsDirectory() {
-		lease = s.metadata.FindTimeLease(n.number)
+	if record := n.GetRecord(); record != nil && record.IsDirectory() {
+		lease = s.metadata.FindTimeLease(n.GetNumber())
 	}
 	attributes, err := s.getAttributesWithStores(ctx, n)
 	if err != nil || !attributes.MayHaveOldTimes {
@@ -51,7 +51,7 @@ func (fs *FileSystem) getRemovedDirectoryAttributes(ctx context.Context, n *inod
 	attributes := metacache.GetAttributesOf(record)
 	if attributes.Links = 0; last == nil {
 		if needsTimes == nil || needsTimes() {
-			return Attributes{}, errGone
+			return Attributes{}, metacache.ErrGone
 		}
 		attributes.ApplyRememberedTime(&n.Inode)
 		return attributes, nil

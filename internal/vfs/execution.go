@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/execution"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
 // StartExecution is execution.File.Start. If it reports false, the file needs no protection, and EndExecution must not be called.
@@ -23,7 +24,7 @@ func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
 	n := h.inode
 	err = n.open.executions.Start(ctx, s.executions, func() (*meta.Inode, error) {
 		// The record must have the stores that have followed a linker's close, and any shared appends. The first fill needs this lock too.
-		if n.getMode() == exclusive {
+		if n.GetMode() == metacache.Exclusive {
 			if err := s.inodeLocks.Release(&n.lock); err != nil {
 				return nil, err
 			}
@@ -31,25 +32,25 @@ func (h *Handle) StartExecution(ctx context.Context) (isStarted bool, _ error) {
 		if err := s.inodeLocks.LockShared(ctx, &n.lock); err != nil {
 			return nil, err
 		}
-		defer n.mutex.Unlock()
-		return n.record.Load(), nil
+		defer n.Mutex.Unlock()
+		return n.GetRecord(), nil
 	})
 	return err == nil, err
 }
 
 // EndExecution precedes Close.
-func (h *Handle) EndExecution() { h.inode.open.executions.End(h.inode.number) }
+func (h *Handle) EndExecution() { h.inode.open.executions.End(h.inode.GetNumber()) }
 
 // CheckNotExecuting returns syscall.ETXTBSY if another node runs a file.
 // It follows the kernel's permission check, for which this node has just read the mode.
 func (fs *FileSystem) CheckNotExecuting(ctx context.Context, number uint64) error {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return err
 	}
 	defer fs.table.release(n)
 	n.open.executions.NoteNotRunning()
-	record := n.record.Load()
+	record := n.GetRecord()
 	if record == nil {
 		if record, err = s.getRecord(ctx, n); err != nil {
 			return err
@@ -64,7 +65,7 @@ func (fs *FileSystem) reclaimExecutionLocks(next *session) {
 	group.SetLimit(leaveConcurrency)
 	for _, n := range fs.table.listAll() {
 		if n.open.executions.IsRunning() {
-			group.Go(func() error { return n.open.executions.Reclaim(next.executions, n.number) })
+			group.Go(func() error { return n.open.executions.Reclaim(next.executions, n.GetNumber()) })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -38,12 +38,12 @@ func (h *Handle) StartTruncationWait() (finish func()) { return h.inode.kernel.S
 
 // StartTruncationRequest acts as a truncating SETATTR that lasts until answer is called.
 func (h *Handle) StartTruncationRequest(interrupt func()) (answer func()) {
-	return h.fs.StartTruncationRequest(h.inode.number, interrupt)
+	return h.fs.StartTruncationRequest(h.inode.GetNumber(), interrupt)
 }
 
 // Truncate is SetAttributes for the size of the handle's file.
 func (h *Handle) Truncate(ctx context.Context, size uint64) error {
-	_, err := h.fs.SetAttributes(ctx, h.inode.number, AttributeChange{Size: &size, Handle: h})
+	_, err := h.fs.SetAttributes(ctx, h.inode.GetNumber(), AttributeChange{Size: &size, Handle: h})
 	return err
 }
 

@@ -20,7 +20,7 @@ import (
 const leasePollInterval = 200 * time.Millisecond
 
 func (n *inode) mayLimitReads() bool {
-	record := n.record.Load()
+	record := n.GetRecord()
 	return record != nil && completeness.MayLimitReads(record)
 }
 
@@ -95,7 +95,7 @@ func (h *Handle) checkCloseAfterReads() error {
 
 // CheckEndOfRead follows a read, and returns ErrIncompleteFile if no byte is readable from end on.
 func (h *Handle) CheckEndOfRead(end uint64) error {
-	if limit, err := h.findReadLimit(h.fs.session.Load()); err != nil && end >= min(limit, h.inode.record.Load().Size) {
+	if limit, err := h.findReadLimit(h.fs.session.Load()); err != nil && end >= min(limit, h.inode.GetRecord().Size) {
 		return err
 	}
 	return nil
@@ -119,7 +119,7 @@ func (n *inode) probeUntilLeaseLoss(ctx context.Context, s *session) (expired []
 	err = n.probeWriters(probeContext, s, meta.NewFile)
 	cancel()
 	if polling.Wait(); len(expired) > 0 { // Such a writer can have finished first.
-		_, err = s.fs.readPartialView(ctx, n, 0, 0, false)
+		_, err = s.fs.table.ReadPartialView(ctx, &n.Inode, 0, 0, false)
 	}
 	return expired, err
 }
@@ -172,7 +172,7 @@ func (fs *FileSystem) HasUnreadableByte(ctx context.Context, file *Attributes, c
 		return false, nil
 	}
 	var err error
-	if file.Size <= n.record.Load().SavedSize { // Otherwise the size includes an unsaved byte, and a reader's open probes in time.
+	if file.Size <= n.GetRecord().SavedSize { // Otherwise the size includes an unsaved byte, and a reader's open probes in time.
 		expired, err = n.probeUntilLeaseLoss(ctx, s)
 	}
 	if errors.Is(err, kv.ErrStoreFull) { // Nothing can show that the writer is alive, and a removal needs the stat.

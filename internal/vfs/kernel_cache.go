@@ -8,7 +8,7 @@ import (
 func (fs *FileSystem) FindParentLease(ctx context.Context, directory, parent uint64) CacheLease {
 	n := fs.table.acquire(directory)
 	defer fs.table.release(n)
-	if lease := fs.session.Load().metadata.FindLease(ctx, &n.Inode); lease.IsOffered() && n.record.Load().Parent == parent {
+	if lease := fs.session.Load().metadata.FindLease(ctx, &n.Inode); lease.IsOffered() && n.GetRecord().Parent == parent {
 		return lease
 	}
 	return CacheLease{}

@@ -27,7 +27,7 @@ func TestCloseReleasesOnlyTheRangesOfItsOwnHandle(t *testing.T) {
 				return memstore.Delivery{RequestDelay: 5 * time.Millisecond, ReplyDelay: 5 * time.Millisecond}
 			})
 			first, inode := createFile(t, holder, "file")
-			second, rival := openFile(t, holder, inode, writable), openFile(t, startNode(t, v, nil), inode, writable)
+			second, competitor := openFile(t, holder, inode, writable), openFile(t, startNode(t, v, nil), inode, writable)
 			describeRange := func(start, end uint64) meta.AdvisoryLock {
 				return meta.AdvisoryLock{Owner: 1, Start: start, End: end, IsExclusive: true}
 			}
@@ -36,10 +36,10 @@ func TestCloseReleasesOnlyTheRangesOfItsOwnHandle(t *testing.T) {
 			require.NoError(t, second.Lock(ctx, describeRange(10, 19), true))
 			time.Sleep(time.Second)
 
-			require.Equal(t, syscall.EAGAIN, rival.Lock(ctx, describeRange(10, 19), false), "Close after %v", closeDelay)
-			require.NoError(t, rival.Lock(ctx, describeRange(0, 9), false))
+			require.Equal(t, syscall.EAGAIN, competitor.Lock(ctx, describeRange(10, 19), false), "Close after %v", closeDelay)
+			require.NoError(t, competitor.Lock(ctx, describeRange(0, 9), false))
 			second.Close()
-			require.NoError(t, rival.Lock(ctx, describeRange(10, 19), false))
+			require.NoError(t, competitor.Lock(ctx, describeRange(10, 19), false))
 		})
 	}
 }
@@ -55,7 +55,7 @@ func TestRefusalsOfAnOpenFilesLockNeedNoCommitAndEndWithItsClose(t *testing.T) {
 			}
 			v, ctx, kernel := memvolume.Format(t, 4), t.Context(), closingKernel{closed: make(chan *vfs.Handle, 1)}
 			held, inode := createFile(t, startNodeWithKernel(t, v, deliver, kernel), "file")
-			rival := openFile(t, startNode(t, v, deliver), inode, writable)
+			competitor := openFile(t, startNode(t, v, deliver), inode, writable)
 			request := meta.AdvisoryLock{Owner: 1, End: math.MaxInt64, IsExclusive: true, IsFlock: true}
 			require.NoError(t, held.Lock(ctx, request, false))
 			var isClosed atomic.Bool
@@ -67,13 +67,13 @@ func TestRefusalsOfAnOpenFilesLockNeedNoCommitAndEndWithItsClose(t *testing.T) {
 			var refusalTime time.Duration
 			for !isClosed.Load() {
 				start := time.Now()
-				if rival.Lock(ctx, request, false) == nil {
+				if competitor.Lock(ctx, request, false) == nil {
 					require.True(t, isClosed.Load(), "granted before the close")
 					return
 				}
 				refusalTime = time.Since(start)
 			}
-			require.NoError(t, rival.Lock(ctx, request, false), "close after %v", closeDelay)
+			require.NoError(t, competitor.Lock(ctx, request, false), "close after %v", closeDelay)
 			require.True(t, closeDelay < 150*time.Millisecond || refusalTime <= 2*roundTrip, "the last refusal took %v", refusalTime)
 		})
 	}
@@ -85,13 +85,13 @@ func TestCallUnderALostLockFailsBeforeTheNodeLearnsOfItsFence(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var isCutOff atomic.Bool
 			v, ctx := memvolume.Format(t, 4), t.Context()
-			rival, inode := createFile(t, startNode(t, v, nil), "file")
+			competitor, inode := createFile(t, startNode(t, v, nil), "file")
 			holder := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isCutOff.Load()} })
 			held := openFile(t, holder, inode, writable)
 			request := meta.AdvisoryLock{Owner: 1, End: math.MaxInt64, IsExclusive: true, IsFlock: true}
 			require.NoError(t, held.Lock(ctx, request, false))
 			isCutOff.Store(true)
-			require.NoError(t, rival.Lock(ctx, request, true))
+			require.NoError(t, competitor.Lock(ctx, request, true))
 			isCutOff.Store(false)
 			var err error
 			if isSeek {

@@ -39,15 +39,15 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 		}
 		if isCached, err := s.inodeLocks.LockIfCached(ctx, &n.lock); err != nil {
 			return Attributes{}, err
-		} else if isCached && key.IsNameOf(n.record.Load()) {
+		} else if isCached && key.IsNameOf(n.GetRecord()) {
 			return s.getCachedAttributesAndUnlock(n), nil
 		} else if isCached {
-			n.mutex.Unlock()
+			n.Mutex.Unlock()
 		} else if v := s.metadata.GetRememberedView(ctx, &n.Inode); v != nil && key.IsNameOf(v.Record) {
 			return s.getViewAttributes(n, v), nil
 		} else if n.appends.IsPreferred() {
 			// The entry lacks the size, but the inode's own record confirms the name.
-			if attributes, err := s.appender.GetAttributes(ctx, &n.appends); err == nil && key.IsNameOf(n.record.Load()) {
+			if attributes, err := s.appender.GetAttributes(ctx, &n.appends); err == nil && key.IsNameOf(n.GetRecord()) {
 				return attributes, nil
 			}
 		}
@@ -55,7 +55,7 @@ func (fs *FileSystem) lookUpName(ctx context.Context, parent uint64, name string
 		return Attributes{}, syscall.ENOENT
 	}
 	for ; ; prefetched = (metacache.PrefetchedName{}) {
-		if attributes, err := s.lookupFresh(ctx, key, prefetched); !isGone(err) {
+		if attributes, err := s.lookupFresh(ctx, key, prefetched); !metacache.IsGone(err) {
 			return attributes, err
 		}
 	}
@@ -78,11 +78,11 @@ func (s *session) lookupFresh(ctx context.Context, key metacache.NameKey, prefet
 		}
 	}
 	attributes, err := s.appender.GetAttributes(ctx, &n.appends)
-	if isGone(err) && s.metadata.IsEntryUnchanged(ctx, &entry) {
-		return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.Name, key.Parent, n.number, meta.ErrCorrupt)
+	if metacache.IsGone(err) && s.metadata.IsEntryUnchanged(ctx, &entry) {
+		return Attributes{}, fmt.Errorf("entry %q in directory %d leads to missing inode %d: %w", key.Name, key.Parent, n.GetNumber(), meta.ErrCorrupt)
 	}
 	// The lock was not necessarily held when the name was read.
-	if !key.IsNameOf(n.record.Load()) {
+	if !key.IsNameOf(n.GetRecord()) {
 		attributes.Lease = CacheLease{}
 	}
 	return attributes, err
@@ -127,7 +127,7 @@ func (fs *FileSystem) GetNeededAttributes(ctx context.Context, number uint64, ne
 }
 
 func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64, needsTimes func() bool) (Attributes, error) {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -136,14 +136,14 @@ func (fs *FileSystem) tryGetAttributes(ctx context.Context, number uint64, needs
 	if err == nil {
 		n.isBeingOpened.Store(false)
 	}
-	if record := n.record.Load(); record != nil && record.IsDirectory() && (isGone(err) || (err == nil && record.Links == 0)) {
+	if record := n.GetRecord(); record != nil && record.IsDirectory() && (metacache.IsGone(err) || (err == nil && record.Links == 0)) {
 		return fs.getRemovedDirectoryAttributes(ctx, n, record, needsTimes)
 	}
 	return attributes, err
 }
 
-// enter returns the session and a referenced inode for a call, after any deferred create.
-func (fs *FileSystem) enter(ctx context.Context, number uint64) (*session, *inode, error) {
+// acquireInode returns the session and a referenced inode for a call, after any deferred create.
+func (fs *FileSystem) acquireInode(ctx context.Context, number uint64) (*session, *inode, error) {
 	s, err := fs.getSession(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -193,7 +193,7 @@ func (s *session) getViewAttributes(n *inode, v *metacache.View) Attributes {
 }
 
 func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
-	defer n.mutex.Unlock()
+	defer n.Mutex.Unlock()
 	record := n.data.GetWorkingRecord()
 	attributes := metacache.GetAttributesOf(record)
 	if n.data.GetBuffer() != nil {
@@ -209,12 +209,12 @@ func (s *session) getCachedAttributesAndUnlock(n *inode) Attributes {
 
 // ReadLink returns the target of a symbolic link.
 func (fs *FileSystem) ReadLink(ctx context.Context, number uint64) (string, error) {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return "", err
 	}
 	defer fs.table.release(n)
-	record := n.record.Load() // The target never changes, so any version has it.
+	record := n.GetRecord() // The target never changes, so any version has it.
 	if record == nil {
 		if record, err = s.getRecord(ctx, n); err != nil {
 			return "", err

@@ -40,7 +40,7 @@ func (s *session) reportLostWrites(n *inode, cause error) {
 }
 
 func reportFailedPublication(n *inode, cause error) {
-	slog.Warn("buffered writes were not published", "inode", n.number, "error", cause)
+	slog.Warn("buffered writes were not published", "inode", n.GetNumber(), "error", cause)
 	metrics.FailedPublication.Inc()
 	n.failWriters(cause)
 }
@@ -75,7 +75,7 @@ func (h *Handle) syncChanges(ctx context.Context, coversOtherNodes bool) error {
 	if err := h.syncOwnChanges(ctx); err != nil {
 		return err
 	}
-	record := h.inode.record.Load()
+	record := h.inode.GetRecord()
 	if record == nil {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (h *Handle) syncOwnChanges(ctx context.Context) error {
 
 // takeUnreportedLoss returns an error if the remembered record has a loss that must fail one fsync, and stores that it is reported.
 func (s *session) takeUnreportedLoss(ctx context.Context, n *inode) error {
-	record := n.record.Load()
+	record := n.GetRecord()
 	if record == nil || !completeness.MayBeIncomplete(record) {
 		return nil
 	} else if record = n.getMarkedRecord(s); !completeness.MayNeedReport(record) {
@@ -145,7 +145,7 @@ func (h *Handle) checkOtherWriters(ctx context.Context) error {
 
 // getRecordWithLostWrites returns once the other nodes have published their buffers, or the file is marked.
 func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.Inode, error) {
-	if err := s.appendLog.WaitForAppenders(ctx, n.number, func() bool { return false }); err != nil {
+	if err := s.appendLog.WaitForAppenders(ctx, n.GetNumber(), func() bool { return false }); err != nil {
 		return nil, err
 	}
 	if _, err := s.getRecord(ctx, n); err != nil {
@@ -153,11 +153,11 @@ func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.
 	} else if err := n.probeWriters(ctx, s, meta.Update); err != nil {
 		return nil, err
 	}
-	if n.record.Load().Writer != 0 {
+	if n.GetRecord().Writer != 0 {
 		if err := s.inodeLocks.LockShared(ctx, &n.lock); err != nil {
 			return nil, err
 		}
-		defer n.mutex.Unlock()
+		defer n.Mutex.Unlock()
 	}
 	return n.getMarkedRecord(s), nil
 }
@@ -165,7 +165,7 @@ func (s *session) getRecordWithLostWrites(ctx context.Context, n *inode) (*meta.
 // getMarkedRecord returns the remembered record, with the marks of this node's unstored loss and of the writers that are known to be revoked.
 func (n *inode) getMarkedRecord(s *session) *meta.Inode {
 	loss := n.completeness.GetLoss() // It may be stored after the load of the record.
-	record := n.record.Load().Clone()
+	record := n.GetRecord().Clone()
 	completeness.MarkRevokedWriters(record, &s.fs.config.Volume, s.IsKnownRevoked)
 	loss.Mark(record, s.ID)
 	return record

@@ -17,7 +17,7 @@ func (s *session) commitWriterHasPages(n *inode) error {
 	if !n.allowsWritableMapping() {
 		return nil
 	}
-	if s.fs.config.Kernel.HoldConnection(n.number, n.mayHaveWritableMapping); n.record.Load().WriterHasPages {
+	if s.fs.config.Kernel.HoldConnection(n.GetNumber(), n.mayHaveWritableMapping); n.GetRecord().WriterHasPages {
 		return nil
 	}
 	return s.data.CommitWriterState(&n.data, func(record *meta.Inode) { record.WriterHasPages = true })
@@ -26,7 +26,7 @@ func (s *session) commitWriterHasPages(n *inode) error {
 // getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.
 func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attributes, error) {
 	attributes, err := s.appender.GetAttributes(ctx, &n.appends)
-	if err != nil || !s.isOtherMember(attributes.MappedWriter) {
+	if err != nil || !s.transactions.IsOtherMember(attributes.MappedWriter) {
 		return attributes, err
 	}
 	if err := s.inodeLocks.RecallMappedWriter(ctx, &n.lock, attributes.MappedWriter); err != nil {
@@ -38,7 +38,7 @@ func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attrib
 // GetAttributesForRefresh is GetAttributes for this process's own request, which needs only the size and permissions.
 // It recalls no mapped writer, whose truncation may be waiting for that refresh with writeback suspended.
 func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64) (Attributes, error) {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -50,7 +50,7 @@ func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64
 // freed space.
 func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*metacache.View, error) {
 	v, err := s.metadata.GetView(ctx, &n.Inode, firstExtentBlock, endExtentBlock)
-	if err != nil || !s.isOtherMember(v.Record.GetMappedWriter()) {
+	if err != nil || !s.transactions.IsOtherMember(v.Record.GetMappedWriter()) {
 		return v, err
 	}
 	s.horizon.Release(*hold)
@@ -58,7 +58,7 @@ func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBl
 	if *hold = s.horizon.Acquire(); err != nil {
 		return nil, err
 	}
-	return s.fs.readView(ctx, n, firstExtentBlock, endExtentBlock)
+	return s.fs.table.ReadView(ctx, &n.Inode, firstExtentBlock, endExtentBlock)
 }
 
 // publishStoresBeforeNewName is publishOwnStores for a rename or link, for which the kernel writes no page back. The release marks

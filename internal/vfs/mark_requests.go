@@ -12,6 +12,8 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/markrequest"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 const markConcurrency = 64
@@ -71,14 +73,14 @@ func applyMarkRequest(ctx context.Context, s *session, key string) error {
 	request := markrequest.Decode(key)
 	n := s.fs.table.acquire(request.Inode)
 	defer s.fs.table.release(n)
-	return s.transact(ctx, func(t *transaction) error {
+	return s.transactions.Run(ctx, func(t *txn.Transaction) error {
 		if pair, err := s.Client.ReadKey(ctx, key); err != nil || pair.ModRevision == 0 {
 			return err // Another node has applied it, and the file may have been accepted since.
 		}
 		t.RequirePresent(key)
 		t.Delete(key)
-		records, err := t.edit(n)
-		if isGone(err) || errors.Is(err, meta.ErrCorrupt) {
+		records, err := t.Edit(&n.Inode)
+		if metacache.IsGone(err) || errors.Is(err, meta.ErrCorrupt) {
 			return nil
 		} else if err == nil && records[0].GetType() == syscall.S_IFREG {
 			completeness.MarkFailedCall(records[0], request.Kind, request.Writer)

@@ -42,7 +42,7 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		v, ctx := memvolume.Format(t, 4), t.Context()
 		var isPartitioned atomic.Bool
 		holder := startNode(t, v, func() memstore.Delivery { return memstore.Delivery{DropsRequest: isPartitioned.Load()} })
-		remover, rival := startNode(t, v, nil), startNode(t, v, nil)
+		remover, competingNode := startNode(t, v, nil), startNode(t, v, nil)
 		_, file := createFile(t, holder, "file")
 		isPartitioned.Store(true)
 		defer isPartitioned.Store(false) // The cleanup after a failure needs the store.
@@ -54,7 +54,9 @@ func TestStalledRemovalContinuesFromAReservation(t *testing.T) {
 		err = remover.Reserve(ctx, vfs.Scope{Source: name, Target: name})
 		require.NoError(t, err)
 		renamed := make(chan error)
-		go func() { renamed <- rival.Rename(ctx, name.Parent, name.Name, name.Parent, "other", vfs.RenameReplace) }()
+		go func() {
+			renamed <- competingNode.Rename(ctx, name.Parent, name.Name, name.Parent, "other", vfs.RenameReplace)
+		}()
 		time.Sleep(10 * time.Millisecond)
 		require.NoError(t, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file}))
 		require.Equal(t, syscall.ENOENT, <-renamed)
@@ -69,15 +71,15 @@ func TestUnusedReservationDoesNotBlockARival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v, ctx, name := memvolume.Format(t, 4), t.Context(), vfs.Name{Parent: meta.RootInode, Name: "file"}
 		holder, partition := startPartitionableNode(t, v)
-		remover, rival := startNode(t, v, nil), startNode(t, v, nil)
-		file, err := rival.Make(ctx, describeFile(name.Name))
+		remover, competingNode := startNode(t, v, nil), startNode(t, v, nil)
+		file, err := competingNode.Make(ctx, describeFile(name.Name))
 		require.NoError(t, err)
 		require.NoError(t, openFile(t, holder, file.Inode, writable).Write(ctx, 0, []byte("data"), vfs.WriteOptions{}))
 		partition()
 		require.NoError(t, remover.Reserve(ctx, vfs.Scope{Source: name, Target: name}))
 
 		start := time.Now()
-		require.NoError(t, rival.Remove(ctx, name.Parent, name.Name, false))
+		require.NoError(t, competingNode.Remove(ctx, name.Parent, name.Name, false))
 		require.Less(t, time.Since(start), time.Second)
 		require.Equal(t, syscall.ENOENT, remover.RemoveWithOptions(ctx, name.Parent, name.Name, false, vfs.RemovalOptions{Victim: file.Inode}))
 	})

@@ -53,19 +53,19 @@ func (t *publication) WaitWithoutStall(cached *metacache.Inode, getsNewName bool
 
 // requireNoBufferedAppends precedes the edit of a file that gets a new name. The first attempt only adds a condition.
 func (t *publication) requireNoBufferedAppends(n *inode) error {
-	if slices.Contains(t.awaitedAppends, n.number) {
+	if slices.Contains(t.awaitedAppends, n.GetNumber()) {
 		return nil
 	} else if !t.IsFresh() {
-		t.RequireEmpty(kv.Prefix(meta.ClassAppender.Key(n.number)))
+		t.RequireEmpty(kv.Prefix(meta.ClassAppender.Key(n.GetNumber())))
 		return nil
 	}
-	err := t.session.appendLog.WaitForAppenders(t.Context(), n.number, func() bool {
+	err := t.session.appendLog.WaitForAppenders(t.Context(), n.GetNumber(), func() bool {
 		t.ReleaseTickets() // Appends may queue behind a ticket.
 		_, err := t.CheckStall()
 		return err != nil
 	})
 	if err == nil {
-		t.awaitedAppends = append(t.awaitedAppends, n.number)
+		t.awaitedAppends = append(t.awaitedAppends, n.GetNumber())
 	}
 	return err
 }
@@ -73,7 +73,7 @@ func (t *publication) requireNoBufferedAppends(n *inode) error {
 // requirePublishedStores precedes the edit of a file that gets a new name. It publishes once in a call, and in a fresh attempt.
 // It leaves a long writeback to Reserve if the stall policy allows that.
 func (t *publication) requirePublishedStores(n *inode) error {
-	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.number) }
+	isPublished := func() bool { return slices.Contains(t.awaitedStores, n.GetNumber()) }
 	if !n.kernel.MayHaveDirtyPages() || isPublished() {
 		return nil
 	} else if !t.IsFresh() {
@@ -82,7 +82,7 @@ func (t *publication) requirePublishedStores(n *inode) error {
 	publishStores := func(ctx context.Context) error {
 		err := t.session.publishStoresBeforeNewName(ctx, n)
 		if err == nil {
-			t.awaitedStores = append(t.awaitedStores, n.number)
+			t.awaitedStores = append(t.awaitedStores, n.GetNumber())
 		}
 		return err
 	}
@@ -123,10 +123,10 @@ func (t *publication) WaitForSubscribers(cached *metacache.Inode) error {
 // waitForOtherWriters follows requireNoBufferedAppends, and precedes the edit of a file that gets a new name. It reads
 // only in a fresh attempt, and once in a call. requireNoOtherWriter covers the other attempts.
 func (t *publication) waitForOtherWriters(n *inode) error {
-	s, record := t.session, n.record.Load()
+	s, record := t.session, n.GetRecord()
 	hasWriter := record != nil && s.hasOtherWriter(record)
 	switch {
-	case slices.Contains(t.awaitedWriters, n.number):
+	case slices.Contains(t.awaitedWriters, n.GetNumber()):
 		return nil
 	case !t.IsFresh() && hasWriter:
 		return kv.ErrConflict
@@ -146,7 +146,7 @@ func (t *publication) waitForOtherWriters(n *inode) error {
 		err = t.notifyClosedFile(n)
 	}
 	if err == nil {
-		t.awaitedWriters = append(t.awaitedWriters, n.number)
+		t.awaitedWriters = append(t.awaitedWriters, n.GetNumber())
 	}
 	return err
 }
@@ -154,7 +154,7 @@ func (t *publication) waitForOtherWriters(n *inode) error {
 // notifyClosedFile returns once all kernels have the size in the remembered record of n. Without a stall policy, Reserve has done
 // that unless the version or the name has changed since. The wait then ends with EBUSY after lockedWaitTimeout.
 func (t *publication) notifyClosedFile(n *inode) error {
-	if record := n.record.Load(); record == nil || !n.mayHaveUnnotifiedSize(record) {
+	if record := n.GetRecord(); record == nil || !n.mayHaveUnnotifiedSize(record) {
 		return nil
 	}
 	notify := func(ctx context.Context) error { return t.session.notifyForOtherWriters(ctx, n) }

@@ -48,7 +48,7 @@ func (h *Handle) readPagesInAnySession(ctx context.Context, offset uint64, desti
 		s := h.fs.session.Load()
 		length, err := h.tryReadPages(ctx, offset, destination, isReadahead)
 		if err == nil {
-			err = h.inode.open.executions.Verify(ctx, h.fs.client, h.inode.record.Load())
+			err = h.inode.open.executions.Verify(ctx, h.fs.client, h.inode.GetRecord())
 		}
 		if errors.Is(err, quota.ErrFillsPaused) {
 			if err := wait.Sleep(ctx, pausedFillRetryDelay); err != nil {

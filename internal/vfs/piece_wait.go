@@ -39,7 +39,7 @@ func (a *splitAppend) waitForKernels(s *session, tryDelayReturn func(task func()
 			return err
 		case <-time.After(pieceDelay):
 		}
-		if n.released.Load() == nil || w.blocksRelease.Load() {
+		if n.FindRunningRelease() == nil || w.blocksRelease.Load() {
 			continue
 		} else if w.isSystemCall && tryDelayReturn != nil && tryDelayReturn(func() error { return a.finishCall(s) }) {
 			w.delaysReturn.Store(true)
@@ -51,7 +51,7 @@ func (a *splitAppend) waitForKernels(s *session, tryDelayReturn func(task func()
 
 // finishCall runs while the caller is stopped at the end of its call.
 func (a *splitAppend) finishCall(s *session) error {
-	n := s.fs.table.acquire(a.handle.inode.number)
+	n := s.fs.table.acquire(a.handle.inode.GetNumber())
 	defer s.fs.table.release(n)
 	if pending := n.open.splitAppend.Load(); pending != nil && pending.sizeWait == a.sizeWait {
 		n.endSplitWrite(pending)

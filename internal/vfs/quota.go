@@ -21,7 +21,7 @@ func (fs *FileSystem) ReadCounters(ctx context.Context) (meta.AccountUsage, erro
 func (s *session) startPublishingAll() {
 	var numbers []uint64
 	for _, n := range s.fs.table.listAll() {
-		numbers = append(numbers, n.number)
+		numbers = append(numbers, n.GetNumber())
 	}
 	s.tasks.Go(func() { s.publishInodes(s.Lifetime, numbers) })
 }

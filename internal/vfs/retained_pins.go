@@ -11,6 +11,7 @@ import (
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
@@ -64,7 +65,7 @@ func (l lostWriter) store(ctx context.Context, s *session) error {
 		}
 		return err
 	})
-	if isGone(err) || errors.Is(err, meta.ErrCorrupt) {
+	if metacache.IsGone(err) || errors.Is(err, meta.ErrCorrupt) {
 		return nil
 	}
 	return err
@@ -90,7 +91,7 @@ func (r *retainedPins) takeOver(next *session) {
 			return nil
 		}
 		err := next.runOnMatchingInodes(func(n *inode) bool { return n.open.countHandles() > 0 }, func(n *inode) error {
-			if err := next.pins.Pin(ctx, &n.pin); !isGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+			if err := next.pins.Pin(ctx, &n.pin); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
 				return err
 			}
 			return nil

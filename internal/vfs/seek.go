@@ -33,7 +33,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	} else if offset >= attributes.Size {
 		return 0, syscall.ENXIO
 	}
-	if record := h.inode.record.Load(); record.Size == attributes.Size {
+	if record := h.inode.GetRecord(); record.Size == attributes.Size {
 		if boundary, err := s.reader.FindBoundary(ctx, record, offset, seeksData); !errors.Is(err, kv.ErrConflict) {
 			return boundary, err
 		}

@@ -36,7 +36,7 @@ type AttributeChange struct {
 
 // SetAttributes changes attributes, and returns the result.
 func (fs *FileSystem) SetAttributes(ctx context.Context, number uint64, change AttributeChange) (Attributes, error) {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return Attributes{}, err
 	}
@@ -93,28 +93,28 @@ func (s *session) setAttributes(ctx context.Context, n *inode, change AttributeC
 func (s *session) waitForBufferSpace(ctx context.Context, n *inode, change AttributeChange) error {
 	if !change.setsPermissions() || !n.data.HasUnpublishedWrites() {
 		return nil
-	} else if err := s.lockInode(ctx, n); err != nil {
+	} else if err := s.metadata.LockInode(ctx, &n.Inode); err != nil {
 		return err
 	}
 	var blockCount uint64
 	if n.data.GetBuffer() != nil {
 		blockCount = n.data.GetBuffer().CountUnallocatedBlocks()
 	}
-	n.mutex.Unlock()
+	n.Mutex.Unlock()
 	return s.data.WaitForPublicationSpace(ctx, blockCount)
 }
 
 // getAttributesAfterChange cannot be interrupted, because the call has already taken effect.
 func (s *session) getAttributesAfterChange(n *inode) (Attributes, error) {
-	if record := n.record.Load(); n.getMode() == unlocked && !record.IsDirectory() && !record.SharedAppend {
+	if record := n.GetRecord(); n.GetMode() == metacache.Unlocked && !record.IsDirectory() && !record.SharedAppend {
 		return metacache.GetAttributesOf(record), nil
 	}
 	attributes, err := s.appender.GetAttributes(s.Lifetime, &n.appends)
 	if attributes.MayHaveOldTimes {
 		attributes, err = s.readDirectoryAttributes(s.Lifetime, n)
 	}
-	if isGone(err) {
-		return metacache.GetAttributesOf(n.record.Load()), nil
+	if metacache.IsGone(err) {
+		return metacache.GetAttributesOf(n.GetRecord()), nil
 	}
 	return attributes, err
 }
@@ -149,15 +149,15 @@ func (s *session) tryBufferChange(ctx context.Context, n *inode, change Attribut
 	if !isCached {
 		return false, err
 	}
-	defer n.mutex.Unlock()
-	if n.getMode() != exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.data.GetWorkingRecord()) {
+	defer n.Mutex.Unlock()
+	if n.GetMode() != metacache.Exclusive || !n.open.hasWriter(change.Caller.PID) || !change.OwnerCheck.allowsChange(n.data.GetWorkingRecord()) {
 		return false, nil
 	}
 	current := n.data.GetWorkingRecord()
 	changed := current.Clone()
 	change.apply(changed, s.fs.clock.GetNext())
 	keepsPermissions := changed.Mode == current.Mode && changed.UID == current.UID && changed.GID == current.GID
-	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.subscription.IsNotified(n.record.Load()))
+	keepsPermissions = keepsPermissions && (!change.setsPermissions() || n.subscription.IsNotified(n.GetRecord()))
 	if n.data.GetBuffer() == nil {
 		keepsTimes := changed.ModifyTime == current.ModifyTime && changed.AccessTime == current.AccessTime
 		if !keepsPermissions || !keepsTimes || current.Size > 0 || current.HasExcessExtentBlocks() || len(current.Xattrs) > 0 {

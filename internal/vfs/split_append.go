@@ -81,7 +81,7 @@ func (s *session) watchReservation(n *inode, pending *splitAppend) {
 		} else if s.Lifetime.Err() == nil && !pending.isProbed.Swap(true) {
 			ctx, cancel := context.WithTimeout(s.Lifetime, splitAppendTimeout)
 			defer cancel()
-			s.fs.config.Kernel.ProbeInodeLock(ctx, pending.handle.options.PID, n.number)
+			s.fs.config.Kernel.ProbeInodeLock(ctx, pending.handle.options.PID, n.GetNumber())
 		}
 	})
 }
@@ -156,7 +156,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 	n := h.inode
 	options.callReservation = new(s.allocator.NewReservation())
 	defer options.callReservation.Release()
-	if released := n.released.Load(); released != nil && previous == nil {
+	if released := n.FindRunningRelease(); released != nil && previous == nil {
 		// Otherwise one call after another could keep the lock from a node that waits for it.
 		select {
 		case <-*released:
@@ -175,7 +175,7 @@ func (s *session) appendPiece(ctx context.Context, h *Handle, previous *splitApp
 		n.open.splitAppend.Store(nil)
 		return err
 	}
-	defer n.mutex.Unlock()
+	defer n.Mutex.Unlock()
 	n.open.splitAppend.Store(nil)
 	size, remainingBytes, length := n.data.GetWorkingRecord().Size, options.Call.Length, uint64(len(data))
 	if err := h.getFailure(); err != nil {
@@ -280,7 +280,7 @@ func (s *session) lockInodeForRelease(n *inode) error {
 			n.open.splitAppend.CompareAndSwap(pending, &released)
 			return nil
 		}
-		if n.mutex.Unlock(); !isProbing && s.Now() >= start+pieceDelay {
+		if n.Mutex.Unlock(); !isProbing && s.Now() >= start+pieceDelay {
 			isProbing = true
 			s.kernel.StartInodeLockProbe(s.Lifetime, &n.kernel, pending.handle.options.PID)
 		}

@@ -3,6 +3,7 @@ package vfs
 import (
 	"slices"
 
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
@@ -25,7 +26,7 @@ func (fs *FileSystem) StartEarlyPublication() { fs.isPublishingEarly.Store(true)
 func (fs *FileSystem) PublishAll() error {
 	fs.isPublishingEarly.Store(false)
 	if !slices.ContainsFunc(fs.table.listAll(), func(n *inode) bool {
-		return n.data.HasUnpublishedWrites() || (n.getMode() == exclusive && n.kernel.HasPages())
+		return n.data.HasUnpublishedWrites() || (n.GetMode() == metacache.Exclusive && n.kernel.HasPages())
 	}) {
 		return nil
 	}

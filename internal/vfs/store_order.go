@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 )
 
 // A database announces its writes to other files by stores to a mapped file that it has locked, and syncs neither.
@@ -25,7 +26,7 @@ func (h *Handle) PublishEarlierWrites() error {
 		// A loss fails the handle, or has ended the session.
 		_ = other.inode.data.WaitForPublication(s.Lifetime, func() error { return s.data.SyncBuffer(s.Lifetime, &other.inode.data, filedata.KeepLock) })
 		if err := other.getFailure(); err != nil && !other.reportsFailure.Load() && s.writeOwners.RemoveWriters(other, owners) {
-			err = fmt.Errorf("stores to a mapping follow lost writes to inode %d: %w", other.inode.number, err)
+			err = fmt.Errorf("stores to a mapping follow lost writes to inode %d: %w", other.inode.GetNumber(), err)
 			s.reportLostWrites(h.inode, err)
 			return err
 		}
@@ -35,11 +36,11 @@ func (h *Handle) PublishEarlierWrites() error {
 
 // writeBackLockedStores precedes a request that releases or downgrades a range. The kernel does the same before a Flush.
 func (s *session) writeBackLockedStores(n *inode, request meta.AdvisoryLock) {
-	if n.getMode() != exclusive || !n.kernel.HasPages() || !n.open.locks.HasExclusiveRange(request) {
+	if n.GetMode() != metacache.Exclusive || !n.kernel.HasPages() || !n.open.locks.HasExclusiveRange(request) {
 		return
 	}
 	if s.kernel.LockInodeWithoutAnyPages(&n.kernel) == nil { // A failure has ended the session, and with it the lock.
-		n.mutex.Unlock()
+		n.Mutex.Unlock()
 	}
 }
 

@@ -20,10 +20,10 @@ func (n *inode) applyStoreTime(s *session) {
 func (n *inode) applyEarlierStoreTime(ctx context.Context, s *session) error {
 	if !n.kernel.HasStoreTime() {
 		return nil
-	} else if err := s.lockInode(ctx, n); err != nil {
+	} else if err := s.metadata.LockInode(ctx, &n.Inode); err != nil {
 		return err
 	}
-	defer n.mutex.Unlock()
+	defer n.Mutex.Unlock()
 	n.applyStoreTime(s)
 	return nil
 }

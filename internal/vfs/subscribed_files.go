@@ -31,14 +31,14 @@ func (f *subscribedFiles) NeedsNotification(ctx context.Context, record *meta.In
 	return f.err == nil && (record.Revision > f.safeRevision || f.hasKey[record.Number])
 }
 
-// readKeys leaves safeRevision 0 unless the subscription epoch is settled, because an opener can then lack its key.
+// readKeys leaves safeRevision 0 unless the subscription epoch is confirmed, because an opener can then lack its key.
 func (f *subscribedFiles) readKeys(ctx context.Context) error {
 	client := f.session.Client
 	safeRevision, _, err := alloc.ReadSafeRevision(ctx, client)
 	if err != nil {
 		return err
 	}
-	if epoch, err := client.ReadKey(ctx, meta.ClassSubscriptionEpoch.Key()); err != nil || !meta.IsEpochSettled(epoch) {
+	if epoch, err := client.ReadKey(ctx, meta.ClassSubscriptionEpoch.Key()); err != nil || !meta.IsEpochConfirmed(epoch) {
 		return err
 	}
 	for pair, err := range client.Scan(ctx, kv.Prefix(meta.ClassSubscription.Key())) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/completeness"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
 )
 
 // SyncAll implements syncfs(2): it saves the writes that have returned on this node, and makes them visible on all nodes. It finishes
@@ -13,11 +14,11 @@ import (
 func (fs *FileSystem) SyncAll(ctx context.Context) error {
 	s, lossCount := fs.session.Load(), fs.CountLostBuffers()
 	hasUnsavedWrites := func(n *inode) bool {
-		record := n.record.Load()
+		record := n.GetRecord()
 		return n.data.HasUnpublishedWrites() || n.subscription.IsNotificationDue() || (record != nil && n.open.countWriters() > 0 && completeness.HasUnsavedBytes(record))
 	}
 	err := s.runOnMatchingInodes(hasUnsavedWrites, func(listed *inode) error {
-		n := fs.table.acquire(listed.number)
+		n := fs.table.acquire(listed.GetNumber())
 		defer fs.table.release(n)
 		n.completeness.NoteSave()
 		if err := n.data.WaitForPublication(ctx, func() error { return s.data.SyncInBackground(ctx, &n.data, filedata.KeepLock) }); err != nil {
@@ -26,7 +27,7 @@ func (fs *FileSystem) SyncAll(ctx context.Context) error {
 		return cmp.Or(s.storeCompleteness(ctx, n, filedata.KeepLock), s.subscriptions.NotifySubscribers(ctx, &n.subscription))
 	})
 	if err == nil && fs.CountLostBuffers() != lossCount { // Another call's publication has failed.
-		return errLostWrites
+		return txn.ErrLostWrites
 	}
 	return err
 }

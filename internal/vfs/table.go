@@ -12,9 +12,8 @@ import (
 // table is the metacache.Table of a FileSystem, with the state that this package keeps for each inode.
 type table struct{ *metacache.Table }
 
-func newInode(number uint64) (*metacache.Inode, metacache.File) {
+func newInode() (*metacache.Inode, metacache.File) {
 	n := new(inode)
-	n.inodeAliases = inodeAliases{number: number, mutex: &n.Mutex, record: recordAlias{&n.Inode}, released: releaseAlias{&n.Inode}}
 	n.contents.Initialize(&n.Inode)
 	n.pin.Initialize(&n.Inode)
 	n.subscription.Initialize(&n.Inode, &n.pin)
@@ -66,8 +65,8 @@ type HotInode struct {
 func (fs *FileSystem) ListHotInodes(limit int) []HotInode {
 	var hot []HotInode
 	for _, n := range fs.table.listAll() {
-		if record := n.record.Load(); record != nil {
-			hot = append(hot, HotInode{n.number, record.Name, n.CountRequests()})
+		if record := n.GetRecord(); record != nil {
+			hot = append(hot, HotInode{n.GetNumber(), record.Name, n.CountRequests()})
 		}
 	}
 	slices.SortFunc(hot, func(x, y HotInode) int { return cmp.Compare(y.RequestCount, x.RequestCount) })

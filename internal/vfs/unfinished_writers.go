@@ -14,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs/appendlog"
 	"github.com/leasefs/leasefs/internal/vfs/filedata"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
 	"github.com/leasefs/leasefs/internal/vfs/sqlitewal"
 	"github.com/leasefs/leasefs/internal/vfs/txn"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -52,7 +53,7 @@ func (h *Handle) openWriter(s *session, name string, creates bool) {
 }
 
 func (n *inode) isProgram() bool {
-	record := n.record.Load()
+	record := n.GetRecord()
 	return record != nil && record.Mode&0o111 != 0
 }
 
@@ -71,11 +72,11 @@ func (n *inode) noteTruncatingOpen(thread uint32) {
 func (h *Handle) announceAppender(ctx context.Context, s *session) error {
 	n := h.inode
 	err := appendlog.ErrSharedAppend
-	if record := n.record.Load(); !n.completeness.NeedsEntry(record, s.ID) {
+	if record := n.GetRecord(); !n.completeness.NeedsEntry(record, s.ID) {
 		return nil
 	} else if !n.appends.IsPreferred() {
 		if err = s.inodeLocks.LockExclusive(ctx, &n.lock, !appendlog.IsTooLargeToShare(record)); err == nil {
-			defer n.mutex.Unlock()
+			defer n.Mutex.Unlock()
 			return s.data.AdmitBufferedWrite(&n.data)
 		}
 	}
@@ -90,7 +91,7 @@ func (h *Handle) announceAppender(ctx context.Context, s *session) error {
 // admitOutputFill requires the inode's mutex and a lock. The record's WriterHasPages stands only for an entry of meta.Update.
 func (h *Handle) admitOutputFill(s *session) error {
 	n := h.inode
-	if !h.allowsWritableMapping() || n.record.Load().GetMappedWriter() != s.ID {
+	if !h.allowsWritableMapping() || n.GetRecord().GetMappedWriter() != s.ID {
 		return nil
 	}
 	n.completeness.NoteWritableFill(&h.writer)
@@ -98,7 +99,7 @@ func (h *Handle) admitOutputFill(s *session) error {
 }
 
 func (n *inode) isCompletenessDue(s *session) bool {
-	record := n.record.Load()
+	record := n.GetRecord()
 	if record == nil {
 		return n.completeness.HasLoss()
 	}
@@ -116,18 +117,18 @@ func (s *session) storeCompleteness(ctx context.Context, n *inode, release filed
 		if isHeld, err := s.inodeLocks.LockIfExclusive(s.Lifetime, &n.lock); err != nil {
 			return err
 		} else if isHeld {
-			defer n.mutex.Unlock()
+			defer n.Mutex.Unlock()
 			if !n.isCompletenessDue(s) {
 				return nil
 			}
 			return s.data.PublishBuffer(&n.data, release)
 		}
 		err := s.transactions.Run(s.Lifetime, func(t *txn.Transaction) error {
-			t.TicketRequest.IsSatisfied = func() bool { return n.getMode() == exclusive }
+			t.TicketRequest.IsSatisfied = func() bool { return n.GetMode() == metacache.Exclusive }
 			_, err := t.Edit(&n.Inode)
 			return err
 		})
-		if isGone(err) {
+		if metacache.IsGone(err) {
 			n.completeness.Discard()
 			return nil
 		}
@@ -158,11 +159,11 @@ func (n *inode) storeLoss(ctx context.Context, s *session) {
 
 // failUnfinishedHandles follows the end of s, whose revocation marks the file. Nobody else can use a file without a name, so its handles keep working.
 func (n *inode) failUnfinishedHandles(s *session) {
-	record := n.record.Load()
+	record := n.GetRecord()
 	isListed := s.appender.IsRegistered(&n.appends) ||
 		(record != nil && (completeness.GetEntry(record, s.ID) != meta.Finished || record.GetMappedWriter() == s.ID))
 	if isListed {
-		s.fs.retainedPins.addLoss(lostWriter{n.number, s.ID})
+		s.fs.retainedPins.addLoss(lostWriter{n.GetNumber(), s.ID})
 	}
 	isTemporary := record != nil && record.Links == 0 && !n.open.isLinkable.Load()
 	n.open.mutex.Lock()
@@ -177,14 +178,14 @@ func (n *inode) failUnfinishedHandles(s *session) {
 
 // listOtherWriters returns the other members that have an entry of at least minimumKind in the remembered record.
 func (n *inode) listOtherWriters(s *session, minimumKind meta.WriterKind) []uint64 {
-	return listOtherWritersOf(s, n.record.Load(), minimumKind)
+	return listOtherWritersOf(s, n.GetRecord(), minimumKind)
 }
 
 func listOtherWritersOf(s *session, record *meta.Inode, minimumKind meta.WriterKind) []uint64 {
 	if record == nil {
 		return nil
 	}
-	return slices.DeleteFunc(completeness.ListWriters(record, minimumKind), func(id uint64) bool { return !s.isOtherMember(id) })
+	return slices.DeleteFunc(completeness.ListWriters(record, minimumKind), func(id uint64) bool { return !s.transactions.IsOtherMember(id) })
 }
 
 // probeWriters does nothing unless another member has an entry of at least minimumKind. It then returns once each other writer has
@@ -197,9 +198,9 @@ func (n *inode) probeWriters(ctx context.Context, s *session, minimumKind meta.W
 	p := &n.open.writerProbes
 	return p.rounds.RunUntil(ctx, p.requestCount.Add(1), func() (int64, error) {
 		requestCount := p.requestCount.Load()
-		err := s.locks.ProbeWriters(ctx, n.number, n.listOtherWriters(s, meta.Update))
+		err := s.locks.ProbeWriters(ctx, n.GetNumber(), n.listOtherWriters(s, meta.Update))
 		if err == nil {
-			_, err = s.fs.readPartialView(ctx, n, 0, 0, false)
+			_, err = s.fs.table.ReadPartialView(ctx, &n.Inode, 0, 0, false)
 		}
 		return requestCount, err
 	})

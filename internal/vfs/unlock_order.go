@@ -34,7 +34,7 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 	publications.SetLimit(unlockPublicationConcurrency)
 	for _, owned := range s.writeOwners.ListHandles() {
 		other := owned.Handle
-		if other.inode == h.inode || (!isSharable && !owned.MayBelongTo(owners)) || !other.isUnsettled() {
+		if other.inode == h.inode || (!isSharable && !owned.MayBelongTo(owners)) || !other.needsPublication() {
 			continue
 		}
 		publications.Go(func() error {
@@ -42,21 +42,21 @@ func (h *Handle) publishOtherFiles(held meta.AdvisoryLocks, mayFail bool) error 
 			if err == nil || !mayFail || other.reportsFailure.Load() || !s.writeOwners.TakeUnlockFailure(other, held, h.options.PID) {
 				return nil
 			}
-			return fmt.Errorf("an unlock follows unpublished writes to inode %d: %w", other.inode.number, err)
+			return fmt.Errorf("an unlock follows unpublished writes to inode %d: %w", other.inode.GetNumber(), err)
 		})
 	}
 	return publications.Wait()
 }
 
-// isUnsettled reports whether the writes of h may be unpublished, unknown to a kernel, or lost.
-func (h *Handle) isUnsettled() bool {
+// needsPublication reports whether the writes of h may be unpublished, unknown to a kernel, or lost.
+func (h *Handle) needsPublication() bool {
 	return h.inode.data.HasUnpublishedWrites() || h.inode.subscription.IsNotificationDue() || h.getFailure() != nil
 }
 
 // publishForUnlock returns once all nodes have the writes of h, or the mark of their loss. It keeps the lock and the appender
 // key, because more writes are likely. h may be closed concurrently.
 func (s *session) publishForUnlock(h *Handle) error {
-	n := s.fs.table.acquire(h.inode.number)
+	n := s.fs.table.acquire(h.inode.GetNumber())
 	defer s.fs.table.release(n)
 	err := n.data.WaitForPublication(s.Lifetime, func() error {
 		return cmp.Or(s.appender.Publish(s.Lifetime, &n.appends), s.syncBufferBetweenCalls(n, h.options.PID))
@@ -74,17 +74,17 @@ func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
 	bufferedSince, deadline := n.data.GetBufferedSince(), s.Now()+splitAppendTimeout
 	var probeDone <-chan struct{}
 	for probeTime := s.Now() + pieceDelay; bufferedSince != 0; {
-		if err := s.lockInode(s.Lifetime, n); err != nil {
+		if err := s.metadata.LockInode(s.Lifetime, &n.Inode); err != nil {
 			return err
 		} else if n.data.GetBufferedSince() != bufferedSince {
-			n.mutex.Unlock()
+			n.Mutex.Unlock()
 			break
 		} else if !n.isPieceDue() || s.Now() >= deadline {
 			err = s.data.PublishBuffer(&n.data, filedata.KeepLock)
-			n.mutex.Unlock()
+			n.Mutex.Unlock()
 			return err
 		}
-		n.mutex.Unlock()
+		n.Mutex.Unlock()
 		if s.Now() >= probeTime && (probeDone == nil || wait.IsClosed(probeDone)) {
 			probeDone, probeTime = s.kernel.StartInodeLockProbe(ctx, &n.kernel, opener), s.Now()+pieceDelay
 		}

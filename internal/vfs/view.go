@@ -11,7 +11,7 @@ func (s *session) getRecord(ctx context.Context, n *inode) (*meta.Inode, error) 
 	if isCached, err := s.inodeLocks.LockIfCached(ctx, &n.lock); err != nil {
 		return nil, err
 	} else if isCached {
-		defer n.mutex.Unlock()
+		defer n.Mutex.Unlock()
 		return n.data.GetWorkingRecord().Clone(), nil
 	}
 	return s.metadata.GetUnlockedRecord(ctx, &n.Inode)

@@ -19,7 +19,7 @@ const maxXattrBytes = 128 << 10
 
 // ListXattrs returns the extended attributes of an inode. The caller must not change them.
 func (fs *FileSystem) ListXattrs(ctx context.Context, number uint64) ([]meta.Xattr, error) {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (fs *FileSystem) RemoveXattr(ctx context.Context, number uint64, name strin
 }
 
 func (fs *FileSystem) changeXattr(ctx context.Context, number uint64, name string, ownerCheck OwnerCheck, change func(*meta.Inode) error) error {
-	s, n, err := fs.enter(ctx, number)
+	s, n, err := fs.acquireInode(ctx, number)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *session) tryPublishWithXattr(ctx context.Context, n *inode, name string
 	if isHeld, _ := s.inodeLocks.LockIfExclusive(ctx, &n.lock); !isHeld {
 		return false
 	}
-	defer n.mutex.Unlock()
+	defer n.Mutex.Unlock()
 	if n.data.GetBuffer() == nil || !ownerCheck.allowsChange(n.data.GetBuffer().Record) {
 		return false
 	}

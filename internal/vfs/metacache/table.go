@@ -14,7 +14,7 @@ import (
 type Table struct {
 	client   *kv.Client
 	clock    *monotonic.Clock
-	newInode func(number uint64) (*Inode, File)
+	newInode func() (*Inode, File)
 
 	mutex  sync.Mutex
 	inodes map[uint64]*Inode
@@ -28,7 +28,7 @@ type Table struct {
 }
 
 // NewTable returns an empty table. newInode returns the zero state of an inode and of its File, which can share an allocation.
-func NewTable(client *kv.Client, clock *monotonic.Clock, newInode func(number uint64) (*Inode, File)) *Table {
+func NewTable(client *kv.Client, clock *monotonic.Clock, newInode func() (*Inode, File)) *Table {
 	return &Table{client: client, clock: clock, newInode: newInode, inodes: map[uint64]*Inode{}, names: map[NameKey]*Inode{}}
 }
 
@@ -62,7 +62,7 @@ func (t *Table) Acquire(number uint64) *Inode {
 	n := slot.inode
 	if n == nil {
 		var file File
-		n, file = t.newInode(number)
+		n, file = t.newInode()
 		n.number, n.file = number, file
 		n.directoryLease.minRevision, t.inodes[number], slot.inode = t.evictedRevision, n, n
 	}

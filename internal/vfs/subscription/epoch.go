@@ -13,9 +13,9 @@ import (
 )
 
 // A full store refuses the key of a subscription or pin, but accepts a deletion. So the opener holds its read horizon, and
-// deletes the meta.ClassSubscriptionEpoch key instead. Any node creates that again. The new epoch is settled once all
+// deletes the meta.ClassSubscriptionEpoch key instead. Any node creates that again. The new epoch is confirmed once all
 // horizons have reached its revision, because each earlier opener then has its key or has closed the file.
-// A writer relies on the absence of keys only in a settled epoch, and otherwise notifies all members.
+// A writer relies on the absence of keys only in a confirmed epoch, and otherwise notifies all members.
 
 // endSubscriptionEpoch requires a hold on the read horizon that lasts until n has its key. It observes the changes to n that have
 // preceded the deletion.
@@ -30,35 +30,35 @@ func (m *Manager) endSubscriptionEpoch(ctx context.Context, n *File) error {
 	return nil
 }
 
-// advanceEpoch starts an epoch if there is none, and otherwise settles it if all horizons allow that.
-func (m *Manager) advanceEpoch(ctx context.Context) (isSettled bool, _ error) {
-	key, next := meta.ClassSubscriptionEpoch.Key(), meta.UnsettledEpoch
+// advanceEpoch starts an epoch if there is none, and otherwise confirms it if all horizons allow that.
+func (m *Manager) advanceEpoch(ctx context.Context) (isConfirmed bool, _ error) {
+	key, next := meta.ClassSubscriptionEpoch.Key(), meta.UnconfirmedEpoch
 	epoch, err := m.incarnation.Client.ReadKey(ctx, key)
-	if err != nil || meta.IsEpochSettled(epoch) {
+	if err != nil || meta.IsEpochConfirmed(epoch) {
 		return err == nil, err
 	} else if epoch.Exists() {
 		if safeRevision, _, err := alloc.ReadSafeRevision(ctx, m.incarnation.Client); err != nil || safeRevision < epoch.ModRevision {
 			return false, err
 		}
-		next = meta.SettledEpoch
+		next = meta.ConfirmedEpoch
 	}
 	var operation kv.Operation
 	operation.RequireRevision(key, epoch.ModRevision)
 	meta.PutEpoch(&operation, next)
 	_, err = m.config.Transactions.Commit(&operation) // After a failure, the next notification tries again.
-	return err == nil && next == meta.SettledEpoch, nil
+	return err == nil && next == meta.ConfirmedEpoch, nil
 }
 
-// notifyInEpoch is lock.Manager.NotifySubscribers, for all members unless the epoch is settled.
+// notifyInEpoch is lock.Manager.NotifySubscribers, for all members unless the epoch is confirmed.
 func (m *Manager) notifyInEpoch(ctx context.Context, n *File, formerHolders readlease.Groups, notified []uint64, version []byte) ([]uint64, error) {
 	for {
 		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), formerHolders, notified, version)
-		if !errors.Is(err, lock.ErrUnsettledEpoch) {
+		if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
 			return subscribers, err
 		}
-		if isSettled, err := m.advanceEpoch(ctx); err != nil {
+		if isConfirmed, err := m.advanceEpoch(ctx); err != nil {
 			return nil, err
-		} else if !isSettled {
+		} else if !isConfirmed {
 			formerHolders = readlease.AllGroups
 		}
 	}

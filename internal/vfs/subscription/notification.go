@@ -164,7 +164,7 @@ func (m *Manager) commitAndDetectSubscribers(operation *kv.Operation, changes []
 	}
 	testsSubscribers := operation.CountConditions() > conditionCount
 	if testsSubscribers {
-		meta.RequireSettledEpoch(operation)
+		meta.RequireConfirmedEpoch(operation)
 	}
 	revision, err = m.config.Transactions.Commit(operation)
 	mayHaveSubscribers := testsSubscribers && errors.Is(err, kv.ErrConflict)

@@ -68,10 +68,10 @@ type Node struct {
 	device *disk.Device
 }
 
-// CheckHealth returns an error unless the node is a member with a recent heartbeat, and is connected to its disk.
+// CheckHealth returns an error unless the node is a member with a recent heartbeat, and its disk answers.
 func (n *Node) CheckHealth() error {
 	if n.fs == nil {
-		return nil
+		return n.device.CheckConnections()
 	}
 	return errors.Join(n.fs.CheckHealth(), n.device.CheckConnections())
 }

@@ -51,7 +51,7 @@ func serveSnapshot(ctx context.Context, config Config, client *kv.Client, device
 		server.Serve()
 	}()
 	if slog.Info("serving", "mount", config.MountPoint, "snapshot", config.Snapshot); config.Ready != nil {
-		config.Ready(&Node{})
+		config.Ready(&Node{device: device})
 	}
 	select {
 	case <-served:

@@ -23,7 +23,7 @@ func (s *session) commitWriterHasPages(n *inode) error {
 	return s.data.CommitWriterState(&n.data, func(record *meta.Inode) { record.WriterHasPages = true })
 }
 
-// getAttributesWithStores is getAttributes after the stores to other nodes' mappings that preceded the call.
+// getAttributesWithStores is appendbuffer.Appender.GetAttributes after the stores to other nodes' mappings that preceded the call.
 func (s *session) getAttributesWithStores(ctx context.Context, n *inode) (Attributes, error) {
 	attributes, err := s.appender.GetAttributes(ctx, &n.appends)
 	if err != nil || !s.transactions.IsOtherMember(attributes.MappedWriter) {
@@ -46,7 +46,7 @@ func (fs *FileSystem) GetAttributesForRefresh(ctx context.Context, number uint64
 	return s.appender.GetAttributesForRefresh(ctx, &n.appends)
 }
 
-// getViewWithStores is the same for getView. It replaces the caller's hold on the horizon, because the writer may need
+// getViewWithStores is the same for metacache.Cache.GetView. It replaces the caller's hold on the horizon, because the writer may need
 // freed space.
 func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBlock, endExtentBlock uint64, hold *alloc.Hold) (*metacache.View, error) {
 	v, err := s.metadata.GetView(ctx, &n.Inode, firstExtentBlock, endExtentBlock)
@@ -61,7 +61,7 @@ func (s *session) getViewWithStores(ctx context.Context, n *inode, firstExtentBl
 	return s.fs.table.ReadView(ctx, &n.Inode, firstExtentBlock, endExtentBlock)
 }
 
-// publishStoresBeforeNewName is publishOwnStores for a rename or link, for which the kernel writes no page back. The release marks
+// publishStoresBeforeNewName is ReleaseIfMapped for a rename or link, for which the kernel writes no page back. The release marks
 // the file if a writeback fails, and continues after ctx has ended.
 func (s *session) publishStoresBeforeNewName(ctx context.Context, n *inode) error {
 	if !n.kernel.MayHaveDirtyPages() {

@@ -19,7 +19,7 @@ import (
 type publication struct {
 	*txn.Transaction
 	session *session
-	// These have the inodes for which waitForAppenders, waitForOtherWriters and requirePublishedStores have succeeded during the call.
+	// These have the inodes for which WaitForAppenders, waitForOtherWriters and requirePublishedStores have succeeded during the call.
 	awaitedAppends, awaitedWriters, awaitedStores []uint64
 }
 

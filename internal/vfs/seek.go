@@ -24,7 +24,7 @@ func (h *Handle) FindBoundary(ctx context.Context, offset uint64, seeksData bool
 	}
 	attributes, err := s.getAttributesWithStores(ctx, h.inode)
 	if err == nil {
-		err = s.WaitUntilValid(ctx) // As in readFromView.
+		err = s.WaitUntilValid(ctx) // As in ReadFromView.
 	}
 	if err != nil {
 		return 0, err

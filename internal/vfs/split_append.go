@@ -257,7 +257,7 @@ func (fs *FileSystem) startFillWait() (finish func()) {
 	}
 }
 
-// lockInodeForRelease is lockInodeWithoutPages at an instant between two write calls. It does not wait for an overwrite that
+// lockInodeForRelease is LockInodeWithoutAnyPages at an instant between two write calls. It does not wait for an overwrite that
 // makes no progress beside a stalled fill, which can be that of its buffer and wait for the recalling node's own split write, or
 // during a wait for subscribers.
 func (s *session) lockInodeForRelease(n *inode) error {

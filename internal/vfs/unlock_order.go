@@ -66,7 +66,7 @@ func (s *session) publishForUnlock(h *Handle) error {
 	return cmp.Or(h.getFailure(), err)
 }
 
-// syncBufferBetweenCalls is syncBuffer at an instant when no write call is incomplete. The buffer can also hold
+// syncBufferBetweenCalls is SyncBuffer at an instant when no write call is incomplete. The buffer can also hold
 // earlier calls, so it is published regardless after splitAppendTimeout. A call can end without a request, which a probe shows.
 func (s *session) syncBufferBetweenCalls(n *inode, opener uint32) error {
 	ctx, cancel := context.WithCancel(s.Lifetime)

@@ -44,7 +44,7 @@ func (a *Appender) registerAppender(ctx context.Context, b *Buffer) error {
 
 // maintain publishes the appends and stores their loss. It then renews or deletes the appender key, if any.
 func (a *Appender) maintain(ctx context.Context, b *Buffer) {
-	if retention.GetCause(a.Publish(ctx, b)) != retention.None { // Any other failure is a loss, or has ended the session.
+	if retention.GetCause(a.Publish(ctx, b)) != retention.None { // Any other failure is a loss, or has ended the incarnation.
 		return
 	}
 	if a.files.StoreLoss(ctx, b.inode); b.publishing.Lock(ctx) != nil {

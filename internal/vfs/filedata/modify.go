@@ -14,7 +14,7 @@ import (
 )
 
 // Modify runs change on a file that is locked exclusively and has no unpublished writes, then
-// publishes the result. If it cannot publish the earlier writes, it fails with errLostWrites: applied
+// publishes the result. If it cannot publish the earlier writes, it fails with txn.ErrLostWrites: applied
 // to the older version, change would give a state that the file never had.
 func (w *Writer) Modify(ctx context.Context, n *File, change func() error) error {
 	return w.modifyContent(ctx, n, kernelcopy.ContentChange{}, change)

@@ -30,7 +30,7 @@ type syncTask struct {
 	done    chan error
 }
 
-// wrapLoss adds errLostWrites to the failure of a publication, unless its data is retained.
+// wrapLoss adds txn.ErrLostWrites to the failure of a publication, unless its data is retained.
 func wrapLoss(err error) error {
 	if err == nil || retention.GetCause(err) != retention.None {
 		return err

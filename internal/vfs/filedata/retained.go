@@ -13,7 +13,7 @@ import (
 	"github.com/leasefs/leasefs/internal/vfs/retention"
 )
 
-// Publish and publishAppends make one attempt, and keep their data after a failure that package retention accepts. Each
+// Publish and appendbuffer.Appender.Publish make one attempt, and keep their data after a failure that package retention accepts. Each
 // maintenance pass and each report of a recall repeats them. The other calls on such a file do this:
 //
 //	write, fsync, close, unlock, writeback, clean stop   wait, without the inode's mutex

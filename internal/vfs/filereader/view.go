@@ -52,7 +52,7 @@ func copyChunk(destination []byte, offset uint64, data []byte, index uint64) {
 }
 
 // ReadChunks reads chunks of the inode number. The caller holds the horizon or the exclusive lock. A fence does
-// not stop reads, so the blocks are known not to have been reused only if the session is still valid.
+// not stop reads, so the blocks are known not to have been reused only if the incarnation is still valid.
 func (r *Reader) ReadChunks(ctx context.Context, number uint64, chunks []meta.Chunk) (chunkio.Contents, error) {
 	start := r.incarnation.Now()
 	r.incarnation.DiskOutage.BeginRequest(start)

@@ -56,7 +56,7 @@ func (m *Manager) lockSharedWithTicket(ctx context.Context, n *File) error {
 }
 
 // LockExclusive returns with the inode's mutex and the exclusive lock held, and no excess extent blocks.
-// If isForAppend and other nodes write to the file too, it returns errSharedAppend instead.
+// If isForAppend and other nodes write to the file too, it returns appendlog.ErrSharedAppend instead.
 func (m *Manager) LockExclusive(ctx context.Context, n *File, isForAppend bool) error {
 	if isHeld, err := m.LockIfExclusive(ctx, n); err != nil {
 		return err

@@ -65,7 +65,7 @@ func (m *Manager) FinishWrite(n *File, end uint64, options WriteReply) {
 	m.NoteWriteReply(n, end, options)
 	for n.getSizeLimit() < end {
 		if m.removeSizeLimit(m.incarnation.Lifetime, n, end) != nil {
-			return // The session has ended, which fails the handle if the write is lost.
+			return // The incarnation has ended, which fails the handle if the write is lost.
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (n *File) StartTruncationWait() (finish func()) {
 const suspendedWritebackTimeout = time.Second
 
 // waitForSuspendedWriteback is Kernel.WaitForWriteback for the pages that a running truncation keeps in the kernel's queue. On
-// Linux 6.12 those are already clean, so no invalidation waits for them. One that misses the release fails with errStalePage.
+// Linux 6.12 those are already clean, so no invalidation waits for them. One that misses the release fails as stale.
 func (m *Manager) waitForSuspendedWriteback(ctx context.Context, n *File) error {
 	if answered := n.truncationAnswered.Load(); answered != nil {
 		select {

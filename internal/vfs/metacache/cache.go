@@ -57,7 +57,7 @@ func New(incarnation *membership.Incarnation, table *Table, config Config) *Cach
 // CountLocks returns the number of inodes whose mode is not Unlocked.
 func (c *Cache) CountLocks() int64 { return c.lockCount.Load() }
 
-// LockInode acquires the inode's mutex at an instant when the session's locks are valid.
+// LockInode acquires the inode's mutex at an instant when the incarnation's locks are valid.
 func (c *Cache) LockInode(ctx context.Context, n *Inode) error {
 	if err := n.Mutex.Lock(ctx); err != nil {
 		return err

@@ -35,7 +35,7 @@ func (c *Cache) recallBeforeRemoval(ctx context.Context, key NameKey) (hasWaited
 	if err != nil {
 		return true
 	}
-	// This spares deleteDirectory a read.
+	// This spares the transaction a read.
 	if version, err := meta.DecodeDirectoryTime(snapshot.Results[2].GetFirst(), snapshot.Results[3].GetFirst()); err == nil {
 		c.table.updateCachedTimes(n, version)
 	}

@@ -36,7 +36,7 @@ type TimeLease struct {
 	grantedUntil time.Duration
 }
 
-// timeLeaseRenewal extends all time leases of a session.
+// timeLeaseRenewal extends all time leases of an incarnation.
 type timeLeaseRenewal struct {
 	isNeeded   atomic.Bool
 	validUntil atomic.Int64

@@ -19,7 +19,7 @@
 //  1. A round of notifications, which holds no mutex while it waits for other nodes.
 //  2. The metacache.Inode.Mutex.
 //  3. subscription.mutex.
-//  4. subscriptionTimer.mutex, inodeSet.mutex and that of a pin.File, none of which is held with another.
+//  4. subscriptionTimer.mutex, inodeSet.mutex, dueBroadcasts.mutex and that of a pin.File, none of which is held with another.
 package subscription
 
 import (

@@ -164,7 +164,7 @@ func (n *File) subscribeWithRelease(childrenLock *File) {
 func (m *Manager) SubscribeCoveredReaders(childrenLock *File) {
 	var group sync.WaitGroup
 	for _, n := range childrenLock.coveredReaders.list() {
-		group.Go(func() { _ = m.subscribe(m.incarnation.Lifetime, n) }) // It fails only with the session.
+		group.Go(func() { _ = m.subscribe(m.incarnation.Lifetime, n) }) // It fails only with the incarnation.
 	}
 	group.Wait()
 }

@@ -14,14 +14,57 @@ So no FUSE server can correct the position of a running append. It can only give
 
 | Option | Verdict |
 |---|---|
-| Subscribe write-only appenders, as readers are | Each `close` and `fsync` of a log on 48 nodes would wait for 47 kernels. Appends at the same time would still be wrong. `O_RDWR` has this behavior |
-| Fail or restart the append after a refresh | A failure breaks ordinary programs. A restart needs ptrace and the exclusive lock for each append, which ends shared append mode |
-| Refresh the locked file at the grant | Misses a separate lock file |
+| Refresh the locked file at the grant of a lock | Misses a separate lock file |
 | Refresh every appended file of the node | One store read for each job's log at each lock of SQLite |
-| **At an exclusive grant, refresh the locked file and those that the holder or an ancestor has opened** | Chosen. It covers `flock FILE COMMAND` and an inherited `>> log` |
+| At an exclusive grant, refresh the files that the holder or an ancestor has opened | Built first, and removed in c0a7e33. Without a lock, the position omitted even saved appends (W16) |
+| Read the size in each append, and restart the call if the kernel's is old | On paper. A store read and a `ptrace` stop for each `write` to a busy log, and `EINTR` under `strace` |
+| Set the position through `pidfd_getfd` and `lseek` | On paper. Nothing orders that before the caller's next call |
+| **Subscribe each descriptor that appends, as readers are** | Chosen. It needs no lock and no tracing, and an unlock already waits for subscribers |
 
-Without a lock, the position through `O_WRONLY` still omits other nodes' appends, also ones that were synced. That is listed as W16. Its synced case is closable by the first option; appends at the same time are not.
+Two more cases needed a rule:
 
-For appends at the same time no server can be right: the kernel fixes the position before its request, and in shared append mode the record has no offset until a later commit.
-For the synced case, a subscription would make each `fsync` of a log on 48 nodes cost 47 acknowledgement commits, so the store's 20,000 transactions a second would allow about 400 of them, by calculation.
-`lseek` with `SEEK_CUR` sends no request, so the node cannot limit that to the programs that read the position.
+- A descriptor that gets `O_APPEND` from `F_SETFL`, or uses `RWF_APPEND` at its position, subscribes at its first append. If the kernel's size was old, that one call restarts. A traced caller gets `EINTR`, without an effect.
+  Subscribing every write-only descriptor would add a key to each `close` of the main job.
+- If a refresh overlaps an append, the kernel keeps the larger of two sizes that each lack some bytes, and later positions are wrong too. Such an append repeats the refresh before its reply.
+
+## Cost
+
+All mounts shared four cores of a busy machine, and `bench append --duration 2s` saturated them. The 16 mounts ran alternately three times, and the 48 once. No run had an error or a wrong answer.
+
+| Load | 16 mounts, before | After | 48 mounts, before | After |
+|---|---|---|---|---|
+| `--sync fsync`, records/s | 3,504; 3,172; 4,223 | 326; 415; 393 | 5,831 | 151 |
+| Its p50, ms | 18; 20; 15 | 194; 151; 155 | 28 | 1,155 |
+| `--sync close`, records/s | 879; 871; 1,071 | 285; 408; 284 | 726 | 137 |
+| `--sync none`, records/s | 105,578; 125,609; 158,051 | 45,786; 74,858; 79,865 | 110,192 | 3,244 |
+| 30 times `echo x >> log` on each mount, s | 0.8; 0.6; 0.5 | 2.8; 2.2; 2.6 | 4.2 | 12.2 |
+| 200 times on one mount, s | 0.9; 0.7; 0.6 | 0.8; 0.6; 0.6 | 0.8 | 0.8 |
+
+Each saved append needs one notification and one acknowledgement for each other appender, so the work grows with the square of the node count. On 48 mounts, a node made 1,178 commits and 1,048 reads for its 36 appends.
+A dead appender also delays the others' `fsync` and `close` until its fence, as a dead reader does.
+
+| Attempt, one run each | Records/s with `fsync` |
+|---|---|
+| No repeated refresh after an overlap, which is incorrect; 16 mounts | 347, against 294 |
+| Serve a log's notifications together, once in as many milliseconds as it has subscribers; 48 mounts | 191, against 151 and 184. The keys cost more than the refreshes |
+| One acknowledgement for all senders, as a revision in the subscriber's key | Not built. It would make the work of a round linear |
+
+## Why concurrent appends stay in W16
+
+The functions are those of Linux 6.12.124. `TestPositionAfterSimultaneousAppends` shows the same on 7.3.
+
+`ksys_write` stores the position that `fuse_direct_write_iter` leaves in `ki_pos`. That function takes the inode's lock, and `generic_write_checks` sets `ki_pos` to the kernel's own size, before any request. `fuse_direct_io`
+adds only the reply's count. So two nodes whose kernels have size S can both be past that point before either server knows of a write. Both positions are then S plus their length, and one record is not there.
+
+| Mechanism | Why it fails |
+|---|---|
+| The reply | It has only a count, which is also the call's result. `fuse_send_write` rejects one above the request's length |
+| An error | `fuse_dev_do_write` rejects the restart codes, and no `write` is retried after `ESTALE`. The program would see it, and stdio drops the record |
+| `NOTIFY_STORE`, `NOTIFY_INVAL_INODE`, a `stat` | They change the size, which the running call has already read. Sending them earlier needs a request that does not exist |
+| Open flags | Without `FOPEN_DIRECT_IO`, `fuse_cache_write_iter` reads the attributes first only with the writeback cache, under which the kernel ignores the server's size. `FOPEN_STREAM` makes `lseek` fail for every appender |
+| `/proc`, `pidfd_getfd` | `fdinfo` is read-only. An `lseek` through a copy of the descriptor is not ordered before the caller's next call |
+| A signal | It cannot repeat or change a call that has written |
+| `ptrace` | It can restart the loser, if each append also takes the exclusive lock. It fails for a traced caller and for io_uring, which leaves them an error in each race |
+
+An append that another node has buffered, but not saved, has no offset yet, so no position can count it. Promise 2 starts at its `fsync` or `close`. A truncation that overlaps an append is like a second append:
+`fuse_write_update_attr` raises the size to the old offset's end after the reply, and the next call can read that before any refresh.

@@ -61,10 +61,36 @@ updates a local copy. io_uring then continues a short read *or write* at its fir
 - `io_submit` blocks during its transfer, so its control blocks are as stable as a vector. A long overwrite has known offsets. A long append has none, and is refused.
 - After a failed asynchronous write, the kernel truncates the file to its own old size. Nothing tells that from `IORING_OP_FTRUNCATE`, so both are refused.
 
-This is not a proof against every program. If a running entry is overwritten *and* another entry has the same offset and length, the node takes the second for it.
-The data still goes where the kernel sent it, unless a refresh also changes the kernel's size during the request; but a long write can then interleave with another node's, or, where the kernel does not advance offsets, have its rest misplaced.
-The requests and the memory are then those of a program that has submitted the second entry, so no FUSE server can tell the two apart. Only the refusal of all io_uring writes of 256 bytes or more
-would close it, which breaks fio. It stays listed as L9.
+### An overwritten entry beside an equal one (L9)
+
+If a running entry is overwritten *and* another entry has the offset and length of its first request, the node takes the second for it. A test on Linux 6.12 with `O_DIRECT` showed the damage: the node refused
+the second MiB as unidentified, and served its continuation at offset 0.
+
+| Rule without the program's memory | Verdict |
+|---|---|
+| Refuse each request that can be cut | A vector of 256 bytes can be, and a request does not show its page count. That breaks fio at 4 KiB |
+| Take the length from `write_bytes` in `/proc/TID/io` | The kernel adds it before the first request, but the earlier value is unknown, because other files count too |
+| Serve only a worker's blocking attempt, which `io_wq_submit_work` never continues | The node can force that only by refusing the earlier attempts, each with its data |
+| **After a failed request that can be a later piece, refuse its data at each lower offset** | Chosen, where the kernel does not advance offsets; `short_write.go`. A write that ends at `RLIMIT_FSIZE` is refused there too, because the kernel shortens it without a request |
+
+So no answer of the node leads to a misplaced continuation. A long write can still interleave with another node's overlapping one, as direct writes do on ext4.
+Two cases remain, each of which needs the overwritten entry and the equal one. In both, an ordinary program sends the same requests and has the same memory.
+
+| Remaining case | The ordinary program |
+|---|---|
+| The second MiB of the buffer is unmapped when `fuse_get_user_pages` reaches it, and mapped again for the continuation. The node gets 1 MiB at offset 0 twice, and no other request | It writes one block twice |
+| The write is an append, and another node's size reaches the kernel between `generic_write_checks` and the node's read of that size. The node gets a write at the old end | It writes its own part of a file that another node has extended |
+
+| Mechanism | Why it does not tell them apart |
+|---|---|
+| The request | `fuse_send_write` passes an offset, a length and `fuse_write_flags`, which has neither `RWF_APPEND` nor the call's length |
+| `/proc/PID/mem`, `fdinfo` of the ring | The kernel's copy of a consumed entry is in `struct io_kiocb`, which neither shows. The counters do not say which entry has completed |
+| `/proc/TID/stack` | With `IOSQE_ASYNC`, a first attempt and a continuation both run in `io_wq_submit_work` |
+| `/proc/TID/io` | Other writes of the thread change it by any amount |
+| Open flags and notifications | None selects the path in `fuse_direct_write_iter`, which depends on the program's `O_DIRECT`. With `FUSE_ASYNC_DIO`, an extending write still blocks and is continued |
+| Signals, `ptrace` | The entry is consumed before the node learns of the write, a worker cannot be traced, and SQPOLL needs no system call |
+
+Only a refusal of the ordinary program would close them.
 
 fio 3.33 verified its data with io_uring and libaio at 4 KiB to 4 MiB, with `O_DIRECT`, batches, registered files and buffers, and SQPOLL. The tests of short transfers and offset -1 also passed on Linux 6.12.
 
@@ -79,8 +105,14 @@ Microseconds for each call at depth 1, one node, three alternating runs of 2 s o
 
 Each `open` and WRITE reads `/proc/TID/syscall`, and the first WRITE of a handle reads the stack. The main job was not timed.
 
-## Why W11 stays
+## A rename during another node's close (W11)
 
-Between a close's commit and the subscribers' acknowledgements, a third kernel has the old size. Promise 2 starts only when that close returns. A rename on another node could wait too, but
-the record does not show whether its writer has finished notifying. So every rename or link away from the writer's node would notify all readers, after its commit and under the kernel's
-directory locks, and would wait for the fence of any dead reader. Storing the end of the notification instead costs each such close a second commit. Neither was built. This is a cost, not an impossibility.
+Between a close's commit and the subscribers' acknowledgements, a third kernel has the old size. It keeps that if the writer dies in between. The record does not show whether its writer has finished notifying.
+
+| Option | Verdict |
+|---|---|
+| A key or flag for a running notification | On paper. Former lease holders are known only after the commit, so every change of an existing file would need it, and a second commit to remove it |
+| **A node trusts only the versions that it has notified itself** | Chosen. The first rename, link or `fsync` of another node's version costs one more commit, and waits for each subscriber, a dead one until its fence. The writer's own rename costs nothing |
+
+The rename of a directory skips the files that have no subscription key and are older than all read horizons. The kernel's retry of a rename cannot stall again, so each retry now starts with `Reserve`.
+If the version changes after that, the wait is under the kernel's locks, and ends with `EBUSY` after 20 s.

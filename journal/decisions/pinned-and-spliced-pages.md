@@ -34,13 +34,30 @@ Linux 6.12.124 bypasses the page cache for the splice of a direct I/O file, and 
 | The same for a fault, after the reply to an append | The fill waits until the append is seen to invalidate its range, which precedes the rise of the size. A fault beyond the end of the file gets `SIGBUS` |
 | The same for a fault, beside a `fallocate` or truncation | The fill is answered, and a concurrent splice can return zeros. The other node's truncation has not returned yet, because it waits for this kernel's size |
 
-The last case stays in W8. The call needs that page, and an error would be `SIGBUS`. ext4 shows it only with a pipe: in a control run, `sendfile` put 2,000 bytes into a pipe, and after a truncation to 1,000 the reader got 1,000 zeros.
-With a memfd as the destination, none of 236,033 racing calls did.
+**The last case is the same on ext4.** There the truncation zeroes the page between the splice's read of the size and its copy. An earlier control with a memfd as the destination had found none in 236,033 calls, which was wrongly taken to hold for files.
+In these, on Linux 7.3, one thread truncated a file of 2,000 bytes to 1,000 and wrote the rest again, while another copied it with `sendfile` to a second file on ext4.
 
-**No FUSE server can close the last race.** `filemap_splice_read` takes a cached page, and then reads the size. If an append drops that page and raises the size
-in between, the splice returns the old page's padding. A splice of a cached page sends no request, so the server cannot know that one is running. It cannot keep the last page
-out of the cache either, because a mapping needs it. Nor can it update that page in place: `fuse_direct_io` invalidates it before the request of a local append.
-`TestMixedPageCacheLoad` would record the race, and never has.
+| Control, 3 s each | Calls that copied zeros |
+|---|---|
+| Two threads | 26,671 of 1,340,538; 14,570 of 1,450,214; 46,361 of 1,541,836 |
+| A third thread writes elsewhere in the destination | 11,135 of 270,365; 6,810 of 415,230; 13,659 of 159,279 |
+
+`TestSendfileReturnsZerosOnlyBesideARunningTruncation` asserts that limit: only a splice that overlaps the truncation returns zeros, and only for removed bytes. Beside constant loads and `fallocate`, 32 to 78 of about 500 splices did.
+Restarting each `fallocate` that finds too large a kernel size was not built. It needs `ptrace`, and would leave the case of a local truncation.
+
+**No FUSE server can close the last race.** `filemap_splice_read` takes a reference to a cached page in `filemap_get_pages`, and then reads the size. If an append drops that page and raises the size
+in between, the splice returns the old page's padding. The thread does not sleep there, so it must be preempted. `TestMixedPageCacheLoad` would record the race, and never has.
+
+| Mechanism | Why it fails |
+|---|---|
+| A reply | A splice of a cached page sends no request. Refusing the splice's own fills breaks `sendfile`, and a mapping loads the page anyway |
+| `NOTIFY_STORE` into the old page | `fuse_direct_io` removes it before the request of a local append, and `invalidate_complete_folio2` ignores the splice's reference. Nothing reaches a removed page, or reports its references |
+| Open flags | Before the fix that 6.12.124 has, `fuse_splice_read` ignores `FOPEN_DIRECT_IO`. `do_splice_read` bypasses the cache only for `O_DIRECT`, which no reply can set |
+| Wait for running splices, through `/proc` | A runnable thread shows no call, and its descriptor can be closed already. Each append would wait for every runnable thread of the machine, and a node in a container cannot list them |
+| A signal or `ptrace` | The same threads would have to be stopped. A traced one and a worker of io_uring cannot be |
+
+ext4 has such zeros too if the appends use `O_DIRECT`, as all of a node's do. With 16 threads that spliced the last page for 5 s, 1,502, 1,890 and 2,206 of 8.5 to 12.2 million splices had them, and none of 8.9 million beside buffered appends.
+That control does not isolate this race, and programs without `O_DIRECT` are not affected there, so the row stays.
 
 ## A `stat` beside a truncation (W6)
 

@@ -1,13 +1,13 @@
 // Package subscription tells the nodes that have a file open of each change to its size or permissions.
 //
 // The kernel answers copy_file_range, asynchronous reads and page faults at the end of a file from its own size, and checks fchmod
-// against its own owner. So a node that has a file open for reading subscribes to it with a key. A call that changes the size or
+// against its own owner. So a node that has a file open for reading or appending subscribes to it with a key. A call that changes the size or
 // permissions notifies each subscriber, and waits until that has updated its kernel or is fenced.
 //
 // A short open under a read lease or lock writes no key. The store tells each writer which nodes have had a lease on the file since
 // their read horizon, and they are notified too. A deferred key holds that horizon back, so it can be late by any time.
 //
-// A rename, link or fsync of a file that another node is writing recalls that node, and then notifies the subscribers itself.
+// A rename, link or fsync recalls any other node that is writing the file. It then notifies the subscribers, unless its own node has done so for that version.
 //
 // A full etcd refuses the key, but accepts a deletion. So the opener deletes the subscription epoch, a key that each such change
 // tests. Writers then notify all members, until every read horizon has passed the start of the next epoch.

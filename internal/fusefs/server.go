@@ -59,6 +59,7 @@ type Server struct {
 	state          *mountstate.State
 	watchdog       *watchdog.Watchdog
 	lostLocks      lostLocks
+	sizeRaises     sizeRaises
 	callerMappings callerMappings
 	ringProbe      ringProbe
 	registry       kernelcache.Registry
@@ -182,7 +183,7 @@ func (s *Server) Inspect(r transport.Request) (needsAnswer bool) {
 		return false
 	case transport.OpInterrupt:
 		unique := transport.CastPrefix[fuse.InterruptIn](r).Unique
-		s.forwardInterrupt(unique)
+		s.receiveInterrupt(unique)
 		if s.operations.fs.CheckHealth() != nil {
 			go s.watchForKill(unique)
 		}
@@ -225,7 +226,10 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		defer chunkio.PutBuffer(reply)
 	}
 	e := exchange{request: r, claim: claim, content: reply[transport.ReplyHeaderBytes:transport.ReplyHeaderBytes]}
-	status := s.runRequest(cancel, &e)
+	status, sizeHandle := s.runRequestBetweenSizeRaises(cancel, &e)
+	if sizeHandle != nil {
+		defer s.state.FinishSizeReply(*sizeHandle)
+	}
 	if !claim.TryAcquire() {
 		if status.Ok() {
 			s.discardReply(header.Opcode, e.content)
@@ -240,6 +244,8 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 	hook.Pause(hook.BeforeReply)
 	if isWriteback(r) {
 		s.answerWriteback(r, reply)
+	} else if sizeHandle != nil {
+		s.device.WriteReply(reply)
 	} else if header.Unique != answeredEarly {
 		s.WriteReply(header.Opcode, reply)
 	}

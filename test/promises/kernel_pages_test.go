@@ -101,7 +101,7 @@ func TestKernelOfAPausedNodeServesNoOldPages(t *testing.T) {
 	require.Zero(t, residentCount, "pages with the old content after another node's close")
 }
 
-// FIONREAD is the kernel's size minus the position, and cannot fail. A paused node's size is not raised.
+// FIONREAD is the kernel's size minus the position, and cannot fail.
 func TestKernelOfAPausedNodeHasNoOldSize(t *testing.T) {
 	t.Parallel()
 	cluster, file, _ := mapOldContent(t)

@@ -17,7 +17,9 @@ type slot struct {
 	inode, serial         atomic.Uint64
 	lockedAt              atomic.Int64
 	isDescriptionTheOwner atomic.Bool
+	isWritable            atomic.Bool
 	exposure              atomic.Uint32
+	sizeReplies           atomic.Uint64
 	// requesters ends at the first 0.
 	requesters [maxRequesterCount]atomic.Uint32
 }
@@ -25,6 +27,7 @@ type slot struct {
 // File is an open file description.
 type File struct {
 	Handle, Inode uint64
+	IsWritable    bool
 	// IsDescriptionTheOwner means that each process which shares the description holds its locks, as for flock and OFD locks. It
 	// is also set if over maxRequesterCount processes have taken fcntl locks through it.
 	IsDescriptionTheOwner bool
@@ -34,7 +37,8 @@ type File struct {
 	Exposure   completeness.Exposure
 
 	// serial distinguishes the files that have had Handle.
-	serial uint64
+	serial      uint64
+	sizeReplies uint64
 }
 
 // IsLocked reports whether an advisory lock has been granted through the file, and has not been released.
@@ -43,6 +47,7 @@ func (f File) IsLocked() bool { return f.IsDescriptionTheOwner || len(f.Requeste
 func (s *slot) read(handle uint64) File {
 	file := File{
 		Handle: handle, Inode: s.inode.Load(), serial: s.serial.Load(), Exposure: s.getExposure(),
+		IsWritable: s.isWritable.Load(), sizeReplies: s.sizeReplies.Load(),
 		IsDescriptionTheOwner: s.isDescriptionTheOwner.Load(), LockedAt: time.Duration(s.lockedAt.Load()),
 	}
 	for index := 0; index < len(s.requesters) && s.requesters[index].Load() != 0; index++ {
@@ -79,11 +84,12 @@ type Entry struct {
 }
 
 // Add records an open file, before the kernel learns of handle. It follows Reserve.
-func (s *State) Add(handle, inode uint64) Entry {
+func (s *State) Add(handle, inode uint64, isWritable bool) Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastSerial++
 	s.shared.slots[handle].serial.Store(s.lastSerial)
+	s.shared.slots[handle].isWritable.Store(isWritable)
 	s.shared.slots[handle].inode.Store(inode)
 	s.shared.slotCount.Store(max(s.shared.slotCount.Load(), int64(handle)+1))
 	return Entry{s, handle, s.lastSerial}

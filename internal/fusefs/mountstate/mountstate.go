@@ -47,12 +47,13 @@ type layout struct {
 	device     atomic.Uint64
 	validUntil atomic.Int64
 	// slotCount is one more than the highest handle that has been in use.
-	slotCount   atomic.Int64
-	incarnation atomic.Uint64
-	lockGate    atomic.Uint64
-	volume      uuid.UUID
-	_           [1]uint64
-	requests    transport.RequestLog
+	slotCount      atomic.Int64
+	incarnation    atomic.Uint64
+	lockGate       atomic.Uint64
+	volume         uuid.UUID
+	sizeRaiseCount atomic.Uint64
+	isFreezing     atomic.Bool
+	requests       transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot
 }

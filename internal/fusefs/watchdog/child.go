@@ -16,9 +16,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/fusefs/lockholder"
 	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
-	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
-	"github.com/leasefs/leasefs/internal/wait"
 )
 
 const (
@@ -82,25 +80,6 @@ func runChild(statePath string) error {
 	return c.takeOver(node)
 }
 
-// watchValidity drops the pages once for each period without valid locks, in which the node answers no page fill.
-func (c *child) watchValidity(nodeLifetime context.Context) {
-	var droppedAt time.Duration
-	for wait.Sleep(nodeLifetime, validityPollInterval) == nil {
-		if validUntil := c.state.GetValidUntil(); wait.GetBootTime() >= validUntil && validUntil != droppedAt {
-			droppedAt = validUntil
-			go c.dropACLs()
-			go dropPages(c.connection.InvalidatePages, c.listInodes(), func() bool { return c.state.GetValidUntil() == validUntil })
-		}
-	}
-}
-
-// dropACLs makes a read of an ACL through any descriptor send a request.
-func (c *child) dropACLs() {
-	for node := range procinfo.Host.ListUsedNodes(c.state.GetDevice(), false) {
-		c.connection.InvalidatePages(node, -1, 0) // A negative offset selects no page.
-	}
-}
-
 // listInodes returns the open files. No call reaches the pages or size of another file without a request.
 func (c *child) listInodes() map[uint64]bool {
 	inodes := map[uint64]bool{}
@@ -132,7 +111,7 @@ func (c *child) takeOver(node int) error {
 			slog.Error("cannot kill the holders of advisory locks", "error", err)
 		}
 	})
-	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }) })
+	tasks.Go(func() { dropPages(c.connection.InvalidatePages, inodes, func() bool { return true }, new(backlog)) })
 	tasks.Go(func() { c.raiseSizes(inodes) })
 	waitWithTimeout(tasks.Wait)
 	if noteKilledHolders(); refuser.isNeeded() && !c.HasEnded() {
@@ -189,22 +168,10 @@ func (*child) HasRequestsOfExitedCallers() bool { return false }
 // raiseSizes makes copy_file_range, splice and asynchronous reads send a request, which fails, where they would report the end of the
 // file at the kernel's old size.
 func (c *child) raiseSizes(inodes map[uint64]bool) {
-	if len(inodes) == 0 || c.HasEnded() {
+	if c.HasEnded() {
 		return
 	}
-	isRaised := map[uint64]bool{}
-	processes, err := procinfo.Host.ListAllProcesses()
-	for _, process := range processes {
-		files, listErr := procinfo.Host.ListOpenFiles(process, c.state.GetDevice(), inodes)
-		err = errors.Join(err, listErr)
-		for _, file := range files {
-			if !isRaised[file.Inode] {
-				isRaised[file.Inode] = true
-				c.connection.RaiseSize(file.Inode, file.Size+sizeIncrement)
-			}
-		}
-	}
-	if err != nil {
-		slog.Error("cannot list the open files of the mount", "error", err)
+	for inode, size := range c.readKernelSizes(inodes) {
+		c.connection.RaiseSize(inode, size+sizeIncrement)
 	}
 }

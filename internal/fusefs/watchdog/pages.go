@@ -22,26 +22,55 @@ const (
 // invalidator drops the pages in a range of bytes.
 type invalidator func(inode uint64, offset, length int64)
 
+// backlog has the files of a drop that have pages for which no thread is left. The zero value is empty.
+type backlog struct {
+	mutex sync.Mutex
+	// waitingCounts is keyed by inode, and counts the calls that have yet to start.
+	waitingCounts map[uint64]int
+}
+
+func (b *backlog) add(inode uint64, count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.waitingCounts == nil {
+		b.waitingCounts = map[uint64]int{}
+	}
+	if b.waitingCounts[inode] += count; b.waitingCounts[inode] == 0 {
+		delete(b.waitingCounts, inode)
+	}
+}
+
+func (b *backlog) listInodes() map[uint64]bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	inodes := map[uint64]bool{}
+	for inode := range b.waitingCounts {
+		inodes[inode] = true
+	}
+	return inodes
+}
+
 // pageDrop drops the pages of one file. Its ranges are of page indexes, and exclude their end.
 type pageDrop struct {
 	inode      uint64
 	invalidate invalidator
 	isNeeded   func() bool
 	tasks      *sync.WaitGroup
+	backlog    *backlog
 	// fileCalls and allCalls have an element for each running call of the bisection.
 	fileCalls, allCalls chan struct{}
 }
 
 // dropPages returns once all its invalidations have. It starts no further ones once isNeeded returns false.
-func dropPages(invalidate invalidator, inodes map[uint64]bool, isNeeded func() bool) {
+func dropPages(invalidate invalidator, inodes map[uint64]bool, isNeeded func() bool, backlog *backlog) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	pageCount := math.MaxInt64 / int64(os.Getpagesize())
 	wholeFileCalls, bisectionCalls, files := make(chan struct{}, maxCallCount), make(chan struct{}, maxCallCount), make(chan struct{}, fileConcurrency)
 	for inode := range inodes {
-		files <- struct{}{}
 		tasks.Go(func() {
-			d := pageDrop{inode, invalidate, isNeeded, &tasks, make(chan struct{}, maxCallCountPerFile), wholeFileCalls}
+			d := pageDrop{inode, invalidate, isNeeded, &tasks, backlog, make(chan struct{}, maxCallCountPerFile), wholeFileCalls}
+			d.acquire(files)
 			isDropped := d.tryDrop(0, pageCount)
 			if <-files; !isDropped {
 				d.allCalls = bisectionCalls
@@ -51,11 +80,22 @@ func dropPages(invalidate invalidator, inodes map[uint64]bool, isNeeded func() b
 	}
 }
 
+// acquire adds an element to semaphore. The file is in the backlog while that is full.
+func (d *pageDrop) acquire(semaphore chan<- struct{}) {
+	select {
+	case semaphore <- struct{}{}:
+	default:
+		d.backlog.add(d.inode, 1)
+		defer d.backlog.add(d.inode, -1)
+		semaphore <- struct{}{}
+	}
+}
+
 // tryDrop reports false if its call may be blocked.
 func (d *pageDrop) tryDrop(start, end int64) bool {
 	fileCalls, allCalls, returned := d.fileCalls, d.allCalls, make(chan struct{})
-	fileCalls <- struct{}{}
-	allCalls <- struct{}{}
+	d.acquire(fileCalls)
+	d.acquire(allCalls)
 	d.tasks.Go(func() {
 		if pageBytes := int64(os.Getpagesize()); d.isNeeded() {
 			d.invalidate(d.inode, start*pageBytes, (end-start)*pageBytes)

@@ -71,8 +71,10 @@ func TestDropPassesLockedPages(t *testing.T) {
 			cache.isLocked[5003+page] = true
 		}
 		defer close(cache.unlocked)
-		go dropPages(cache.invalidate, map[uint64]bool{2: true}, func() bool { return true })
+		var backlog backlog
+		go dropPages(cache.invalidate, map[uint64]bool{2: true}, func() bool { return true }, &backlog)
 		time.Sleep(time.Second)
+		require.Empty(t, backlog.listInodes())
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		require.NotContains(t, cache.isPresent, true)

@@ -50,6 +50,8 @@ type KernelSize interface {
 type sizeTracking struct {
 	// confirmed is 1 plus the kernel's size, or 0 if that may have changed since it was read.
 	confirmed atomic.Uint64
+	// foreignRaiseCount counts the calls of NoteForeignRaise, and undoneRaiseCount those that a refresh has followed.
+	foreignRaiseCount, undoneRaiseCount atomic.Int64
 	// ownStats is replaced under the inode's mutex.
 	ownStats atomic.Pointer[[]ownStat]
 	// lowering is held during KernelSize.TryLower, without any other mutex.
@@ -222,9 +224,11 @@ func (n *File) raiseKernelSize(kernel KernelSize, size uint64) (kernelSize uint6
 			}
 		})
 	}
-	isStable := n.getSizeLimit() >= size && n.getPendingWriteEnd() <= size
+	isStable, raiseCount := n.getSizeLimit() >= size && n.getPendingWriteEnd() <= size, n.size.foreignRaiseCount.Load()
 	if kernelSize = kernel.Read(); kernelSize == size && isStable && n.getPendingWriteEnd() <= size {
-		n.size.confirmed.Store(size + 1)
+		if n.size.confirmed.Store(size + 1); n.size.foreignRaiseCount.Load() != raiseCount {
+			n.size.confirmed.Store(0)
+		}
 	}
 	return kernelSize
 }

@@ -1,0 +1,44 @@
+package mountstate
+
+// The watchdog raises the kernel's size of files while the node's validity has lapsed. The kernel pads a short page fill with zeros up to that
+// size, and SEEK_END and an append take their position from it. So each side announces its step before it reads the other's.
+
+// GetSizeRaiseCount returns a number that StartSizeRaise and FinishSizeRaise each advance. It is odd between them.
+func (s *State) GetSizeRaiseCount() uint64 { return s.shared.sizeRaiseCount.Load() }
+
+// StartSizeRaise precedes the watchdog's ListFiles.
+func (s *State) StartSizeRaise() { s.shared.sizeRaiseCount.Or(1) }
+
+// FinishSizeRaise does nothing unless a raise is running, so a new watchdog calls it for its predecessor.
+func (s *State) FinishSizeRaise() {
+	if s.GetSizeRaiseCount()%2 == 1 {
+		s.shared.sizeRaiseCount.Add(1)
+	}
+}
+
+// A slot's sizeReplies has the number of started replies above that of the running ones. It outlasts the handle, whose release can overtake a FinishSizeReply.
+const startedSizeReply = 1 << 32
+
+// TryStartSizeReply precedes a reply after which the kernel uses its size of the file of handle. It reports false if a raise has overlapped the
+// request, which has begun at raiseCount. Otherwise FinishSizeReply must follow the reply.
+func (s *State) TryStartSizeReply(handle, raiseCount uint64) bool {
+	if s.shared.slots[handle].sizeReplies.Add(startedSizeReply + 1); raiseCount%2 == 1 || s.GetSizeRaiseCount() != raiseCount {
+		s.FinishSizeReply(handle)
+		return false
+	}
+	return true
+}
+
+// FinishSizeReply follows the reply for which TryStartSizeReply has returned true.
+func (s *State) FinishSizeReply(handle uint64) { s.shared.slots[handle].sizeReplies.Add(^uint64(0)) }
+
+// HasSizeReplySince reports whether such a reply for f has run at any time since the listing of earlier, which can be another file.
+func (f File) HasSizeReplySince(earlier File) bool {
+	return f.serial != earlier.serial || f.sizeReplies != earlier.sizeReplies || f.sizeReplies%startedSizeReply != 0
+}
+
+// NoteFreeze precedes the watchdog's stop of a thread, which interrupts that thread's request without a signal.
+func (s *State) NoteFreeze(isRunning bool) { s.shared.isFreezing.Store(isRunning) }
+
+// IsFreezing returns the last argument of NoteFreeze.
+func (s *State) IsFreezing() bool { return s.shared.isFreezing.Load() }

@@ -1,0 +1,150 @@
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/leasefs/leasefs/internal/fusefs/mountstate"
+	"github.com/leasefs/leasefs/internal/fusefs/procinfo"
+	"github.com/leasefs/leasefs/internal/wait"
+)
+
+// sizeUseTime lets a caller that has got its reply read the kernel's size. A lease outlasts the validity by 3 s.
+const sizeUseTime = time.Second
+
+// lastPageCalls has an element for each running invalidation of tryBlockLastPage, which occupies a thread.
+var lastPageCalls = make(chan struct{}, maxCallCount)
+
+// watchValidity acts once for each period without valid locks, in which the node answers no page fill.
+func (c *child) watchValidity(nodeLifetime context.Context) {
+	c.state.FinishSizeRaise()
+	c.state.NoteFreeze(false)
+	var handledValidUntil time.Duration
+	var raising, freezing sync.Mutex
+	for delay := validityPollInterval; wait.Sleep(nodeLifetime, delay) == nil; {
+		validUntil := c.state.GetValidUntil()
+		remaining := validUntil - wait.GetBootTime()
+		if delay = validityPollInterval; remaining > 0 {
+			delay = min(delay, remaining)
+			continue
+		} else if validUntil == handledValidUntil {
+			continue
+		}
+		handledValidUntil = validUntil
+		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil }
+		backlog, dropped := new(backlog), make(chan struct{})
+		go func() {
+			defer close(dropped)
+			dropPages(c.connection.InvalidatePages, c.listInodes(), isNeeded, backlog)
+		}()
+		go func() {
+			freezing.Lock()
+			defer freezing.Unlock()
+			c.freezeUsers(backlog, dropped)
+		}()
+		go func() {
+			raising.Lock()
+			defer raising.Unlock()
+			c.raiseReadOnlySizes(isNeeded)
+		}()
+	}
+}
+
+// raiseReadOnlySizes is raiseSizes for a node that can come back, and then lowers them again.
+func (c *child) raiseReadOnlySizes(isNeeded func() bool) {
+	isRaised := map[uint64]bool{}
+	for earlier := c.state.ListFiles(); len(earlier) > 0; {
+		time.Sleep(sizeUseTime)
+		inodes := listRaisableInodes(earlier, c.state.ListFiles())
+		if maps.DeleteFunc(inodes, func(inode uint64, _ bool) bool { return isRaised[inode] }); !isNeeded() {
+			return
+		} else if sizes := c.readKernelSizes(inodes); len(sizes) > 0 && isNeeded() {
+			c.state.StartSizeRaise()
+			for inode := range listRaisableInodes(earlier, c.state.ListFiles()) {
+				// A cached last page would be read up to its end. The node repeats a fill that has it locked.
+				if size, isKnown := sizes[inode]; isKnown && c.tryBlockLastPage(inode, size) {
+					c.connection.RaiseSize(inode, size+sizeIncrement)
+				}
+			}
+			c.state.FinishSizeRaise()
+		}
+		for inode := range listRaisableInodes(earlier, c.state.ListFiles()) {
+			isRaised[inode] = isRaised[inode] || inodes[inode]
+		}
+		earlier = c.state.ListFiles()
+	}
+}
+
+// listRaisableInodes omits the files whose size the kernel may be about to use, and those with a writable handle. The kernel would give their
+// appends a wrong position, which no reply corrects.
+func listRaisableInodes(earlier, files []mountstate.File) map[uint64]bool {
+	earlierByHandle, isRaisable := map[uint64]mountstate.File{}, map[uint64]bool{}
+	for _, file := range earlier {
+		earlierByHandle[file.Handle] = file
+	}
+	for _, file := range files {
+		isRaisable[file.Inode] = true
+	}
+	for _, file := range files {
+		if file.IsWritable || file.HasSizeReplySince(earlierByHandle[file.Handle]) {
+			delete(isRaisable, file.Inode)
+		}
+	}
+	return isRaisable
+}
+
+// tryBlockLastPage returns once that page is dropped, or its invalidation is seen to wait for its lock. It reports false if too many already wait.
+func (c *child) tryBlockLastPage(inode, size uint64) bool {
+	select {
+	case lastPageCalls <- struct{}{}:
+	default:
+		return false
+	}
+	threads, returned := make(chan uint32), make(chan struct{})
+	go func() {
+		defer close(returned)
+		defer func() { <-lastPageCalls }()
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threads <- uint32(unix.Gettid())
+		c.connection.InvalidatePages(inode, int64(max(size, 1)-1), int64(os.Getpagesize()))
+	}()
+	for thread := <-threads; ; {
+		select {
+		case <-returned:
+			return true
+		case <-time.After(time.Millisecond):
+		}
+		if call, state := procinfo.Host.PollCall(context.Background(), thread, procinfo.ShortRunTime); state == procinfo.BlockedInCall && call.Number == unix.SYS_WRITEV {
+			return true
+		}
+	}
+}
+
+// readKernelSizes returns the kernel's size of each of inodes of which some process has a descriptor.
+func (c *child) readKernelSizes(inodes map[uint64]bool) map[uint64]uint64 {
+	sizes := map[uint64]uint64{}
+	if len(inodes) == 0 {
+		return sizes
+	}
+	processes, err := procinfo.Host.ListAllProcesses()
+	for index := len(processes) - 1; index >= 0 && len(sizes) < len(inodes); index-- {
+		files, listErr := procinfo.Host.ListOpenFiles(processes[index], c.state.GetDevice(), inodes)
+		err = errors.Join(err, listErr)
+		for _, file := range files {
+			sizes[file.Inode] = file.Size
+		}
+	}
+	if err != nil {
+		slog.Error("cannot list the open files of the mount", "error", err)
+	}
+	return sizes
+}

@@ -31,6 +31,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [What a revoked incarnation keeps](decisions/retention-after-a-fence.md)
 - [Replicas that return to an earlier state](decisions/rolled-back-replicas.md)
 - [After a restore, an old chunk is unreadable until accepted](decisions/self-checked-pages-after-a-restore.md)
+- [A lease ends only when that helps another node](decisions/silent-members.md)
 - [Admit a split write whole](decisions/split-write-admission.md)
 - [The modification time of a store to a mapping](decisions/store-times.md)
 - [sync and syncfs](decisions/syncfs.md)

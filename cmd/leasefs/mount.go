@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/internal/node"
@@ -39,6 +40,7 @@ func newMountCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&nodeName, "node-name", "", "`name` of this node in the status and for the fence agent (default: the host name)")
 	addSizeFlag(flags, &config.MemoryLimit, "memory-limit", 512<<20, "memory limit of the node, caches and buffered writes included")
+	flags.DurationVar(&config.FenceGrace, "fence-grace", membership.DefaultGrace, "how long a silent node stays a member if no other node needs what it holds")
 	flags.StringSliceVarP(&config.MountOptions, "options", "o", nil, "mount `options`, such as ro, noexec, suid or dev (default: nosuid,nodev)")
 	flags.BoolVar(&allowOther, "allow-other", os.Geteuid() == 0, "let all users access the mount, subject to file permissions; on by default for root")
 	flags.StringVar(&config.Snapshot, "snapshot", "", "serve the snapshot with this `name` read-only, without joining the volume")

@@ -28,7 +28,7 @@ const quorumTimeout = 5 * time.Second
 type Member struct {
 	NodeName    string `json:"node_name"`
 	Incarnation uint64 `json:"incarnation"`
-	// State is alive; fencing, if the lease has ended; or fence-failed.
+	// State is alive; silent, if it keeps a lease that it does not renew; fencing, if the lease has ended; or fence-failed.
 	State          string `json:"state"`
 	Lease          int64  `json:"lease"`
 	FenceError     string `json:"fence_error,omitempty"`
@@ -127,6 +127,8 @@ func describeMember(member membership.Member) Member {
 	state := "fencing"
 	if member.IsAlive {
 		state = "alive"
+	} else if member.IsSilent {
+		state = "silent"
 	} else if member.FenceError != "" {
 		state = "fence-failed"
 	}

@@ -148,6 +148,9 @@ func (a *Allocator) claimDuringStage(ctx context.Context, blockCount uint64, sta
 		} else if !isPending || p.roundCount >= stage.roundLimit {
 			return errNoCandidate
 		}
+		if err := a.incarnation.ExpireSilentMembers(ctx); err != nil {
+			return err
+		}
 		a.isStalled.Store(state.byMember[a.incarnation.ID] >= p.roundStart)
 		p.lastPendingAt = max(a.incarnation.Now(), 1)
 		if err := wait.Sleep(ctx, shortagePoll); err != nil {

@@ -12,16 +12,9 @@ import (
 // MissingLeaseAge is the age of a lease that does not exist.
 const MissingLeaseAge = time.Duration(math.MaxInt64)
 
-// LeaseAgeReader is a Backend that implements the Client methods of the same names.
+// LeaseAgeReader is a Backend that implements Client.ReadLeaseAge.
 type LeaseAgeReader interface {
-	ExpiresLeasesInStalls() bool
 	ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error)
-}
-
-// ExpiresLeasesInStalls reports whether the store counts its own stalls against each lease, as etcd does.
-func (c *Client) ExpiresLeasesInStalls() bool {
-	reader, isReader := c.backend.(LeaseAgeReader)
-	return isReader && reader.ExpiresLeasesInStalls()
 }
 
 // ReadLeaseAge returns the time since the last renewal of lease or the last election, rounded up to whole seconds.
@@ -35,10 +28,6 @@ func (c *Client) ReadLeaseAge(ctx context.Context, lease int64) (age time.Durati
 		return err
 	})
 	return age, err
-}
-
-func (b *grpcBackend) ExpiresLeasesInStalls() bool {
-	return b.transports[b.route.Load().connection].framesFrom.Load() == math.MaxInt64
 }
 
 func (b *grpcBackend) ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error) {

@@ -136,8 +136,10 @@ type listener struct {
 	wakeUps     chan struct{}
 	wakeUpCount atomic.Int64
 	// checkedAt is the boot time of the last check for fenced blockers.
-	checkedAt      time.Duration
-	minWakeUpCount int64
+	checkedAt time.Duration
+	// hasSilentBlocker is the result of that check.
+	hasSilentBlocker bool
+	minWakeUpCount   int64
 }
 
 func (m *Manager) addListener(t topic) *listener {
@@ -166,8 +168,11 @@ func (l *listener) discardWakeUp() {
 }
 
 // waitForWakeUp returns after a wake-up that brings wakeUpCount to minWakeUpCount, or after timeout.
-// Once in a HeartbeatInterval it checks the liveness of blockers.
+// Once in a HeartbeatInterval it checks the liveness of blockers, and it returns earlier while one is silent.
 func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blockers []uint64) error {
+	if l.hasSilentBlocker {
+		timeout = min(timeout, membership.SilentPollInterval)
+	}
 	incarnation, timer := l.manager.incarnation, time.NewTimer(max(timeout, time.Millisecond))
 	defer timer.Stop()
 	hasTimedOut := false
@@ -183,11 +188,34 @@ func (l *listener) waitForWakeUp(ctx context.Context, timeout time.Duration, blo
 	}
 	if now := incarnation.Now(); hasTimedOut || now-l.checkedAt >= membership.HeartbeatInterval {
 		l.checkedAt = now
-		if err := checkLiveness(ctx, incarnation, blockers); err != nil {
+		var err error
+		if isTimeLease(l.topic.lockNumber) { // It expires without a fence.
+			err = checkLiveness(ctx, incarnation, blockers)
+		} else {
+			l.hasSilentBlocker, err = checkBlockers(ctx, incarnation, blockers)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return incarnation.WaitUntilValid(ctx)
+}
+
+// checkBlockers is checkLiveness that ends the leases of silent members.
+func checkBlockers(ctx context.Context, incarnation *membership.Incarnation, ids []uint64) (hasSilentBlocker bool, err error) {
+	var reads errgroup.Group
+	var silentCount atomic.Int32
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		reads.Go(func() error {
+			isSilent, err := incarnation.CheckBlocker(ctx, id)
+			if isSilent {
+				silentCount.Add(1)
+			}
+			return err
+		})
+	}
+	err = reads.Wait()
+	return silentCount.Load() > 0, err
 }
 
 // checkLiveness updates Incarnation.IsKnownRevoked for ids.

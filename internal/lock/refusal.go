@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/leasefs/leasefs/internal/kv"
-	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 )
 
@@ -54,7 +53,7 @@ func (a Advisory) isKnownCurrent(ctx context.Context, lock *HeldLock) (bool, err
 	} else if lock.Incarnation == a.incarnation.ID {
 		return true, nil
 	}
-	return membership.ReadIsAlive(ctx, a.incarnation.Client, lock.Incarnation)
+	return a.incarnation.ReadIsResponsive(ctx, lock.Incarnation)
 }
 
 // completeCloses is waitForCloses, unless no close can have ended a lock of this node. That wait includes the

@@ -22,6 +22,7 @@ const (
 	// ValidityWindow is how long caches stay valid after a successful heartbeat was sent.
 	ValidityWindow = 2 * time.Second
 
+	// leaseTTL is the age from which commands and joining nodes treat a lease as expired.
 	leaseTTL = 5 * time.Second
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Disk     DiskReader
 	NodeName string
 	Version  string
+	// Grace is how long this node lets a silent member keep its lease if nobody needs what it holds. It is at least MinGrace.
+	Grace time.Duration
 	// DiskBytes is the first meta.Member.DiskBytes. ReadDiskBytes, if not nil, returns the later ones.
 	DiskBytes     int64
 	ReadDiskBytes func() (int64, error)
@@ -68,7 +71,7 @@ type Incarnation struct {
 	leases     leaseSet
 	tasks      sync.WaitGroup
 	validUntil atomic.Int64
-	// rank is the number of older live incarnations, up to monitorCount.
+	// rank is the number of older live incarnations that are not silent, up to monitorCount.
 	rank atomic.Int32
 	// heartbeats wakes the monitor after a successful heartbeat.
 	heartbeats chan struct{}
@@ -82,8 +85,10 @@ type Incarnation struct {
 	isSlotDeferred atomic.Bool
 	// revoked has the ids of members that are known to be gone.
 	revoked idSet
-	// horizonDeadlines has the boot time at which each retained horizon ends. Only SweepTombstones uses it.
-	horizonDeadlines map[uint64]time.Duration
+	// silences has the pairs of meta.ClassSilence at the last heartbeat.
+	silences atomic.Pointer[[]kv.Pair]
+	// reconnectDeadline is the boot time until which other members may be recovering from an outage that this one has had too.
+	reconnectDeadline atomic.Int64
 
 	logSequences logSequences
 }
@@ -134,6 +139,7 @@ func (i *Incarnation) start() {
 	renewed := make(chan struct{})
 	i.renewed.Store(&renewed)
 	i.rank.Store(monitorCount)
+	i.silences.Store(new([]kv.Pair))
 	i.heartbeats = make(chan struct{}, 1)
 	i.Lifetime, i.end = context.WithCancel(context.Background())
 	i.startedAt = i.Now()
@@ -145,38 +151,10 @@ func (i *Incarnation) start() {
 	i.Repeat("replace lease", HeartbeatInterval, i.replaceLease)
 	i.Repeat("heartbeat", HeartbeatInterval, i.sendHeartbeat)
 	i.Repeat("check members", 0, (&monitor{Incarnation: i}).checkAfterHeartbeat)
-	if i.leases.isLong {
-		i.Repeat("check leases", HeartbeatInterval, (&leaseWatcher{Incarnation: i}).revokeExpiredLeases)
-	}
+	i.Repeat("check leases", 0, (&silenceWatcher{Incarnation: i}).checkWhenDue)
 	i.startQuiescing()
 	i.startWriteProbes()
 	metrics.Incarnations.Inc()
-}
-
-// sendHeartbeat gives up after ValidityWindow, because a later reply would not extend the validity, and
-// the client's timeouts grow with each retry.
-func (i *Incarnation) sendHeartbeat(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, ValidityWindow)
-	defer cancel()
-	aliveKey := meta.ClassAlive.Key(i.ID)
-	sentAt := i.Now()
-	snapshot, err := i.Client.ReadAlone(ctx,
-		kv.Get(aliveKey),
-		kv.Query{Span: kv.Span{Start: meta.ClassAlive.Key(), End: aliveKey}, Limit: monitorCount},
-	)
-	if errors.Is(err, kv.ErrStoreRolledBack) || (err == nil && !snapshot.Results[0].GetFirst().Exists()) {
-		slog.Error("this node's lease is gone; failing pending calls and dropping caches", "incarnation", i.ID, "error", err)
-		i.end()
-		return nil
-	} else if err != nil {
-		return err
-	}
-	i.validUntil.Store(int64(sentAt + ValidityWindow))
-	renewed := make(chan struct{})
-	close(*i.renewed.Swap(&renewed))
-	i.rank.Store(int32(len(snapshot.Results[1].Pairs)))
-	wait.Signal(i.heartbeats)
-	return nil
 }
 
 // IsRevoked reports whether the fence or leave of another incarnation is recorded.

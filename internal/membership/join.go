@@ -29,6 +29,9 @@ const (
 type Member struct {
 	meta.Member
 	IsAlive bool
+	// IsSilent means that it is not alive, but continues as a member if it returns before another node needs what it holds.
+	IsSilent bool
+	silence  kv.Pair
 }
 
 // ListMembers returns the members that are not yet recorded as fenced, oldest first.
@@ -42,7 +45,7 @@ func ListMembers(ctx context.Context, client *kv.Client) ([]Member, error) {
 
 // readMembers returns all members, or the one with id. IsAlive is the presence of the alive key.
 func readMembers(ctx context.Context, client *kv.Client, id ...uint64) ([]Member, error) {
-	snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key(id...)), kv.List(meta.ClassAlive.Key(id...)))
+	snapshot, err := client.ReadAlone(ctx, kv.List(meta.ClassMember.Key(id...)), kv.List(meta.ClassAlive.Key(id...)), kv.List(meta.ClassSilence.Key(id...)))
 	if err != nil {
 		return nil, err
 	}
@@ -50,13 +53,17 @@ func readMembers(ctx context.Context, client *kv.Client, id ...uint64) ([]Member
 	for _, pair := range snapshot.Results[1].Pairs {
 		isAlive[meta.GetKeyNumber(pair.Key, 0)] = true
 	}
+	silences := map[uint64]kv.Pair{}
+	for _, pair := range snapshot.Results[2].Pairs {
+		silences[meta.GetKeyNumber(pair.Key, 0)] = pair
+	}
 	var members []Member
 	for _, pair := range snapshot.Results[0].Pairs {
 		record, err := meta.DecodeMember(pair)
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, Member{record, isAlive[record.Incarnation]})
+		members = append(members, Member{Member: record, IsAlive: isAlive[record.Incarnation], silence: silences[record.Incarnation]})
 	}
 	return members, nil
 }
@@ -64,7 +71,7 @@ func readMembers(ctx context.Context, client *kv.Client, id ...uint64) ([]Member
 // Join makes the node a member of the volume. It fails if the node and a member cannot fence each
 // other, if a member runs an older release, if an offline command runs, or if the store was restored or now holds another volume.
 func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation, error) {
-	peers, err := ListMembers(ctx, config.Client)
+	peers, err := readMembers(ctx, config.Client)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +100,7 @@ func Join(ctx context.Context, config Config, volume meta.Volume) (*Incarnation,
 	if config.NoteIncarnation != nil {
 		config.NoteIncarnation(id)
 	}
-	incarnation := &Incarnation{Config: config, ID: id, volume: volume, leases: leaseSet{isLong: needsLongLease(config.Client, peers)}}
+	incarnation := &Incarnation{Config: config, ID: id, volume: volume}
 	if incarnation.Writer, err = attachToDisk(ctx, config, id); err != nil {
 		return nil, fmt.Errorf("attach to the disk: %w", err)
 	}
@@ -176,7 +183,7 @@ func (i *Incarnation) checkNewPeers(ctx context.Context, checked []Member) error
 	for _, member := range checked {
 		isChecked[member.Incarnation] = true
 	}
-	members, err := ListMembers(ctx, i.Client)
+	members, err := readMembers(ctx, i.Client)
 	if err != nil {
 		return err
 	}
@@ -259,7 +266,7 @@ func (i *Incarnation) refreshJoinLease(ctx context.Context) error {
 		return i.Client.RenewLease(ctx, i.leases.joinLease)
 	}
 	i.leases.term = i.Client.GetTerm()
-	lease, err := i.Client.GrantLease(ctx, i.leases.getTTL())
+	lease, err := i.Client.GrantLease(ctx, longLeaseTTL)
 	if err == nil {
 		i.leases.joinLease = lease
 		i.leases.set(lease)

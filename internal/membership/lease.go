@@ -17,8 +17,6 @@ type leaseSet struct {
 	term uint64
 	// joinLease is the first lease, which is no longer renewed once it is replaced.
 	joinLease int64
-	// isLong is meta.Member.HasLongLease.
-	isLong bool
 
 	mutex sync.Mutex
 	ids   []int64
@@ -62,7 +60,7 @@ func (i *Incarnation) replaceLease(ctx context.Context) error {
 	if err != nil || !alive.Exists() {
 		return err
 	}
-	lease, err := i.Client.GrantLease(ctx, i.leases.getTTL())
+	lease, err := i.Client.GrantLease(ctx, longLeaseTTL)
 	if err != nil {
 		return err
 	}
@@ -83,7 +81,7 @@ func (i *Incarnation) putMemberKeys(operation *kv.Operation, lease int64) {
 	operation.PutWithLease(meta.ClassAlive.Key(i.ID), nil, lease)
 	operation.Put(meta.ClassMember.Key(i.ID), meta.Member{
 		NodeName: i.NodeName, Version: i.Version, Lease: lease, JoinLease: i.leases.joinLease, FenceIdentity: i.Writer.Identity(), HasMarker: true,
-		DiskBytes: i.DiskBytes, HasLongLease: i.leases.isLong,
+		DiskBytes: i.DiskBytes, HasLongLease: true,
 	}.Encode())
 }
 

@@ -1,7 +1,6 @@
 package membership_test
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,23 +16,10 @@ import (
 	"github.com/leasefs/leasefs/test/simulation/memvolume"
 )
 
-// etcdConnection makes members take long leases.
+// etcdConnection can be partitioned.
 type etcdConnection struct {
 	*memstore.Connection
 	isPartitioned atomic.Bool
-}
-
-func (*etcdConnection) ExpiresLeasesInStalls() bool { return true }
-
-func (c *etcdConnection) ReadLeaseAge(ctx context.Context, lease int64) (time.Duration, error) {
-	if c.isPartitioned.Load() {
-		<-ctx.Done()
-		return 0, ctx.Err()
-	}
-	if age, exists := c.Store.GetLeaseAge(lease); exists {
-		return (age + time.Second).Truncate(time.Second), nil
-	}
-	return kv.MissingLeaseAge, nil
 }
 
 func joinThroughEtcd(t *testing.T, v *memvolume.Volume, memberCount int) (members []*membership.Incarnation, connections []*etcdConnection) {

@@ -29,6 +29,11 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 		if !member.IsAlive || len(failures) == livePeerFailureLimit {
 			continue
 		}
+		if isAlive, err := ReadIsAlive(ctx, config.Client, member.Incarnation); err != nil {
+			return err
+		} else if !isAlive {
+			continue
+		}
 		checkErr := checker.CheckLivePeer(ctx, member.FenceIdentity)
 		// A fence follows the end of the lease, so a member that is still alive was not fenced before the check.
 		timeout := time.Duration(0)

@@ -38,9 +38,15 @@ type monitor struct {
 	fencing, awaited idSet
 }
 
-// checkAfterHeartbeat waits for a successful heartbeat, and then checks the members if that is due.
+// checkAfterHeartbeat waits for a successful heartbeat, and then checks the members if that is due. While one is silent, the
+// coordinator checks more often, because a call waits from the end of that lease until the fence.
 func (m *monitor) checkAfterHeartbeat(ctx context.Context) error {
+	var poll <-chan time.Time
+	if m.IsCoordinator() && len(*m.silences.Load()) > 0 && m.Now() < m.GetValidUntil() {
+		poll = time.After(SilentPollInterval)
+	}
 	select {
+	case <-poll:
 	case <-m.heartbeats:
 	case <-ctx.Done():
 		return ctx.Err()

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// quiesceDelay is how long the nodes have to notice a pending fence and to finish their disk I/O. It
-	// passes within the ValidityWindow for which a fencer waits anyway.
+	// quiesceDelay is how long the nodes have to notice a pending fence and to finish their disk I/O.
 	quiesceDelay = 3 * HeartbeatInterval
 	// quiesceTimeout limits the time for which a slow or dead fencer stops the disk I/O of other nodes.
 	quiesceTimeout = 3 * quiesceDelay

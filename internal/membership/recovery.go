@@ -43,7 +43,11 @@ func fenceMember(ctx context.Context, config Config, member meta.Member, observe
 		}
 	}
 	hook.Pause(hook.AfterFence)
-	for expiry := observedAt + ValidityWindow + clockRateMargin; config.Now() < expiry; {
+	expiry, err := readValidityEnd(ctx, config.Client, member.Incarnation, observedAt)
+	if err != nil {
+		return err
+	}
+	for config.Now() < expiry {
 		if err := wait.Sleep(ctx, expiry-config.Now()); err != nil {
 			return err
 		}
@@ -109,6 +113,7 @@ func tryRecordTombstone(ctx context.Context, client *kv.Client, member meta.Memb
 	operation.Delete(meta.ClassAlive.Key(id))
 	operation.Delete(meta.ClassMember.Key(id))
 	operation.Delete(meta.ClassHorizon.Key(id))
+	operation.Delete(meta.ClassSilence.Key(id))
 	operation.Put(meta.ClassTombstone.Key(id), []byte(tombstone))
 	if liveness.MayWrite && member.FenceIdentity.HasInitiators() {
 		operation.Put(meta.ClassFencedHost.Key(id), member.Encode())

@@ -96,10 +96,12 @@
 //   - "~" | the top 16 bits of inode × 0x9e3779b97f4a7c15 | The last removed directory with that hash: uint inode, mode, uid and gid,
 //     int atime, mtime and ctime
 //   - "T" | - | Random bytes that identify the last commit of an offline command
-//   - "M" | incarnation | In version 3 the byte 3, or 131 if the peers revoke its lease, then JSON: node_name, version, lease,
+//   - "M" | incarnation | In version 3 the byte 3, or 131 if the peers revoke its lease, as always in version 4, then JSON: node_name, version, lease,
 //     fence_identity, join_lease, disk_bytes, fence_error, takeover_count, offline_command (a repair). Its deletion records the fence
 //     or leave
 //   - "A" | incarnation | Empty, with the lease of the incarnation, which replaces that lease after each election in the store
+//   - "q" | incarnation | Version 4. Empty, while its peers suspect it: its heartbeats then extend no validity. "C" once that has
+//     lasted for 2.1 s, after which a fence need not wait for its caches
 //   - "C" | incarnation, lease | Its fence identity, while a fence agent or a reset that needs quiescence runs against it. Empty
 //     during any other fence of a reservation. The key has its own lease
 //   - "E" | incarnation | Its "M" record, from a reservation fence until its host joins again. No other host may use its initiator

@@ -42,6 +42,8 @@ type Config struct {
 	Fence      fence.Config
 	// MemoryLimit is in bytes. 0 means vfs.DefaultMemoryLimit.
 	MemoryLimit int64
+	// FenceGrace is membership.Config.Grace.
+	FenceGrace time.Duration
 	// MountOptions are allow_other and generic options such as ro, suid and dev.
 	MountOptions []string
 	// KeepsMount leaves the mount attached at a stop, so that calls fail instead of using the directory beneath.
@@ -58,6 +60,9 @@ type Config struct {
 func (c *Config) Validate() error {
 	if c.MemoryLimit != 0 && c.MemoryLimit < minMemoryLimit {
 		return fmt.Errorf("--memory-limit is %d bytes, expected at least %dMiB; a size needs its unit, as in 4GiB", c.MemoryLimit, minMemoryLimit>>20)
+	}
+	if c.FenceGrace != 0 && (c.FenceGrace < membership.MinGrace || c.FenceGrace > membership.MaxGrace) {
+		return fmt.Errorf("--fence-grace is %s, expected %s to %s", c.FenceGrace, membership.MinGrace, membership.MaxGrace)
 	}
 	return transport.CheckMountOptions(c.MountOptions)
 }
@@ -119,7 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := membership.CheckCopiedStore(joinContext, client); err != nil {
 		return err
 	}
-	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Now: wait.GetBootTime}
+	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Grace: config.FenceGrace, Now: wait.GetBootTime}
 	if err := member.SetDiskBytes(device, record); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ func (w *reclamationWait) hasExpired() bool { return w.incarnation.Now() >= w.de
 func (w *reclamationWait) sleep(ctx context.Context) error {
 	if err := wait.Sleep(ctx, reclaimPoll); err != nil {
 		return err
+	} else if err := w.incarnation.ExpireSilentMembers(ctx); err != nil {
+		return err
 	}
 	safeRevision, _, err := alloc.ReadSafeRevision(ctx, w.incarnation.Client)
 	now := w.incarnation.Now()

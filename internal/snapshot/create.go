@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/leasefs/leasefs/internal/alloc"
@@ -148,6 +149,13 @@ func (c *creator) copyVolume(ctx context.Context, downloadImage DownloadFunc) er
 		return err
 	} else if c.record.LiveIncarnations, err = meta.AddIncarnations(nil, image.Scan(ctx, meta.ClassAlive.GetSpan())); err != nil {
 		return err
+	}
+	for pair, err := range image.Scan(ctx, meta.ClassSilence.GetSpan()) {
+		if err != nil {
+			return err
+		} else if meta.IsSilenceConfirmed(pair) {
+			c.record.LiveIncarnations = slices.DeleteFunc(c.record.LiveIncarnations, func(id uint64) bool { return id == meta.GetKeyNumber(pair.Key, 0) })
+		}
 	}
 	references, err := c.storeSegments(ctx, image)
 	if err != nil {

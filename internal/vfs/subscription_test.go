@@ -12,7 +12,6 @@ import (
 
 	"github.com/leasefs/leasefs/internal/alloc"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
-	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -218,7 +217,7 @@ func TestFlushWaitsForADeadReaderUntilItsFence(t *testing.T) {
 		f.isReaderCutOff.Store(true)
 		start := time.Now()
 		f.appendAndFlush(f.openFile(f.writer, writeOnly))
-		require.InDelta(f.t, 8, time.Since(start).Seconds(), 2)
+		require.InDelta(f.t, 5, time.Since(start).Seconds(), 0.5)
 		f.isReaderCutOff.Store(false)
 		time.Sleep(10 * time.Second)
 		require.EqualValues(f.t, 1, f.kernel.size.Load(), "the size after the rejoin")
@@ -281,9 +280,7 @@ func TestReaderSubscribesBeforeItAcknowledgesANotification(t *testing.T) {
 func TestWaitForAFormerLeaseHolderIsBounded(t *testing.T) {
 	t.Parallel()
 	const leaseTTL = 5 * time.Second
-	// The writer reads the holder's alive key once in each heartbeat interval.
-	firstReadAfterExpiry := leaseTTL.Truncate(membership.HeartbeatInterval) + membership.HeartbeatInterval
-	for deathDelay, expected := range map[time.Duration]time.Duration{0: firstReadAfterExpiry, 4 * alloc.HorizonInterval: 0} {
+	for deathDelay, expected := range map[time.Duration]time.Duration{0: leaseTTL, 4 * alloc.HorizonInterval: 0} {
 		runWithSubscriptionFixture(t, fmt.Sprint("cut off after ", deathDelay), func(f *subscriptionFixture) {
 			f.lookUpFile()
 			time.Sleep(deathDelay)

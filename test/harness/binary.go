@@ -1,6 +1,7 @@
 // Package harness runs the leasefs binary and local clusters for black-box tests.
 //
 // LEASEFS_TEST_BINARY names a binary to use in place of one built from this module.
+// LEASEFS_FENCE_GRACE replaces the 5 s after which a paused node is fenced even if no call waits for it.
 // LEASEFS_TEST_STORE (etcd or builtin) selects the key store of clusters that name none.
 //
 // With -short, each function that builds or runs a program, or prepares for one, skips its test.
@@ -142,7 +143,7 @@ func RunProgram(t testing.TB, env []string, program string, arguments ...string)
 
 // buildEnvironment hides the machine's configuration file, and removes the race detector's 1 s delay at exit.
 func buildEnvironment(env []string) []string {
-	return slices.Concat([]string{"GORACE=atexit_sleep_ms=0", "LEASEFS_CONFIG=" + os.DevNull}, os.Environ(), env)
+	return slices.Concat([]string{"GORACE=atexit_sleep_ms=0", "LEASEFS_CONFIG=" + os.DevNull, "LEASEFS_FENCE_GRACE=5s"}, os.Environ(), env)
 }
 
 // RequireSuccess fails the test unless the exit code is 0, and returns the standard output.

@@ -38,6 +38,8 @@ func (l *Log) WaitForAppenders(ctx context.Context, number uint64, isStalled fun
 				continue
 			} else if isWaiting = true; isStalled() {
 				return txn.ErrStalled
+			} else if _, err := l.incarnation.CheckBlocker(ctx, appender); err != nil {
+				return err
 			} else if err := l.MarkIfAppenderRevoked(ctx, pair.Key); err != nil {
 				return err
 			}

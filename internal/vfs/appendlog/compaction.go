@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -71,6 +72,26 @@ func (l *Log) AdoptCompactions(ctx context.Context) error {
 		l.StartCompaction(n)
 		return nil
 	})
+}
+
+// CompactForSilentOwners keeps the appends to a log from accumulating while its compaction owner is silent.
+func (l *Log) CompactForSilentOwners(ctx context.Context) error {
+	silent := l.incarnation.ListSilentMembers()
+	if len(silent) == 0 {
+		return nil
+	}
+	for pair, err := range l.incarnation.Client.Scan(ctx, meta.ClassCompactionOwner.GetSpan()) {
+		if err != nil {
+			return err
+		} else if owner, _ := meta.DecodeNumber(pair.Value); slices.Contains(silent, owner) {
+			n := l.config.Table.Acquire(meta.GetKeyNumber(pair.Key, 0))
+			if l.isLatestCompaction(n, 0) { // None runs.
+				l.StartCompaction(n)
+			}
+			l.config.Table.Release(n)
+		}
+	}
+	return nil
 }
 
 // CloseGate admits no further append record until a change of the inode opens the gate again.

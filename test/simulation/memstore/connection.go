@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/leasefs/leasefs/internal/wait"
+
+	"github.com/leasefs/leasefs/internal/kv"
 )
 
 var errUnavailable = status.Error(codes.Unavailable, "the simulated connection was reset")
@@ -107,6 +109,24 @@ func (c *Connection) GrantLease(ctx context.Context, ttl time.Duration) (int64, 
 // RenewLease implements kv.Backend.
 func (c *Connection) RenewLease(ctx context.Context, id int64) error {
 	return c.send(ctx, func() { c.Store.renewLease(id) })
+}
+
+// ReadLeaseAge implements kv.LeaseAgeReader.
+func (c *Connection) ReadLeaseAge(ctx context.Context, id int64) (time.Duration, error) {
+	result := make(chan time.Duration, 1)
+	if err := c.send(ctx, func() {
+		age, exists := c.Store.GetLeaseAge(id)
+		if age = (age + time.Second).Truncate(time.Second); !exists {
+			age = kv.MissingLeaseAge
+		}
+		select {
+		case result <- age:
+		default: // The request was delivered twice.
+		}
+	}); err != nil {
+		return 0, err
+	}
+	return <-result, nil
 }
 
 // RevokeLease implements kv.Backend.

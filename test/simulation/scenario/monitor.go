@@ -63,6 +63,14 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 			s.isMember[number] = !change.IsDelete
 		case meta.ClassAlive:
 			s.isAlive[number] = !change.IsDelete
+		case meta.ClassSilence:
+			if !change.IsDelete && meta.IsSilenceConfirmed(pair) {
+				s.checkValidityHasEnded(number, "its silence was confirmed")
+			}
+		case meta.ClassTombstone:
+			if !change.IsDelete && meta.Tombstone(pair.Value) == meta.TombstoneOfFence {
+				s.checkValidityHasEnded(number, "its fence was recorded")
+			}
 		case meta.ClassSequence:
 			if !change.IsDelete && !s.isAlive[number] {
 				s.failf("invariant 4: incarnation %d committed revision %d without its lease", number, revision)
@@ -77,6 +85,14 @@ func (s *simulation) checkCommit(revision int64, changes []memstore.Change) {
 			record, err := meta.DecodeInode(pair)
 			s.requireNoError(err, "inode")
 			s.inodesByUID[record.UID] = number
+		}
+	}
+}
+
+func (s *simulation) checkValidityHasEnded(incarnation uint64, event string) {
+	for _, n := range s.nodes {
+		if p := n.process.Load(); p != nil && p.incarnation.Load() == incarnation && p.fs.GetValidUntil() > p.getBootTime() {
+			s.failf("invariant 5: incarnation %d could still answer from its caches when %s", incarnation, event)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (n *node) start() {
 		}}
 		var err error
 		p.fs, err = vfs.Start(context.Background(), vfs.Config{
-			Membership: membership.Config{Client: p.client, Fence: port, NodeName: p.name, Now: p.getBootTime},
+			Membership: membership.Config{Client: p.client, Fence: port, NodeName: p.name, Grace: n.grace, Now: p.getBootTime},
 			Volume:     n.volume, Disk: port, Kernel: p.kernel, MemoryLimit: n.memoryLimit,
 			WallClock: func() time.Time { return time.Now().Add(time.Duration(n.wallClockOffset.Load())) },
 		})

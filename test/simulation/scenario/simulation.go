@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/test/simulation/memdisk"
 	"github.com/leasefs/leasefs/test/simulation/memstore"
@@ -39,6 +40,8 @@ type simulation struct {
 	monitor
 	injector
 
+	// grace is membership.Config.Grace. With the long one, only a wait or an exit ends a lease.
+	grace   time.Duration
 	volume  meta.Volume
 	store   *memstore.Store
 	disk    memdisk.Disk
@@ -51,7 +54,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64) *simulation {
-	s := &simulation{random: random.New(seed)}
+	s := &simulation{random: random.New(seed), grace: []time.Duration{membership.MinGrace, membership.MaxGrace}[seed%2]}
 	s.profile = drawProfile(s.random)
 	s.volume = meta.Volume{FormatVersion: meta.FormatVersion, AreaBlocks: 64, AreaCount: s.areaCount}
 	return s

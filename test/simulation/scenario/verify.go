@@ -80,6 +80,7 @@ func (s *simulation) describeLeftoverKeys() string {
 		meta.ClassTombstone, meta.ClassAppend, meta.ClassAppendGate, meta.ClassCompactionOwner, meta.ClassOrphan, meta.ClassLock,
 		meta.ClassPin, meta.ClassSubscription, meta.ClassRecall, meta.ClassAdvisory, meta.ClassAdvisoryWait, meta.ClassAreaOwner,
 		meta.ClassAllocationLog, meta.ClassFreeLog, meta.ClassOrphanLog, meta.ClassAppender, meta.ClassOpenWriter, meta.ClassUsageLog, meta.ClassRetention,
+		meta.ClassSilence,
 	} {
 		if pairs := s.listKeys(class); len(pairs) > 0 {
 			return fmt.Sprintf("key %s still exists", describeKey(decodePair(pairs[0]).Key))

@@ -1,0 +1,109 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/meta"
+)
+
+// SilentPollInterval is the time between two checks of a wait for a silent member.
+const SilentPollInterval = HeartbeatInterval / 8
+
+// takeoverAge is the age from which a lease ends for a waiting call.
+const takeoverAge = leaseTTL
+
+// CheckBlocker is IsRevoked for a member whose lock or acknowledgement a call waits for. It ends the lease of that member
+// if its silence is confirmed. isSilent means that the wait may soon end without a wake-up.
+func (i *Incarnation) CheckBlocker(ctx context.Context, id uint64) (isSilent bool, err error) {
+	if id == i.ID || i.revoked.contains(id) {
+		return false, nil
+	}
+	snapshot, err := i.Client.Read(ctx, kv.Query{Span: kv.Key(meta.ClassMember.Key(id)), KeysOnly: true}, kv.Get(meta.ClassSilence.Key(id)))
+	if err != nil {
+		return false, err
+	} else if !snapshot.Results[0].GetFirst().Exists() {
+		i.revoked.add(id)
+		return false, nil
+	}
+	silence := snapshot.Results[1].GetFirst()
+	if meta.IsSilenceConfirmed(silence) {
+		err = i.expireSilentMember(ctx, id, takeoverAge, "a call waits for it")
+	}
+	return silence.Exists(), err
+}
+
+// ReadIsResponsive reports whether a member has its lease, and may still answer from its caches.
+func (i *Incarnation) ReadIsResponsive(ctx context.Context, id uint64) (bool, error) {
+	snapshot, err := i.Client.Read(ctx, kv.Get(meta.ClassAlive.Key(id)), kv.Get(meta.ClassSilence.Key(id)))
+	return err == nil && snapshot.Results[0].GetFirst().Exists() && !meta.IsSilenceConfirmed(snapshot.Results[1].GetFirst()), err
+}
+
+// ListSilentMembers returns the members whose silence the last heartbeat has found confirmed.
+func (i *Incarnation) ListSilentMembers() (ids []uint64) {
+	for _, pair := range *i.silences.Load() {
+		if meta.IsSilenceConfirmed(pair) {
+			ids = append(ids, meta.GetKeyNumber(pair.Key, 0))
+		}
+	}
+	return ids
+}
+
+// ExpireSilentMembers is for a call that waits for space, which the areas and the read horizon of each member can hold back.
+func (i *Incarnation) ExpireSilentMembers(ctx context.Context) (err error) {
+	for _, id := range i.ListSilentMembers() {
+		err = errors.Join(err, i.expireSilentMember(ctx, id, takeoverAge, "a write waits for space"))
+	}
+	return err
+}
+
+// expireSilentMember does nothing unless the member's lease is older than minAge.
+func (i *Incarnation) expireSilentMember(ctx context.Context, id uint64, minAge time.Duration, reason string) error {
+	members, err := readMembers(ctx, i.Client, id)
+	if err != nil || len(members) == 0 || !members[0].IsAlive || !meta.IsSilenceConfirmed(members[0].silence) || id == i.ID {
+		return err
+	}
+	member := members[0]
+	if age, err := i.Client.ReadLeaseAge(ctx, member.Lease); err != nil || age <= minAge {
+		return err
+	}
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassAlive.Key(id))
+	operation.RequireRevision(member.silence.Key, member.silence.ModRevision)
+	operation.Delete(meta.ClassAlive.Key(id))
+	if _, err = i.Client.Apply(ctx, &operation); err == nil {
+		slog.Warn("revoked the lease of a silent member", "node", member.NodeName, "incarnation", id, "reason", reason)
+	}
+	return ignoreConflict(err)
+}
+
+// storeSilence replaces the silence key that member has been read with.
+func storeSilence(ctx context.Context, client *kv.Client, member Member, value string) (revision int64, err error) {
+	key := meta.ClassSilence.Key(member.Incarnation)
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassAlive.Key(member.Incarnation))
+	operation.RequireRevision(key, member.silence.ModRevision)
+	operation.Put(key, []byte(value))
+	return client.Apply(ctx, &operation)
+}
+
+// deleteSilence is always safe, because only the key's presence proves anything.
+func deleteSilence(ctx context.Context, client *kv.Client, id uint64) error {
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassAlive.Key(id))
+	operation.Delete(meta.ClassSilence.Key(id))
+	_, err := client.Apply(ctx, &operation)
+	return ignoreConflict(err)
+}
+
+// readValidityEnd returns a boot time by which the caches of a member are invalid. Its alive key was seen missing by observedAt.
+func readValidityEnd(ctx context.Context, client *kv.Client, id uint64, observedAt time.Duration) (time.Duration, error) {
+	silence, err := client.ReadKey(ctx, meta.ClassSilence.Key(id))
+	if meta.IsSilenceConfirmed(silence) {
+		return 0, err
+	}
+	return observedAt + ValidityWindow + clockRateMargin, err
+}

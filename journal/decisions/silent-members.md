@@ -1,0 +1,33 @@
+Status: built.
+
+# A lease ends only when that helps another node
+
+## Problem
+
+`short_outage_fails_all_writers.py` cuts 4 nodes off from the store for 6 s. No node needs another's file, yet the store expired every lease, each writer failed and its
+file was marked. With this rule none of its 20 writers fails, and no node rejoins. NFSv4's courteous server keeps an expired client's state in the same way.
+
+## Rule
+
+Every member takes the one-hour lease that etcd already needed, and its peers end it. Package `membership` has the states.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What shows silence? | The commits of the read horizon are replicated and survive an election, but have stalled for 33 s under overload | The age of the lease |
+| When do the caches end? | A wait of 2.1 s after the end of the lease, as before, adds to every takeover | A silence key stops the heartbeats from extending the validity, so that wait runs during the silence |
+| Where is that key? | In the alive key's value, a full etcd would refuse the member's rebuttal | Its own key, which a deletion rebuts |
+| Who fences? | The waiter would save a poll, but two hosts could reset a SCSI disk at once | The coordinator, which is now the oldest member that is not silent |
+| What after a common outage? | The first node to return sees every lease overdue | It judges nobody for half of its own outage, at most 10 s. A check also counts only if its own lease is fresh |
+
+A call needs a member if it waits for its lock, queue position, acknowledgement or buffered appends, or for space or quota. A time lease expires by itself. A silent
+compaction owner is replaced without a fence. The end of the process, which the file fence sees, also ends the lease.
+
+## What went wrong
+
+- Each join read the age of every lease, which took 172 requests for each of 200 concurrent joins. It now reads only those on which it depends.
+- A snapshot counted a dead node's outputs as running for the whole grace. It now treats a silent node's as incomplete.
+
+## Cost
+
+On the bundled store each member now makes one read and two requests for a lease's age every 400 ms, as it did on etcd. No request of a file operation changes.
+While a node is silent, no freed space is reused, unless a write needs it.

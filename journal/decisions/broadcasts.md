@@ -41,6 +41,17 @@ Medians of 200 calls on 8 nodes with one replica, in three alternating runs on f
 
 Such a call also waits for any dead member, until its lease of 5 s has expired. A `chown` or ACL that changes nothing is not broadcast.
 
+## Fewer recipients
+
+A broadcast does not suit 500 nodes that rename thousands of task directories a second, or root's `tar -x`. None of these is built.
+
+| Option | Verdict |
+|---|---|
+| Drop a dentry a second after its lookup, and subscribe if no FORGET follows | Unsafe for a directory in use: `INVAL_ENTRY` breaks `getcwd` and detaches mounts. With `EXPIRE_ONLY` no FORGET follows, and `PRUNE` needs protocol 7.45 |
+| The leader's report of former lease holders | It forgets a lease at its holder's horizon, and never sees a lookup under a children lock |
+| A flag in a new directory or file, which its rename or close clears. Another node's lookup first commits a note to the creator | Exact. It changes the format, and adds two commits for each task directory that is read under its first name |
+| The leader hashes each recorded read and children lock into generations of holder groups. An inode that is older than those, or than the term, is broadcast | Exact, and needs no commit, so it is the one to try. It adds a cache miss to each read, and etcd keeps the broadcast |
+
 ## What no server can close
 
 The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also read in a later tree, and the list of notifications up to protocol 7.45. Linux 7.3 was only tested.

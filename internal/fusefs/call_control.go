@@ -118,8 +118,11 @@ func (c *callControl) tryStop(outcome <-chan error, restarts bool) bool {
 		current, isKnown := c.readCall()
 		return isKnown && current == call
 	}
-	err := calltrace.Stop(calltrace.Call{Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit, IsWaiting: isWaiting},
-		func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
+	// A call that restarts has failed, and a write that is stopped has a further piece.
+	stopped := calltrace.Call{
+		Thread: c.thread, FirstArgument: call.Arguments[0], Is32Bit: call.Is32Bit, SurvivesTracer: restarts || call.IsWrite(), IsWaiting: isWaiting,
+	}
+	err := calltrace.Stop(stopped, func(ctx context.Context) calltrace.Action { return c.selectAction(ctx, call) })
 	if err != nil {
 		slog.Debug("cannot stop a caller", "inode", c.inode, "error", err)
 		c.outcomes = nil

@@ -90,6 +90,7 @@ func TestRenameDuringAnotherNodesCloseWaitsForSubscribers(t *testing.T) {
 		for name, call := range calls {
 			runWithSubscriptionFixture(t, fmt.Sprintf("%s beside a %s writer", name, writerState), func(f *subscriptionFixture) {
 				var isDead atomic.Bool
+				defer isDead.Store(false) // Its node could not stop.
 				ctx, renamer := f.t.Context(), startNode(f.t, f.volume, nil)
 				writer := startNode(f.t, f.volume, func() memstore.Delivery {
 					return memstore.Delivery{RequestDelay: 10 * time.Millisecond, DropsRequest: isDead.Load()}

@@ -45,4 +45,7 @@ A subscriber's refresh can need the file's lock, which must be kept for the call
 once a release has waited, the node stops the caller at the end of its call, as for a [truncation](mapped-resize.md), and waits there.
 
 A traced caller, io_uring and `io_submit` keep waiting in the piece. An overwrite then gives up the lock after 250 ms, and an append after 20 s. Both continue unless another node has written meanwhile.
-Stopping every such caller was rejected: it is killed if the node dies before the stop, and a debugger cannot attach meanwhile.
+Stopping every such caller was rejected, because a debugger cannot attach meanwhile.
+
+The first version killed a caller whose node died before the stop, as a truncation's is. A fault run then lost a recorder at the death of its node, most likely for that reason or in a restarted append, so writers now survive.
+Such a call is cut by its node's death: it returns a short count, every later call on its descriptor fails, and the other kernels get the size with the next rename, link or `fsync`, as after any writer's death.

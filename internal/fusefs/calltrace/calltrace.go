@@ -3,7 +3,7 @@
 // FUSE cannot do that: fuse_dev_do_write rejects the restart codes, and no request follows the reply to a SETATTR.
 // The package uses ptrace(2), which needs the same permission as reading /proc/TID/syscall.
 //
-// If this process dies, the call never succeeds. The thread is killed until it has stopped, and gets EIO afterwards.
+// If this process dies, the thread gets EIO once it has stopped. Before that, it is killed, unless the call has SurvivesTracer.
 //
 // Each Stop has a thread of its own, and the package has no locks.
 package calltrace
@@ -43,6 +43,8 @@ type Call struct {
 	Thread        uint32
 	FirstArgument uint64
 	Is32Bit       bool
+	// SurvivesTracer is for a call that cannot succeed in full without a further reply from this process.
+	SurvivesTracer bool
 	// IsWaiting reports whether the thread has not left the call. An abort of the connection ends it without a reply.
 	IsWaiting func() bool
 }
@@ -59,8 +61,11 @@ func Stop(call Call, decide func(context.Context) Action) error {
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		thread := int(call.Thread)
-		if err := runPtrace(unix.PTRACE_SEIZE, thread, unix.PTRACE_O_EXITKILL); err != nil {
+		thread, options := int(call.Thread), uintptr(unix.PTRACE_O_EXITKILL)
+		if call.SurvivesTracer {
+			options = 0
+		}
+		if err := runPtrace(unix.PTRACE_SEIZE, thread, options); err != nil {
 			attached <- fmt.Errorf("trace thread %d: %w", thread, err)
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -17,11 +18,28 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/calltrace"
 )
 
-const callerVariable = "LEASEFS_TEST_CALLTRACE_CALLER"
+const callerVariable, tracerVariable = "LEASEFS_TEST_CALLTRACE_CALLER", "LEASEFS_TEST_CALLTRACE_TRACER"
+
+// runTracer exits as soon as it has attached. arguments has the thread and SurvivesTracer.
+func runTracer(arguments string) {
+	var call calltrace.Call
+	_, _ = fmt.Sscan(arguments, &call.Thread, &call.SurvivesTracer)
+	checkCount := 0
+	call.IsWaiting = func() bool {
+		if checkCount++; checkCount == 2 {
+			os.Exit(0)
+		}
+		return true
+	}
+	_ = calltrace.Stop(call, nil)
+	os.Exit(1)
+}
 
 // The caller prints its thread, and then the result of an epoll_wait(2) for its input. A stop makes that call fail with EINTR.
 func TestMain(m *testing.M) {
-	if os.Getenv(callerVariable) == "" {
+	if arguments := os.Getenv(tracerVariable); arguments != "" {
+		runTracer(arguments)
+	} else if os.Getenv(callerVariable) == "" {
 		os.Exit(m.Run())
 	}
 	runtime.LockOSThread()
@@ -34,6 +52,7 @@ func TestMain(m *testing.M) {
 type caller struct {
 	command *exec.Cmd
 	call    calltrace.Call
+	input   io.Closer
 	results chan string
 }
 
@@ -43,6 +62,7 @@ func startCaller(t *testing.T) caller {
 	c.command.Env = append(os.Environ(), callerVariable+"=1", "GODEBUG=asyncpreemptoff=1")
 	input, err := c.command.StdinPipe()
 	require.NoError(t, err)
+	c.input = input
 	pipe, err := c.command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, c.command.Start())
@@ -106,4 +126,18 @@ func TestCallThatReturnsDuringTheAttachKeepsItsResult(t *testing.T) {
 	}
 	require.ErrorContains(t, calltrace.Stop(c.call, nil), "has returned")
 	require.Equal(t, fmt.Sprint(-1, " ", unix.EINTR), <-c.results)
+}
+
+func TestDeathOfTheTracerKillsOnlyACallThatCouldSucceed(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	for survives, expected := range map[bool]string{true: "exit status 0", false: "signal: killed"} {
+		c, tracer := startCaller(t), exec.Command(os.Args[0])
+		tracer.Env = append(os.Environ(), fmt.Sprint(tracerVariable, "=", c.call.Thread, " ", survives))
+		require.NoError(t, tracer.Run())
+		_ = c.input.Close()
+		_ = c.command.Wait()
+		require.Equal(t, expected, c.command.ProcessState.String())
+	}
 }

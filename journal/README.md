@@ -19,6 +19,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [The mount point is reserved before anything can fail, and has its own configuration file](decisions/mount-point-before-the-store.md)
 - [Mutual TLS for the NBD server](decisions/nbd-mutual-tls.md)
 - [One process for each test](decisions/one-process-for-each-test.md)
+- [The hand-written gRPC](decisions/own-grpc.md)
 - [The watchdog drops the pages of a paused or dead node](decisions/pages-of-a-paused-or-dead-node.md)
 - [A pause that stops the boot clock](decisions/paused-virtual-machines.md)
 - [Pages that the kernel uses without a request](decisions/pinned-and-spliced-pages.md)
@@ -38,6 +39,7 @@ Each file has a problem, the options that were tried, and the reason for the cho
 - [A loss that nobody has seen fails one fsync](decisions/unreported-losses.md)
 - [The watchdog marks a file before it fails a write](decisions/marks-before-errors.md)
 - [Unfinished outputs](decisions/unfinished-outputs.md)
+- [The packages of vfs](decisions/vfs-packages.md)
 - [A recovery or format excludes every earlier writer, or refuses](decisions/writers-beside-a-recovery.md)
 
 ## Failures and fencing

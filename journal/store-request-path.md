@@ -1,4 +1,4 @@
-Status: current, but nodes send transactions by the [frame protocol](store-protocol.md).
+Status: current, but nodes send transactions by the [frame protocol](store-protocol.md). Package `rpc` is [gone](decisions/own-grpc.md).
 
 # The store's request path
 

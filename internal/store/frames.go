@@ -2,32 +2,23 @@ package store
 
 import (
 	"context"
-	"net"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/leasefs/leasefs/internal/eventloop"
 	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/replica"
-	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
-// registerFrameProtocol serves transactions in the frame protocol on the listener of rpcServer.
-func (current *server) registerFrameProtocol(rpcServer *rpc.Server) {
-	frameServer := &frame.Server{MaxRequestBytes: maxRequestBytes, Pacing: &current.replica.Pacing, TryServe: current.tryServeFrame, Serve: current.serveFrame}
-	rpcServer.Protocols = map[string]func(context.Context, net.Conn) error{
-		frame.Preface: func(ctx context.Context, socket net.Conn) error {
-			return frameServer.ServeConnection(ctx, socket, eventloop.ChooseDedicated())
-		},
-	}
+func (current *server) newFrameServer() *frame.Server {
+	return &frame.Server{MaxRequestBytes: maxRequestBytes, Pacing: &current.replica.Pacing, TryServe: current.tryServeFrame, Serve: current.serveFrame}
 }
 
 func (current *server) tryServeFrame(call *frame.Call) bool {
-	return call.Request.Kind == frame.KindTxn && current.tryServeKV(frameCall{call}, state.Command{Kind: wire.KindTxn, Payload: call.Request.Payload})
+	return call.Request.Kind == frame.KindTxn && current.tryServeKV(call, state.Command{Kind: wire.KindTxn, Payload: call.Request.Payload})
 }
 
 func (current *server) serveFrame(ctx context.Context, request frame.Message) frame.Message {
@@ -51,19 +42,4 @@ func buildFrameResponse(response []byte, replicaStatus *replica.Status, err erro
 	}
 	message.Argument = replicaStatus.Leader
 	return message
-}
-
-type frameCall struct{ *frame.Call }
-
-func (call frameCall) respond(buffer []byte, replicaStatus *replica.Status, err error) {
-	call.Respond(buildFrameResponse(buffer[rpc.PrefixSize:], replicaStatus, err))
-}
-
-func (call frameCall) scheduleSubmit(queue *proposalQueue) { call.GetLoop().ScheduleFlush(queue) }
-
-func (frameCall) finishWrite(request *inlineRequest) { request.respondToWrite() }
-
-func (call frameCall) flushWrite(request *inlineRequest) {
-	request.release()
-	call.Flush()
 }

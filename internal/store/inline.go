@@ -5,44 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/leasefs/leasefs/internal/kvproto/frame"
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/replica"
-	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
 	"github.com/leasefs/leasefs/internal/wait"
 )
-
-// inlineCall is a call of either protocol that is served without a goroutine. No method blocks.
-type inlineCall interface {
-	// respond ends the call with err, or with the response that follows the first rpc.PrefixSize bytes of buffer.
-	respond(buffer []byte, replicaStatus *replica.Status, err error)
-	// scheduleSubmit flushes the queue, after the other requests that have already arrived if the protocol can tell.
-	scheduleSubmit(*proposalQueue)
-	// finishWrite and flushWrite are Finish and Flush of the call's proposal. Together they call respondToWrite,
-	// write the response and release the request.
-	finishWrite(*inlineRequest)
-	flushWrite(*inlineRequest)
-	RunHandler()
-}
-
-type grpcCall struct{ *rpc.Call }
-
-func (call grpcCall) respond(buffer []byte, replicaStatus *replica.Status, err error) {
-	call.Respond(appendIdentity(buffer, replicaStatus), err)
-}
-
-func (grpcCall) scheduleSubmit(queue *proposalQueue) { queue.Flush() }
-
-func (grpcCall) finishWrite(*inlineRequest) {}
-
-// flushWrite keeps HTTP/2's encoding and its blocking write off the apply loop.
-func (call grpcCall) flushWrite(request *inlineRequest) {
-	call.Defer(func() {
-		request.respondToWrite()
-		request.release()
-	})
-}
 
 // proposalQueue holds the writes of an event loop's iteration, so that they share one step of Raft.
 type proposalQueue struct {
@@ -70,12 +39,12 @@ func (queue *proposalQueue) Flush() {
 	queue.spare = proposals[:0]
 }
 
-// inlineRequest is the reused memory of an inlineCall.
+// inlineRequest is the reused memory of a call that is served without a goroutine.
 type inlineRequest struct {
 	parser   wire.Parser
 	response []byte
 
-	call       inlineCall
+	call       *frame.Call
 	write      *leaseGuardedWrite
 	writeStart time.Duration
 }
@@ -86,22 +55,26 @@ func acquireInlineRequest() *inlineRequest {
 	if request, isPooled := inlineRequests.Get().(*inlineRequest); isPooled {
 		return request
 	}
-	request := &inlineRequest{response: make([]byte, rpc.PrefixSize, 1024), write: newLeaseGuardedWrite()}
-	request.write.Finish = func() { request.call.finishWrite(request) }
-	request.write.Flush = func() { request.call.flushWrite(request) }
+	request := &inlineRequest{response: make([]byte, 0, 1024), write: newLeaseGuardedWrite()}
+	request.write.Finish = request.respondToWrite
+	request.write.Flush = func() {
+		call := request.call
+		request.release()
+		call.Flush()
+	}
 	return request
 }
 
 func (request *inlineRequest) release() {
 	if cap(request.response) <= maxPooledBytes {
-		request.call, request.response = nil, request.response[:rpc.PrefixSize]
+		request.call, request.response = nil, request.response[:0]
 		inlineRequests.Put(request)
 	}
 }
 
 // tryServeKV is the path without a goroutine: on the leader, it answers a short read of cached keys
 // or submits a write. It leaves all other cases, including errors, to serveKV.
-func (current *server) tryServeKV(call inlineCall, command state.Command) bool {
+func (current *server) tryServeKV(call *frame.Call, command state.Command) bool {
 	mark := current.readLeases.GetMark()
 	if len(command.Payload) > maxPooledBytes || !current.replica.HasLease() {
 		return false
@@ -124,8 +97,8 @@ func (current *server) tryRead(request *inlineRequest, operation *wire.Operation
 		return false
 	}
 	inlineReads.Inc()
-	request.response = current.readLeases.Grant(operation, mark, request.response, rpc.PrefixSize)
-	request.call.respond(request.response, current.replica.GetStatus(), nil)
+	request.response = current.readLeases.Grant(operation, mark, request.response, 0)
+	request.call.Respond(buildFrameResponse(request.response, current.replica.GetStatus(), nil))
 	return true
 }
 
@@ -141,7 +114,7 @@ func (current *server) trySubmitWrite(request *inlineRequest, command state.Comm
 	request.writeStart, write.Result = wait.GetMonotonicTime(), state.Result{Response: request.response, Request: operation}
 	call := request.call // Another event loop may submit the proposal at once.
 	current.proposals.addProposal(&write.Proposal)
-	call.scheduleSubmit(&current.proposals)
+	call.GetLoop().ScheduleFlush(&current.proposals)
 	return true
 }
 
@@ -151,8 +124,8 @@ func (request *inlineRequest) respondToWrite() {
 		request.call.RunHandler()
 		return
 	} else if write.Err == nil {
-		request.response = write.buildResponse(rpc.PrefixSize)
+		request.response = write.buildResponse()
 	}
-	request.call.respond(request.response, write.server.replica.GetStatus(), write.Err)
+	request.call.Respond(buildFrameResponse(request.response, write.server.replica.GetStatus(), write.Err))
 	writeSeconds.Observe((wait.GetMonotonicTime() - request.writeStart).Seconds())
 }

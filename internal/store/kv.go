@@ -13,7 +13,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kvproto/readlease"
 	"github.com/leasefs/leasefs/internal/kvproto/wire"
 	"github.com/leasefs/leasefs/internal/store/replica"
-	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
@@ -23,12 +22,13 @@ const maxPooledBytes = 256 << 10
 var parsers = sync.Pool{New: func() any { return &wire.Parser{} }}
 
 // registerKVService adds etcd's KV service, with handlers that work on encoded messages.
-func (current *server) registerKVService(rpcServer *rpc.Server) {
+func (current *server) registerKVService(rpcServer grpc.ServiceRegistrar) {
+	service := grpc.ServiceDesc{ServiceName: pb.KV_ServiceDesc.ServiceName}
 	for method, kind := range map[string]wire.Kind{
 		pb.KV_Range_FullMethodName: wire.KindRange, pb.KV_Put_FullMethodName: wire.KindPut,
 		pb.KV_DeleteRange_FullMethodName: wire.KindDeleteRange, pb.KV_Txn_FullMethodName: wire.KindTxn,
 	} {
-		rpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: pb.KV_ServiceDesc.ServiceName, Methods: []grpc.MethodDesc{{
+		service.Methods = append(service.Methods, grpc.MethodDesc{
 			MethodName: path.Base(method),
 			Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 				var request rawMessage
@@ -37,11 +37,9 @@ func (current *server) registerKVService(rpcServer *rpc.Server) {
 				}
 				return current.serveKV(ctx, method, state.Command{Kind: kind, Payload: request.data})
 			},
-		}}}, nil)
-		rpcServer.SetFastPath(method, func(call *rpc.Call, request []byte) bool {
-			return current.tryServeKV(grpcCall{call}, state.Command{Kind: kind, Payload: request})
 		})
 	}
+	rpcServer.RegisterService(&service, nil)
 }
 
 func parseCommand(parser *wire.Parser, command state.Command) (*wire.Operation, error) {
@@ -68,9 +66,9 @@ type leaseGuardedWrite struct {
 	server *server
 }
 
-// buildResponse follows the apply, which has appended its response to the first prefixSize bytes of write.Response.
-func (write *leaseGuardedWrite) buildResponse(prefixSize int) []byte {
-	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), prefixSize, write.report)
+// buildResponse follows the apply, which has appended its response to the first 0 bytes of write.Response.
+func (write *leaseGuardedWrite) buildResponse() []byte {
+	return write.server.readLeases.AppendHolderReport(write.grant.AppendTo(write.Response), 0, write.report)
 }
 
 func newLeaseGuardedWrite() *leaseGuardedWrite {
@@ -162,5 +160,5 @@ func (current *server) proposeWrite(ctx context.Context, command state.Command, 
 		return nil, err
 	}
 	writeSeconds.Observe(time.Since(start).Seconds())
-	return write.buildResponse(0), nil
+	return write.buildResponse(), nil
 }

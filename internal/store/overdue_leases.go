@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -61,7 +60,7 @@ func (leases *leaseDeadlines) inheritDeadlines(now time.Time) map[int64]time.Tim
 	return deadlines
 }
 
-func (current *server) registerOverdueService(rpcServer *rpc.Server) {
+func (current *server) registerOverdueService(rpcServer grpc.ServiceRegistrar) {
 	rpcServer.RegisterService(&grpc.ServiceDesc{ServiceName: leaseServiceName, Methods: []grpc.MethodDesc{{
 		MethodName: listOverdueMethod,
 		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {

@@ -22,7 +22,6 @@ import (
 	"github.com/leasefs/leasefs/internal/peeruser"
 	"github.com/leasefs/leasefs/internal/rawio"
 	"github.com/leasefs/leasefs/internal/store/replica"
-	"github.com/leasefs/leasefs/internal/store/rpc"
 	"github.com/leasefs/leasefs/internal/store/state"
 )
 
@@ -163,26 +162,25 @@ func serveReplica(ctx context.Context, config Config) error {
 		current.limiter = rate.NewLimiter(rate.Limit(config.MaxTxnRate), config.MaxTxnRate/100+1)
 	}
 	activeServer.Store(current)
-	rpcServer := rpc.NewServer(newCodec(), maxRequestBytes)
+	rpcServer := newClientServer(ctx, current.newFrameServer())
 	current.registerKVService(rpcServer)
-	current.registerFrameProtocol(rpcServer)
 	current.registerOverdueService(rpcServer)
 	pb.RegisterClusterServer(rpcServer, current)
 	pb.RegisterLeaseServer(rpcServer, current)
 	pb.RegisterMaintenanceServer(rpcServer, current)
 	pb.RegisterWatchServer(rpcServer, current)
 	var workers sync.WaitGroup
-	workers.Go(func() { rpcServer.Serve(ctx, clientListener) })
+	workers.Go(func() { rpcServer.serve(ctx, clientListener) })
 	workers.Go(func() { current.expireLeases(ctx) })
 	workers.Go(func() { current.pollOverdueLeases(ctx) })
 	workers.Go(func() {
 		current.handOverWhenNeeded(ctx, stopRequested)
 		cancel()
 	})
-	err = member.Run(peerListener, func(socket net.Conn) { rpcServer.StartConnection(ctx, socket) })
+	err = member.Run(peerListener, func(socket net.Conn) { rpcServer.startConnection(ctx, socket) })
 	cancel()
 	workers.Wait()
-	rpcServer.WaitForHandlers()
+	rpcServer.waitForHandlers()
 	return errors.Join(err, current.leader.close())
 }
 

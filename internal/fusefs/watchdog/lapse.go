@@ -39,6 +39,7 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 			continue
 		}
 		handledValidUntil = validUntil
+		go c.dropACLs()
 		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil }
 		backlog, dropped := new(backlog), make(chan struct{})
 		go func() {
@@ -55,6 +56,13 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 			defer raising.Unlock()
 			c.raiseReadOnlySizes(isNeeded)
 		}()
+	}
+}
+
+// dropACLs makes a read of an ACL through any descriptor send a request.
+func (c *child) dropACLs() {
+	for node := range procinfo.Host.ListUsedNodes(c.state.GetDevice(), false) {
+		c.connection.InvalidatePages(node, -1, 0) // A negative offset selects no page.
 	}
 }
 

@@ -38,6 +38,9 @@ func (i *Incarnation) CheckBlocker(ctx context.Context, id uint64) (isSilent boo
 
 // ReadIsResponsive reports whether a member has its lease, and may still answer from its caches.
 func (i *Incarnation) ReadIsResponsive(ctx context.Context, id uint64) (bool, error) {
+	if i.Now() < max(i.startedAt, time.Duration(i.reconnectDeadline.Load()))+leaseTTL { // No peer may have seen its silence yet.
+		return ReadIsAlive(ctx, i.Client, id)
+	}
 	snapshot, err := i.Client.Read(ctx, kv.Get(meta.ClassAlive.Key(id)), kv.Get(meta.ClassSilence.Key(id)))
 	return err == nil && snapshot.Results[0].GetFirst().Exists() && !meta.IsSilenceConfirmed(snapshot.Results[1].GetFirst()), err
 }

@@ -82,7 +82,7 @@ func TestStatus(t *testing.T) {
 
 	cluster.GetNode(0).Kill()
 	getMember := func() admin.Member { return runJSON[admin.Status](t, cluster, "status").Volume.Members[0] }
-	harness.WaitUntil(t, "the lease of node0 has ended", func() bool { return getMember().State == "fencing" })
+	harness.WaitUntil(t, "node0 no longer renews its lease", func() bool { return getMember().State == "silent" })
 	fence := cluster.Run("fence", "node0", "--fence-agent", "/bin/false")
 	require.NotZero(t, fence.ExitCode)
 	require.Equal(t, "fence-failed", getMember().State, fence.Stderr)

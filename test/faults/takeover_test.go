@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/leasefs/leasefs/test/knownbug"
 )
 
 func TestTakeoverBesideALeaderFailure(t *testing.T) {
@@ -21,7 +19,7 @@ func TestTakeoverBesideALeaderFailure(t *testing.T) {
 // A new leader of etcd does not know when its predecessor last renewed a lease, so it grants each one its full time again.
 func TestTakeoverBesideALeaderFailureOfEtcd(t *testing.T) {
 	if !runInOwnProcess(t) {
-		knownbug.ExpectViolationInAttempts(t, "E11", `the lock passed on after [12]\d\b`, 3, func(t *testing.T) error { return checkTakeoverDuration(t, "etcd") })
+		require.NoError(t, checkTakeoverDuration(t, "etcd"))
 	}
 }
 

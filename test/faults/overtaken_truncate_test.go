@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/test/faults/proxy"
 )
@@ -36,8 +37,12 @@ func TestStatDuringAnOvertakenExtensionOmitsTheOldSize(t *testing.T) {
 		<-commitAllowed
 		return send(ctx)
 	})()
-	waitForSize := func(size int64) error {
-		return waitUntil("the size on the third node", waitTimeout, func() bool { return checkSizeIn(reader, size) == nil })
+	// Requests would make the reader's node take a lock, whose release is a commit too.
+	waitForSize := func(size uint64) error {
+		return waitUntil("the size in the reader's kernel", waitTimeout, func() bool {
+			var cached unix.Statx_t
+			return unix.Statx(int(reader.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached) == nil && cached.Size == size
+		})
 	}
 	extension := startCall(func() error { return file.Truncate(extendedSize) })
 	require.NoError(t, waitForSize(extendedSize))

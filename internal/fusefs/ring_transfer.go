@@ -92,8 +92,9 @@ func (s *Server) mayBeAtPosition(r transferRequest) bool {
 }
 
 // describeRingWrite returns the write of io_uring whose first request is r. The kernel sends an append at its own size, so only
-// another offset confirms entries that are no appends.
-func (s *Server) describeRingWrite(ctx context.Context, progress *ringProgress, header *fuse.InHeader, r transferRequest) (writeCall, error) {
+// an offset that has not been that size confirms entries that are no appends.
+func (s *Server) describeRingWrite(ctx context.Context, file *openFile, header *fuse.InHeader, r transferRequest) (writeCall, error) {
+	progress := &file.history.ring
 	entries, senders, err := s.findRingSubmissions(ctx, progress, r)
 	if err != nil {
 		return writeCall{}, err
@@ -105,7 +106,7 @@ func (s *Server) describeRingWrite(ctx context.Context, progress *ringProgress, 
 	// The kernel sends no FLUSH for the close of a registered file, and its RELEASE follows the completion.
 	write.isSynchronous = slices.ContainsFunc(entries, func(e ringSubmission) bool { return e.isRegistered })
 	if !slices.ContainsFunc(entries, func(e ringSubmission) bool { return r.isAppendOf(e.submission) }) {
-		if size, isKnown := s.readKernelSize(ctx, header); isKnown && size != r.offset {
+		if size, isKnown := s.readKernelSize(ctx, header); isKnown && !file.TakeFormerSize(r.offset, size) {
 			write.placement = atOffset
 		}
 	}

@@ -124,7 +124,7 @@ func (o *operations) applyWriteCall(ctx context.Context, handle *openFile, in *f
 	if err != nil {
 		return nil, err
 	}
-	write, err := s.describeWrite(ctx, &handle.history, &in.InHeader, origin, r)
+	write, err := s.describeWrite(ctx, handle, &in.InHeader, origin, r)
 	if err != nil {
 		return nil, err
 	}

@@ -43,11 +43,11 @@ type writeCall struct {
 }
 
 // describeWrite returns the call whose first request is r. It can read the caller's memory.
-func (s *Server) describeWrite(ctx context.Context, history *transferHistory, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
+func (s *Server) describeWrite(ctx context.Context, file *openFile, header *fuse.InHeader, origin transferOrigin, r transferRequest) (writeCall, error) {
 	call := origin.call
 	switch {
 	case origin.isRing:
-		return s.describeRingWrite(ctx, &history.ring, header, r)
+		return s.describeRingWrite(ctx, file, header, r)
 	case call.Number == unix.SYS_IO_SUBMIT:
 		return s.describeSubmittedWrite(call, r)
 	case call.Number&x32Bit != 0:

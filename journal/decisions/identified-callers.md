@@ -74,12 +74,12 @@ the second MiB as unidentified, and served its continuation at offset 0.
 | **After a failed request that can be a later piece, refuse its data at each lower offset** | Chosen, where the kernel does not advance offsets; `short_write.go`. A write that ends at `RLIMIT_FSIZE` is refused there too, because the kernel shortens it without a request |
 
 So no answer of the node leads to a misplaced continuation. A long write can still interleave with another node's overlapping one, as direct writes do on ext4.
-Two cases remain, each of which needs the overwritten entry and the equal one. In both, an ordinary program sends the same requests and has the same memory.
 
-| Remaining case | The ordinary program |
-|---|---|
-| The second MiB of the buffer is unmapped when `fuse_get_user_pages` reaches it, and mapped again for the continuation. The node gets 1 MiB at offset 0 twice, and no other request | It writes one block twice |
-| The write is an append, and another node's size reaches the kernel between `generic_write_checks` and the node's read of that size. The node gets a write at the old end | It writes its own part of a file that another node has extended |
+An append beside an equal positional entry went to the old end if a refresh replaced the kernel's size before the node had read that. I first took this for impossible too, but the two need not be told apart.
+The node keeps each size that the kernel can have had since the previous holder of its lock, and a write at one of them fails once with `EAGAIN`, as one at the present size already did. Local resizes and writes remove the lower sizes, so fio's layout causes no refusal.
+
+One case remains, beside the overwritten entry and the equal one. The second MiB of the buffer is unmapped when `fuse_get_user_pages` reaches it, and mapped again for the continuation.
+The node gets 1 MiB at offset 0 twice, and no other request. A program that writes one block twice sends the same requests and has the same memory.
 
 | Mechanism | Why it does not tell them apart |
 |---|---|
@@ -90,7 +90,7 @@ Two cases remain, each of which needs the overwritten entry and the equal one. I
 | Open flags and notifications | None selects the path in `fuse_direct_write_iter`, which depends on the program's `O_DIRECT`. With `FUSE_ASYNC_DIO`, an extending write still blocks and is continued |
 | Signals, `ptrace` | The entry is consumed before the node learns of the write, a worker cannot be traced, and SQPOLL needs no system call |
 
-Only a refusal of the ordinary program would close them.
+Only a refusal of the ordinary program would close it.
 
 fio 3.33 verified its data with io_uring and libaio at 4 KiB to 4 MiB, with `O_DIRECT`, batches, registered files and buffers, and SQPOLL. The tests of short transfers and offset -1 also passed on Linux 6.12.
 

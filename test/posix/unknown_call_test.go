@@ -107,6 +107,38 @@ func TestContinuationOfAnOverwrittenEntryIsRefusedBesideAnEqualEntry(t *testing.
 	require.Equal(t, mib, length)
 }
 
+// An append that has taken the old size before its replacement sends the same request as the first of these writes.
+func TestRingWriteAtAReplacedSizeFailsOnce(t *testing.T) {
+	suite := testfs.NewSuite(t, 2)
+	for name, appendCount := range map[string]int{"the previous size": 1, "one of many sizes": 20} {
+		suite.Run(name, func(t *testing.T, a, b string) {
+			testfs.WriteFile(t, a+"/f", "12")
+			write, ring := describeWrite(t, testfs.OpenFile(t, a+"/f", unix.O_RDWR), "A", 2), requireRing(t)
+			for range appendCount {
+				testfs.Append(t, b+"/f", "r")
+			}
+			requireKernelSize(t, write.file, 2+appendCount)
+			_, err := write.runOn(ring)
+			require.ErrorIs(t, err, unix.EAGAIN)
+			require.NoError(t, write.file.Sync())
+			testfs.RequireContent(t, b+"/f", "12"+strings.Repeat("r", appendCount))
+			require.NoError(t, errors.Join(ignoreLength(write.runOn(ring)), write.file.Sync()))
+			testfs.RequireContent(t, b+"/f", "12A"+strings.Repeat("r", appendCount-1))
+		})
+	}
+	for name, resize := range map[string]func(*os.File) error{
+		"ftruncate": func(file *os.File) error { return file.Truncate(mib) },
+		"fallocate": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, mib) },
+		"write":     func(file *os.File) error { return ignoreLength(file.Write(make([]byte, mib))) },
+	} {
+		suite.Run("no failure after a local "+name, func(t *testing.T, a, _ string) {
+			write := describeWrite(t, testfs.OpenFile(t, a+"/f", unix.O_CREAT|unix.O_RDWR), "A", 0)
+			require.NoError(t, errors.Join(resize(write.file), write.file.Sync()))
+			require.NoError(t, ignoreLength(write.runOn(requireRing(t))))
+		})
+	}
+}
+
 func TestAppendFlagKeepsRemoteAppends(t *testing.T) {
 	t.Parallel()
 	suite := testfs.NewSuite(t, 2)

@@ -52,6 +52,9 @@ func (w *Writer) Allocate(ctx context.Context, n *File, offset, length uint64, o
 	}
 	for {
 		if err := w.modifyContent(ctx, n, content, changeFile); err == nil {
+			if !options.KeepsSize {
+				n.kernel.NoteRaisingReply(end)
+			}
 			return w.config.Kernel.PrepareAllocationReply(n.kernel)
 		} else if !errors.Is(err, errNotAdmitted) {
 			return err

@@ -72,7 +72,7 @@ func (m *Manager) FinishWrite(n *File, end uint64, options WriteReply) {
 
 // NoteWriteReply precedes the reply to a write, after which the kernel raises its size to end.
 func (m *Manager) NoteWriteReply(n *File, end uint64, options WriteReply) {
-	if options.IsAppend {
+	if n.size.former.raise(end); options.IsAppend {
 		n.appendEnd.Store(end)
 	}
 	if n.size.confirmed.Load() <= end {

@@ -48,6 +48,7 @@ type KernelSize interface {
 
 // sizeTracking is what the node knows about the kernel's size of a file.
 type sizeTracking struct {
+	former formerSizes
 	// confirmed is 1 plus the kernel's size, or 0 if that may have changed since it was read.
 	confirmed atomic.Uint64
 	// foreignRaiseCount counts the calls of NoteForeignRaise, and undoneRaiseCount those that a refresh has followed.
@@ -83,6 +84,7 @@ func (z *sizeTracking) isConfirmed(size uint64) bool { return z.confirmed.Load()
 
 // noteReport precedes anything that can set the kernel's size to size.
 func (z *sizeTracking) noteReport(size uint64) {
+	z.former.add(size)
 	if !z.isConfirmed(size) {
 		z.confirmed.Store(0)
 	}
@@ -269,11 +271,14 @@ func (m *Manager) SetKernelSize(ctx context.Context, n *File, file *metacache.At
 
 // prepareAttributeReply returns the attributes for a reply that the kernel applies unconditionally, under its lock of the file.
 func (m *Manager) prepareAttributeReply(n *File, reply *attributeReply) (metacache.Attributes, error) {
-	n.lastReply.Store(reply)
+	if n.lastReply.Store(reply); reply.kind != allocationReply {
+		n.size.former.clear()
+	}
 	file, err := m.files.GetAttributesAfterChange(n.inode)
 	if err != nil || file.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return file, err
 	}
+	n.size.former.add(file.Size)
 	// A fill that NeedsSizeCheck misses must see the limit.
 	if reply.setSize(file.Size); n.tryKeepLockForZeroing(reply, file.Size) {
 		return file, nil

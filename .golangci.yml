@@ -58,6 +58,7 @@ linters:
           list-mode: strict
           allow:
             - $gostd
+            - github.com/cespare/xxhash/v2$
             - github.com/leasefs/leasefs/internal/kv$
             - github.com/leasefs/leasefs/internal/meta$
         vfs-monotonic:
@@ -179,6 +180,7 @@ linters:
             - github.com/leasefs/leasefs/internal/vfs/pin$
             - github.com/leasefs/leasefs/internal/vfs/txn$
             - github.com/leasefs/leasefs/internal/wait$
+            - golang.org/x/sync/errgroup$
         vfs-appendlog:
           files: ["**/internal/vfs/appendlog/*.go", "!$test"]
           list-mode: strict

@@ -7,13 +7,16 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
 
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/handover"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/internal/mountpoint"
@@ -50,8 +53,12 @@ func newMountCommand() *cobra.Command {
 
 	command.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		// A start that fails on its configuration must not expose the directory beneath either.
-		err := command.Root().PersistentPreRunE(command, arguments)
-		if config.KeepsMount {
+		var err error
+		if config.Predecessor, err = handover.FindPredecessor(); err != nil {
+			return err
+		}
+		err = command.Root().PersistentPreRunE(command, arguments)
+		if config.Predecessor.ReportFailure(err); config.KeepsMount && config.Predecessor == nil {
 			err = errors.Join(err, node.ReserveMountPoint(arguments[0]))
 		}
 		return err
@@ -62,12 +69,13 @@ func newMountCommand() *cobra.Command {
 		}
 		return config.Validate()
 	}
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		defer func() { config.Predecessor.ReportFailure(err) }()
 		target, err := volume.resolveWithDisk()
 		if err != nil {
 			return err
 		}
-		if detach {
+		if detach && config.Predecessor == nil {
 			return runDetached(command, logFile)
 		}
 		if nodeName == "" {
@@ -78,8 +86,13 @@ func newMountCommand() *cobra.Command {
 		if config.Fence, err = fenceOptions.buildConfig(nodeName); err != nil {
 			return err
 		}
-		if config.MountPoint, err = mountpoint.Prepare(arguments[0]); err != nil {
-			return err
+		if config.MountPoint = arguments[0]; config.Predecessor == nil {
+			if config.MountPoint, err = mountpoint.Prepare(arguments[0]); err != nil {
+				return err
+			}
+		}
+		if config.Program, err = exec.LookPath(os.Args[0]); err != nil { // Unlike /proc/self/exe, it follows a changed symbolic link.
+			config.Program, _ = os.Executable() // A reload reports a missing program.
 		}
 		if allowOther {
 			config.MountOptions = append(config.MountOptions, "allow_other")
@@ -120,20 +133,39 @@ func runNode(ctx context.Context, config node.Config, monitoringConfig monitorin
 		response.Header().Set("Content-Type", "application/json")
 		_ = writeJSON(response, hotInodes) // It fails only if the client has disconnected.
 	})}
-	stopMonitoring, err := monitoring.Start(monitoringConfig, func() error {
-		if current := servingNode.Load(); current != nil {
-			return current.CheckHealth()
+	stopMonitoring := func() {}
+	startMonitoring := sync.OnceValue(func() error {
+		stop, err := monitoring.Start(monitoringConfig, func() error {
+			if current := servingNode.Load(); current != nil {
+				return current.CheckHealth()
+			}
+			return errors.New("not mounted yet")
+		})
+		if err == nil {
+			stopMonitoring = stop
 		}
-		return errors.New("not mounted yet")
-	})
-	if err != nil {
 		return err
+	})
+	defer func() { stopMonitoring() }()
+	if config.Predecessor == nil { // A predecessor has the address until it hands the mount over.
+		if err := startMonitoring(); err != nil {
+			return err
+		}
 	}
-	defer stopMonitoring()
 	config.Ready = func(current *node.Node) {
-		servingNode.Store(current)
-		if _, err := daemon.SdNotify(true, daemon.SdNotifyReady); err != nil {
-			slog.Warn("cannot report readiness to NOTIFY_SOCKET", "error", err)
+		isFirst := servingNode.Swap(current) == nil
+		if err := startMonitoring(); err != nil {
+			slog.Error("cannot serve metrics", "error", err)
+		} else if isFirst && config.Predecessor == nil {
+			if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+				slog.Warn("cannot report readiness to NOTIFY_SOCKET", "error", err)
+			}
+		}
+	}
+	config.HandOver = func(successor int) {
+		stopMonitoring()
+		if _, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", successor)); err != nil && !errors.Is(err, os.ErrNotExist) { // That of --detach is gone.
+			slog.Warn("cannot report the new process to NOTIFY_SOCKET", "error", err)
 		}
 	}
 	if err := node.Run(ctx, config); err != nil {

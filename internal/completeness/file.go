@@ -30,6 +30,7 @@ type File struct {
 	eventCount uint64
 	// committedKind is Exposure.Committed.
 	committedKind meta.WriterKind
+	predecessor   atomic.Uint64
 }
 
 // Receipt has the events that a version of a record includes. Each is the number of its latest occurrence, or 0.

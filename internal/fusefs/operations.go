@@ -75,6 +75,8 @@ func toStatus(err error) fuse.Status {
 		return fuse.OK
 	case isErrno:
 		return fuse.Status(errno)
+	case errors.Is(err, vfs.ErrSuspended):
+		return deferredStatus
 	case errors.Is(err, errInterrupted):
 		return fuse.EINTR
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, kv.ErrStoreFull):

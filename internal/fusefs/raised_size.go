@@ -21,6 +21,8 @@ type sizeRaises struct {
 	// mutex serializes the writes of notedCount.
 	mutex      sync.Mutex
 	notedCount atomic.Uint64
+	// isInherited means that the watchdog of an earlier process has made a raise.
+	isInherited atomic.Bool
 }
 
 // noteSizeRaises returns the number of raises of which the file system knows.

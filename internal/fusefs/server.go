@@ -41,8 +41,9 @@ const (
 // Server answers the requests of a mount.
 type Server struct {
 	dcache.Cache
-	// Volume must be set before Mount.
-	Volume watchdog.Volume
+	// These two must be set before Mount. Reloader may be nil.
+	Volume   watchdog.Volume
+	Reloader Reloader
 
 	proc           *procinfo.Reader
 	device         *transport.Device
@@ -73,6 +74,8 @@ type Server struct {
 	localRenames  sparse.Map[nodeid.Entry, *localRename]
 	renameSources renameSources
 	splitWrites   splitWrites
+	// suspensionStep is held by runSuspensionStep.
+	suspensionStep wait.Mutex
 }
 
 // NewServer returns a server that is not yet mounted, for use as the vfs.Kernel of a file system.
@@ -83,10 +86,9 @@ func NewServer() *Server {
 
 // Mount attaches fs at mountPoint. Calls block until Serve runs.
 func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []string) error {
-	if err := s.proc.CheckRoot(); err != nil {
-		return fmt.Errorf("a node must inspect the callers of its mount: %w", err)
+	if err := s.checkCallerAccess(); err != nil {
+		return err
 	}
-	s.callers.mayTraceAllUsers = s.proc.MayTraceAllUsers()
 	resolvedMountPoint, err := resolvePath(mountPoint)
 	if err == nil {
 		s.device, err = transport.Mount(source, mountPoint, options, fs.GetMemoryLimit()/requestMemoryShare)
@@ -94,14 +96,27 @@ func (s *Server) Mount(fs *vfs.FileSystem, source, mountPoint string, options []
 	if err != nil {
 		return fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	if err = s.registry.Open(kernelcache.RegistryPath, s.device.Number); err == nil {
-		err = s.Attach(s.proc, s.device, &s.directories, resolvedMountPoint)
-	}
-	if err != nil {
+	if err := s.attachDevice(fs, resolvedMountPoint, options, false); err != nil {
 		return errors.Join(err, s.Unmount(), s.Close())
 	}
-	if err := s.startWatchdog(resolvedMountPoint, fs.GetIncarnation()); err != nil {
-		return errors.Join(err, s.Unmount(), s.Close())
+	return nil
+}
+
+func (s *Server) checkCallerAccess() error {
+	if err := s.proc.CheckRoot(); err != nil {
+		return fmt.Errorf("a node must inspect the callers of its mount: %w", err)
+	}
+	s.callers.mayTraceAllUsers = s.proc.MayTraceAllUsers()
+	return nil
+}
+
+func (s *Server) attachDevice(fs *vfs.FileSystem, resolvedMountPoint string, options []string, isStandby bool) error {
+	if err := s.registry.Open(kernelcache.RegistryPath, s.device.Number); err != nil {
+		return err
+	} else if err := s.Attach(s.proc, s.device, &s.directories, resolvedMountPoint); err != nil {
+		return err
+	} else if err := s.startWatchdog(resolvedMountPoint, fs.GetIncarnation(), isStandby); err != nil {
+		return err
 	}
 	s.mountPoint, s.operations = resolvedMountPoint, &operations{fs: fs, server: s, parentLinks: parentLinks{proc: s.proc}, accessTimePolicy: getAccessTimePolicy(options), retries: retry.Table{Proc: s.proc, FileSystem: fs, Cache: &s.Cache}}
 	return nil
@@ -151,6 +166,10 @@ func (s *Server) Serve() error {
 	})
 	defer s.StopWalker()
 	runOnDisposableThread(s.device.RunRelay)
+	if s.ringProbe.advancingFlags.Load() != nil { // Import has set it.
+		close(s.ready)
+		return s.device.Serve(s)
+	}
 	probeRoot, releaseProbeRoot := s.openProbeRoot() // No program's call has been answered yet.
 	go func() {
 		s.probeRing(probeRoot)
@@ -236,6 +255,10 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 		}
 		return
 	}
+	if needsRepetition(status, claim) {
+		s.device.Defer(r)
+		return
+	}
 	if s.noteRetry(header, status); !status.Ok() {
 		e.content = nil
 	}
@@ -257,6 +280,9 @@ func (s *Server) Answer(cancel <-chan struct{}, r transport.Request, reply []byt
 
 // runRequest contains every wait that precedes the reply.
 func (s *Server) runRequest(cancel <-chan struct{}, e *exchange) fuse.Status {
+	if status, isAnswered := s.tryAnswerReload(e); isAnswered {
+		return status
+	}
 	waitAfterMachinePause()
 	if err := s.callers.checkRequest(interruption(cancel), e.request, s.directories.HasNode); err != nil {
 		return toStatus(err)

@@ -16,12 +16,13 @@ import (
 const validityPublicationInterval = 100 * time.Millisecond
 
 // startWatchdog precedes the first request.
-func (s *Server) startWatchdog(mountPoint string, incarnation uint64) (err error) {
+func (s *Server) startWatchdog(mountPoint string, incarnation uint64, isStandby bool) (err error) {
 	if err := s.lostLocks.predecessors.Load(mountPoint, s.device.Number); err != nil {
 		return err
 	} else if s.state, err = mountstate.Create(mountPoint, s.device.Number); err != nil {
 		return err
 	}
+	s.state.SetStandby(isStandby)
 	s.state.SetIncarnation(incarnation)
 	s.state.SetVolume(s.Volume.UUID)
 	s.device.SetRequestLog(s.state.GetRequestLog())

@@ -30,6 +30,8 @@ const (
 	BeforeFence          Name = "before-fence"
 	AfterFence           Name = "after-fence"
 	BeforeFenceRecord    Name = "before-fence-record"
+	BeforeSuccessorJoin  Name = "before-successor-join"
+	AfterSuccessorJoin   Name = "after-successor-join"
 	BeforeStripeLabels   Name = "before-stripe-labels"
 )
 

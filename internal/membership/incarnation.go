@@ -35,6 +35,8 @@ type Config struct {
 	Version  string
 	// Grace is how long this node lets a silent member keep its lease if nobody needs what it holds. It is at least MinGrace.
 	Grace time.Duration
+	// Predecessor, unless it is 0, is an incarnation of this node that has retired. It may have the same fence identity.
+	Predecessor uint64
 	// DiskBytes is the first meta.Member.DiskBytes. ReadDiskBytes, if not nil, returns the later ones.
 	DiskBytes     int64
 	ReadDiskBytes func() (int64, error)

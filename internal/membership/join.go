@@ -168,7 +168,9 @@ func fencePredecessor(ctx context.Context, config Config, volume meta.Volume, me
 }
 
 func checkPeer(config Config, member Member) error {
-	if err := config.Fence.CheckPeer(member.FenceIdentity); err != nil {
+	if member.Incarnation == config.Predecessor {
+		return nil
+	} else if err := config.Fence.CheckPeer(member.FenceIdentity); err != nil {
 		return wrapPeerError(member, err)
 	}
 	return nil

@@ -26,7 +26,7 @@ func checkLivePeer(ctx context.Context, config Config, members []Member) error {
 	}
 	var failures []error
 	for _, member := range members {
-		if !member.IsAlive || len(failures) == livePeerFailureLimit {
+		if !member.IsAlive || member.Incarnation == config.Predecessor || len(failures) == livePeerFailureLimit {
 			continue
 		}
 		if isAlive, err := ReadIsAlive(ctx, config.Client, member.Incarnation); err != nil {

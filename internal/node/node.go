@@ -9,7 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"sync"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/disk"
@@ -18,8 +21,10 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
 	"github.com/leasefs/leasefs/internal/fusefs/watchdog"
+	"github.com/leasefs/leasefs/internal/handover"
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
+	"github.com/leasefs/leasefs/internal/meta"
 	"github.com/leasefs/leasefs/internal/vfs"
 	"github.com/leasefs/leasefs/internal/volume"
 	"github.com/leasefs/leasefs/internal/wait"
@@ -54,6 +59,11 @@ type Config struct {
 	Version string
 	// Ready, if set, is called once the mount serves.
 	Ready func(*Node)
+	// Program is the path that a reload runs. HandOver is called with the id of that process, before it serves.
+	Program  string
+	HandOver func(successor int)
+	// Predecessor, unless it is nil, has the mount.
+	Predecessor *handover.Predecessor
 }
 
 // Validate checks the settings that depend on neither the store nor the disk.
@@ -89,7 +99,7 @@ func (n *Node) ListHotInodes() []vfs.HotInode {
 	return n.fs.ListHotInodes(hotInodeCount)
 }
 
-// Run serves a mount until ctx ends or it is unmounted, then leaves the volume cleanly.
+// Run serves a mount until ctx ends, it is unmounted or another process takes it over. It then leaves the volume cleanly.
 func Run(ctx context.Context, config Config) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
@@ -100,51 +110,134 @@ func Run(ctx context.Context, config Config) (err error) {
 	debug.SetMemoryLimit(config.MemoryLimit * 3 / 4)
 	debug.SetGCPercent(400)
 
-	client, device, err := openVolume(ctx, config.Store, config.Disk)
-	if err != nil {
+	e := &environment{config: config, reloader: &reloader{requests: make(chan struct{}, 1)}, closeDisk: func() error { return nil }}
+	if config.Predecessor == nil || !disk.IsRemotePath(config.Disk) { // An NBD export serves one process at a time.
+		if err := e.openDisk(); err != nil {
+			return err
+		}
+	}
+	defer func() { err = errors.Join(err, e.closeDisk()) }()
+	if e.client, err = kv.Connect(ctx, config.Store); err != nil {
 		return err
 	}
-	defer client.Close()
-	defer func() { err = errors.Join(err, device.Close()) }()
+	defer e.client.Close()
 	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	record, err := volume.Load(joinContext, client, device)
-	if err != nil {
-		return err
-	}
 	if config.Snapshot != "" {
-		return serveSnapshot(ctx, config, client, device, record)
+		record, err := volume.Load(joinContext, e.client, e.device)
+		if err != nil {
+			return err
+		}
+		return serveSnapshot(ctx, config, e.client, e.device, record)
 	}
-	method, err := fence.New(config.Fence, device, record.UUID)
+	var current *mount
+	if config.Predecessor != nil {
+		current, err = e.takeOver(ctx, config.Predecessor)
+	} else {
+		current, err = e.createMount(joinContext)
+	}
 	if err != nil {
 		return err
-	}
-	defer func() { err = errors.Join(err, method.Close()) }()
-
-	if err := membership.CheckCopiedStore(joinContext, client); err != nil {
-		return err
-	}
-	member := membership.Config{Client: client, Fence: method, NodeName: config.Fence.NodeName, Version: config.Version, Grace: config.FenceGrace, Now: wait.GetBootTime}
-	if err := member.SetDiskBytes(device, record); err != nil {
-		return err
-	}
-
-	server := fusefs.NewServer()
-	server.Volume = watchdog.Volume{Endpoints: config.Store.Endpoints, Name: config.Store.Volume, UUID: record.UUID, TLS: config.StoreTLS}
-	fs, err := vfs.Start(joinContext, vfs.Config{
-		Membership: member, Volume: record, Disk: chunkio.RestrictReads(device, record), Kernel: server, MemoryLimit: config.MemoryLimit, WallClock: time.Now,
-	})
-	if err != nil {
-		return err
-	}
-	if err := markOrphanedFiles(joinContext, fs, record.UUID); err != nil {
-		return errors.Join(err, leaveVolume(fs))
-	} else if err := server.Mount(fs, config.Disk, config.MountPoint, config.MountOptions); err != nil {
-		return errors.Join(err, leaveVolume(fs))
 	}
 	eventloop.AdaptProcessors()
-	err = serveMount(ctx, config, server, &Node{fs, device})
-	return errors.Join(err, stopNode(config, server, fs))
+	return e.serve(ctx, current)
+}
+
+// environment is what the successive mounts of one process share. It has a second one only after a failed reload.
+type environment struct {
+	config   Config
+	client   *kv.Client
+	reloader *reloader
+	// device is nil until openDisk, and after closeDisk. The rest is set by loadVolume.
+	device    *disk.Device
+	closeDisk func() error
+	member    membership.Config
+	volume    meta.Volume
+}
+
+func (e *environment) openDisk() error {
+	device, err := disk.Open(e.config.Disk)
+	if err != nil {
+		return err
+	}
+	e.device, e.closeDisk = device, sync.OnceValue(func() (err error) {
+		if e.member.Fence != nil {
+			err = e.member.Fence.Close()
+		}
+		e.device, e.member = nil, membership.Config{}
+		return errors.Join(err, device.Close())
+	})
+	return nil
+}
+
+// loadVolume has no effect after a success, until closeDisk.
+func (e *environment) loadVolume(ctx context.Context) (err error) {
+	if e.member.Fence != nil {
+		return nil
+	} else if e.device == nil {
+		if err := e.openDisk(); err != nil {
+			return err
+		}
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, e.closeDisk())
+		}
+	}()
+	record, err := volume.Load(ctx, e.client, e.device)
+	if err != nil {
+		return err
+	} else if e.volume.UUID != uuid.Nil && e.volume.UUID != record.UUID {
+		return fmt.Errorf("the store now has volume %s, expected %s", record.UUID, e.volume.UUID)
+	}
+	method, err := fence.New(e.config.Fence, e.device, record.UUID)
+	if err != nil {
+		return err
+	}
+	e.volume = record
+	e.member = membership.Config{Client: e.client, Fence: method, NodeName: e.config.Fence.NodeName, Version: e.config.Version, Grace: e.config.FenceGrace, Now: wait.GetBootTime}
+	if err := membership.CheckCopiedStore(ctx, e.client); err != nil {
+		return err
+	}
+	return e.member.SetDiskBytes(e.device, record)
+}
+
+type mount struct {
+	server *fusefs.Server
+	fs     *vfs.FileSystem
+	// served gets the result of Serve.
+	served chan error
+}
+
+func (m *mount) startServing() {
+	go func() { m.served <- m.server.Serve() }()
+}
+
+// join returns a mount without a connection. predecessor may be 0.
+func (e *environment) join(ctx context.Context, predecessor uint64) (_ *mount, err error) {
+	if err := e.loadVolume(ctx); err != nil {
+		return nil, err
+	}
+	m, member, store := &mount{server: fusefs.NewServer(), served: make(chan error, 1)}, e.member, e.config.Store
+	member.Predecessor, m.server.Reloader = predecessor, e.reloader
+	m.server.Volume = watchdog.Volume{Endpoints: store.Endpoints, Name: store.Volume, UUID: e.volume.UUID, TLS: e.config.StoreTLS}
+	m.fs, err = vfs.Start(ctx, vfs.Config{
+		Membership: member, Volume: e.volume, Disk: chunkio.RestrictReads(e.device, e.volume), Kernel: m.server, MemoryLimit: e.config.MemoryLimit, WallClock: time.Now,
+	})
+	return m, err
+}
+
+func (e *environment) createMount(ctx context.Context) (*mount, error) {
+	m, err := e.join(ctx, 0)
+	if err != nil {
+		return nil, err
+	} else if err := markOrphanedFiles(ctx, m.fs, e.volume.UUID); err != nil {
+		return nil, errors.Join(err, leaveVolume(m.fs))
+	} else if err := m.server.Mount(m.fs, e.config.Disk, e.config.MountPoint, e.config.MountOptions); err != nil {
+		return nil, errors.Join(err, leaveVolume(m.fs))
+	}
+	m.startServing()
+	return m, nil
 }
 
 func openVolume(ctx context.Context, store kv.Config, diskPath string) (*kv.Client, *disk.Device, error) {
@@ -159,21 +252,27 @@ func openVolume(ctx context.Context, store kv.Config, diskPath string) (*kv.Clie
 	return client, device, nil
 }
 
-func serveMount(ctx context.Context, config Config, server *fusefs.Server, node *Node) error {
-	served := make(chan error, 1)
-	go func() { served <- server.Serve() }()
-	for ready := server.Ready(); ; {
+func (e *environment) serve(ctx context.Context, current *mount) error {
+	config := e.config
+	for ready := current.server.Ready(); ; {
 		select {
 		case <-ready:
 			slog.Info("serving", "mount", config.MountPoint)
 			if ready = nil; config.Ready != nil {
-				config.Ready(node)
+				config.Ready(&Node{current.fs, e.device})
 			}
-		case err := <-served:
-			return err
+		case <-e.reloader.requests:
+			next, err := e.handOver(ctx, current)
+			if next == nil {
+				return err
+			} else if next != current {
+				current, ready = next, next.server.Ready()
+			}
+		case err := <-current.served:
+			return errors.Join(err, stopNode(config, current.server, current.fs))
 		case <-ctx.Done():
 			slog.Info("unmounting", "mount", config.MountPoint, "keep_mount", config.KeepsMount, "cause", context.Cause(ctx))
-			return nil
+			return stopNode(config, current.server, current.fs)
 		}
 	}
 }

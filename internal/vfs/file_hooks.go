@@ -103,6 +103,9 @@ func (f fileHooks) LockExclusive(ctx context.Context, n *metacache.Inode, maySha
 }
 
 func (f fileHooks) LockForPageFill(ctx context.Context, n *metacache.Inode) error {
+	if f.session.fs.refusesPageFills.Load() {
+		return ErrSuspended
+	}
 	return f.session.inodeLocks.LockForPageFill(ctx, &getInode(n).lock)
 }
 

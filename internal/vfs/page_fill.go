@@ -35,7 +35,7 @@ func (h *Handle) ReadPages(ctx context.Context, offset uint64, destination []byt
 		defer cancel()
 	}
 	length, err := h.readPagesInAnySession(fillContext, offset, destination, isReadahead)
-	if errors.Is(err, kernelcopy.ErrRefusedReadahead) || (err != nil && fillContext.Err() != nil && ctx.Err() == nil) {
+	if errors.Is(err, kernelcopy.ErrRefusedReadahead) || (isReadahead && errors.Is(err, ErrSuspended)) || (err != nil && fillContext.Err() != nil && ctx.Err() == nil) {
 		h.inode.kernel.NoteRefusedFill(fill)
 		return 0, kernelcopy.ErrRefusedReadahead
 	}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,11 @@ var (
 	errReturned = errors.New("the call has returned")
 )
 
+var stoppedCount atomic.Int64
+
+// HasStoppedCalls reports whether the exit of this process could fail a call.
+func HasStoppedCalls() bool { return stoppedCount.Load() > 0 }
+
 // Call is a system call that waits for a reply from this process.
 type Call struct {
 	Thread        uint32
@@ -58,7 +64,9 @@ func Stop(call Call, decide func(context.Context) Action) error {
 		return errReturned
 	}
 	attached := make(chan error)
+	stoppedCount.Add(1)
 	go func() {
+		defer stoppedCount.Add(-1)
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		thread, options := int(call.Thread), uintptr(unix.PTRACE_O_EXITKILL)

@@ -53,7 +53,7 @@ func VisitOrphans(volume uuid.UUID, visit func(*State) error) error {
 		var state *State
 		if state, err = openState(paths[index]); state == nil {
 			continue
-		} else if state.shared.volume == volume && state.IsOrphaned() {
+		} else if state.shared.volume == volume && !state.IsStandby() && state.IsOrphaned() {
 			err = visit(state)
 		}
 		err = errors.Join(err, unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(state.shared)), unsafe.Sizeof(layout{}))), state.file.Close())

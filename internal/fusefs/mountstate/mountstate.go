@@ -53,6 +53,7 @@ type layout struct {
 	volume         uuid.UUID
 	sizeRaiseCount atomic.Uint64
 	isFreezing     atomic.Bool
+	isStandby      atomic.Bool
 	requests       transport.RequestLog
 	// slots is indexed by FUSE file handle.
 	slots [maxHandleCount]slot
@@ -194,8 +195,11 @@ func (s *State) EndValidity() { s.shared.validUntil.Store(endedValidity) }
 func (s *State) GetValidUntil() time.Duration { return time.Duration(s.shared.validUntil.Load()) }
 
 // Reserve precedes the effects of an open. It fails if the file system of the state is full, where a store would be SIGBUS.
-func (s *State) Reserve() error {
-	if count := s.shared.slotCount.Load() + spareSlotCount; count > s.reservedCount.Load() {
+func (s *State) Reserve() error { return s.ReserveHandle(uint64(s.shared.slotCount.Load())) }
+
+// ReserveHandle is Reserve for a handle that may exceed all earlier ones by any amount.
+func (s *State) ReserveHandle(handle uint64) error {
+	if count := int64(handle) + spareSlotCount; count > s.reservedCount.Load() {
 		return s.allocateSlots(count + spareSlotCount)
 	}
 	return nil

@@ -55,6 +55,9 @@ type Device struct {
 	reading  sync.Mutex
 	buffer   []byte
 	detector serialDetector
+	// shouldDefer is nil except during a handover.
+	shouldDefer func(Request) bool
+	deferred    []deferredRequest
 }
 
 // Mount attaches a file system at mountPoint. Calls on it block until Serve runs. The requests in flight hold
@@ -159,6 +162,8 @@ func (d *Device) Serve(handler Handler) (err error) {
 	}
 	if d.closing.Unlock(); err != nil {
 		return err
+	} else if !d.isStopped() {
+		d.ResumeRequests()
 	}
 	return d.WaitForStop()
 }
@@ -225,10 +230,20 @@ func (d *Device) readRequest(uint32) {
 		return
 	}
 	r := Request(d.buffer[:length])
-	if d.detector.noteRequest(r, readStart); !d.workers.handler.Inspect(r) {
+	if d.detector.noteRequest(r, readStart); d.shouldDefer != nil && d.shouldDefer(r) {
+		d.addDeferred(r)
+	} else {
+		d.dispatch(length)
+	}
+}
+
+// dispatch requires reading, and handles the request of length bytes in buffer.
+func (d *Device) dispatch(length int) {
+	r := Request(d.buffer[:length])
+	if !d.workers.handler.Inspect(r) {
 		return
 	}
-	w := d.workers.take(r.GetHeader())
+	w := d.workers.take(r)
 	switch {
 	case length <= len(w.message):
 		r = append(w.message[:0], r...)

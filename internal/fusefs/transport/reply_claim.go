@@ -15,7 +15,8 @@ const (
 
 // ReplyClaim decides whether the kernel gets the reply of a request's handler, or that of Device.Abandon.
 type ReplyClaim struct {
-	state atomic.Uint32
+	state     atomic.Uint32
+	mustDefer atomic.Bool
 	// Finished is closed when the handler of an abandoned request has returned.
 	Finished chan struct{}
 }

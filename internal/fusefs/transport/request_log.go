@@ -56,15 +56,16 @@ type logWriter struct {
 	lastIndex int
 }
 
-// addLatest returns the argument for release.
-func (w *logWriter) addLatest() (index int) {
+// add returns the argument for release.
+func (w *logWriter) add(r Request) (index int) {
 	if w.usedCount == logLength {
 		w.shared.unloggedCount.Add(1)
 		return unlogged
 	}
 	for index = (w.lastIndex + 1) % logLength; w.isUsed[index]; index = (index + 1) % logLength {
 	}
-	w.shared.entries[index], w.isUsed[index], w.usedCount, w.lastIndex = w.shared.latest, true, w.usedCount+1, index
+	copy(w.shared.entries[index][:], r)
+	w.isUsed[index], w.usedCount, w.lastIndex = true, w.usedCount+1, index
 	return index
 }
 

@@ -32,6 +32,8 @@ type syncPage struct {
 	abortFile *os.File
 	// save is nil until the mount serves requests.
 	save atomic.Pointer[func() error]
+	// stopped is closed when serve returns. It is nil in an imported page until the mount serves requests.
+	stopped chan struct{}
 
 	// mutex guards device, which is nil unless the page is kept dirty.
 	mutex  sync.Mutex
@@ -51,7 +53,7 @@ func createSyncPage() (_ *syncPage, backingFile int, err error) {
 	}
 	defer unix.Close(root)
 	p := &syncPage{connection: os.NewFile(uintptr(descriptor), "/dev/fuse")} // Only a mounted connection can be polled.
-	go p.serve()
+	p.startServing()
 	var status unix.Stat_t
 	err = os.NewSyscallError("fstat", unix.Fstat(root, &status)) // It also gives the kernel the size, which the loop device copies.
 	if err == nil {
@@ -96,7 +98,13 @@ func (p *syncPage) close() error {
 	return p.connection.Close()
 }
 
+func (p *syncPage) startServing() {
+	p.stopped = make(chan struct{})
+	go p.serve()
+}
+
 func (p *syncPage) serve() {
+	defer close(p.stopped)
 	buffer := make([]byte, 4*loopDeviceBytes)
 	for {
 		length, err := p.connection.Read(buffer)
@@ -149,7 +157,9 @@ type Syncer interface {
 func (d *Device) forwardSyncs(handler Handler) {
 	if syncer, isSyncer := handler.(Syncer); isSyncer && d.syncPage != nil {
 		save := func() error { return syncer.SyncAll(d.stopped) }
-		d.syncPage.save.Store(&save)
+		if d.syncPage.save.Store(&save); d.syncPage.stopped == nil {
+			d.syncPage.startServing()
+		}
 	}
 }
 

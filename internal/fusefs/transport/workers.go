@@ -3,8 +3,6 @@ package transport
 import (
 	"sync"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/leasefs/leasefs/internal/chunkio"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -58,8 +56,9 @@ func (p *workerPool) findLink(unique uint64) **worker {
 	return link
 }
 
-// take returns a worker, to which the caller must send the request of header.
-func (p *workerPool) take(header *fuse.InHeader) (w *worker) {
+// take returns a worker, to which the caller must send r.
+func (p *workerPool) take(r Request) (w *worker) {
+	header := r.GetHeader()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if last := len(p.idle) - 1; last >= 0 {
@@ -71,7 +70,7 @@ func (p *workerPool) take(header *fuse.InHeader) (w *worker) {
 	}
 	bucket := p.getBucket(header.Unique)
 	w.opcode, w.unique, w.thread, w.nextInBucket, *bucket = header.Opcode, header.Unique, header.Pid, *bucket, w
-	w.logIndex = p.log.addLatest()
+	w.logIndex = p.log.add(r)
 	w.claim.state.Store(unclaimed)
 	return w
 }

@@ -77,6 +77,10 @@ func runChild(statePath string) error {
 	_, _ = os.Stdout.Write([]byte{0}) // It fails only if the node has ended.
 	go c.abortSyncs(nodeLifetime)
 	c.watchValidity(nodeLifetime)
+	if state.IsStandby() {
+		state.Discard()
+		return nil
+	}
 	return c.takeOver(node)
 }
 

@@ -40,7 +40,7 @@ func (c *child) watchValidity(nodeLifetime context.Context) {
 		}
 		handledValidUntil = validUntil
 		go c.dropACLs()
-		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil }
+		isNeeded := func() bool { return c.state.GetValidUntil() == validUntil && !c.state.IsStandby() }
 		backlog, dropped := new(backlog), make(chan struct{})
 		go func() {
 			defer close(dropped)
@@ -78,7 +78,7 @@ func (c *child) raiseReadOnlySizes(isNeeded func() bool) {
 			c.state.StartSizeRaise()
 			for inode := range listRaisableInodes(earlier, c.state.ListFiles()) {
 				// A cached last page would be read up to its end. The node repeats a fill that has it locked.
-				if size, isKnown := sizes[inode]; isKnown && c.tryBlockLastPage(inode, size) {
+				if size, isKnown := sizes[inode]; isKnown && c.tryBlockLastPage(inode, size) && !c.state.IsStandby() {
 					c.connection.RaiseSize(inode, size+sizeIncrement)
 				}
 			}

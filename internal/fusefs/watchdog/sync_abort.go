@@ -27,5 +27,7 @@ func (c *child) abortSyncs(nodeLifetime context.Context) {
 			break
 		}
 	}
-	_, _ = unix.Write(syncAbortDescriptor, []byte{'1'}) // The write to an abort file cannot fail.
+	if !c.state.IsStandby() {
+		_, _ = unix.Write(syncAbortDescriptor, []byte{'1'}) // The write to an abort file cannot fail.
+	}
 }

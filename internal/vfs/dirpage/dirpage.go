@@ -6,10 +6,12 @@ package dirpage
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"unique"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/meta"
@@ -92,19 +94,28 @@ type Range struct {
 	LastName  string
 	// nameHashes has nameHashBytes for each entry.
 	nameHashes unique.Handle[string]
+	seed       uint64
 }
 
 const nameHashBytes = 8
 
-var nameHashSeed = maphash.MakeSeed()
+var nameHashSeed = rand.Uint64()
+
+// hashName has an explicit seed, so that a Range stays valid in another process.
+func hashName(seed uint64, name string) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(seed)
+	_, _ = digest.WriteString(name) // It cannot fail.
+	return digest.Sum64()
+}
 
 // NewRange requires at least one entry.
 func NewRange(offset uint64, entries []meta.Entry) Range {
 	hashes := make([]byte, 0, nameHashBytes*len(entries))
 	for _, entry := range entries {
-		hashes = binary.LittleEndian.AppendUint64(hashes, maphash.String(nameHashSeed, entry.Name))
+		hashes = binary.LittleEndian.AppendUint64(hashes, hashName(nameHashSeed, entry.Name))
 	}
-	return Range{offset + uint64(len(entries)), strings.Clone(entries[len(entries)-1].Name), unique.Make(string(hashes))}
+	return Range{offset + uint64(len(entries)), strings.Clone(entries[len(entries)-1].Name), unique.Make(string(hashes)), nameHashSeed}
 }
 
 // CountEntries returns the length of the page.
@@ -117,7 +128,7 @@ func (r Range) PlaceEntries(page, current []meta.Entry) {
 		indexes[binary.LittleEndian.Uint64(hashes[index*nameHashBytes:])] = index
 	}
 	for _, entry := range current {
-		if index, isListed := indexes[maphash.String(nameHashSeed, entry.Name)]; isListed {
+		if index, isListed := indexes[hashName(r.seed, entry.Name)]; isListed {
 			page[index] = entry
 		}
 	}

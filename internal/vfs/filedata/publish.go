@@ -168,6 +168,7 @@ func (w *Writer) CommitWriterState(n *File, change func(*meta.Inode)) error {
 
 // markRevokedWriters takes a copy of the record of an inode that no other member has locked exclusively.
 func (w *Writer) markRevokedWriters(n *File, record *meta.Inode) {
+	n.completeness.Inherit(record, w.incarnation.ID)
 	holder := record.Writer
 	if n.inode.GetMode() == metacache.Exclusive {
 		holder = 0

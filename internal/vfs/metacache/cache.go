@@ -45,6 +45,7 @@ type Cache struct {
 	// hasReleaseProgress is set by NoteProgress, and cleared by TakeProgress.
 	hasReleaseProgress atomic.Bool
 	lockCount          atomic.Int64
+	avoidsLocks        atomic.Bool
 	timeLeases         timeLeaseRenewal
 	prefetchRefusals   [kv.LeaseAlways + 1]refusalCounter
 }
@@ -53,6 +54,9 @@ type Cache struct {
 func New(incarnation *membership.Incarnation, table *Table, config Config) *Cache {
 	return &Cache{incarnation: incarnation, table: table, config: config}
 }
+
+// SetCaching selects whether the node takes locks that only serve as caches.
+func (c *Cache) SetCaching(isCaching bool) { c.avoidsLocks.Store(!isCaching) }
 
 // CountLocks returns the number of inodes whose mode is not Unlocked.
 func (c *Cache) CountLocks() int64 { return c.lockCount.Load() }

@@ -48,7 +48,7 @@ func (c *Cache) IsLockWorthTrying(n *Inode, record *meta.Inode) bool {
 }
 
 func (c *Cache) mayTakeLock(n *Inode) bool {
-	return c.incarnation.Now() >= time.Duration(n.lockRetryAt.Load()) && c.lockCount.Load() < c.config.MemoryLimit/memoryPerLock
+	return !c.avoidsLocks.Load() && c.incarnation.Now() >= time.Duration(n.lockRetryAt.Load()) && c.lockCount.Load() < c.config.MemoryLimit/memoryPerLock
 }
 
 // CountFreshRead starts to take a shared lock once the inode is being reused.

@@ -1,0 +1,231 @@
+package fusefs
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
+	"github.com/leasefs/leasefs/internal/fusefs/retry"
+	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/vfs"
+)
+
+// A handover runs Suspend and Export on the old Server, Import on the new one, Dismiss on the old one, and Activate and Serve on the new one.
+// Until Dismiss, only the old watchdog acts on the end of its node. After Activate, only the new one does.
+
+// State is what the kernel expects a Server to know. The process that reads it may run a later release, so the zero value of a new field must be safe.
+type State struct {
+	Connection  transport.ConnectionState
+	MountPoint  string
+	Directories nodeid.State
+	// Files and Listings are keyed by FUSE file handle.
+	Files    map[uint64]FileState
+	Listings map[uint64]vfs.ListingState
+	// The next three have the calls that are between two requests.
+	Retries         []retry.PendingState
+	RetryingThreads []uint32
+	Lookups         map[uint32]*LookupState
+	// CachedACLs has the inodes whose ACL the kernel may have.
+	CachedACLs     []uint64
+	LastMarker     uint64
+	AdvancingFlags []uint32
+	HasProbedRing  bool
+}
+
+// FileState is an openFile.
+type FileState struct {
+	Handle                                  vfs.HandleState
+	Exposure                                completeness.Exposure
+	DescriptorHolders                       []uint32
+	HasRequestedLock, IsMapped, IsExecuting bool
+}
+
+// LookupState is a fileLookup.
+type LookupState struct {
+	Entry                    nodeid.Entry
+	Inode, NodeID, Directory uint64
+	Preceding, Source        *LookupState
+}
+
+func (l *fileLookup) export() *LookupState {
+	if l == nil {
+		return nil
+	}
+	return &LookupState{l.entry, l.inode, l.nodeID, l.directory, l.preceding.export(), l.source.export()}
+}
+
+func (l *LookupState) toLookup() *fileLookup {
+	if l == nil {
+		return nil
+	}
+	return &fileLookup{l.Entry, l.Inode, l.NodeID, l.Directory, l.Preceding.toLookup(), l.Source.toLookup()}
+}
+
+func (l *lastLookups) export() map[uint32]*LookupState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	states := map[uint32]*LookupState{}
+	for thread, lookup := range l.byThread.clone() {
+		states[thread] = lookup.export()
+	}
+	for _, slot := range &l.recent {
+		states[slot.thread] = slot.export()
+	}
+	return states
+}
+
+func (m *recentMap[Key, Value]) clone() map[Key]Value {
+	entries := map[Key]Value{}
+	maps.Copy(entries, m.older)
+	maps.Copy(entries, m.current)
+	return entries
+}
+
+func (t *handleTable[Open]) listByIndex() map[uint64]*Open {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byIndex := map[uint64]*Open{}
+	for index, open := range t.open {
+		if open != nil {
+			byIndex[uint64(index)] = open
+		}
+	}
+	return byIndex
+}
+
+// fill precedes every other call.
+func (t *handleTable[Open]) fill(byIndex map[uint64]*Open) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := uint64(0); len(t.open)-len(t.freeIndexes) < len(byIndex); index++ {
+		if t.open = append(t.open, byIndex[index]); byIndex[index] == nil {
+			t.freeIndexes = append(t.freeIndexes, index)
+		}
+	}
+}
+
+// DuplicateDescriptors returns the descriptors for Import.
+func (s *Server) DuplicateDescriptors() (transport.Descriptors, error) {
+	return s.device.DuplicateDescriptors()
+}
+
+// Export follows Suspend, and ends Serve. Dismiss or Close must follow.
+func (s *Server) Export() *State {
+	o := s.operations
+	state := &State{
+		Connection: s.device.Export(), MountPoint: s.mountPoint, Directories: s.directories.Export(),
+		Files: map[uint64]FileState{}, Listings: map[uint64]vfs.ListingState{},
+		Retries: o.retries.Export(), RetryingThreads: slices.Collect(maps.Keys(s.retryingThreads.Clone())), Lookups: s.lookups.export(),
+		LastMarker: s.closes.lastMarker.Load(),
+	}
+	for index, file := range o.files.listByIndex() {
+		shared, _ := file.state.Read()
+		state.Files[index] = FileState{
+			Handle: file.Export(), Exposure: shared.Exposure, DescriptorHolders: file.descriptors.ListHolders(),
+			HasRequestedLock: file.hasRequestedLock.Load(), IsMapped: file.isMapped.Load(), IsExecuting: file.isExecuting.Load(),
+		}
+	}
+	for index, listing := range o.listings.listByIndex() {
+		state.Listings[index] = listing.Export()
+	}
+	if flags := s.ringProbe.advancingFlags.Load(); flags != nil {
+		state.AdvancingFlags, state.HasProbedRing = *flags, true
+	}
+	o.cachedACLs.mutex.Lock()
+	defer o.cachedACLs.mutex.Unlock()
+	state.CachedACLs = slices.Collect(maps.Keys(o.cachedACLs.byInode.clone()))
+	return state
+}
+
+// Import replaces Mount, for the connection of another Server. It takes ownership of descriptors, and changes nothing outside this
+// process until Activate. After an error, or instead of Activate, the caller must call Dismiss.
+func (s *Server) Import(fs *vfs.FileSystem, descriptors transport.Descriptors, state *State, options []string) error {
+	s.device = transport.Import(descriptors, state.Connection, fs.GetMemoryLimit()/requestMemoryShare)
+	if err := s.checkCallerAccess(); err != nil {
+		return err
+	} else if err := s.attachDevice(fs, state.MountPoint, options, true); err != nil {
+		return err
+	}
+	s.device.ImportRequests(state.Connection.Requests)
+	s.directories.Import(state.Directories)
+	if err := s.importHandles(state); err != nil {
+		return err
+	}
+	s.operations.retries.Import(state.Retries)
+	for _, thread := range state.RetryingThreads {
+		markDuringRetry(&s.retryingThreads, thread)
+	}
+	for thread, lookup := range state.Lookups {
+		s.lookups.store(thread, *lookup.toLookup())
+	}
+	for _, inode := range state.CachedACLs {
+		s.operations.cachedACLs.byInode.set(inode, 1) // The next lookup drops it.
+	}
+	if s.closes.lastMarker.Store(state.LastMarker); state.HasProbedRing {
+		s.ringProbe.advancingFlags.Store(&state.AdvancingFlags)
+	}
+	return nil
+}
+
+func (s *Server) importHandles(state *State) error {
+	o, files, listings := s.operations, map[uint64]*openFile{}, map[uint64]*vfs.Listing{}
+	for _, index := range slices.Sorted(maps.Keys(state.Files)) {
+		exported := state.Files[index]
+		if err := s.state.ReserveHandle(index); err != nil {
+			return err
+		}
+		file := &openFile{
+			Handle: o.fs.ImportHandle(exported.Handle, exported.IsExecuting),
+			state:  s.state.Add(index, exported.Handle.Inode, exported.Handle.Options.IsWritable),
+		}
+		file.descriptors.Import(exported.DescriptorHolders, s.device.Number, exported.Handle.Inode)
+		file.hasRequestedLock.Store(exported.HasRequestedLock)
+		file.isMapped.Store(exported.IsMapped)
+		file.isExecuting.Store(exported.IsExecuting)
+		if file.state.SetExposure(exported.Exposure); exported.HasRequestedLock {
+			file.state.SetLocks(exported.Handle.Locks)
+			file.SetLockObserver(&file.state)
+		}
+		files[index] = file
+	}
+	for index, exported := range state.Listings {
+		listings[index] = o.fs.ImportListing(exported)
+	}
+	o.files.fill(files)
+	o.listings.fill(listings)
+	return nil
+}
+
+// Activate follows the Dismiss of the old Server. Serve must follow even after an error, which has the effect of a fence. refreshKernel needs Serve.
+// hasRaisedSizes is the old Server's HasRaisedSizes.
+func (s *Server) Activate(ctx context.Context, hasRaisedSizes bool) (refreshKernel func(context.Context) error, err error) {
+	s.state.SetStandby(false)
+	refreshKernel, err = s.operations.fs.AdoptHandles(ctx)
+	for _, file := range s.operations.files.list() {
+		if file.ObserveExposure(&file.state); hasRaisedSizes {
+			file.NoteRaisedKernelSize()
+		}
+	}
+	s.sizeRaises.isInherited.Store(hasRaisedSizes)
+	return refreshKernel, err
+}
+
+// HasRaisedSizes follows Dismiss. It reports whether a watchdog may have left a raised size in the kernel.
+func (s *Server) HasRaisedSizes() bool {
+	return s.state.GetSizeRaiseCount() > 0 || s.sizeRaises.isInherited.Load()
+}
+
+// Dismiss leaves the connection to another Server. The result waits for the exit of the watchdog.
+func (s *Server) Dismiss() (finish func() error) {
+	if s.state != nil {
+		s.state.SetStandby(true)
+		s.state.Discard()
+		// A raise that lasts has set its size, and waits for a page that only the other Server can fill.
+		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+		defer cancel()
+		_ = waitForIdleness(ctx, func() bool { return s.state.GetSizeRaiseCount()%2 == 0 })
+	}
+	return s.Close
+}

@@ -1,0 +1,208 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasefs/leasefs/internal/completeness"
+	"github.com/leasefs/leasefs/internal/kv"
+	"github.com/leasefs/leasefs/internal/lock"
+	"github.com/leasefs/leasefs/internal/meta"
+	"github.com/leasefs/leasefs/internal/vfs/dirpage"
+	"github.com/leasefs/leasefs/internal/vfs/metacache"
+	"github.com/leasefs/leasefs/internal/vfs/txn"
+)
+
+// adoptionConcurrency bounds the stall of a handover, in which the commits for different files share batches.
+const adoptionConcurrency = 1024
+
+// RecordState is a version of an inode in the stored format. The zero value is none.
+type RecordState struct {
+	Value    []byte
+	Revision int64
+}
+
+func (r RecordState) decode(number uint64) *meta.Inode {
+	record, _ := meta.DecodeInode(kv.Pair{Key: meta.ClassInode.Key(number), Value: r.Value, ModRevision: r.Revision}) // Callers accept nil.
+	return record
+}
+
+// HandleState is a Handle for another process, which may run a later release. The zero value of a new field must be safe.
+type HandleState struct {
+	Inode   uint64
+	Options OpenOptions
+	Writer  completeness.WriterState
+	Locks   meta.AdvisoryLocks
+	// Record is the version whose size and permissions the kernel has, unless IsKernelStale. Program is the one that processes run.
+	Record, Program RecordState
+	// Failure is "" unless every call fails.
+	Failure      string
+	FailureErrno syscall.Errno
+	// WriterProcesses has the process of each WriteOptions.Owner that has written since its last Flush.
+	WriterProcesses    map[uint64]uint32
+	SQLiteCommitOffset uint64
+
+	HasChangedFile, HasReadUnfinishedFile, ReportsFailure, IsSubscribed, IsLinkable, IsKernelStale bool
+}
+
+// ImportHandle returns a handle of the membership.Config.Predecessor of fs. It does no I/O, and AdoptHandles must precede its first use.
+// With isExecuting, the caller must call EndExecution.
+func (fs *FileSystem) ImportHandle(state HandleState, isExecuting bool) *Handle {
+	s, n := fs.session.Load(), fs.table.acquire(state.Inode)
+	defer fs.table.release(n)
+	h := &Handle{fs: fs, inode: n, options: state.Options}
+	h.hasChangedFile.Store(state.HasChangedFile)
+	h.hasReadUnfinishedFile.Store(state.HasReadUnfinishedFile)
+	h.reportsFailure.Store(state.ReportsFailure)
+	h.commits.SetCommitOffset(state.SQLiteCommitOffset)
+	h.locks.NoteFlush() // That only costs other nodes a recall.
+	if state.FailureErrno == syscall.ENOSPC || state.FailureErrno == syscall.EFBIG {
+		h.fail(state.FailureErrno)
+	} else if state.Failure != "" {
+		h.fail(errors.New(state.Failure))
+	}
+	if record := state.Record.decode(n.GetNumber()); record != nil {
+		fs.table.UpdateCachedRecord(&n.Inode, record, record.Revision) // Later reads show what the kernel lacks.
+	}
+	if n.open.isLinkable.Store(state.IsLinkable); state.IsKernelStale || n.GetRecord() == nil {
+		n.kernel.MarkStale()
+	}
+	if isExecuting {
+		n.open.executions.Import(s.executions, state.Program.decode(n.GetNumber()))
+	}
+	for owner, process := range state.WriterProcesses {
+		h.IdentifyWriter(owner, func() uint32 { return process })
+		s.writeOwners.Add(h, owner)
+	}
+	n.open.mutex.Lock()
+	defer n.open.mutex.Unlock()
+	s.pins.OpenUnprotected(&n.pin)
+	s.registerHandle(h)
+	for _, held := range state.Locks {
+		if n.open.locks.Add(context.Background(), &h.locks, held); !held.IsFlock {
+			s.processLocks.SetHolder(held.Owner, n.GetNumber(), true)
+		}
+	}
+	fs.imported = append(fs.imported, importedHandle{h, state.Writer, state.IsSubscribed})
+	return h
+}
+
+// importedHandle has what only AdoptHandles applies, because a maintenance pass would store it.
+type importedHandle struct {
+	handle       *Handle
+	writer       completeness.WriterState
+	isSubscribed bool
+}
+
+// AdoptHandles takes the advisory locks, pins and entries of the imported handles from the predecessor, which must still be a member.
+// If that fails, the session ends as at a fence. The result waits until the kernel has the changes that other nodes have made meanwhile.
+func (fs *FileSystem) AdoptHandles(ctx context.Context) (refreshKernel func(context.Context) error, err error) {
+	s, inodes := fs.session.Load(), map[*inode]bool{}
+	for _, imported := range fs.imported {
+		h := imported.handle
+		h.inode.completeness.SetPredecessor(s.Predecessor)
+		h.inode.completeness.Import(&h.writer, imported.writer)
+		if imported.isSubscribed {
+			h.subscribe()
+		}
+		inodes[h.inode] = true
+	}
+	fs.imported = nil
+	for n := range inodes { // A request can release a handle before refreshKernel has run.
+		fs.table.retain(n)
+	}
+	runOnEach := func(task func(*inode) error) error {
+		var group errgroup.Group
+		group.SetLimit(adoptionConcurrency)
+		for n := range inodes {
+			group.Go(func() error {
+				if err := task(n); !metacache.IsGone(err) && !errors.Is(err, meta.ErrCorrupt) {
+					return err
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	}
+	// Only an entry can wait for another node, so those come last.
+	err = runOnEach(func(n *inode) error { return cmp.Or(adoptAdvisoryLocks(s, n), s.pins.Pin(ctx, &n.pin)) })
+	if err == nil {
+		err = runOnEach(func(n *inode) error { return adoptEntry(ctx, s, n) })
+	}
+	if err != nil {
+		s.End()
+	}
+	return func(ctx context.Context) error {
+		defer func() {
+			for n := range inodes {
+				fs.table.release(n)
+			}
+		}()
+		return errors.Join(s.subscriptions.ServePredecessorBroadcasts(ctx), runOnEach(func(n *inode) error {
+			if !n.subscription.HasReader() {
+				return nil
+			}
+			return s.subscriptions.SubscribeAndRefresh(ctx, &n.subscription)
+		}))
+	}, err
+}
+
+// adoptAdvisoryLocks replaces the predecessor's key, which may be a delegation.
+func adoptAdvisoryLocks(s *session, n *inode) error {
+	var locks meta.AdvisoryLocks
+	for _, held := range n.open.appendLockingHandles(nil) {
+		for _, lockedRange := range held.Ranges {
+			locks = lock.AddRange(locks, lockedRange)
+		}
+	}
+	if n.open.executions.HasLock() {
+		locks = lock.AddRange(locks, meta.NewExecutionLock(false))
+	}
+	if len(locks) == 0 {
+		return nil
+	}
+	var operation kv.Operation
+	operation.RequirePresent(meta.ClassMember.Key(s.Predecessor))
+	operation.Delete(meta.ClassAdvisory.Key(n.GetNumber(), s.Predecessor))
+	operation.Put(meta.ClassAdvisory.Key(n.GetNumber(), s.ID), locks.Encode())
+	if _, err := s.Committer.Commit(&operation); err != nil {
+		return fmt.Errorf("take over the advisory locks of inode %d: %w", n.GetNumber(), err)
+	}
+	return nil
+}
+
+func adoptEntry(ctx context.Context, s *session, n *inode) error {
+	defer n.completeness.SetPredecessor(0)
+	if record := n.GetRecord(); record != nil && (completeness.GetEntry(record, s.Predecessor) != meta.Finished || n.isCompletenessDue(s)) {
+		if err := s.transactions.Run(ctx, func(t *txn.Transaction) error {
+			_, err := t.Edit(&n.Inode)
+			return err
+		}); err != nil {
+			return fmt.Errorf("take over the unfinished writers of inode %d: %w", n.GetNumber(), err)
+		}
+	}
+	return nil
+}
+
+// ListingState is a Listing for another process.
+type ListingState struct {
+	Directory uint64
+	Ranges    []dirpage.RangeState
+}
+
+// Export returns the argument for ImportListing. No Read may be running.
+func (l *Listing) Export() ListingState {
+	return ListingState{l.directory.GetNumber(), l.entries.Export()}
+}
+
+// ImportListing returns a listing in which the names that have been read keep their offsets.
+func (fs *FileSystem) ImportListing(state ListingState) *Listing {
+	l := fs.OpenListing(state.Directory)
+	l.entries.Import(state.Ranges)
+	return l
+}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/leasefs/leasefs/internal/disk"
 	"github.com/leasefs/leasefs/internal/localcluster"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/monitoring"
 	"github.com/leasefs/leasefs/internal/mountpoint"
 	"github.com/leasefs/leasefs/test/faults/proxy"
@@ -36,6 +37,8 @@ type clusterOptions struct {
 	nodeCount int
 	diskSize  int64
 	store     string
+	// grace is --fence-grace. The default fences a paused node after 5 s even if no call waits for it.
+	grace time.Duration
 	// dataDirectory, if set, holds the disk file and the replicas' data.
 	dataDirectory string
 	// diskDirectory, if set, holds the disk file instead.
@@ -58,6 +61,7 @@ type node struct {
 type cluster struct {
 	t             *testing.T
 	store         string
+	grace         time.Duration
 	directory     string
 	diskPath      string
 	hookDirectory string
@@ -97,6 +101,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 		return fmt.Sprintf("%s:%d", host, port)
 	}
 	c.store = cmp.Or(options.store, os.Getenv("LEASEFS_TEST_STORE"), localcluster.DefaultStore)
+	c.grace = cmp.Or(options.grace, membership.MinGrace)
 	c.createReplicas(dataDirectory, allocateAddress)
 	require.NoError(t, c.recoverStore())
 	require.NoError(t, disk.CreateFile(c.diskPath, cmp.Or(options.diskSize, 1<<30), false))
@@ -151,6 +156,7 @@ func (c *cluster) newDaemon(name string, arguments ...string) *daemon {
 		name: name, arguments: arguments, logPath: filepath.Join(c.directory, "log", name+".log"),
 		env: []string{"LEASEFS_HOOK_DIR=" + c.hookDirectory, "LEASEFS_CONFIG=" + os.DevNull, "GOMAXPROCS=4", "GORACE=atexit_sleep_ms=0"},
 	}
+	d.env = append(d.env, "LEASEFS_FENCE_GRACE="+c.grace.String())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.daemons = append(c.daemons, d)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/leasefs/leasefs/internal/hook"
+	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/test/history"
 	"github.com/leasefs/leasefs/test/history/check"
 )
@@ -62,6 +63,7 @@ func runRandomFaults(t *testing.T, options clusterOptions, seed uint64) {
 	kindPattern, err := regexp.Compile(*kindsFlag)
 	require.NoError(t, err, "-faults.kinds")
 	options.nodeCount, options.diskSize = *mountsFlag, *diskSizeFlag<<20
+	options.grace = []time.Duration{membership.MinGrace, membership.DefaultGrace}[seed%2]
 	c := startCluster(t, options)
 	if options.afterStart != nil {
 		options.afterStart(c)

@@ -51,7 +51,7 @@ in between, the splice returns the old page's padding. The thread does not sleep
 | Mechanism | Why it fails |
 |---|---|
 | A reply | A splice of a cached page sends no request. Refusing the splice's own fills breaks `sendfile`, and a mapping loads the page anyway |
-| `NOTIFY_STORE` into the old page | `fuse_direct_io` removes it before the request of a local append, and `invalidate_complete_folio2` ignores the splice's reference. Nothing reaches a removed page, or reports its references |
+| `NOTIFY_STORE` into the old page | `fuse_direct_io` removes it before the request of a local append, and `invalidate_complete_folio2` ignores the splice's reference. Nothing reaches a removed page, or reports its references. For another node's append, `fuse_notify_store` raises the size before it copies, which exposes the padding too |
 | Open flags | Before the fix that 6.12.124 has, `fuse_splice_read` ignores `FOPEN_DIRECT_IO`. `do_splice_read` bypasses the cache only for `O_DIRECT`, which no reply can set |
 | Wait for running splices, through `/proc` | A runnable thread shows no call, and its descriptor can be closed already. Each append would wait for every runnable thread of the machine, and a node in a container cannot list them |
 | A signal or `ptrace` | The same threads would have to be stopped. A traced one and a worker of io_uring cannot be |

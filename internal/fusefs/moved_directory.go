@@ -249,6 +249,7 @@ func (o *operations) tryOfferMovedNode(ctx context.Context, header *fuse.InHeade
 		(name != attributes.Name && name != getSubstituteName(move.node)) || !o.server.directories.TryAddLookup(move.node, entry) {
 		return false
 	}
+	o.noteVacatedName(move.node, move.inode)
 	move.offered.Store(&entry)
 	out.NodeId, out.Attr = move.node, o.convertAttributes(&attributes)
 	return true

@@ -44,6 +44,7 @@ type operations struct {
 	ownerBroadcastCount atomic.Uint64
 	// followingRename is held during the lookups of tryFollowRename, and taken before the kernel's locks. No request waits for it.
 	followingRename wait.Mutex
+	lookupRestarts  lookupRestarts
 	// isDeniedHandles means that this process may not open a file handle.
 	isDeniedHandles atomic.Bool
 }
@@ -123,6 +124,8 @@ func (o *operations) fillEntry(header *fuse.InHeader, name string, attributes vf
 	if out.IsDir() {
 		out.NodeId = o.server.directories.AddLookup(nodeid.Entry{Parent: header.NodeId, Name: name}, attributes.Inode)
 		o.server.directories.NotePermissions(out.NodeId, getPermissions(&attributes))
+	} else {
+		o.server.knownFiles.add(o.server.device, out.NodeId)
 	}
 	out.SetEntryTimeout(o.server.GrantTimeout(header, &attributes, out.NodeId, nodeid.Entry{Parent: o.getInode(header.NodeId), Name: name}))
 	return fuse.OK

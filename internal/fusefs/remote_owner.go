@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/leasefs/leasefs/internal/fusefs/dcache"
+	"github.com/leasefs/leasefs/internal/fusefs/nodeid"
 	"github.com/leasefs/leasefs/internal/kernelcall"
 	"github.com/leasefs/leasefs/internal/wait"
 )
@@ -16,11 +17,14 @@ import (
 // broadcast that overlaps a lookup finds no inode in the kernel yet. So a lookup registers its result, and then reads the owner again if
 // a broadcast has arrived. A broadcast counts itself, and then waits for the registered lookups.
 
-// lookUpWithCurrentOwner is Lookup under that rule.
+// lookUpWithCurrentOwner is Lookup under that rule, and that of tryRestartBehindMove.
 func (o *operations) lookUpWithCurrentOwner(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	broadcastCount := o.ownerBroadcastCount.Load()
 	status := o.Lookup(cancel, header, name, out)
-	if status.Ok() && out.IsDir() {
+	if (status.Ok() || status == fuse.ENOENT) && o.tryRestartBehindMove(interruption(cancel), header, nodeid.Entry{Parent: header.NodeId, Name: name}, out.Ino) {
+		o.server.directories.DropLookup(out.NodeId)
+		return fuse.EINTR
+	} else if status.Ok() && out.IsDir() {
 		o.server.lookups.noteDirectory(header.Pid, out.Ino)
 	}
 	if status.Ok() && o.ownerBroadcastCount.Load() != broadcastCount && !dcache.IsOwnThread(header.Pid) {
@@ -84,8 +88,8 @@ func (s *Server) ListDirectories() []uint64 {
 	return append(s.directories.ListAllInodes(), fuse.FUSE_ROOT_ID)
 }
 
-// ListUsedFiles implements subscription.Kernel.
-func (s *Server) ListUsedFiles(ctx context.Context) (inodes []uint64) {
+// ListFiles implements subscription.Kernel.
+func (s *Server) ListFiles(ctx context.Context) (inodes []uint64) {
 	if waitForChannel(ctx, s.ready) != nil {
 		return nil
 	}
@@ -97,7 +101,8 @@ func (s *Server) ListUsedFiles(ctx context.Context) (inodes []uint64) {
 	if exit(); err != nil {
 		return nil
 	}
-	for _, node := range slices.Sorted(maps.Keys(nodes)) {
+	others := slices.DeleteFunc(slices.Clone(s.knownFiles.list()), func(node uint64) bool { return nodes[node] })
+	for _, node := range append(slices.Sorted(maps.Keys(nodes)), others...) {
 		if !s.directories.HasNode(node) {
 			inodes = append(inodes, s.directories.GetInode(node))
 		}

@@ -54,20 +54,38 @@ func (o *operations) waitForOtherKernels(ctx context.Context, header *fuse.InHea
 
 // FollowRename implements subscription.Kernel.
 func (s *Server) FollowRename(ctx context.Context, directory uint64) error {
+	_, err := s.followRename(ctx, directory)
+	return err
+}
+
+// followRename reports false if a dentry stays under an old name.
+func (s *Server) followRename(ctx context.Context, directory uint64) (isMoved bool, _ error) {
+	isMoved = true
 	for _, node := range append(s.directories.ListAliases(directory), directory) {
 		if !s.directories.HasNode(node) {
 			continue
 		} else if err := waitForChannel(ctx, s.ready); err != nil {
-			return err
+			return false, err
 		}
-		for drainTime, isDone := time.Duration(0), false; !isDone; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
-			if isDone = s.operations.tryFollowRename(ctx, node, directory, drainTime); ctx.Err() != nil {
-				return ctx.Err()
+		result := needsRetry
+		for drainTime := time.Duration(0); result == needsRetry; drainTime = min(2*drainTime+dcache.PollInterval, maxDrainTime) {
+			if result = s.operations.tryFollowRename(ctx, node, directory, drainTime); ctx.Err() != nil {
+				return false, ctx.Err()
 			}
 		}
+		isMoved = isMoved && result == followed
 	}
-	return nil
+	return isMoved, nil
 }
+
+type followResult int
+
+const (
+	followed followResult = iota
+	// needsRetry means that the kernel has found a lock taken, or that another rename has changed the path.
+	needsRetry
+	unreachable
+)
 
 // findNewPath returns the path from the root to which the dentry of node has to move. It returns "" if that needs no move, or
 // if directory is removed or corrupt.
@@ -83,12 +101,11 @@ func (o *operations) findNewPath(ctx context.Context, node, directory uint64) (r
 	return path.Join(parentPath, attributes.Name), attributes
 }
 
-// tryFollowRename reports false if the kernel has found a lock taken, or another rename has changed the path.
-func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) (isDone bool) {
+func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64, drainTime time.Duration) followResult {
 	s := o.server
 	newPath, attributes := o.findNewPath(ctx, node, directory)
 	if newPath == "" {
-		return true
+		return followed
 	}
 	// The clone has none of the mounts that can cover a part of the path.
 	root := s.mountPoint
@@ -96,11 +113,11 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 		defer unix.Close(clone)
 		root = s.proc.GetDescriptorPath(uint32(os.Getpid()), clone)
 	} else if readKernelCopy(root).device != s.device.Number {
-		return true
+		return unreachable
 	}
 	s.drainCalls(drainTime, s.directories.GetParent(node), attributes.Parent)
 	if o.followingRename.Lock(ctx) != nil {
-		return false
+		return needsRetry
 	}
 	defer o.followingRename.Unlock()
 	err := o.vacateName(ctx, root, &attributes)
@@ -110,11 +127,12 @@ func (o *operations) tryFollowRename(ctx context.Context, node, directory uint64
 	if errors.Is(err, unix.EEXIST) && o.hasOldParent(node, &attributes) {
 		err = o.lookUpForMove(ctx, &dentryMove{node: node, inode: directory}, path.Join(root, path.Dir(newPath), getSubstituteName(node)))
 	}
-	if err == nil || isBusyLookup(err) {
-		return err == nil
+	if err == nil {
+		return followed
+	} else if laterPath, _ := o.findNewPath(ctx, node, directory); isBusyLookup(err) || laterPath != newPath {
+		return needsRetry
 	}
-	laterPath, _ := o.findNewPath(ctx, node, directory)
-	return laterPath == "" || laterPath == newPath // Any other error would repeat.
+	return unreachable
 }
 
 // isBusyLookup reports whether a lookup has found a kernel lock taken, or the node without a quorum.

@@ -51,6 +51,7 @@ type Server struct {
 	operations     *operations
 	sizeBarriers   dcache.BarrierSet
 	xattrBarriers  dcache.BarrierSet
+	knownFiles     knownFiles
 	lookups        lastLookups
 	abandoned      abandonedRequests
 	directories    nodeid.Directories

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/leasefs/leasefs/internal/fusefs/sparse"
 	"github.com/leasefs/leasefs/internal/fusefs/storetime"
 	"github.com/leasefs/leasefs/internal/fusefs/transport"
+	"github.com/leasefs/leasefs/internal/vfs/pageset"
 	"github.com/leasefs/leasefs/internal/wait"
 )
 
@@ -30,14 +32,15 @@ const (
 	// pageScanTime replaces a measurement, which a preemption would distort.
 	pageScanTime = 13 * time.Nanosecond
 	// minSlowScanTime is about the cost of a writeback without dirty pages.
-	minSlowScanTime = 200 * time.Microsecond
+	minSlowScanTime         = 200 * time.Microsecond
+	stalledWritebackTimeout = time.Second
 )
 
 // storeTimes has the files that may have a writable mapping.
 type storeTimes struct {
 	files            sparse.Map[uint64, *mappedFile]
 	scanner, flusher probeThread
-	// isFlushing means that flusher has a task.
+	// isFlushing means that tryWriteBack has a task on flusher.
 	isFlushing atomic.Bool
 	// writebacks is keyed by request id.
 	writebacks sparse.Map[uint64, *mappedFile]
@@ -141,20 +144,71 @@ func (s *Server) checkStores(ctx context.Context, inode uint64, limit time.Durat
 
 // scanPages requires file.checking.
 func (s *Server) scanPages(ctx context.Context, inode uint64, file *mappedFile) error {
-	if s.device.CopiesPagesForWriteback { // A queued copy is counted once it has arrived.
-		if _, err := s.waitForMarker(ctx, inode); err != nil {
+	if !s.device.CopiesPagesForWriteback {
+		_, err := s.countPages(ctx, inode, file)
+		return err
+	}
+	// The count misses the copies in the kernel's queue, so it is exact only without a writeback around it.
+	arrivedCount, wasRunning := file.GetProgress()
+	counts, err := s.countPages(ctx, inode, file)
+	if err != nil {
+		return err
+	}
+	mayHaveBacklog, err := s.waitForMarker(ctx, inode)
+	if laterCount, _ := file.GetProgress(); err != nil || (!wasRunning && !mayHaveBacklog && counts.Writeback == 0 && laterCount == arrivedCount) {
+		return err
+	}
+	return s.waitForAllWriteback(ctx, inode)
+}
+
+// waitForAllWriteback fails if no writeback of the mount ends within stalledWritebackTimeout. Those may be waiting for the caller's change.
+func (s *Server) waitForAllWriteback(ctx context.Context, inode uint64) error {
+	result := make(chan error, 1)
+	go func() { result <- s.writeBack(inode) }()
+	for {
+		_, finishedCount := s.writeback.getState()
+		select {
+		case err := <-result:
 			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(stalledWritebackTimeout):
+		}
+		if _, laterCount := s.writeback.getState(); laterCount == finishedCount {
+			return errors.New("the writeback has stalled")
 		}
 	}
+}
+
+// writeBack returns once all earlier stores to inode have arrived.
+func (s *Server) writeBack(inode uint64) error {
+	return s.stores.flusher.run(context.Background(), s, inode, func(descriptor int) error {
+		err := unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		if err != nil || !s.device.CopiesPagesForWriteback {
+			return err
+		}
+		var status unix.Statx_t
+		if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
+			return err
+		}
+		var regions []uint64
+		for offset := uint64(0); offset < status.Size; offset += pageset.RegionBytes {
+			regions = append(regions, offset)
+		}
+		return waitForCopies(context.Background(), descriptor, regions)
+	})
+}
+
+func (s *Server) countPages(ctx context.Context, inode uint64, file *mappedFile) (counts unix.Cachestat_t, _ error) {
 	defer file.scanCount.Add(1)
-	return s.stores.scanner.run(ctx, s, inode, func(descriptor int) error {
+	err := s.stores.scanner.run(ctx, s, inode, func(descriptor int) error {
 		return file.Scan(func() (storetime.Counts, error) {
-			var counts unix.Cachestat_t
 			err := unix.Cachestat(uint(descriptor), new(unix.CachestatRange), &counts, 0)
 			file.scanEnd, file.scanTime = wait.GetMonotonicTime(), time.Duration(counts.Cache+counts.Evicted)*pageScanTime
 			return storetime.Counts{Dirty: counts.Dirty, Writeback: counts.Writeback}, err
 		})
 	})
+	return counts, err
 }
 
 // tryWriteBack reports whether all stores to inode have arrived within timeout.
@@ -166,15 +220,13 @@ func (s *Server) tryWriteBack(ctx context.Context, inode uint64, timeout time.Du
 	defer cancel()
 	result := make(chan error, 1)
 	go func() {
-		err := s.stores.flusher.run(context.Background(), s, inode, func(descriptor int) error {
-			return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-		})
+		err := s.writeBack(inode)
 		s.stores.isFlushing.Store(false)
 		result <- err
 	}()
 	select {
 	case err := <-result:
-		return err == nil && (!s.device.CopiesPagesForWriteback || s.WaitForWriteback(ctx, inode) == nil)
+		return err == nil
 	case <-ctx.Done():
 		return false
 	}

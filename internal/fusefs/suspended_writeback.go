@@ -73,19 +73,22 @@ func (s *Server) runOnProbeDescriptor(ctx context.Context, inode uint64, task fu
 
 // probeWriteback returns nil once the kernel has no writeback in the regions of inode.
 func (s *Server) probeWriteback(ctx context.Context, inode uint64, regions []uint64) error {
-	return s.runOnProbeDescriptor(ctx, inode, func(descriptor int) error {
-		for index := 0; index < len(regions) && ctx.Err() == nil; {
-			// The null buffer ends the read before it sends a request.
-			switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index]), 0, 0); errno {
-			case unix.EFAULT:
-				index++
-			case unix.EIO, unix.ENOSPC: // The kernel reports the error of an earlier writeback once.
-			default:
-				return errno
-			}
+	return s.runOnProbeDescriptor(ctx, inode, func(descriptor int) error { return waitForCopies(ctx, descriptor, regions) })
+}
+
+// waitForCopies is probeWriteback for a descriptor of openForProbe.
+func waitForCopies(ctx context.Context, descriptor int, regions []uint64) error {
+	for index := 0; index < len(regions) && ctx.Err() == nil; {
+		// The null buffer ends the read before it sends a request.
+		switch _, _, errno := unix.Syscall6(unix.SYS_PREAD64, uintptr(descriptor), 0, pageset.RegionBytes, uintptr(regions[index]), 0, 0); errno {
+		case unix.EFAULT:
+			index++
+		case unix.EIO, unix.ENOSPC: // The kernel reports the error of an earlier writeback once.
+		default:
+			return errno
 		}
-		return ctx.Err()
-	})
+	}
+	return ctx.Err()
 }
 
 // tryAnswerWritebackProbe answers r if that opens or releases the descriptor of a probe, which vfs never sees.

@@ -62,6 +62,7 @@ const (
 	SkipPrefetchLease          Name = "skip-prefetch-lease"
 	SkipLostWritesCheck        Name = "skip-lost-writes-check"
 	SkipSubscriberNotification Name = "skip-subscriber-notification"
+	SkipOwnerRefresh           Name = "skip-owner-refresh"
 	SkipRenameBroadcast        Name = "skip-rename-broadcast"
 	// SkipSync keeps each disk write in volatile memory for one second after it is acknowledged.
 	SkipSync Name = "skip-sync"

@@ -24,4 +24,5 @@ func (CachelessKernel) WaitForSuspendedWriteback(context.Context, uint64, []uint
 func (CachelessKernel) MayHaveOldOwner(context.Context, uint64) (bool, error) { return false, nil }
 func (CachelessKernel) FollowRename(context.Context, uint64) error            { return nil }
 func (CachelessKernel) ListDirectories() []uint64                             { return nil }
-func (CachelessKernel) ListUsedFiles(context.Context) []uint64                { return nil }
+func (CachelessKernel) ListFiles(context.Context) []uint64                    { return nil }
+func (CachelessKernel) DropACLs()                                             {}

@@ -23,12 +23,18 @@ Only the last was built for this decision. [Notifying the openers](../uncovered-
 | **Notify every member** | Chosen. Lookups, opens, and renames of files pay nothing, and an open no longer needs a lease or pin for its owner |
 
 The change's commit has a key that the sender deletes after the last acknowledgement. The coordinator adopts the key of a revoked sender.
-A recipient whose kernel lacks the inode acknowledges without a read. A node that has lost its lease updates all directories and all referenced files when it has joined again.
+A recipient whose kernel lacks the inode acknowledges without a read. A node that has lost its lease updates every inode in its kernel when it has joined again.
+The first version found those in `/proc`, and missed a descriptor in the queue of a socket. So the node lists the node ids that it has handed out, and drops those that the kernel has forgotten whenever the list has grown by half.
+It drops their ACLs before it serves again, and then updates the owners in the background, first those of the files in `/proc`.
 The node also repeats each of the kernel's owner checks on the current record, so a former owner never succeeds.
 
 To move a dentry, the recipient looks the new name up and answers with the old node id. That needs the kernel's lock of the new parent, which a rename on that node can hold
 while it waits for this one. So after 50 ms the renaming node replies, and stops its caller with `ptrace` until the acknowledgements have arrived.
 In an exchange, the first lookup would invalidate the other directory's dentry, so that one first gets a substitute name.
+
+The first version left a lookup that overtakes the broadcast as a race. But beside a shell loop that polled the name, an independent check lost 5 to 23 of 30 mounts and up to 30 of 30 watches.
+`fuse_dentry_revalidate` passes `EINTR` on without `d_invalidate`. So a LOOKUP whose reply would invalidate a moved directory's dentry, or give it a second inode, gets that, and `ptrace` restarts its call after the move.
+So does a revalidation of a name that a dentry has just left, because the kernel would invalidate the dentry under its new name.
 
 ## Cost
 
@@ -68,8 +74,7 @@ The functions are those of Linux 6.12.124. `fuse_dentry_revalidate` was also rea
 | Case | Effect | Proof |
 |---|---|---|
 | A node has lost its lease, until shortly after it has joined again | `getcwd` has the old path. A new owner gets `EPERM`, without an effect, or loses a setgid bit that the old group would not permit | The change must not wait for that node forever, and the table above |
-| A lookup on another node overlaps the rename, or precedes that update | One of the old name detaches the mounts below. One of a name in another parent leaves watches with the old inode | `lookup_fast` calls `d_invalidate` unless the reply confirms the old name, which is wrong once anyone has seen the new one, or is a spurious `EINTR` or `ENOMEM`. `__d_unalias` only tries locks that the caller can hold. To exclude the overlap, a rename would have to stop all lookups on all nodes before its commit, while each node's lookups hold the locks that the move needs |
+| A traced or io_uring caller's lookup on another node overlaps the rename, or precedes that update | One of the old name detaches the mounts below. One of a name in another parent leaves watches with the old inode | `lookup_fast` calls `d_invalidate` unless the reply confirms the old name, which is wrong once anyone has seen the new one, or is `EINTR` or `ENOMEM`. Only a tracer can restart the call, and a thread has one. `__d_unalias` only tries locks that the caller can hold |
 | The caller is traced or is io_uring, and another node needs over 2 s | The rename returns, and that node follows later | A thread has one tracer. `vfs_rename` holds its locks until the reply, so two such renames would wait for each other forever |
 
-Two more cases are not proven. An `O_PATH` descriptor of a file that is in a socket's queue, or in a thread's private table, during a rejoin keeps the old owner and ACL until its next `fstat`.
-Closing that needs a table of every inode in the kernel, and a store read for each at every rejoin. And a node moves no dentry once its mount point no longer leads to its mount.
+A node moves no dentry once its mount point no longer leads to its mount, which the manual requires.

@@ -48,9 +48,10 @@ A node without writable pages still tests one flag. These are means of 2,000 one
 
 ## Before Linux 6.16
 
-`fuse_writepages_send` ends a page's writeback once a copy is in the file's private queue, so `cachestat` no longer sees it. A marker request makes the queued copies arrive before the count.
-A copy is still missed if the kernel starts its writeback during the count, or holds it back: behind 1,024 background requests, an earlier copy of the same page, or a concurrent `fsync`, `close` or truncation of the mapped file.
-It then gets the time of its arrival, which POSIX permits, and which never makes an outdated index look current.
+`fuse_writepages_send` ends a page's writeback once a copy is in the file's private queue, so `cachestat` no longer sees it. The first version sent a marker request before the count, and left the rest. On Linux 6.12 an independent check
+then found the data newer in 2 of 113 rounds beside its `fsync`. Now the marker follows the count. If any writeback of the file ran or arrived around it, or the kernel may have a backlog, the node writes the file back
+and waits for the private queue with a direct read, which also covers a queue that `fsync` or `close` has suspended.
 
-No server can see that queue. `fuse_page_mkwrite` sends no request, no notification or open flag reports a store, and `/proc` and `ptrace` show none either. A server can only wait for the queue, with a direct read,
-and it drains only as the server answers writebacks. On a full volume those wait for the `unlink` that would be waiting for them. This path was reasoned from Linux 6.12.124, and has only a unit test.
+That wait ends if no writeback of the mount has finished for 1 s. The stores then get the time of their arrival, which POSIX permits, and which never makes an outdated index look current.
+No server can do better there. `fuse_page_mkwrite` sends no request, no notification or open flag reports a store, and neither `/proc` nor `ptrace` shows the queue. It drains only as writebacks are answered or a truncation ends,
+and those can be waiting for the change itself: for the space that an `unlink` frees, or for a directory lock that its caller holds in front of that `unlink`.

@@ -93,3 +93,27 @@ func TestModificationTimeOfAStoreUnderSustainedWrites(t *testing.T) {
 		})
 	}
 }
+
+// Before Linux 6.16, no count shows a page whose writeback has just begun.
+func TestModificationTimeOfAStoreBesideItsFsync(t *testing.T) {
+	testfs.NewSuite(t, 2).RunWithTimeout("one page", func(t *testing.T, a, _ string) {
+		index := testfs.OpenFile(t, a+"/index", unix.O_WRONLY|unix.O_CREAT)
+		data := testfs.OpenFile(t, a+"/data", unix.O_RDWR|unix.O_CREAT)
+		require.NoError(t, data.Truncate(pageBytes))
+		require.NoError(t, useMapping(data, pageBytes, func(mapping []byte) error {
+			for round := range 300 {
+				require.NoError(t, testfs.CopyInKernel(mapping, []byte{byte(round)}))
+				testfs.RunConcurrently(t, 2, func(worker int) error {
+					if worker == 0 {
+						time.Sleep(time.Duration(round%30) * 10 * time.Microsecond)
+						return data.Sync()
+					}
+					return ignoreLength(index.WriteAt([]byte("i"), 1))
+				})
+				dataTime, indexTime := testfs.GetDescriptorStat(t, data).Mtim, testfs.GetDescriptorStat(t, index).Mtim
+				require.LessOrEqual(t, dataTime.Nano(), indexTime.Nano(), "round %d", round)
+			}
+			return nil
+		}))
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/leasefs/leasefs/internal/hook"
 	"github.com/leasefs/leasefs/test/harness"
 	"github.com/leasefs/leasefs/test/testfs"
 )
@@ -50,11 +51,23 @@ func TestNewOwnerCanChangeAFileThroughAPathDescriptor(t *testing.T) {
 	}
 }
 
-// No process has the descriptor while the node joins again, so its kernel keeps the old owner and group.
-func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
+// The kernel keeps the old owner and group, as it does until the update after a rejoin.
+func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) { checkOwnersAfterAFence(t, false) }
+
+func TestOwnerOfADescriptorInASocketIsUpdatedAfterAFence(t *testing.T) {
+	checkOwnersAfterAFence(t, true)
+}
+
+// checkOwnersAfterAFence uses descriptors that no process has while their node joins again.
+func checkOwnersAfterAFence(t *testing.T, updatesOwners bool) {
 	t.Parallel()
 	testfs.SkipUnlessRoot(t)
-	cluster := harness.StartCluster(t, harness.Options{Nodes: 2, Replicas: 1})
+	testfs.SkipWithoutPrograms(t, "setfacl")
+	options := harness.Options{Nodes: 2, Replicas: 1}
+	if !updatesOwners {
+		options.Env = []string{setHook(t, hook.SkipOwnerRefresh)}
+	}
+	cluster := harness.StartCluster(t, options)
 	require.NoError(t, unix.Chmod(cluster.GetMount(0), 0o777))
 	type testCase struct {
 		oldGID, newUID, newGID int
@@ -78,7 +91,10 @@ func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 		require.NoError(t, err)
 		descriptor, err := unix.Open(cluster.GetMount(1, name), unix.O_PATH|unix.O_CLOEXEC, 0)
-		require.NoError(t, errors.Join(err, unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(descriptor), nil, 0), unix.Close(descriptor), unix.Close(pair[0])))
+		require.NoError(t, err)
+		_, err = readACLSize(fmt.Sprint("/proc/self/fd/", descriptor))
+		require.ErrorIs(t, err, unix.ENODATA)
+		require.NoError(t, errors.Join(unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(descriptor), nil, 0), unix.Close(descriptor), unix.Close(pair[0])))
 		sockets[name] = pair[1]
 		defer unix.Close(pair[1])
 	}
@@ -92,6 +108,7 @@ func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
 	for name, c := range cases {
 		err = errors.Join(err, unix.Chown(cluster.GetMount(0, name), c.newUID, c.newGID))
 	}
+	testfs.RunScript(t, cluster.GetMount(0), "setfacl -m u:1002:r chmod")
 	waitForFence(t, cluster)
 	aclResult := make(chan error, 1)
 	go func() {
@@ -104,8 +121,10 @@ func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
 	t.Log("the read of the ACL across the fence:", <-aclResult)
 	require.NoError(t, err)
 	require.False(t, hasUsedCachedACL, "the watchdog must drop the ACL of a paused node")
-	require.Eventually(t, func() bool { return owner.runCall(func() error { return unix.Chmod(heldPath, 0o600) }) == nil }, 20*time.Second, 50*time.Millisecond)
-	time.Sleep(200 * time.Millisecond)
+	testfs.WaitForService(t, cluster.GetMount(1))
+	if updatesOwners {
+		require.Eventually(t, func() bool { return owner.runCall(func() error { return unix.Chmod(heldPath, 0o600) }) == nil }, 20*time.Second, 50*time.Millisecond)
+	}
 
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -118,10 +137,20 @@ func TestFormerOwnerIsRefusedOnANodeThatWasFenced(t *testing.T) {
 			require.NoError(t, err)
 			file := os.NewFile(uintptr(descriptors[0]), name)
 			defer file.Close()
-			var cached unix.Statx_t
-			require.NoError(t, unix.Statx(descriptors[0], "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached))
-			require.Equal(t, []int{owner.uid, c.oldGID}, []int{int(cached.Uid), int(cached.Gid)}, "the kernel must have the old owner")
-			require.ErrorIs(t, owner.runCall(func() error { return c.call(getProcPath(file)) }), unix.EPERM)
+			expected := [2]int{owner.uid, c.oldGID}
+			if updatesOwners {
+				expected = [2]int{c.newUID, c.newGID}
+			}
+			require.Eventually(t, func() bool {
+				var cached unix.Statx_t
+				err := unix.Statx(descriptors[0], "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &cached)
+				return err == nil && expected == [2]int{int(cached.Uid), int(cached.Gid)}
+			}, 10*time.Second, 10*time.Millisecond, "the kernel must have the owner and group %v", expected)
+			_, err = readACLSize(getProcPath(file))
+			require.Equal(t, name == "chmod", err == nil, "the read of the ACL: %v", err)
+			if !updatesOwners {
+				require.ErrorIs(t, owner.runCall(func() error { return c.call(getProcPath(file)) }), unix.EPERM)
+			}
 		})
 	}
 }

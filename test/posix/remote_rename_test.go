@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,9 +17,12 @@ import (
 )
 
 // skipRenameBroadcasts returns the environment variable with which a kernel keeps old paths, as it does until a broadcast arrives.
-func skipRenameBroadcasts(t *testing.T) string {
+func skipRenameBroadcasts(t *testing.T) string { return setHook(t, hook.SkipRenameBroadcast) }
+
+// setHook returns the environment variable that sets a hook on all nodes.
+func setHook(t *testing.T, name hook.Name) string {
 	directory := t.TempDir()
-	testfs.WriteFile(t, testfs.MakeDirectory(t, directory+"/all")+"/"+string(hook.SkipRenameBroadcast), "")
+	testfs.WriteFile(t, testfs.MakeDirectory(t, directory+"/all")+"/"+string(name), "")
 	return "LEASEFS_HOOK_DIR=" + directory
 }
 
@@ -121,4 +125,42 @@ func TestPathFollowsARenameDuringAFence(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cluster.GetMount(1, "old"), pausedPath, "getcwd sends no request")
 	require.Eventually(t, func() bool { return readPath() == cluster.GetMount(1, "parent", "new") }, 20*time.Second, 10*time.Millisecond)
+}
+
+// The lookups overtake the broadcast.
+func TestRemoteRenameBesideLookupsOfBothNames(t *testing.T) {
+	t.Parallel()
+	testfs.SkipUnlessRoot(t)
+	suite := testfs.NewSuite(t, 2)
+	for _, newParent := range []string{"", "/parent"} {
+		suite.Run("to "+newParent+"/new", func(t *testing.T, a, b string) {
+			testfs.MakeDirectory(t, b+"/parent")
+			for round := range 30 {
+				oldPath, newPath := fmt.Sprint("/old", round), fmt.Sprint(newParent, "/new", round)
+				mountTmpfs(t, a+oldPath+"/mount")
+				readPath := openDentry(t, a+oldPath)
+				watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+				require.NoError(t, err)
+				_, err = unix.InotifyAddWatch(watcher, a+oldPath, unix.IN_CREATE)
+				require.NoError(t, err)
+				var isRenamed atomic.Bool
+				testfs.RunConcurrently(t, 3, func(index int) (err error) {
+					if index == 2 {
+						defer isRenamed.Store(true)
+						time.Sleep(5 * time.Millisecond)
+						return unix.Rename(b+oldPath, b+newPath)
+					}
+					for err == nil && !isRenamed.Load() {
+						err = ignoreMissing(unix.Access(a+[]string{oldPath, newPath}[index], unix.F_OK))
+					}
+					return err
+				})
+				require.Equal(t, a+newPath, readPath())
+				require.FileExists(t, a+newPath+"/mount/marker")
+				testfs.WriteFile(t, a+newPath+"/file", "")
+				_, err = unix.Read(watcher, make([]byte, 4096))
+				require.NoError(t, errors.Join(err, unix.Close(watcher)), "the watch in round %d", round)
+			}
+		})
+	}
 }

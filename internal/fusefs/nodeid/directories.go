@@ -218,6 +218,16 @@ func (d *Directories) GetName(id uint64) string {
 	return ""
 }
 
+// GetEntry returns the entry of the dentry of a node id, or zeros.
+func (d *Directories) GetEntry(id uint64) Entry {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if node := d.byID[id]; node != nil {
+		return node.entry
+	}
+	return Entry{}
+}
+
 // HasNodeNamed reports whether the kernel has a dentry of inode with name, under any parent.
 func (d *Directories) HasNodeNamed(inode uint64, name string) bool {
 	d.mutex.Lock()

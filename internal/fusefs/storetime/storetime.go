@@ -51,6 +51,13 @@ func (f *File) Answer(pageCount uint64, writeReply func()) {
 	f.answeredCount += pageCount
 }
 
+// GetProgress returns the number of pages whose writeback has arrived, and whether any is unanswered.
+func (f *File) GetProgress() (arrivedCount uint64, isRunning bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.arrivedCount, f.answeredCount < f.arrivedCount
+}
+
 // NoteDiscard precedes a call that can drop dirty pages. Later stores would otherwise be taken for those.
 func (f *File) NoteDiscard() {
 	f.mutex.Lock()

@@ -29,10 +29,12 @@ type Kernel interface {
 	MayHaveOldOwner(ctx context.Context, inode uint64) (bool, error)
 	// FollowRename returns nil once the kernel has the directory under its present name, or has no path to it.
 	FollowRename(ctx context.Context, directory uint64) error
-	// ListDirectories returns the directories that the kernel has, and ListUsedFiles the other inodes that a program can reach
-	// without a lookup. The latter resolves paths, so it must follow the FollowRename of all directories.
+	// DropACLs makes the kernel ask again for the ACL of every inode other than a directory. It waits for no request.
+	DropACLs()
+	// ListDirectories returns the directories that the kernel may have, and ListFiles the other inodes, first those that processes
+	// are using. The latter resolves paths, so it must follow the FollowRename of all directories.
 	ListDirectories() []uint64
-	ListUsedFiles(ctx context.Context) []uint64
+	ListFiles(ctx context.Context) []uint64
 }
 
 // dueBroadcasts has this incarnation's broadcasts until their last acknowledgement. Its mutex is a leaf.
@@ -159,11 +161,10 @@ func (m *Manager) ApplyMissedBroadcasts() {
 	}
 	directories := kernel.ListDirectories()
 	update(meta.RenameBroadcast, directories...)
-	update(meta.OwnerBroadcast, kernel.ListUsedFiles(ctx)...)
-	update(meta.OwnerBroadcast, directories...)
-	for _, inode := range m.config.Table.ListAll() { // A descriptor in the queue of a socket belongs to no process.
-		if m.files.GetSubscription(inode).pin.IsOpen() {
-			update(meta.OwnerBroadcast, inode.GetNumber())
-		}
+	if !hook.IsSet(hook.SkipOwnerRefresh) {
+		var files sync.WaitGroup // Either list can take minutes.
+		files.Go(func() { update(meta.OwnerBroadcast, kernel.ListFiles(ctx)...) })
+		update(meta.OwnerBroadcast, directories...)
+		files.Wait()
 	}
 }

@@ -63,4 +63,5 @@ func (c *client) watchKernelSize() {
 func (*kernel) MayHaveOldOwner(context.Context, uint64) (bool, error) { return false, nil }
 func (*kernel) FollowRename(context.Context, uint64) error            { return nil }
 func (*kernel) ListDirectories() []uint64                             { return nil }
-func (*kernel) ListUsedFiles(context.Context) []uint64                { return nil }
+func (*kernel) ListFiles(context.Context) []uint64                    { return nil }
+func (*kernel) DropACLs()                                             {}

@@ -89,6 +89,12 @@ func (n *node) SetExposure(exposure completeness.Exposure) { n.exposure = exposu
 
 func (n *node) stop() { n.file.NoteFailedChange(&n.writer); n.commitIfDue() }
 
+// reopenForAppending commits nothing, like an open whose first write arrives during a stop.
+func reopenForAppending(n *node) {
+	n.file.Open(&n.writer, appendTo, false)
+	n.file.Observe(&n.writer, n)
+}
+
 func (n *node) writeAfterCrash() {
 	if n.exposure.IsExposed() {
 		completeness.MarkFailedCall(&n.record, n.exposure.Write, ownID)
@@ -205,6 +211,7 @@ func TestMarkAfterACrash(t *testing.T) {
 		"refused write to a new database": {createNew, []step{lock, refuseWrite, closeLast}, meta.Finished, 0},
 		"write refused by a stop":         {create, []step{write, sync, stop, closeLast}, meta.Update, 0},
 		"update refused by a stop":        {update, []step{write, sync, stop}, meta.Update, 0},
+		"shared log at a stop":            {appendTo, []step{meetOtherWriter, write, closeLast, release, reopenForAppending, stop}, meta.Update, 0},
 		"output closed during a stop":     {create, []step{write, stop, closeLast}, meta.Output, 1},
 		"synced, written after a crash":   {create, []step{write, sync, writeAfterCrash}, meta.Update, 0},
 		"synced, closed after a crash":    {create, []step{write, sync, closeAfterCrash}, meta.Finished, 0},

@@ -83,8 +83,5 @@ func (f *File) NoteFailedChange(w *Writer) {
 
 // MarkFailedCall marks record for a call that has failed after the end of incarnation. kind is from an Exposure.
 func MarkFailedCall(record *meta.Inode, kind meta.WriterKind, incarnation uint64) {
-	if record.IsSharedLog {
-		kind = meta.Update
-	}
-	AddLoss(record, meta.PossibleLoss, kind, incarnation)
+	AddLoss(record, meta.PossibleLoss, limitForSharedLog(record, kind), incarnation)
 }

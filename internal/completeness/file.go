@@ -49,12 +49,20 @@ type Loss struct {
 
 // Mark gives record the mark of the loss, with the kind of the entry of incarnation. It reports whether it did.
 func (l Loss) Mark(record *meta.Inode, incarnation uint64) bool {
-	kind := max(l.kind, GetEntry(record, incarnation))
+	kind := max(limitForSharedLog(record, l.kind), GetEntry(record, incarnation))
 	if l.state == meta.NoLoss || kind == meta.Finished {
 		return false
 	}
 	AddLoss(record, l.state, kind, incarnation)
 	return true
+}
+
+// limitForSharedLog returns the mark of a failed call that asks for kind. It never fails the readers of a shared log.
+func limitForSharedLog(record *meta.Inode, kind meta.WriterKind) meta.WriterKind {
+	if record.IsSharedLog {
+		return min(kind, meta.Update)
+	}
+	return kind
 }
 
 func (f *File) nextEvent() uint64 {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -44,14 +45,21 @@ func TestWriteBetweenAFenceAndTheRejoinMarksTheFile(t *testing.T) {
 	require.NoError(t, os.Chmod(cluster.GetMount(1, "output"), 0o600), "the change that waits for the fence")
 	cluster.GetNode(0).Resume()
 	waitForBlockedRejoin(t, hookPath)
-	writer.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
-	synchronousWriter.RequireErrno(unix.EIO, newWriteCall([]byte("refused")))
+	writers := map[string]*testfs.Process{"output": writer, "synchronous": synchronousWriter}
+	for _, process := range writers {
+		process.Start(newWriteCall([]byte("refused")))
+		process.RequireBlocked(200 * time.Millisecond) // Only the next incarnation can store the mark.
+	}
 	require.NoError(t, os.Remove(hookPath))
+	for name, process := range writers {
+		require.Equal(t, unix.EIO, process.WaitResult().Errno, name)
+		requireRefusedRename(t, cluster, 1, name)
+	}
 	harness.WaitUntil(t, "the rejoin", func() bool { return os.Mkdir(cluster.GetMount(0, "directory"), 0o755) == nil })
 
 	writer.RequireErrno(unix.EIO, newWriteCall([]byte("after the gap")))
 	writer.RequireErrno(unix.EIO, closeCall)
 	synchronousWriter.Require(newWriteCall([]byte("repeated")))
-	require.Equal(t, map[string]string{"/output": "writer-died"}, listLossCauses(t, cluster))
+	require.Equal(t, map[string]string{"/output": "writer-died", "/synchronous": "writer-died"}, listLossCauses(t, cluster))
 	require.Equal(t, unix.EIO, unix.Rename(cluster.GetMount(1, "output"), cluster.GetMount(1, "published")))
 }

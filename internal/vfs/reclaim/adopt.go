@@ -29,7 +29,7 @@ func (r *Reclaimer) AdoptOrphans(ctx context.Context) error {
 		}
 		var operation kv.Operation
 		operation.Delete(pair.Key)
-		_, err = r.incarnation.Committer.Commit(&operation)
+		_, err = r.transactions.CommitOrphans(&operation)
 		return err
 	})
 }

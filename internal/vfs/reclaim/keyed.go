@@ -52,7 +52,6 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, bound 
 		return false, err
 	}
 	var operation kv.Operation
-	meta.RequireUnchanged(&operation, record)
 	operation.RequireEmpty(pins)
 	previous := record.Clone()
 	// A step that keeps the inode clears its type, so that it cannot be opened again.
@@ -72,19 +71,14 @@ func (r *Reclaimer) commitReclaimStep(ctx context.Context, number uint64, bound 
 		err = r.PlanTrim(ctx, &operation, record)
 	default:
 		isDone = true
-		operation.Delete(meta.ClassInode.Key(number))
 		operation.Delete(orphanKey.Key)
 		operation.Delete(meta.ClassCompactionOwner.Key(number))
 		r.allocator.LogFreed(&operation, record.FirstExtentBlock)
+		record = nil
 	}
-	if isDone {
-		r.quotas.LogChange(&operation, previous, nil)
-	} else {
-		r.quotas.LogChange(&operation, previous, record)
-		meta.PutInode(&operation, record)
-	}
+	r.transactions.PlanOrphanChange(&operation, previous, record)
 	if err == nil {
-		_, err = r.incarnation.Committer.Commit(&operation)
+		_, err = r.transactions.CommitOrphans(&operation)
 	}
 	return isDone, err
 }
@@ -107,6 +101,6 @@ func (r *Reclaimer) finishTruncation(ctx context.Context, record *meta.Inode) er
 	var operation kv.Operation
 	meta.RequireUnchanged(&operation, record)
 	operation.Delete(meta.ClassOrphan.Key(record.Number))
-	_, err := r.incarnation.Committer.Commit(&operation)
+	_, err := r.transactions.CommitOrphans(&operation)
 	return err
 }

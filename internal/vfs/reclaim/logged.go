@@ -63,10 +63,7 @@ func (r *Reclaimer) deleteUnchanged(ctx context.Context, records []*meta.Inode) 
 			unpinned = append(unpinned, numberRange{first: record.Number})
 		}
 		unpinned[len(unpinned)-1].last, previousIndex = record.Number, index
-		key := meta.ClassInode.BuildKey(&operation, record.Number)
-		operation.RequireRevision(key, record.Revision)
-		operation.Delete(key)
-		r.quotas.LogChange(&operation, record, nil)
+		r.transactions.PlanOrphanChange(&operation, record, nil)
 		freed = append(freed, record.FirstExtentBlock...)
 	}
 	if len(unpinned) == 0 {
@@ -76,7 +73,7 @@ func (r *Reclaimer) deleteUnchanged(ctx context.Context, records []*meta.Inode) 
 		operation.RequireEmpty(numbers.getSpan(meta.ClassPin))
 	}
 	r.allocator.LogFreed(&operation, freed)
-	if _, err = r.incarnation.Committer.Commit(&operation); errors.Is(err, kv.ErrConflict) {
+	if _, err = r.transactions.CommitOrphans(&operation); errors.Is(err, kv.ErrConflict) {
 		return r.bisectConflict(ctx, records)
 	}
 	return remaining, err
@@ -176,7 +173,7 @@ func (r *Reclaimer) tryConvertToKeyed(ctx context.Context, numbers []uint64) err
 	if len(existing) == 0 {
 		return nil
 	}
-	revision, err := r.incarnation.Committer.Commit(&operation)
+	revision, err := r.transactions.CommitOrphans(&operation)
 	if err != nil {
 		return err
 	}
@@ -203,7 +200,7 @@ func (r *Reclaimer) deleteLogs(ctx context.Context, safeRevision int64) error {
 		}
 	}
 	for operation := range obsolete.PlanDeletions() {
-		if _, err := r.incarnation.Committer.Commit(operation); err != nil {
+		if _, err := r.transactions.CommitOrphans(operation); err != nil {
 			return err
 		}
 	}

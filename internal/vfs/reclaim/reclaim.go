@@ -22,7 +22,6 @@ import (
 	"github.com/leasefs/leasefs/internal/kv"
 	"github.com/leasefs/leasefs/internal/membership"
 	"github.com/leasefs/leasefs/internal/meta"
-	"github.com/leasefs/leasefs/internal/quota"
 )
 
 const (
@@ -38,11 +37,17 @@ type keyedOrphan struct {
 	revision int64
 }
 
+// Transactions is package txn, which lists each orphan through PlanUnlink and makes all of the Reclaimer's changes.
+type Transactions interface {
+	PlanOrphanChange(operation *kv.Operation, previous, next *meta.Inode)
+	CommitOrphans(operation *kv.Operation) (revision int64, err error)
+}
+
 // Reclaimer reclaims the orphans of one incarnation in the background.
 type Reclaimer struct {
-	incarnation *membership.Incarnation
-	allocator   *alloc.Allocator
-	quotas      *quota.Tracker
+	incarnation  *membership.Incarnation
+	allocator    *alloc.Allocator
+	transactions Transactions
 	// trimLinkedFile frees the excess extent blocks of a file under its exclusive lock.
 	trimLinkedFile func(ctx context.Context, number uint64) error
 
@@ -62,11 +67,15 @@ type Reclaimer struct {
 	pinned []uint64
 }
 
-// Start returns a Reclaimer that runs until the incarnation ends.
-func Start(incarnation *membership.Incarnation, allocator *alloc.Allocator, quotas *quota.Tracker, trimLinkedFile func(ctx context.Context, number uint64) error) *Reclaimer {
-	r := &Reclaimer{incarnation: incarnation, allocator: allocator, quotas: quotas, trimLinkedFile: trimLinkedFile}
-	incarnation.Repeat("reclaim orphans", alloc.HorizonInterval/2, r.runPass)
-	return r
+// New returns a Reclaimer, whose Start must precede any other call.
+func New(incarnation *membership.Incarnation, allocator *alloc.Allocator, trimLinkedFile func(ctx context.Context, number uint64) error) *Reclaimer {
+	return &Reclaimer{incarnation: incarnation, allocator: allocator, trimLinkedFile: trimLinkedFile}
+}
+
+// Start reclaims orphans until the incarnation ends.
+func (r *Reclaimer) Start(transactions Transactions) {
+	r.transactions = transactions
+	r.incarnation.Repeat("reclaim orphans", alloc.HorizonInterval/2, r.runPass)
 }
 
 // isLoggable reports whether one write deletes the orphan, and no writer is about to change or link it.

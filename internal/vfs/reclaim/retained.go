@@ -59,7 +59,7 @@ func (r *Reclaimer) pinForRetainer(number uint64, retainer kv.Pair) error {
 	operation.RequirePresent(retainer.Key)
 	operation.RequirePresent(meta.ClassInode.Key(number))
 	operation.Put(meta.ClassPin.Key(number, retention.Incarnation), nil)
-	if _, err := r.incarnation.Committer.Commit(&operation); err != nil {
+	if _, err := r.transactions.CommitOrphans(&operation); err != nil {
 		return err
 	}
 	if r.lastRetainer.Swap(retention.Incarnation) != retention.Incarnation {

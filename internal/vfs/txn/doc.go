@@ -3,6 +3,7 @@
 //
 //   - Manager.Run repeats an optimistic Transaction on up to two inodes, and recalls other nodes' locks for it.
 //   - Manager.CommitRecord writes the next version of a file that the node has locked, or is compacting.
+//   - Manager.PlanOrphanChange shrinks or deletes an orphan for package reclaim.
 //   - Manager.Commit writes the keys that are no part of a record, such as pins and subscriptions.
 //
 // A plan declares all its conditions and writes in one kv.Operation. Callers get an opaque Revision.

@@ -50,14 +50,14 @@ func (m *Manager) advanceEpoch(ctx context.Context) (isConfirmed bool, _ error) 
 }
 
 // notifyInEpoch is lock.Manager.NotifySubscribers, for all members unless the epoch is confirmed.
-func (m *Manager) notifyInEpoch(ctx context.Context, n *File, formerHolders readlease.Groups, notified []uint64, version []byte) (lock.Subscribers, error) {
+func (m *Manager) notifyInEpoch(ctx context.Context, n *File, formerHolders readlease.Groups, notified []uint64, version []byte) ([]uint64, error) {
 	for {
 		subscribers, err := m.config.Locks.NotifySubscribers(ctx, n.inode.GetNumber(), formerHolders, notified, version)
 		if !errors.Is(err, lock.ErrUnconfirmedEpoch) {
 			return subscribers, err
 		}
 		if isConfirmed, err := m.advanceEpoch(ctx); err != nil {
-			return lock.Subscribers{}, err
+			return nil, err
 		} else if !isConfirmed {
 			formerHolders = readlease.AllGroups
 		}

@@ -84,7 +84,6 @@ type File struct {
 	subscription  subscription
 	isSubscribing atomic.Bool
 	notifier      notifier
-	poller        poller
 	// coveredReaders is used in a children lock. It has the files whose subscriptions are due with the release.
 	coveredReaders inodeSet
 }

@@ -46,10 +46,8 @@ type notifier struct {
 	// that committed any other version may not have notified yet, or have died.
 	notifiedVersion atomic.Uint64
 	isRunning       atomic.Bool
-	// roundEndedAt is the boot time at the end of the last round, or 0.
-	roundEndedAt atomic.Int64
 	// knownSubscribers is the result of the last round. It is a hint, because each round lists the subscribers again.
-	knownSubscribers atomic.Pointer[lock.Subscribers]
+	knownSubscribers atomic.Pointer[[]uint64]
 	lastInline       atomic.Pointer[inlineNotifications]
 }
 
@@ -60,16 +58,11 @@ type inlineNotifications struct {
 	recipients []uint64
 }
 
-func (o *notifier) getKnownSubscribers() lock.Subscribers {
+func (o *notifier) getKnownSubscribers() []uint64 {
 	if subscribers := o.knownSubscribers.Load(); subscribers != nil {
 		return *subscribers
 	}
-	return lock.Subscribers{}
-}
-
-func (o *notifier) expectsSubscribers() bool {
-	known := o.getKnownSubscribers()
-	return len(known.Recipients)+known.PollerCount > 0
+	return nil
 }
 
 // DescribeChange compares the next version of n with the current one, and sets its AttributeVersion and WasExecutable. With
@@ -109,7 +102,7 @@ func (m *Manager) CommitChanges(operation *kv.Operation, changes ...txn.Change) 
 			operation.Put(m.describeOwnBroadcast(change.Inode.GetNumber(), change.Broadcast).GetKey(), nil)
 		}
 	}
-	if len(changes) == 1 && changes[0].AffectsKernels && m.files.GetSubscription(changes[0].Inode).notifier.expectsSubscribers() {
+	if len(changes) == 1 && changes[0].AffectsKernels && len(m.files.GetSubscription(changes[0].Inode).notifier.getKnownSubscribers()) > 0 {
 		revision, err = m.commitWithSubscribers(operation, changes[0])
 	} else {
 		revision, err = m.commitAndDetectSubscribers(operation, changes)
@@ -147,7 +140,7 @@ func (m *Manager) commitWithSubscribers(operation *kv.Operation, change txn.Chan
 		}
 	}
 	// A rewritten notification needs a new acknowledgement, so a series of changes could starve a round that is due.
-	if recipients := o.getKnownSubscribers().Recipients; !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
+	if recipients := o.getKnownSubscribers(); !o.isDue() && operation.GetWidth()+len(recipients) <= maxInlineWidth {
 		if commit(operation.Clone(), recipients); !errors.Is(err, kv.ErrConflict) { // A recipient may have left.
 			return revision, err
 		}
@@ -219,7 +212,6 @@ func (m *Manager) NotifySubscribers(ctx context.Context, n *File) error {
 		return nil
 	}
 	return o.rounds.RunUntil(ctx, o.changeCount.Load(), func() (int64, error) {
-		defer func() { o.roundEndedAt.Store(int64(m.incarnation.Now())) }()
 		changeCount := o.changeCount.Load()
 		revision := o.changedRevision.Load()
 		formerHolders := o.formerHolders.Swap(0)
@@ -262,17 +254,11 @@ func (m *Manager) NotifyAfterChange(ctx context.Context, n *File) error {
 	return ErrNotificationPending
 }
 
-// NotifyInBackground covers the publications for which no call waits. Those of a shared log that is open here are left to its next
-// fsync or close, because each of its appenders would otherwise notify all others in each maintenance pass.
+// NotifyInBackground covers the publications for which no call waits.
 func (m *Manager) NotifyInBackground(n *File) {
-	if o := &n.notifier; o.isDue() && !n.isOpenSharedLog() {
+	if o := &n.notifier; o.isDue() {
 		m.config.Cache.RunInBackground(n.inode, &o.isRunning, func() { _ = m.NotifySubscribers(m.incarnation.Lifetime, n) })
 	}
-}
-
-func (n *File) isOpenSharedLog() bool {
-	record := n.inode.GetRecord()
-	return record != nil && record.SharedAppend && n.HasReader()
 }
 
 // ServeNotification refreshes the kernel's copy and acknowledges. After a failure the key is reported again.
@@ -280,7 +266,6 @@ func (m *Manager) ServeNotification(notification kv.Pair) {
 	n := m.acquire(meta.GetKeyNumber(notification.Key, 1))
 	defer m.config.Table.Release(n.inode)
 	knownRecord := n.inode.GetRecord()
-	m.noteSender(n, meta.GetKeyNumber(notification.Key, 2))
 	// The store need not report this node to the sender again, and a change can precede the key.
 	hasReader, hasKey := n.subscription.getState(m)
 	if hasReader && ((!hasKey && m.subscribe(m.incarnation.Lifetime, n) != nil) || m.files.RefreshKernelCopy(m.incarnation.Lifetime, n.inode) != nil) {
@@ -310,25 +295,18 @@ func (m *Manager) storeKernelVersion(n *File, version []byte) {
 		return
 	}
 	defer n.inode.Mutex.Unlock()
-	_ = m.replaceKeyValue(n, version)
-}
-
-// replaceKeyValue does nothing if n has no subscription key. A concurrent replacement gives kv.ErrConflict.
-func (m *Manager) replaceKeyValue(n *File, value []byte) error {
 	u, key := &n.subscription, lock.GetSubscriptionKey(n.inode.GetNumber(), m.incarnation.ID)
 	u.mutex.Lock()
 	hasKey, keyRevision := u.manager == m, u.revision
 	if u.mutex.Unlock(); !hasKey {
-		return nil
+		return
 	}
 	var operation kv.Operation
 	keyRevision.RequireUnchanged(&operation, key)
-	operation.Put(key, value)
-	revision, err := m.config.Transactions.Commit(&operation)
-	if err == nil {
+	operation.Put(key, version)
+	if revision, err := m.config.Transactions.Commit(&operation); err == nil {
 		m.noteSubscription(n, revision)
 	}
-	return err
 }
 
 // IsNotificationDue reports whether a subscriber may lack a change that this node has committed.
